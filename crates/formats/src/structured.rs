@@ -1,6 +1,7 @@
 //! The parsers of lines that name their fields.
 
 pub mod delimited;
+pub mod delimiters;
 pub mod journal;
 pub mod json;
 pub mod json_scanner;

@@ -4,7 +4,10 @@ use crate::escape::unescape;
 use crate::fields::name_table::{KeySyntax, NameId};
 use crate::fields::predicted::{self, Position};
 use crate::fields::record::Record;
-use crate::scan::{find_any, find_closing_quote, is_blank, skip_alphanumeric, skip_while};
+use crate::scan::{find_any, find_closing_quote, is_blank, skip_alphanumeric};
+use crate::structured::delimiters::{
+    LEAD_BYTES, find_typographic_value, is_pair_separator, skip_spaces, strip_angle_brackets,
+};
 use crate::structured::json_scanner::Scalar;
 
 /// The bytes of a key beside letters and digits.
@@ -50,9 +53,9 @@ pub fn add_pairs<'a>(record: &mut Record<'a>, line: &'a [u8], is_derived: bool) 
             line,
             position,
             is_derived,
-            find_bare_end,
+            find_plain_end,
         );
-        if line[position.index..].iter().all(|&byte| is_blank(byte)) {
+        if skip_spaces(line, position.index) == line.len() {
             break;
         }
         position = add_unpredicted_pair(record, line, position, is_derived)?;
@@ -63,11 +66,24 @@ pub fn add_pairs<'a>(record: &mut Record<'a>, line: &'a [u8], is_derived: bool) 
     Some(())
 }
 
+const END_BYTES: [u8; 5] = [b' ', b'\t', LEAD_BYTES[0], LEAD_BYTES[1], LEAD_BYTES[2]];
+
+/// The end of the unquoted value at `start`, unless [`find_bare_value`] has to decide it.
 #[inline(always)]
-fn find_bare_end(line: &[u8], start: usize) -> Option<usize> {
-    let end = find_any(line, start, [b' ', b'\t']);
+fn find_plain_end(line: &[u8], start: usize) -> Option<usize> {
+    let end = find_any(line, start, END_BYTES);
+    let is_delimited = line.get(end).is_none_or(|&byte| is_blank(byte));
+    (is_delimited && !matches!(line[end - 1], b',' | b'\'' | b'>')).then_some(end)
+}
+
+/// The unquoted value at `start`, and its end.
+fn find_bare_value(line: &[u8], start: usize) -> Option<(&[u8], usize)> {
+    let mut end = find_any(line, start, END_BYTES);
+    while end < line.len() && !is_blank(line[end]) && !is_pair_separator(line, end) {
+        end = find_any(line, end + 1, END_BYTES);
+    }
     // `a=1, b=2` is a sentence, whose values do not include the comma. `a='b c'` is text too.
-    (!matches!(line[end - 1], b',' | b'\'')).then_some(end)
+    (!matches!(line[end - 1], b',' | b'\'')).then(|| (strip_angle_brackets(&line[start..end]), end))
 }
 
 #[inline(never)]
@@ -75,10 +91,10 @@ fn add_unpredicted_pair<'a>(
     record: &mut Record<'a>,
     line: &'a [u8],
     position: Position,
-    is_derived: bool,
+    mut is_derived: bool,
 ) -> Option<Position> {
     let rest = &line[position.index..];
-    let key_start = skip_while(rest, 0, is_blank);
+    let key_start = skip_spaces(rest, 0);
     let equals = find_any(rest, key_start, [b'=', b' ', b'"', b'\t']);
     if *rest.get(equals)? != b'=' || equals == key_start || (key_start == 0 && position.index > 0) {
         return None;
@@ -100,10 +116,15 @@ fn add_unpredicted_pair<'a>(
             quote + 1,
         )
     } else {
-        let end = find_bare_end(line, start)?;
+        let (text, end) =
+            find_typographic_value(line, start).or_else(|| find_bare_value(line, start))?;
+        // A phrase that is copied from the line has the brackets or quotes, so they stay in a value.
+        if text.len() < end - start && !std::mem::replace(&mut is_derived, true) {
+            record.add_column(&line[start..end]);
+        }
         (
             Scalar {
-                text: &line[start..end],
+                text,
                 has_escape: false,
             },
             end,

@@ -62,6 +62,21 @@ pub const INFO_COLUMN_SUFFIXES: [&str; 1] = ["]:LOG:"];
 /// Upper-case words that start messages, and are no level without brackets or a separator.
 pub const MESSAGE_WORDS: [&str; 1] = ["ALERT"];
 
+/// Labels of a level in a text line's header, as in `severity:ERROR`, in any letter case.
+pub const LEVEL_LABELS: [&str; 8] = [
+    "level",
+    "severity",
+    "loglevel",
+    "log_level",
+    "log.level",
+    "levelname",
+    "lvl",
+    "priority",
+];
+
+/// Loggers whose name ends like a level, although they log at every level.
+pub const ERROR_LOGGERS: [&str; 3] = ["uvicorn.error", "gunicorn.error", "hypercorn.error"];
+
 /// Words that a program writes before the level, as in `PHP Warning:`.
 pub const LEVEL_PREFIX_WORDS: [&str; 1] = ["PHP"];
 

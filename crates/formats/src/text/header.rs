@@ -40,6 +40,8 @@ pub struct Header<'a> {
     pub is_time_leading: bool,
     /// The level and its name, which is empty if that is not a word of the line.
     pub level: Option<(Level, &'a [u8])>,
+    /// What [`Column::find_qualified_level`] found before any word.
+    qualified_level: Option<(Level, &'a [u8])>,
     /// The level is marked as one, and no word precedes it.
     pub is_level_leading: bool,
     /// The severity in a syslog line's `<PRI>`.
@@ -77,6 +79,7 @@ impl<'a> Header<'a> {
             header.priority_level = header.priority_level.or(syslog.level);
         }
         header.scan_columns(line);
+        header.level = header.level.or(header.qualified_level);
         if header.message_start > 0 {
             header.message_start = skip_punctuation(line, header.message_start);
         }
@@ -178,6 +181,7 @@ impl<'a> Header<'a> {
             }
             let column = Column::parse(line, index);
             index = column.end;
+            self.take_qualified_level(line, &column, word_count);
             if let Some(found) = column
                 .find_level(column_index == 0)
                 .filter(|_| level.is_none())
@@ -283,6 +287,7 @@ impl<'a> Header<'a> {
                     previous = None;
                     continue;
                 }
+                self.take_qualified_level(line, &column, word_count);
                 is_first_word &=
                     column.is_bracketed || equals_any(column.text, &LEVEL_PREFIX_WORDS);
             }
@@ -392,6 +397,14 @@ impl<'a> Header<'a> {
             self.message_start = found.end;
         }
         true
+    }
+
+    /// `word_count` is the number of words that precede `column`.
+    #[inline]
+    fn take_qualified_level(&mut self, line: &'a [u8], column: &Column<'a>, word_count: usize) {
+        if word_count == 0 && self.qualified_level.is_none() {
+            self.qualified_level = column.find_qualified_level(line);
+        }
     }
 
     /// After the names of a host, an environment and a program, a level counts if it is in upper case and in

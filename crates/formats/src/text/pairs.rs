@@ -7,12 +7,14 @@ use crate::fields::predicted::{self, Position};
 use crate::fields::rank::Origin;
 use crate::fields::record::Record;
 use crate::scan::{
-    find_any, find_closing_quote, is_word_byte, mask_any, measure_alphanumeric_suffix, search_each,
+    find_any, find_closing_quote, mask_any, measure_alphanumeric_suffix, search_each,
     skip_alphanumeric,
+};
+use crate::structured::delimiters::{
+    ends_with_unicode_space, find_typographic_value, is_pair_separator, strip_angle_brackets,
 };
 use crate::structured::json_scanner::Scalar;
 use crate::structured::logfmt::KEY_PUNCTUATION;
-use crate::tables::ids::NULL_VALUES;
 use crate::text::client_text::ClientText;
 use crate::text::free_text::FreeText;
 use crate::text::ids::{add_id_after_label, add_unlabelled_id, find_label_end};
@@ -134,7 +136,7 @@ fn find_key<'a>(
         None | Some(
             b' ' | b'\t' | b'\n' | b',' | b';' | b':' | b'(' | b'[' | b'{' | b'<' | b'|' | b'"'
         )
-    );
+    ) || ends_with_unicode_space(&text[..start]);
     if !is_delimited || !(text[start].is_ascii_alphabetic() || text[start] == b'_') {
         return None;
     }
@@ -187,6 +189,13 @@ fn add_pair<'a>(
             )
         }
         Some(b'=') => return None,
+        _ if let Some((text, end)) = find_typographic_value(text, equals + 1) => (
+            Scalar {
+                text,
+                has_escape: false,
+            },
+            end,
+        ),
         _ => {
             let value = cut_bare_value(text, equals + 1)?;
             (
@@ -211,23 +220,6 @@ fn add_pair<'a>(
     Some(end)
 }
 
-/// `value` without the angle brackets that quote it, as in `to=<ann@example.com>`.
-#[inline]
-fn strip_angle_brackets(value: &[u8]) -> &[u8] {
-    match value {
-        [b'<', inner @ .., b'>']
-            if inner
-                .first()
-                .is_some_and(|&byte| is_word_byte(byte) || byte == b'+')
-                && !inner.contains(&b'>')
-                && !NULL_VALUES.contains(inner) =>
-        {
-            inner
-        }
-        _ => value,
-    }
-}
-
 /// The unquoted value at `start`, without the punctuation of the sentence around it.
 /// `None` if it has pairs inside brackets, as in `trip=Trip(id=1)`, which are fields themselves.
 fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
@@ -245,6 +237,7 @@ fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
             | (Some(b' ' | b'\t' | b'"' | b')' | b']' | b'}'), 0) => break,
             (Some(b',' | b';' | b'|'), 0) if is_last() || precedes_pair() => break,
             (Some(b':' | b'>'), 0) if is_last() && text[start] != b'<' => break,
+            (Some(0x80..), 0) if is_pair_separator(text, end) => break,
             (Some(b'='), 1..) => return None,
             (Some(b'(' | b'[' | b'{'), _) => depth += 1,
             (Some(b')' | b']' | b'}'), _) => depth -= 1,

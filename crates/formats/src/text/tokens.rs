@@ -4,7 +4,8 @@ use crate::Level;
 use crate::id::{is_hex_id, is_uuid};
 use crate::scan::{find_any, has_uppercase, skip_alphanumeric, skip_while};
 use crate::tables::levels::{
-    INFO_COLUMN_SUFFIXES, MARKED_COLUMNS, MARKED_FIRST_COLUMNS, MESSAGE_WORDS, Usage,
+    ERROR_LOGGERS, INFO_COLUMN_SUFFIXES, LEVEL_LABELS, MARKED_COLUMNS, MARKED_FIRST_COLUMNS,
+    MESSAGE_WORDS, Usage,
 };
 use crate::tables::{ends_with_any, equals_any};
 use bumpalo::Bump;
@@ -164,6 +165,29 @@ impl<'a> Column<'a> {
                 is_marked,
             },
         )
+    }
+
+    /// Finds a level after a label or a channel: `severity:ERROR`, `level: warn`, `[app.error]`, `app.error:`. The
+    /// column is part of `line`. It may also be a logger's name, so any other level of the header outranks it.
+    #[inline]
+    pub fn find_qualified_level(&self, line: &'a [u8]) -> Option<(Level, &'a [u8])> {
+        let start = self.start + usize::from(self.is_bracketed);
+        line.get(start).filter(|byte| byte.is_ascii_alphabetic())?;
+        let end = skip_alphanumeric(line, start, *b"._-");
+        let (word, has_colon) = (&line[start..end], line.get(end) == Some(&b':'));
+        let is_label = |label: &&str| word.eq_ignore_ascii_case(label.as_bytes());
+        if has_colon && LEVEL_LABELS.iter().any(is_label) {
+            let name_start = skip_while(line, end + 1, |byte| matches!(byte, b' ' | b'"'));
+            let name = &line[name_start..skip_alphanumeric(line, name_start, *b"_")];
+            return Some((Level::parse(name)?, name));
+        }
+        let is_whole = end + 1 == self.end && (self.is_bracketed || has_colon);
+        let (channel, name) = word.split_at(find_any(word, 0, [b'.']));
+        let name = name.get(1..).filter(|_| is_whole && !channel.is_empty())?;
+        let (level, usage) = Level::parse_with_usage(name)?;
+        let is_lowercase = name.iter().all(u8::is_ascii_lowercase);
+        (is_lowercase && !is_ordinary_word(usage) && !equals_any(word, &ERROR_LOGGERS))
+            .then_some((level, name))
     }
 
     /// Finds a level among the parts that punctuation joins into this column, as in `worker::INFO::7`, `*WARN*`

@@ -13,6 +13,11 @@ pub(super) struct Cursor<'a> {
     depth: usize,
 }
 
+/// The characters that open a string. All but the first are what editors and chat programs replace it by.
+pub(super) const QUOTES: [char; 5] = ['"', '“', '”', '„', '«'];
+const TYPOGRAPHIC_CLOSING_QUOTES: [char; 3] = ['”', '“', '»'];
+const SINGLE_QUOTES: [char; 4] = ['\'', '‘', '’', '‚'];
+
 /// Whether `character` ends unquoted text.
 pub(super) fn is_delimiter(character: char) -> bool {
     character.is_whitespace() || "(){}".contains(character)
@@ -73,7 +78,9 @@ impl<'a> Cursor<'a> {
     pub fn accept_prefix(&mut self, prefix: char) -> bool {
         let starts_operand = |character: char| {
             character.is_alphabetic()
-                || "\"(_@".contains(character)
+                || "(_@".contains(character)
+                || QUOTES.contains(&character)
+                || SINGLE_QUOTES.contains(&character)
                 || prefix == '!' && (character.is_numeric() || "*.~".contains(character))
                 || prefix == '-' && "*~".contains(character)
         };
@@ -88,7 +95,7 @@ impl<'a> Cursor<'a> {
     /// Whether the next character is the comma between two members of pasted JSON, as in `"a":1,"b":2`.
     fn is_at_member_comma(&self) -> bool {
         let name = self.get_rest().strip_prefix(',').map(str::trim_start);
-        let tail = name.and_then(|name| name.strip_prefix('"')?.split_once('"'));
+        let tail = name.and_then(|name| name.strip_prefix(QUOTES)?.split_once(QUOTES));
         tail.is_some_and(|(_, tail)| tail.starts_with(':'))
     }
 
@@ -143,10 +150,15 @@ impl<'a> Cursor<'a> {
     /// The unescaped content of the quoted string that starts at byte `start`, and the offset after it.
     pub fn read_quoted(&self, start: usize) -> Parsed<(String, usize)> {
         let mut content = String::new();
+        let is_straight = self.text[start..].starts_with('"');
         let mut characters = self.text[start..].char_indices().skip(1).peekable();
         while let Some((offset, character)) = characters.next() {
             match character {
-                '"' => return Ok((content, start + offset + 1)),
+                _ if character == '"'
+                    || !is_straight && TYPOGRAPHIC_CLOSING_QUOTES.contains(&character) =>
+                {
+                    return Ok((content, start + offset + character.len_utf8()));
+                }
                 '\\' => content.push(
                     characters
                         .next_if(|(_, c)| "\"\\".contains(*c))
@@ -164,7 +176,7 @@ impl<'a> Cursor<'a> {
     /// Reads adjacent quoted and unquoted text, split at each unquoted `*`. It also ends before an unquoted
     /// character of `terminators`.
     pub fn read_segments(&mut self, terminators: &str) -> Parsed<Vec<String>> {
-        if self.get_rest().starts_with(['\'', '“', '‘']) {
+        if (self.get_rest().trim_start_matches('*')).starts_with(SINGLE_QUOTES) {
             return Err(self.fail("expected straight double quotes (\") around the text"));
         }
         let mut segments = Vec::new();
@@ -173,7 +185,7 @@ impl<'a> Cursor<'a> {
             match character {
                 _ if is_delimiter(character) || terminators.contains(character) => break,
                 ',' if self.is_at_member_comma() => break,
-                '"' => {
+                _ if QUOTES.contains(&character) => {
                     let (content, end) = self.read_quoted(self.position)?;
                     segment.push_str(&content);
                     self.position = end;

@@ -1,6 +1,6 @@
 //! One predicate: a word or phrase, or a field with an operator and a value.
 
-use super::cursor::{Cursor, Parsed};
+use super::cursor::{Cursor, Parsed, QUOTES};
 use super::filter::parse_operand;
 use super::list::{is_at_list, parse_list, parse_membership};
 use super::range::{Operator, is_at_range, parse_bound, parse_range};
@@ -65,7 +65,7 @@ pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -
         Relation::Equal if is_range => parse_range(cursor, target)?,
         Relation::Equal if is_at_list(cursor) => parse_list(cursor, &target)?,
         Relation::Equal if cursor.is_at(&["("]) => parse_operand(cursor, Some(&target))?,
-        Relation::Equal if is_negated && cursor.is_at(&["\"\""]) => {
+        Relation::Equal if is_negated && cursor.is_at(&["\"\"", "“”"]) => {
             return parse_non_empty(cursor, target);
         }
         // Lucene's spelling of `field:*`.
@@ -86,7 +86,7 @@ pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -
 
 /// Reads the `""` of `field!=""`, which asks for the events that have a value.
 fn parse_non_empty(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
-    cursor.expect("\"\"", "`\"\"`")?;
+    cursor.advance(cursor.peek_token().len());
     let is_empty = build_filter(target.clone(), Test::Equals(Equals::new(&[String::new()])));
     Ok(Filter::And(vec![
         build_filter(target, Test::Present),
@@ -97,7 +97,7 @@ fn parse_non_empty(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
 /// The field name that is next, if any, and its length in the query.
 pub(super) fn peek_name(cursor: &Cursor<'_>) -> Parsed<Option<(String, usize)>> {
     let rest = cursor.get_rest();
-    if rest.starts_with('"') {
+    if rest.starts_with(QUOTES) {
         let (name, end) = cursor.read_quoted(cursor.position)?;
         return Ok(Some((name, end - cursor.position)));
     }
@@ -135,7 +135,7 @@ fn is_at_ipv6(cursor: &Cursor<'_>) -> bool {
 }
 
 fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
-    if !cursor.get_rest().starts_with('"') {
+    if !cursor.get_rest().starts_with(QUOTES) {
         return Err(cursor.fail_expecting("a regex in double quotes"));
     }
     cursor.regex_count += 1;

@@ -1,7 +1,7 @@
 //! One value: the tests that its spelling stands for.
 
 use super::SyntaxError;
-use super::cursor::{Cursor, Parsed};
+use super::cursor::{Cursor, Parsed, QUOTES};
 use super::filter::combine_operands;
 use super::range::parse_shorthand;
 use crate::Level;
@@ -34,7 +34,7 @@ pub(super) fn parse_value(
     if cursor.position == start {
         return Err(cursor.fail_expecting("a value"));
     }
-    let is_quoted = cursor.text[start..cursor.position].contains('"');
+    let is_quoted = cursor.text[start..cursor.position].contains(QUOTES);
     let is_empty = segments.iter().all(String::is_empty);
     let exact = (segments.len() == 1).then(|| segments[0].as_str());
     let equals = || Equals::new(&segments);
@@ -75,6 +75,15 @@ pub(super) fn parse_value(
                 .collect()
         }
     };
+    // The parsers remove the angle brackets of `to=<ann@example.com>`, which a copied value still has.
+    if let (Target::Named(_), Some(text)) = (target, exact)
+        && let Some(inner) = text
+            .strip_prefix('<')
+            .and_then(|text| text.strip_suffix('>'))
+        && !inner.is_empty()
+    {
+        tests.push(Test::Equals(Equals::new(&[inner.to_owned()])));
+    }
     // A value can also be the very text of a network or a range, so that test stays.
     tests.extend(exact.and_then(Subnet::parse).map(Test::Subnet));
     if let (Target::Named(name), Some(text), false) = (target, exact, is_quoted) {

@@ -227,3 +227,33 @@ fn names_match_in_any_spelling_and_objects_exist() {
         ],
     );
 }
+
+#[test]
+fn typographic_quotes_are_quotes() {
+    check_line(
+        r#"ts=2027-01-07T10:00:00Z msg="connection reset by “peer”" user=“Ann Lee” to=<ann@example.com>"#,
+        &[
+            "“connection reset”",
+            "„connection reset“",
+            "«connection reset»",
+            "”connection reset”",
+            "“connection reset\"",
+            "*“nection res”*",
+            "user:“ann lee”",
+            "“user”:“Ann Lee”",
+            "user in (“Bo Li”, “Ann Lee”)",
+            "user!=“”",
+            "message~“reset by \\S+”",
+            "\"by “peer”\"",
+            "-“reset connection”",
+            "to:ann@example.com",
+            "to:\"<ann@example.com>\"",
+            "\"<ann@example.com>\"",
+            "\"to=<ann@example.com>\"",
+        ],
+        &["“reset connection”", "-“connection reset”", "user:“Ann”"],
+    );
+    for text in ["‘a b’", "-'a b'", "*‘a b’*", "“a b"] {
+        assert!(parse_filter(text).is_err(), "{text}");
+    }
+}
