@@ -28,7 +28,7 @@ January lines of one file moved to the year nearer the modification time that th
 | Where the context comes from | Reading 8 KiB of each file at startup failed the test that a restart reads no log bytes. Carrying it in the read state fails for events that are read by offset | Stored in the extent. A `#Fields` line after the first 8 KiB is therefore not seen |
 | Labels against message pairs | Dropping such pairs at parse time puts label names in the digest, so a new label rebuilds the index. It also hides klog's `pod="…"` once the path supplies `pod` | The field is marked as a mention. Filters match both, and aggregates use the label |
 | `service=` in a message | Never taking it breaks loggers that end each line with it, as the generator's Java format does | It counts if most lines of the context have it and no service is configured |
-| Placeholders | A list misses `scheduler`. Rejecting every value without a digit loses 7% of random 8-character IDs in base 36 | A short list and a test for pronounceable words, which by estimate loses under 1% of those |
+| Placeholders | A list misses `scheduler`. Rejecting every value without a digit loses 7% of random 8-character IDs in base 36 | A list of stems with compounds, and English endings for long words. A test for pronounceable words alone lost about a tenth of the IDs that a generator draws from lower-case letters, so it now suffices only for values with separators |
 | A zone that is off by hours | Correcting it would change indexed times whenever the guess changed | A notice |
 | A missing year | The nearest year dates the first lines of a quiet file of over six months in the future | Up to 90 days after the modification time, if that is not after today |
 | Layouts | Regexes with captures, not built: by estimate they cost as much as the rest of a line | Templates without backtracking |

@@ -138,8 +138,7 @@ impl FileLayout {
             zone: weigh_suffix(&timestamps, 1),
         };
         layout.has_prefixed_records = headers.iter().any(|(line, header)| {
-            header.syslog.is_some()
-                || header.time.is_some() && prefixed::split_severity(line).is_some()
+            header.syslog.is_some() || prefixed::split_severity(line).is_some()
         });
         let events: Vec<_> = headers
             .iter()

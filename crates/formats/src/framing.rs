@@ -5,4 +5,5 @@ pub mod envelope;
 pub mod frame;
 pub mod line;
 pub mod prefixed;
+pub mod repeated_header;
 pub mod stack_trace;

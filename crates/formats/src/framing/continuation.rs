@@ -13,6 +13,7 @@ use crate::format::Syntax;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::{Line, decode_text};
 use crate::framing::prefixed;
+use crate::framing::repeated_header::{self, RepeatedHeader};
 use crate::framing::stack_trace::{self, PrefixedTraceback};
 use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
@@ -64,8 +65,9 @@ pub fn is_obvious_boundary(file: &FileLayout, head: &[u8], line: &[u8]) -> bool 
         _ => false,
     };
     is_text_boundary
-        && !stack_trace::may_open_traceback(head, line)
-        && !(file.has_prefixed_records && prefixed::may_continue(line))
+        && !(stack_trace::may_open_traceback(head, line)
+            || repeated_header::may_open(line) && repeated_header::has_marker(line)
+            || file.has_prefixed_records && prefixed::may_continue(line))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,6 +99,7 @@ pub struct MultilineState {
     /// How many more lines of any form may belong to the message of the last exception.
     message_line_budget: u8,
     traceback: Option<PrefixedTraceback>,
+    repeated_header: Option<RepeatedHeader>,
 }
 
 /// Parses lines on trial. The parser shares its name table.
@@ -294,6 +297,7 @@ impl<'a> Trial<'a> {
                 0
             },
             traceback: PrefixedTraceback::open(head, head),
+            repeated_header: None,
         }
     }
 
@@ -316,6 +320,9 @@ impl<'a> Trial<'a> {
         }
         if let Some(traceback) = PrefixedTraceback::open(&state.head, line) {
             state.traceback = Some(traceback);
+            return true;
+        }
+        if self.continues_repeated_header(state, line) || prefixed::is_bare_detail(line) {
             return true;
         }
         if std::mem::take(&mut state.awaits_second_line)
@@ -370,6 +377,18 @@ impl<'a> Trial<'a> {
                 is_member && !self.starts_event(line, true)
             }
         }
+    }
+
+    /// Whether `line` has the header of the event's first line, and then a line of a stack trace.
+    fn continues_repeated_header(&self, state: &mut MultilineState, line: &[u8]) -> bool {
+        let rules = self.file.header_rules;
+        if let Some(header) = &state.repeated_header {
+            return header.is_continued_by(&state.head, line, rules);
+        }
+        if measure_indent(line) == 0 && repeated_header::has_marker(line) {
+            state.repeated_header = RepeatedHeader::open(&state.head, line, rules);
+        }
+        state.repeated_header.is_some()
     }
 
     /// Whether `line` looks like the first line of an event. If `needs_leading_time`, a timestamp after a

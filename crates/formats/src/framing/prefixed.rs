@@ -19,8 +19,8 @@ pub fn split_severity(line: &[u8]) -> Option<(&[u8], &[u8])> {
     let colon = find_sequence(line, DETAIL_SEPARATOR)?;
     let start = line[..colon]
         .iter()
-        .rposition(|byte| !byte.is_ascii_uppercase() && !byte.is_ascii_digit())?
-        + 1;
+        .rposition(|byte| !byte.is_ascii_uppercase() && !byte.is_ascii_digit())
+        .map_or(0, |index| index + 1);
     (colon - start >= 3).then(|| line[..colon].split_at(start))
 }
 
@@ -66,6 +66,13 @@ fn is_continuing_payload(payload: &[u8]) -> bool {
 
 fn is_detail(line: &[u8]) -> bool {
     split_severity(line).is_some_and(|(_, word)| equals_any(word, &DETAIL_WORDS))
+}
+
+/// Whether `line` starts with a word of [`DETAIL_WORDS`], as it does if the database's line prefix is empty.
+pub fn is_bare_detail(line: &[u8]) -> bool {
+    starts_with_any(line, &DETAIL_WORDS)
+        && is_detail(line)
+        && split_severity(line).is_some_and(|(prefix, _)| prefix.is_empty())
 }
 
 /// A cheap test that is true whenever [`is_continuation`] is.

@@ -4,13 +4,21 @@ use super::key::{decode_base64, strip_hex_prefix};
 use super::{MAX_ID_BYTES, is_hex_id, is_hex_with_dashes, is_unpadded_id, is_uuid};
 use crate::Role;
 use crate::scan::skip_while;
-use crate::tables::ids::{COUNTER_PREFIXES, NULL_VALUES, PLACEHOLDER_WORDS};
+use crate::tables::ends_with_any;
+use crate::tables::ids::{
+    COUNTER_PREFIXES, NULL_VALUES, PLACEHOLDER_STEMS, PLACEHOLDER_WORDS, WORD_ENDINGS,
+    WORD_PREFIXES, WORD_SUFFIXES,
+};
 
 /// A number with fewer significant digits is a counter.
 const MIN_NUMBER_DIGITS: usize = 8;
 /// An ID with fewer characters after its prefix is a counter, in any base.
 const MIN_REQUEST_ID_BYTES: usize = 6;
 const MIN_LONG_ID_BYTES: usize = 16;
+const MIN_STEM_BYTES: usize = 3;
+const MAX_WORD_BYTES: usize = 24;
+/// A shorter run of letters is a word only if the tables have it.
+const MIN_UNLISTED_WORD_BYTES: usize = 8;
 
 /// Whether `id` is a value at all, and not what loggers write when they have none.
 pub fn is_present(id: &[u8]) -> bool {
@@ -68,13 +76,40 @@ fn is_words(id: &[u8]) -> bool {
     let words = id
         .chunk_by(is_in_word)
         .filter(|word| word[0].is_ascii_alphabetic());
+    // Random letters are often pronounceable, so without a separator the letters need more evidence of being words.
+    let has_separator = !id.iter().all(u8::is_ascii_alphabetic);
     id.is_ascii()
         && words.into_iter().all(|word| {
-            PLACEHOLDER_WORDS.contains(word) || NULL_VALUES.contains(word) || is_pronounceable(word)
+            PLACEHOLDER_WORDS.contains(word)
+                || NULL_VALUES.contains(word)
+                || is_compound(word)
+                || (has_separator || has_word_ending(word)) && is_pronounceable(word)
         })
 }
 
-/// Few random strings of letters pass this test, and most English words do.
+/// Whether `word` is one or two of [`PLACEHOLDER_STEMS`], with an optional prefix and suffix.
+fn is_compound(word: &[u8]) -> bool {
+    let is_inflected_stem = |text: &[u8]| {
+        PLACEHOLDER_STEMS.contains(text)
+            || (MIN_STEM_BYTES..text.len()).any(|end| {
+                WORD_SUFFIXES.contains(&text[end..]) && PLACEHOLDER_STEMS.contains(&text[..end])
+            })
+    };
+    word.len() <= MAX_WORD_BYTES
+        && (is_inflected_stem(word)
+            || (1..word.len()).any(|end| {
+                let (first, second) = word.split_at(end);
+                (WORD_PREFIXES.contains(first) || PLACEHOLDER_STEMS.contains(first))
+                    && is_inflected_stem(second)
+            }))
+}
+
+fn has_word_ending(word: &[u8]) -> bool {
+    word.len() >= MIN_UNLISTED_WORD_BYTES
+        && ends_with_any(&word.to_ascii_lowercase(), &WORD_ENDINGS)
+}
+
+/// About a tenth of the random strings of 8 letters pass this test, and most English words do.
 fn is_pronounceable(word: &[u8]) -> bool {
     let is_vowel = |byte: &u8| b"aeiouy".contains(&byte.to_ascii_lowercase());
     let is_one_case =

@@ -8,12 +8,43 @@ pub static NULL_VALUES: WordTable<()> = WordTable::new(&[(
     "null nil <nil> (null) none <none> undefined unknown n/a na false ignored_trace",
 )]);
 
-/// Placeholders and their parts that the test for a pronounceable word does not recognise.
+/// Parts of placeholders that count only as whole words.
 pub static PLACEHOLDER_WORDS: WordTable<()> = WordTable::new(&[(
     (),
-    "no not non nan off sys app api cli web job jobs bg ctx id req request requests reqid requestid queue context
-     system sync async startup background healthcheck health bootstrap empty init initialization tbd n a x xxx",
+    "no not non nan off bg id tbd n a x xxx reqid is in of to my db ui yet",
 )]);
+
+/// What loggers write in place of an ID: that there is none, or which part of the program runs outside a request.
+pub static PLACEHOLDER_STEMS: WordTable<()> = WordTable::new(&[(
+    (),
+    "absent anon anonymous applicable assign available blank changeme default define disable dummy empty error
+     example fail fake fallback false foo bar generate generic ignore initial invalid known miss mock nobody none
+     nothing null omit other pending placeholder present provide random redact require sample set skip specified
+     string stub temp test todo true unique valid value void zero
+
+     context correlation ctx guid header parent req request root session span trace tracing track transaction uuid
+
+     admin agent api app application async audit auto automatic back background backend base batch beat boot bootstrap
+     broker cache call callback celery check clean cleanup cli client cluster command common config console consume
+     core cron daemon data database debug demo deploy dev direct event exec external front frontend gateway global
+     grpc handle health healthz heart host http idle index info init initialization initialize inner internal job
+     kafka kernel launch listen live livez load local log loop main maintenance manual master message metric migrate
+     monitor node offline ping poll pool probe process prod produce proxy purge queue rake ready readyz refresh
+     reload retry run runtime schedule script seed self server service setup shared shell shutdown sidekiq stage
+     start startup static status stop sweep sync sys system task thread tick time timeout trigger update user
+     warm warmup watch watchdog web webhook work",
+)]);
+
+/// What can precede and follow a word of [`PLACEHOLDER_STEMS`].
+pub static WORD_PREFIXES: WordTable<()> = WordTable::new(&[((), "no non not un pre post")]);
+pub static WORD_SUFFIXES: WordTable<()> =
+    WordTable::new(&[((), "s d r rs ed er ers or ing ner ted id")]);
+
+/// Endings of long English words that the tables lack, such as `reconciler`.
+pub const WORD_ENDINGS: [&str; 22] = [
+    "tion", "sion", "ment", "ness", "ance", "ence", "able", "less", "ing", "ted", "ned", "led",
+    "ied", "ler", "ter", "tor", "ker", "her", "der", "zer", "per", "ery",
+];
 
 /// What precedes the number of a counter, as in Fastify's `req-1`.
 pub static COUNTER_PREFIXES: WordTable<()> = WordTable::new(&[(

@@ -30,8 +30,20 @@ pub const TRACEBACK: &str = "Traceback (most recent call last):";
 /// In the prefix of a traceback's lines, OpenStack leaves out or changes the columns from this one on.
 pub const TRACEBACK_CONTEXT_COLUMN: &str = "[instance";
 
-/// What follows the indentation of a stack frame of Java, Node, .NET and Python.
-pub const FRAME_PREFIXES: [&str; 3] = ["at ", "File \"", "... "];
+/// What follows the indentation of a stack frame of Java, Node and .NET.
+pub const CALL_PREFIX: &str = "at ";
+
+/// What follows the indentation of a stack frame of those and Python.
+pub const FRAME_PREFIXES: [&str; 3] = [CALL_PREFIX, "File \"", "... "];
+
+/// What precedes the line number that ends a frame of .NET.
+pub const LINE_NUMBER_LABEL: &str = ":line ";
+
+/// The line before PHP's frames, which have the form `#0 file(3): call()`, or `1. call() file:3` with Xdebug.
+pub const NUMBERED_TRACE_START: &str = "Stack trace:";
+
+/// Indented lines of a stack trace that are no frames: those of Java, PHP and .NET.
+pub const TRACE_REMARKS: [&str; 3] = ["Suppressed: ", "thrown in ", "--- End of "];
 
 /// A Python frame with its indentation.
 pub const TRACEBACK_FRAME: &str = "  File \"";
@@ -44,7 +56,7 @@ pub const TRACE_STARTS: [&str; 5] = [
     CAUSE_PREFIX,
     "goroutine ",
     "stack backtrace:",
-    "Stack trace:",
+    NUMBERED_TRACE_START,
     TRACEBACK,
 ];
 

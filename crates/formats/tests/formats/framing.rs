@@ -403,3 +403,81 @@ fn a_nul_before_the_newline_is_no_part_of_the_last_value() {
         TRACE
     );
 }
+
+/// Gives each line of `payloads` the header that `format_header` returns for its index.
+fn repeat_header(payloads: &str, format_header: impl Fn(usize) -> String) -> String {
+    let lines = payloads.lines().enumerate();
+    Vec::from_iter(lines.map(|(index, line)| format_header(index) + line)).join("\n")
+}
+
+#[test]
+fn a_stack_trace_that_repeats_the_header_is_one_event() {
+    let headers = [
+        "2024-03-05 10:00:00,99# ERROR [stderr] (default task-1) ",
+        "10:00:0#,000 ERROR [stderr] (default task-1) ",
+        "[05-Mar-2024 10:00:0# UTC] ",
+        "[Tue Mar 05 10:00:00.12345# 2024] [php:error] [pid 7] [client 10.0.0.1:5] ",
+        "2024-03-05T10:00:0#: ",
+        "Mar  5 10:00:0# web1 shop[7]: ",
+        "shop-1  | ",
+    ];
+    let stack_traces = [
+        "java.lang.IllegalStateException: closed\n\tat deployment.a.war//a.B.<init>(B.java:7)\n\
+         \tSuppressed: a.Fault\n\t\tat a.B.d(Native Method)\nCaused by: a.Fault: rejected\n\t... 3 more",
+        "TypeError: closed\n    at /app/a.js:1:2\n    at async Promise.all (index 0)",
+        "System.IO.IOException: closed\n   at Shop.Cart.Save(Int32 id) in /src/Cart.cs:line 7\n   at Shop.Main()",
+        "PHP Warning:  Undefined variable $a in /a.php on line 3\nPHP Stack trace:\n\
+         PHP   1. {main}() /a.php:0\nPHP  10. save($id = 7) /a.php:9",
+        "PHP Fatal error:  Uncaught Error in /a.php:3\nStack trace:\n#0 /a.php(9): save()\n#1 {main}\n  thrown in /a.php on line 3",
+    ];
+    for (header, stack_trace) in headers
+        .iter()
+        .flat_map(|header| stack_traces.map(|trace| (header, trace)))
+    {
+        // In syslog, a Java exception also continues the process's previous line.
+        if header.starts_with("Mar") && stack_trace.starts_with("java") {
+            continue;
+        }
+        let format_header = |index: usize| header.replace('#', &index.to_string());
+        let record = repeat_header(stack_trace, format_header);
+        let next = repeat_header("1. step (of 3)", format_header);
+        let other = repeat_header("started", format_header);
+        check_events(&[&other, &record, &record, &other, &next]);
+        let output = format!("{other}\n{record}\n{record}\n{other}\n");
+        for log in [wrap_in_docker(&output), wrap_in_cri(&output)] {
+            assert_eq!(read(&log).len(), 4, "{log}");
+        }
+    }
+    let relayed = "NOTICE: PHP message: PHP Fatal error:  Uncaught Error\"\nStack trace:\"\n#0 {main}\"\n  thrown in /a.php\"";
+    check_events(&[&repeat_header(relayed, |_| {
+        "[05-Mar-2024 10:00:00] WARNING: [pool www] child 12 said into stderr: \"".to_owned()
+    })]);
+}
+
+#[test]
+fn a_repeated_header_alone_joins_no_lines() {
+    check_events(&[
+        "2024-03-05 10:00:00,000 ERROR [stderr] (task-1) java.io.IOException: closed",
+        "2024-03-05 10:00:00,000 ERROR [stderr] (task-2) \tat a.B.c(B.java:7)",
+        "2024-03-05 10:00:00,000 INFO  started",
+        "2024-03-05 10:00:00,000 INFO  at noon (or later)",
+        "2024-03-05 10:00:00,000 INFO  at 12:00:00",
+        "2024-03-05 10:00:00,000 WARN  Failed at a.B.c(B.java:7)",
+        "2024-03-05 10:00:00,000 WARN  Failed at a.B.c(B.java:7)",
+        "2024-03-05 10:00:00,000 WARN  Failed. Stack trace:",
+        "2024-03-05 10:00:00,000 WARN  Failed. Stack trace:",
+    ]);
+}
+
+#[test]
+fn database_details_continue_a_line_without_a_timestamp() {
+    for prefix in ["", "[7] ", "shop@orders "] {
+        let record = format!(
+            "{prefix}ERROR:  deadlock\n{prefix}DETAIL:  Process 7 waits\n\tProcess 8 waits\n{prefix}HINT:  See the log\n{prefix}STATEMENT:  UPDATE a"
+        );
+        let other = format!("{prefix}LOG:  checkpoint starting");
+        check_events(&[&other, &record, &record, &other, &other]);
+        let output = format!("{other}\n{record}\n{other}\n");
+        assert_eq!(read(wrap_in_docker(&output)).len(), 3, "{output}");
+    }
+}

@@ -96,3 +96,48 @@ fn the_seed_changes_the_fingerprint() {
         fingerprint_trace_id(2, b"abc1")
     );
 }
+
+#[test]
+fn random_letters_are_ids_and_words_are_not() {
+    let is_id = |value: &str| {
+        let event = crate::support::read_one(&format!(r#"{{"request_id":"{value}"}}"#));
+        event.trace_id.is_some()
+    };
+    for word in [
+        "system",
+        "cronjob",
+        "Scheduler",
+        "UNASSIGNED",
+        "notrace",
+        "workers",
+        "reconciler",
+        "mailer-boot",
+        "noRequestId",
+        "missing",
+    ] {
+        assert!(!is_id(word), "{word}");
+    }
+    for id in ["kudoma", "bivetar", "olwesupa", "MUFADE"] {
+        assert!(is_id(id), "{id}");
+    }
+    for length in [5, 6, 8, 12] {
+        let draw_id = |seed: u64| {
+            let draw_letter = |index: u8| {
+                char::from(b'a' + (xxhash_rust::xxh3::xxh3_64_with_seed(&[index], seed) % 26) as u8)
+            };
+            String::from_iter((0..length).map(draw_letter))
+        };
+        let log = String::from_iter(
+            (0..5000).map(|seed| format!("{{\"request_id\":\"{}\"}}\n", draw_id(seed))),
+        );
+        let events = crate::support::read(log);
+        let lost_count = events
+            .iter()
+            .filter(|event| event.trace_id.is_none())
+            .count();
+        assert!(
+            lost_count < 5,
+            "{lost_count} of 5000 IDs of {length} letters"
+        );
+    }
+}

@@ -1,0 +1,125 @@
+//! Stack traces of Java, Node, .NET and PHP whose every line repeats the logger's header, with a new timestamp.
+
+use crate::scan::{find_sequence, is_blank, skip_alphanumeric, skip_while};
+use crate::structured::logfmt;
+use crate::tables::layouts::CONTROL_ESCAPES;
+use crate::tables::records::{
+    CALL_PREFIX, CAUSE_PREFIX, FRAME_PREFIXES, LINE_NUMBER_LABEL, NUMBERED_TRACE_START,
+    TRACE_REMARKS,
+};
+use crate::tables::starts_with_any;
+use crate::text::header::{Header, HeaderRules};
+
+/// A cheap test of whether `line` ends as the first line of such a stack trace does. In a Docker record, `line` still
+/// has its escapes.
+#[inline]
+pub fn may_open(line: &[u8]) -> bool {
+    let line = match line {
+        [text @ .., b'\\', b'r', b'\\', b'n'] | [text @ .., b'\\', b'n'] | [text @ .., b'\r'] => {
+            text
+        }
+        text => text,
+    };
+    match line {
+        [.., b')'] | [.., b':'] | [.., b':', b'"'] | [.., b':', b'\\', b'"'] => true,
+        [.., b'0'..=b'9'] => {
+            let text = strip_number(line);
+            text.ends_with(LINE_NUMBER_LABEL.as_bytes()) || text.ends_with(b":")
+        }
+        _ => false,
+    }
+}
+
+/// A test of the whole of `line` that is true whenever [`RepeatedHeader::open`] accepts it.
+#[inline(never)]
+pub fn has_marker(line: &[u8]) -> bool {
+    find_sequence(line, *b"at ").is_some() || find_sequence(line, *b"trace:").is_some()
+}
+
+/// The header that the lines of one stack trace share.
+pub struct RepeatedHeader {
+    length: usize,
+}
+
+impl RepeatedHeader {
+    /// Returns the header if `line` has that of `head`, and then a stack frame or the start of a numbered trace.
+    pub fn open(head: &[u8], line: &[u8], rules: HeaderRules) -> Option<RepeatedHeader> {
+        let has_frame_at = |start: usize| {
+            let payload = &line[start..];
+            let indent = measure_indent(payload);
+            (indent > 1 || payload.starts_with(b"\t")) && is_call(&payload[indent..])
+        };
+        let has_trace_start_at = |start: usize| {
+            let marker = NUMBERED_TRACE_START.as_bytes();
+            matches!(
+                line[start..].strip_prefix(marker),
+                Some([] | [b'"' | b',', ..])
+            ) && matches!(line[start - 1], b' ' | b'"')
+                && !head[start..].starts_with(marker)
+        };
+        let start = (1..line.len().min(head.len() + 1)).find(|&start| match line[start] {
+            b' ' | b'\t' | b'#' => has_frame_at(start),
+            byte => byte == NUMBERED_TRACE_START.as_bytes()[0] && has_trace_start_at(start),
+        })?;
+        let header = RepeatedHeader { length: start };
+        let is_structured = line.starts_with(b"{") || logfmt::find_first_key(line).is_some();
+        (!is_structured && header.is_shared(head, line, rules)).then_some(header)
+    }
+
+    /// Whether `line` has the header of `head`, and then a further line of the stack trace.
+    pub fn is_continued_by(&self, head: &[u8], line: &[u8], rules: HeaderRules) -> bool {
+        let Some(payload) = line.get(self.length..) else {
+            return false;
+        };
+        let indent = measure_indent(payload);
+        let text = &payload[indent..];
+        let follows_number = |start: usize, separator: &[u8]| {
+            let end = skip_while(text, start, |byte| byte.is_ascii_digit());
+            end > start && text[end..].starts_with(separator)
+        };
+        let is_indented = indent > 1 || payload.starts_with(b"\t");
+        let is_trace_line = text.starts_with(CAUSE_PREFIX.as_bytes())
+            || text.starts_with(b"#") && follows_number(1, b" ")
+            || indent > 0 && follows_number(0, b". ") && text.contains(&b'(')
+            || is_indented
+                && (starts_with_any(text, &FRAME_PREFIXES)
+                    || starts_with_any(text, &TRACE_REMARKS));
+        is_trace_line && self.is_shared(head, line, rules)
+    }
+
+    /// Whether the headers of `head` and `line` differ only in their timestamps.
+    fn is_shared(&self, head: &[u8], line: &[u8], rules: HeaderRules) -> bool {
+        let time_range = Header::parse_time(line, rules).map_or(0..0, |(_, range)| range);
+        (0..self.length).all(|index| head[index] == line[index] || time_range.contains(&index))
+    }
+}
+
+/// The length of the blanks that `payload` starts with, including a tab that syslog has escaped.
+fn measure_indent(payload: &[u8]) -> usize {
+    let indent = skip_while(payload, 0, is_blank);
+    let escape = CONTROL_ESCAPES[0].as_bytes();
+    if payload[indent..].starts_with(escape) {
+        skip_while(payload, indent + escape.len(), is_blank)
+    } else {
+        indent
+    }
+}
+
+/// Whether `text` has the form `at a.B.c(…)`, or `at … file:1:2` with or without parentheses.
+fn is_call(text: &[u8]) -> bool {
+    let Some(call) = text.strip_prefix(CALL_PREFIX.as_bytes()) else {
+        return false;
+    };
+    let (name, arguments) = call.split_at(skip_alphanumeric(call, 0, *b".$_/<>@`+-"));
+    let location = call.strip_suffix(b")").unwrap_or(call);
+    let file = (0..2).try_fold(location, |rest, _| strip_number(rest).strip_suffix(b":"));
+    name.contains(&b'.') && arguments.starts_with(b"(")
+        || file.is_some_and(|file| file.last().is_some_and(u8::is_ascii_alphabetic))
+}
+
+/// `text` without the digits that it ends with.
+#[inline]
+fn strip_number(text: &[u8]) -> &[u8] {
+    let last = text.iter().rposition(|byte| !byte.is_ascii_digit());
+    &text[..last.map_or(0, |index| index + 1)]
+}
