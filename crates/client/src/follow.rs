@@ -71,16 +71,7 @@ fn select_worse(earlier: Summary, later: Summary) -> Summary {
 }
 
 fn select_lines(records: Vec<Record>) -> Vec<Line> {
-    records
-        .into_iter()
-        .filter_map(|record| {
-            if let Record::Line(line) = record {
-                Some(line)
-            } else {
-                None
-            }
-        })
-        .collect()
+    records.into_iter().filter_map(Record::into_line).collect()
 }
 
 /// The nodes that did not answer in full. A node that only has files that it cannot read is not among them.

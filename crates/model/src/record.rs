@@ -32,6 +32,29 @@ pub enum Record {
     Summary(Box<Summary>),
 }
 
+impl Record {
+    pub fn as_line(&self) -> Option<&Line> {
+        match self {
+            Record::Line(line) => Some(line),
+            _ => None,
+        }
+    }
+
+    pub fn into_line(self) -> Option<Line> {
+        match self {
+            Record::Line(line) => Some(line),
+            _ => None,
+        }
+    }
+
+    pub fn as_trace(&self) -> Option<&Trace> {
+        match self {
+            Record::Trace(trace) => Some(trace),
+            _ => None,
+        }
+    }
+}
+
 /// An event's identity on its node. It survives rotation, compression and an index rebuild.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EventId {

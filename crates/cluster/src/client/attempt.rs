@@ -16,6 +16,10 @@ pub(super) enum Event {
     Connected,
     Progress(Progress),
     Lost(Losses),
+    /// See [`ToClient::PrecedingMatches`].
+    PrecedingMatches(Vec<[u8; 8]>),
+    /// A part of a large message, or a frame.
+    Part,
     Records(Vec<Record>),
     Timelines(Box<TimelinePage>, Vec<Frame>),
     /// The coordinator does not accept the query.
@@ -84,18 +88,21 @@ pub(super) fn start_attempt(
 }
 
 impl Connection {
-    /// `None` is any other sign of life.
+    /// `None` is a heartbeat.
     async fn receive_event(&mut self) -> Result<Option<Event>, WireError> {
         if let Some(hello) = self.hello.take() {
             self.wire.writer.send(&hello).await?;
         }
         let Some(message) = self.receive_part().await? else {
-            return Ok(None);
+            return Ok(Some(Event::Part));
         };
         let inventory = self.client.inventory.as_ref();
         match message {
             ToClient::Progress(progress) => return Ok(Some(Event::Progress(progress))),
             ToClient::Lost(losses) => return Ok(Some(Event::Lost(losses))),
+            ToClient::PrecedingMatches(matches) => {
+                return Ok(Some(Event::PrecedingMatches(matches)));
+            }
             ToClient::Records(records) => return Ok(Some(Event::Records(records))),
             ToClient::Timelines(page) => {
                 return Ok(Some(Event::Timelines(
@@ -122,9 +129,9 @@ impl Connection {
                     .send(&FromClient::Inventory(signed.into()))
                     .await?;
             }
-            ToClient::Heartbeat => {}
+            ToClient::Heartbeat => return Ok(None),
         }
-        Ok(None)
+        Ok(Some(Event::Part))
     }
 
     async fn receive_part(&mut self) -> Result<Option<ToClient>, WireError> {

@@ -34,6 +34,9 @@ const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A later attempt gets the rest of the timeout, but at least this.
 const MIN_RETRY_TIMEOUT: Micros = SECOND;
 const MAX_REJECTIONS: usize = 3;
+/// After the query's timeout, the client fails once this many polls have been answered without a part of the result.
+/// That takes about 20 s. A count stands still while the client is suspended or its output is blocked.
+const MAX_OVERDUE_HEARTBEATS: u32 = 200;
 
 type BatchSender = mpsc::Sender<Result<Vec<Record>, ClientError>>;
 
@@ -50,6 +53,7 @@ pub(super) struct Failover {
     /// Each coordinator gets a second try, since a pooled connection may be stale.
     failed_coordinators: HashSet<usize>,
     rejection_count: usize,
+    overdue_heartbeat_count: u32,
     last_error: Option<String>,
     delivery: Delivery,
 }
@@ -85,6 +89,7 @@ impl Failover {
             dial_count,
             failed_coordinators: HashSet::new(),
             rejection_count: 0,
+            overdue_heartbeat_count: 0,
             last_error: None,
         }
     }
@@ -97,6 +102,7 @@ impl Failover {
             let (index, event) = match self.race.receive_signal().await {
                 (_, Some(Signal::Silence(_))) => continue,
                 (index, Some(Signal::Heartbeat)) => {
+                    self.count_heartbeat(index)?;
                     self.accept_sign_of_life(index);
                     continue;
                 }
@@ -119,7 +125,16 @@ impl Failover {
         event: Event,
         statement: &Arc<Statement>,
     ) -> Result<Vec<Record>, ClientError> {
+        if let Event::Part | Event::Records(_) | Event::Timelines(..) = event {
+            self.overdue_heartbeat_count = 0;
+        }
         match event {
+            Event::Part => _ = self.accept_sign_of_life(index),
+            Event::PrecedingMatches(matches) => {
+                let index = self.accept_sign_of_life(index);
+                let held = &mut self.race.attempts[index].key.held;
+                self.delivery.check_preceding_matches(matches, held);
+            }
             Event::Connected => self.accept_connection(index),
             Event::Rejected(cause) => {
                 self.rejection_count += 1;
@@ -135,28 +150,40 @@ impl Failover {
                 let index = self.accept_sign_of_life(index);
                 self.race.attempts[index].key.held.lost = losses;
             }
-            Event::Records(records) => return Ok(self.accept_records(index, records)),
+            Event::Records(records) => {
+                let accept = |delivery: &mut Delivery, request: &Request, held: &mut Held| {
+                    delivery.accept_records(request, records, held)
+                };
+                return Ok(self.deliver_records(index, accept));
+            }
             Event::Timelines(page, frames) => {
-                match build_traces(
-                    &*self.client.runtime,
-                    &self.request,
-                    statement.clone(),
-                    *page,
-                    frames,
-                )
-                .await
-                {
+                let runtime = &*self.client.runtime;
+                match build_traces(runtime, &self.request, statement.clone(), *page, frames).await {
                     Ok(traces) => {
-                        return Ok(self.accept_records(
-                            index,
-                            traces.into_iter().map(Record::Trace).collect(),
-                        ));
+                        let accept =
+                            |delivery: &mut Delivery, request: &Request, held: &mut Held| {
+                                delivery.accept_traces(request, traces, held)
+                            };
+                        return Ok(self.deliver_records(index, accept));
                     }
                     Err(cause) => self.remove_failed_attempt(index, &cause),
                 }
             }
         }
         Ok(Vec::new())
+    }
+
+    /// Fails if coordinators answer polls long after the query should have ended. An export has no deadline.
+    fn count_heartbeat(&mut self, index: usize) -> Result<(), ClientError> {
+        let options = &self.request.options;
+        let is_overdue = self.interrupt.is_cancelled()
+            || (options.limit.is_some() && self.started.elapsed() > to_duration(options.timeout));
+        self.overdue_heartbeat_count += u32::from(is_overdue);
+        if self.overdue_heartbeat_count < MAX_OVERDUE_HEARTBEATS {
+            return Ok(());
+        }
+        let cause = "the coordinator answers polls, but does not end the query";
+        Err(ClientError(self.describe_error(index, cause)))
     }
 
     /// Starts another attempt if all running ones are silent.
@@ -166,7 +193,6 @@ impl Failover {
             && let Some(coordinator_index) = self.candidates.pop_front()
         {
             self.dial_count = self.dial_count.saturating_sub(1);
-            self.delivery.is_resumed |= self.delivery.resume.is_some();
             let signals = start_attempt(
                 self.client.clone(),
                 coordinator_index,
@@ -316,15 +342,18 @@ impl Failover {
         index
     }
 
-    fn accept_records(&mut self, index: usize, records: Vec<Record>) -> Vec<Record> {
+    /// Lets only the attempt at `index` continue, and returns the records that `accept` releases.
+    fn deliver_records(
+        &mut self,
+        index: usize,
+        accept: impl FnOnce(&mut Delivery, &Request, &mut Held) -> Vec<Record>,
+    ) -> Vec<Record> {
         let index = self.accept_sign_of_life(index);
         let ended = self.race.end_other_attempts(index);
         self.candidates
             .extend(ended.iter().map(|attempt| attempt.coordinator_index));
         let attempt = &mut self.race.attempts[0].key;
-        let records = self
-            .delivery
-            .accept_records(&self.request, records, &mut attempt.held);
+        let records = accept(&mut self.delivery, &self.request, &mut attempt.held);
         if !records.is_empty() {
             self.failed_coordinators.remove(&attempt.coordinator_index);
         }

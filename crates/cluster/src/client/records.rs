@@ -3,11 +3,10 @@
 use super::summary::{TimelineNotes, amend_summary};
 use crate::protocol::{Cursor, Losses, Resume};
 use crate::statement::has_revisions;
-use insitu_model::record::{Record, Status, Summary};
+use insitu_model::record::{Record, Status, Summary, Trace};
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use std::collections::HashSet;
-use std::hash::{BuildHasher, RandomState};
 
 /// What the user has so far.
 pub(super) struct Delivery {
@@ -15,12 +14,9 @@ pub(super) struct Delivery {
     started: Micros,
     /// `None` until the user has a record that no later revision replaces.
     pub resume: Option<Resume>,
-    /// A coordinator has been asked to resume.
-    pub is_resumed: bool,
-    /// The hashes of the returned trace IDs. Without a lost node's events, a trace's match time can move back into a
-    /// later page.
+    /// The fingerprints of the returned traces. Without a lost node's events, a trace's match time can move back into
+    /// a later page.
     returned_traces: HashSet<u64>,
-    hasher: RandomState,
     notes: TimelineNotes,
     revision_count: u32,
 }
@@ -31,6 +27,8 @@ pub(super) struct Held {
     /// The records that no cursor can resume after, which wait for their summary.
     records: Vec<Record>,
     pub lost: Losses,
+    /// The fingerprints of the matches that precede the cursor, and that the user did not have when they were listed.
+    skipped_traces: Vec<u64>,
 }
 
 impl Delivery {
@@ -38,12 +36,33 @@ impl Delivery {
         Delivery {
             started,
             resume: None,
-            is_resumed: false,
             returned_traces: HashSet::new(),
-            hasher: RandomState::new(),
             notes: TimelineNotes::default(),
             revision_count: 0,
         }
+    }
+
+    /// Notes those of the `matches` before the cursor that the user lacks.
+    pub fn check_preceding_matches(&self, matches: Vec<[u8; 8]>, held: &mut Held) {
+        let fingerprints = matches.into_iter().map(u64::from_le_bytes);
+        let skipped =
+            fingerprints.filter(|fingerprint| !self.returned_traces.contains(fingerprint));
+        held.skipped_traces.extend(skipped);
+    }
+
+    /// Like [`Delivery::accept_records`], for one page of `traces` with their fingerprints. Drops those of earlier pages.
+    pub fn accept_traces(
+        &mut self,
+        request: &Request,
+        mut traces: Vec<(u64, Trace)>,
+        held: &mut Held,
+    ) -> Vec<Record> {
+        if !has_revisions(request) {
+            traces.retain(|(fingerprint, _)| !self.returned_traces.contains(fingerprint));
+            (self.returned_traces).extend(traces.iter().map(|(fingerprint, _)| fingerprint));
+        }
+        let records = traces.into_iter().map(|(_, trace)| Record::Trace(trace));
+        self.accept_records(request, records.collect(), held)
     }
 
     /// Returns those of `records` and of the `held` ones that the user gets now.
@@ -60,17 +79,11 @@ impl Delivery {
                 records.splice(..0, std::mem::take(&mut held.records));
                 if let Some((Record::Summary(summary), others)) = records.split_last_mut() {
                     self.notes.add_traces(others);
-                    self.finish_revision(request, summary);
+                    self.finish_revision(request, summary, held);
                 }
                 records
             }
             Some(Record::Line(_) | Record::Trace(_)) if !has_revisions(request) => {
-                records.retain(|record| match record {
-                    Record::Trace(trace) => self
-                        .returned_traces
-                        .insert(self.hasher.hash_one(&trace.trace_id)),
-                    _ => true,
-                });
                 self.notes.add_traces(&records);
                 self.advance_cursor(&records, held);
                 records
@@ -82,14 +95,20 @@ impl Delivery {
         }
     }
 
-    fn finish_revision(&mut self, request: &Request, summary: &mut Summary) {
+    fn finish_revision(&mut self, request: &Request, summary: &mut Summary, held: &Held) {
+        let sent_count = summary.returned;
         self.revision_count += 1;
         summary.revision = self.revision_count;
         if summary.status != Status::Refused {
             std::mem::take(&mut self.notes).amend_summary(summary, request);
         }
         if let Some(resume) = &self.resume {
-            amend_summary(summary, request, resume, self.is_resumed);
+            let is_returned = |fingerprint| self.returned_traces.contains(fingerprint);
+            let has_skipped_trace = !held.skipped_traces.iter().all(is_returned);
+            // The coordinator counts a repeated trace towards the limit.
+            let is_cut_early =
+                request.options.limit == Some(sent_count) && resume.returned_count < sent_count;
+            amend_summary(summary, request, resume, has_skipped_trace || is_cut_early);
         }
     }
 

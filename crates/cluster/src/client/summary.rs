@@ -56,22 +56,23 @@ impl TimelineNotes {
     }
 }
 
-/// `resume` describes the records before `summary`. With `is_resumed`, another coordinator may have sent them.
+/// `resume` describes the records before `summary`. With `lacks_matches`, they lack a trace that the last
+/// coordinator counts among its results.
 pub(super) fn amend_summary(
     summary: &mut Summary,
     request: &Request,
     resume: &Resume,
-    is_resumed: bool,
+    lacks_matches: bool,
 ) {
     if summary.status == Status::Refused {
         return convert_refusal(summary, resume);
     }
     if let Operation::Traces { .. } = request.operation {
         summary.returned = resume.returned_count;
-        if is_resumed && may_lack_matches(summary, request, resume) {
+        if lacks_matches && summary.status != Status::Truncated {
             summary.status = Status::Truncated;
             summary.reason = Some(
-                "the coordinator failed, and the matches may have changed before another took over"
+                "the coordinator failed or lost a node, and the order of the matches changed after the first were returned"
                     .into(),
             );
         }
@@ -94,21 +95,6 @@ fn convert_refusal(summary: &mut Summary, resume: &Resume) {
     }
 }
 
-/// A trace that got a newer event between two coordinators' snapshots may have moved ahead of the cursor. The count
-/// shows that only if it is complete and all matches are due. Otherwise any window that can still get events is flagged.
-fn may_lack_matches(summary: &Summary, request: &Request, resume: &Resume) -> bool {
-    let is_window_open =
-        request.window.until > resume.started.saturating_sub(request.options.settle);
-    let is_limit_reached = Some(summary.returned) == request.options.limit;
-    match summary.status {
-        Status::Complete => {
-            summary.returned < summary.count.total && (is_window_open || !is_limit_reached)
-        }
-        Status::Partial => is_window_open,
-        Status::Truncated | Status::Refused => false,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -118,7 +104,8 @@ mod tests {
     use insitu_model::request::Options;
     use insitu_query::time::{HOUR, Window};
 
-    fn amend(status: Status, total: u64, until: i64) -> Summary {
+    #[test]
+    fn a_refusal_after_the_first_record_is_a_truncation() {
         let operation = Operation::Traces {
             pattern: "{a}".into(),
             aggregate: None,
@@ -129,7 +116,10 @@ mod tests {
         };
         let request = Request {
             operation,
-            window: Window { since: 0, until },
+            window: Window {
+                since: 0,
+                until: HOUR,
+            },
             options,
         };
         let cursor = Cursor::Trace {
@@ -145,13 +135,10 @@ mod tests {
         let mut summary = Summary {
             revision: 1,
             is_final: true,
-            status,
+            status: Status::Refused,
             reason: None,
             retry_after_ms: None,
-            count: Count {
-                total,
-                ..Count::default()
-            },
+            count: Count::default(),
             returned: 0,
             notices: Vec::new(),
             step_counts: Vec::new(),
@@ -165,25 +152,7 @@ mod tests {
             stats: Stats::default(),
             plan: None,
         };
-        amend_summary(&mut summary, &request, &resume, true);
-        summary
-    }
-
-    #[test]
-    fn a_reached_limit_may_hide_a_skipped_trace_only_in_an_open_window() {
-        let cases = [
-            (10, 3 * HOUR, Status::Complete),
-            (11, HOUR, Status::Complete),
-            (11, 3 * HOUR, Status::Truncated),
-        ];
-        for (total, until, expected) in cases {
-            assert_eq!(amend(Status::Complete, total, until).status, expected);
-        }
-    }
-
-    #[test]
-    fn a_refusal_after_the_first_record_is_a_truncation() {
-        let summary = amend(Status::Refused, 0, HOUR);
+        amend_summary(&mut summary, &request, &resume, false);
         assert_eq!((summary.status, summary.returned), (Status::Truncated, 10));
     }
 }

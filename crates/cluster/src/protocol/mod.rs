@@ -163,6 +163,8 @@ pub(crate) enum ToClient {
     NeedInventory,
     /// Like [`ToClient::Error`], if a coordinator of a newer release may accept the query.
     Outdated(String),
+    /// In a resumed query, the fingerprints of matches that are not behind the cursor. The user should have them.
+    PrecedingMatches(Vec<[u8; 8]>),
 }
 tag_enum!(ToClient {
     1: Heartbeat,
@@ -175,6 +177,7 @@ tag_enum!(ToClient {
     8: Inventory(value),
     9: NeedInventory,
     10: Outdated(value),
+    11: PrecedingMatches(value),
 });
 
 /// What a coordinator queues for its client.

@@ -15,6 +15,7 @@ use insitu_query::Micros;
 use insitu_query::ids::IdFields;
 use insitu_query::pattern::Pattern;
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::sync::Arc;
 
 const MAX_THREADS: usize = 4;
@@ -33,14 +34,14 @@ struct TimelineBuilder {
     node_indexes: HashMap<CompactString, NodeIndex>,
 }
 
-/// The records of `page`, one of the result of `request`, in the result's order.
+/// The records of `page`, one of the result of `request`, in the result's order and with their fingerprints.
 pub(crate) async fn build_traces(
     runtime: &dyn Runtime,
     request: &Request,
     statement: Arc<Statement>,
     page: TimelinePage,
     frames: Vec<Frame>,
-) -> Result<Vec<Trace>, WireError> {
+) -> Result<Vec<(u64, Trace)>, WireError> {
     let decode_frames = |frames: Vec<Frame>| {
         let mut lines = Vec::new();
         let result = frames
@@ -93,9 +94,9 @@ pub(crate) async fn build_traces(
     let builder = Arc::new(builder);
     let share_builder = builder.clone();
     let build_share = move |winners: Vec<(Winner, Vec<Line>)>| {
-        let traces = winners
-            .into_iter()
-            .flat_map(|(winner, lines)| share_builder.build_winner(winner, lines));
+        let traces = winners.into_iter().flat_map(|(winner, lines)| {
+            repeat(winner.fingerprint).zip(share_builder.build_winner(winner, lines))
+        });
         traces.collect::<Vec<_>>()
     };
     let mut traces = Vec::from_iter(
@@ -104,7 +105,7 @@ pub(crate) async fn build_traces(
             .into_iter()
             .flatten(),
     );
-    traces.sort_by(|left, right| {
+    traces.sort_by(|(_, left), (_, right)| {
         (right.match_time, &right.trace_id).cmp(&(left.match_time, &left.trace_id))
     });
     if let Some(Cursor::Trace {
@@ -112,7 +113,7 @@ pub(crate) async fn build_traces(
         trace_id,
     }) = &builder.page.cursor
     {
-        traces.retain(|trace| (trace.match_time, &trace.trace_id) < (*match_time, trace_id));
+        traces.retain(|(_, trace)| (trace.match_time, &trace.trace_id) < (*match_time, trace_id));
     }
     traces.truncate(builder.page.max_count as usize);
     Ok(traces)

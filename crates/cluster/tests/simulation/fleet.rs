@@ -368,29 +368,11 @@ pub async fn read_answer(mut response: Response) -> Result<Answer, ClientError> 
 
 impl Answer {
     pub fn list_lines(&self) -> Vec<&Line> {
-        self.records
-            .iter()
-            .filter_map(|record| {
-                if let Record::Line(line) = record {
-                    Some(line)
-                } else {
-                    None
-                }
-            })
-            .collect()
+        self.records.iter().filter_map(Record::as_line).collect()
     }
 
     pub fn list_traces(&self) -> Vec<&Trace> {
-        self.records
-            .iter()
-            .filter_map(|record| {
-                if let Record::Trace(trace) = record {
-                    Some(trace)
-                } else {
-                    None
-                }
-            })
-            .collect()
+        self.records.iter().filter_map(Record::as_trace).collect()
     }
 
     /// The nodes that are missing or partial.

@@ -7,7 +7,7 @@ use crate::store::{COLLISION_DISTANCE, Event, format_trace_id};
 use insitu_cluster::Limits;
 use insitu_model::coverage::NodeStatus;
 use insitu_model::record::{Record, Status};
-use insitu_model::request::Operation;
+use insitu_model::request::{Operation, Request};
 use insitu_query::time::{MILLISECOND, SECOND, Window};
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -46,21 +46,51 @@ fn export_resumes_after_the_last_record_when_coordinators_fail() {
     }
 }
 
+/// Runs `request` on `fleet`, whose coordinator crashes after the first record.
+async fn run_with_coordinator_crash(fleet: &Fleet, request: &Request) -> Answer {
+    let client = fleet.create_client("alice", 0..fleet.nodes.len());
+    let mut response = client.run(request.clone());
+    let first = response.next_record().await.unwrap();
+    fleet.set_fault(0, Fault::Crash, true);
+    let mut answer = read_answer(response).await.unwrap();
+    answer.records.splice(..0, first);
+    answer
+}
+
 #[test]
-fn resumed_traces_of_an_open_window_are_truncated_if_a_node_is_lost() {
+fn resumed_traces_are_truncated_exactly_if_a_match_has_moved_ahead_of_the_cursor() {
+    // Without the errors of the crashed node, traces that are newer than the cursor start to match.
+    let cases = [
+        ("{retry} and not {error}", Status::Truncated),
+        ("{retry}", Status::Partial),
+    ];
+    for (pattern, expected) in cases {
+        for until in [WINDOW.until, i64::MAX] {
+            simulate(async {
+                let fleet = Fleet::start(1, 5, 12_000).await;
+                let mut request = build_traces_request(pattern);
+                request.options.limit = None;
+                request.window.until = until;
+                let answer = run_with_coordinator_crash(&fleet, &request).await;
+                assert_eq!(answer.summary.status, expected, "{pattern}");
+                check_answer(&fleet, &request, &answer);
+            });
+        }
+    }
+}
+
+#[test]
+fn resumed_traces_are_truncated_if_repeated_ones_use_up_the_limit() {
     simulate(async {
-        let (fleet, mut request) = (
-            Fleet::start(1, 5, 3_000).await,
-            build_traces_request("{retry}"),
-        );
-        (request.options.limit, request.window.until) = (None, i64::MAX);
-        let mut response = fleet.create_client("alice", 0..5).run(request);
-        response.next_record().await.unwrap();
-        fleet.set_fault(0, Fault::Crash, true);
-        assert_eq!(
-            read_answer(response).await.unwrap().summary.status,
-            Status::Truncated
-        );
+        let fleet = Fleet::start(1, 5, 12_000).await;
+        let mut request = build_traces_request("{retry}");
+        request.options.limit = Some(5_000);
+        let answer = run_with_coordinator_crash(&fleet, &request).await;
+        let traces = answer.list_traces();
+        let ids = BTreeSet::from_iter(traces.iter().map(|trace| &trace.trace_id));
+        assert_eq!(ids.len(), traces.len());
+        assert!(ids.len() < 5_000 && answer.summary.count.total > 5_000);
+        assert_eq!(answer.summary.status, Status::Truncated);
     });
 }
 

@@ -267,3 +267,27 @@ fn panic_in_the_store_fails_only_that_node() {
         );
     });
 }
+
+#[test]
+fn client_fails_if_its_coordinator_answers_polls_and_never_ends_the_query() {
+    /// `ToClient::Heartbeat` in CBOR.
+    const HEARTBEAT: &[u8] = &[1];
+    simulate(async {
+        let fleet = Fleet::start(1, 1, 10).await;
+        let (listener, mut incoming) = tokio::sync::mpsc::channel(1);
+        fleet.switch.state.lock().listeners.insert(0, listener);
+        let request = build_traces_request(FLAGSHIP);
+        let timeout = Duration::from_micros(request.options.timeout as u64);
+        let started = tokio::time::Instant::now();
+        let response = fleet.create_client("alice", [0]).run(request);
+        let answer_polls = async {
+            let mut channel = incoming.recv().await.unwrap().channel;
+            while let Ok(Some(_)) = channel.receiver.receive().await {
+                channel.sender.send(HEARTBEAT.into()).await.ok();
+            }
+        };
+        let (result, ()) = join(read_answer(response), answer_polls).await;
+        assert!(result.err().unwrap().0.contains("does not end the query"));
+        assert!((timeout..timeout + Duration::from_secs(30)).contains(&started.elapsed()));
+    });
+}

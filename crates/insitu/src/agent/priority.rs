@@ -9,10 +9,12 @@ use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 
 const NETWORK_THREAD_NAME: &str = "network";
 const MAX_NICE: i32 = 19;
+const WORKER_CHECK_PERIOD: Duration = Duration::from_micros(200);
 
 /// Starts the network threads as runtime workers, and lowers the priority of its blocking threads by `limits.nice`.
 pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
@@ -21,7 +23,7 @@ pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
     let network_cores = select_cores(&limits.network_cores)?;
     let nice = (getpriority_process(None)? + i32::from(limits.nice)).min(MAX_NICE);
     let started_count = AtomicUsize::new(0);
-    Builder::new_multi_thread()
+    let runtime = Builder::new_multi_thread()
         .enable_all()
         .worker_threads(network_thread_count)
         // Tokio has one start hook for both kinds of thread, but creates and names all workers first.
@@ -53,7 +55,13 @@ pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
                 tracing::warn!(%error, "cannot set a thread's cores");
             }
         })
-        .build()
+        .build()?;
+    // Workers start as jobs in the queue of the blocking threads. If other jobs were queued before every network
+    // thread has taken its own, a blocking thread could become a worker, at the low priority.
+    while (0..network_thread_count).any(|index| runtime.metrics().worker_park_count(index) == 0) {
+        std::thread::sleep(WORKER_CHECK_PERIOD);
+    }
+    Ok(runtime)
 }
 
 /// Those of `cores` that the agent may use, or `None` if there are none.

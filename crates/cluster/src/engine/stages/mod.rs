@@ -8,6 +8,7 @@ mod line_merger;
 mod lines;
 mod links;
 mod members;
+mod resumption;
 mod selections;
 mod templates;
 mod timelines;

@@ -1,6 +1,7 @@
 //! A pattern query: its join, and the pages of its winners.
 
 use super::aggregates::emit_rows;
+use super::resumption::skip_preceding_matches;
 use super::selections::{Selections, select_again, select_within_budget};
 use super::timelines::{build_matcher, emit_winners};
 use crate::engine::owners::ManifestChanged;
@@ -13,7 +14,6 @@ use crate::operators::join_partition::{
 };
 use crate::operators::read_partition::{ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
-use crate::protocol::Cursor;
 use crate::timelines::Matcher;
 use insitu_join::JoinResult;
 use insitu_model::aggregate::AggregateSpec;
@@ -64,15 +64,11 @@ impl JoinPage {
 pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
     let pattern = pass.session.leaf.statement.get_pattern()?;
     let mut selections = select_within_budget(pass, pattern).await;
-    let max_match_time = match pass.get_cursor() {
-        Some(Cursor::Trace { match_time, .. }) => *match_time,
-        _ => Micros::MAX,
-    };
-    let mut page = join_tuples(pass, &mut selections, max_match_time).await;
+    let mut page = join_tuples(pass, &mut selections, Micros::MAX).await;
     // A node that has left the manifest takes its pairs with it.
     while !(selections.links.sources.iter()).all(|&node| pass.manifest.is_counted(node)) {
         selections = select_again(pass, pattern, selections.key.since).await;
-        page = join_tuples(pass, &mut selections, max_match_time).await;
+        page = join_tuples(pass, &mut selections, Micros::MAX).await;
     }
     // The count and each match's certainty stand for the manifest at this point, whatever the fetch loses.
     let matcher = build_matcher(pass, selections.key.since, None);
@@ -100,13 +96,8 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
     };
     let aggregate_result = std::mem::take(&mut page.result.aggregate);
     let undecided_count = page.result.undecided_count;
-    while emit_winners(
-        pass,
-        &page.result.winners,
-        &matcher,
-        &selections.links.graph,
-    )
-    .await
+    while let winners = skip_preceding_matches(pass, &page.result.winners).await
+        && emit_winners(pass, winners, &matcher, &selections.links.graph).await
         && pass.get_remaining_count() > 0
         && let Some(previous_min) = page.min_match_time
         && pass.may_start_page()
@@ -151,7 +142,13 @@ async fn join_tuples(
             // A comparison samples from all matches, and its limit counts rows.
             limit: match pass.request.options.analysis {
                 Some(_) => max_limit,
-                None => pass.get_remaining_count().min(max_limit),
+                // A resumed query also lists the matches that precede its cursor.
+                None => pass
+                    .request
+                    .options
+                    .limit
+                    .unwrap_or(u64::MAX)
+                    .min(max_limit),
             },
             max_match_time,
         };
