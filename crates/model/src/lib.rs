@@ -17,6 +17,7 @@ pub mod ndjson;
 pub mod problems;
 pub mod record;
 pub mod request;
+pub mod sample;
 pub mod store;
 pub mod timeline;
 pub mod varint;

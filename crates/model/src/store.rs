@@ -66,6 +66,15 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
     );
 
+    /// Like [`Self::read_tuples`], but may leave out those whose ID is not in [`crate::sample::TraceSample::STORED`].
+    fn read_sample_tuples(
+        &self,
+        steps: &[StepScan],
+        emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+    ) {
+        self.read_tuples(steps, None, emit);
+    }
+
     /// Emits the events in `window` of the traces with these fingerprints, each with its fingerprint, in
     /// batches and in any order. [`Line::steps`] is set from `steps`.
     fn read_traces(

@@ -21,6 +21,7 @@ mod projector;
 mod pruning;
 mod read_causes;
 mod report;
+mod sample;
 mod scan;
 mod search;
 mod select;
@@ -141,6 +142,18 @@ impl Snapshot for NodeSnapshot {
             ..FactSpec::default()
         };
         self.read_fact_tuples(steps, &spec, &|_| true, emit);
+    }
+
+    fn read_sample_tuples(
+        &self,
+        steps: &[StepScan],
+        emit: &(dyn Fn(&TupleRun) -> ControlFlow<()> + Sync),
+    ) {
+        let projection = Projection {
+            is_sampled: self.get_fields().ids.is_default(),
+            ..Projection::default()
+        };
+        self.select_tuples(steps, projection, &TupleSink { emit });
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {

@@ -1,14 +1,20 @@
 //! Postings list the blocks that have a shape, and how often. The rows of a rare message are also stored in a
-//! list of their own, so that a query for it reads a few contiguous bytes and not every block.
+//! list of their own, so that a query for it reads a few contiguous bytes and not every block. One more list
+//! has the rows of the traces in [`TraceSample::STORED`].
 
 use super::block::{Block, Rows};
 use super::codec::{Decoder, Result, ensure};
-use super::dictionary::{Dictionary, Shape};
+use super::dictionary::{Attributes, Dictionary, Shape};
 use super::section::{Section, SectionWriter};
 use super::stored_rows::{encode_details, encode_keys};
+use insitu_model::sample::TraceSample;
 use insitu_model::varint::write_varint;
+use insitu_query::ids::IdKinds;
 use serde::{Deserialize, Serialize};
 use std::io::Write;
+
+/// A block has more sampled rows only if a sampled trace is most of its log, which would then be stored twice.
+const MAX_SAMPLED_ROWS: usize = 1 << 10;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct StoredList<T> {
@@ -21,6 +27,7 @@ pub struct StoredList<T> {
 pub struct ListSections {
     /// By shape.
     pub postings: Vec<Section>,
+    /// The last one is the sample. An entry without rows in it stands for a block that it does not cover.
     pub stored: Vec<StoredList<Section>>,
 }
 
@@ -49,6 +56,38 @@ impl List {
     }
 }
 
+impl StoredList<List> {
+    /// Adds one block's entry, with its `selected` rows.
+    fn add_rows(
+        &mut self,
+        (block_index, block, rows, shapes): (u32, &Block, &Rows, &[Shape]),
+        selected: &[usize],
+        ranks: impl Iterator<Item = u64> + Clone,
+        buffer: &mut Vec<u8>,
+    ) {
+        self.keys.add_payload(block_index, buffer, |bytes| {
+            encode_keys(selected, ranks, block, rows, bytes)
+        });
+        self.details.add_payload(block_index, buffer, |bytes| {
+            encode_details(selected, block, rows, shapes, bytes)
+        });
+    }
+}
+
+/// The rows of the sample's entry for `block`, or `None` if it needs none. A row has only its event's first trace, so
+/// the sample does not cover a block with events of several.
+fn select_sampled_rows(block: &Block, rows: &Rows, shapes: &[Shape]) -> Option<Vec<usize>> {
+    let is_sampled = |&row: &usize| {
+        TraceSample::STORED.contains(rows.get_fingerprint(row))
+            && (shapes[rows.shapes[row] as usize].attributes).has(Attributes::HAS_FINGERPRINT)
+    };
+    let selected = Vec::from_iter((0..rows.shapes.len()).filter(is_sampled));
+    if selected.len() > MAX_SAMPLED_ROWS || block.times.ids.has_any(IdKinds::SEVERAL_TRACES) {
+        return Some(Vec::new());
+    }
+    (!selected.is_empty()).then_some(selected)
+}
+
 pub struct PostingsWriter {
     /// By shape.
     postings: Vec<List>,
@@ -63,7 +102,7 @@ impl PostingsWriter {
     pub fn new(dictionary: &Dictionary) -> PostingsWriter {
         PostingsWriter {
             postings: vec![List::default(); dictionary.shapes.len()],
-            stored_lists: vec![StoredList::default(); dictionary.stored_list_count as usize],
+            stored_lists: vec![StoredList::default(); dictionary.stored_list_count as usize + 1],
             row_counts: vec![0; dictionary.shapes.len()],
             stored_rows: Vec::new(),
             buffer: Vec::new(),
@@ -89,19 +128,25 @@ impl PostingsWriter {
         self.stored_rows.sort_unstable();
         for group in self.stored_rows.chunk_by(|left, right| left.0 == right.0) {
             let selected: Vec<usize> = group.iter().map(|&(_, _, row)| row).collect();
-            let StoredList { keys, details } = &mut self.stored_lists[group[0].0 as usize];
-            keys.add_payload(block_index, &mut self.buffer, |bytes| {
-                encode_keys(
-                    &selected,
-                    group.iter().map(|&(_, rank, _)| rank),
-                    block,
-                    rows,
-                    bytes,
-                )
-            });
-            details.add_payload(block_index, &mut self.buffer, |bytes| {
-                encode_details(&selected, block, rows, shapes, bytes)
-            });
+            let ranks = group.iter().map(|&(_, rank, _)| rank);
+            let list = &mut self.stored_lists[group[0].0 as usize];
+            list.add_rows(
+                (block_index, block, rows, shapes),
+                &selected,
+                ranks,
+                &mut self.buffer,
+            );
+        }
+        if let Some(selected) = select_sampled_rows(block, rows, shapes)
+            && let Some(list) = self.stored_lists.last_mut()
+        {
+            let ranks = selected.iter().map(|_| 0);
+            list.add_rows(
+                (block_index, block, rows, shapes),
+                &selected,
+                ranks,
+                &mut self.buffer,
+            );
         }
     }
 

@@ -126,10 +126,12 @@ impl<'a> SegmentPlan<'a> {
         for (index, task) in plan.tasks.iter().enumerate() {
             task_indexes[task.block] = index as u32;
         }
-        let list_ids = plan.add_postings(&task_indexes, work)?;
-        sink.expect_matches(plan.counts.iter().sum());
-        plan.apply_demand(sink);
-        plan.add_stored_rows(&list_ids, &task_indexes, work)?;
+        if !plan.add_sampled_rows(&task_indexes, work)? {
+            let list_ids = plan.add_postings(&task_indexes, work)?;
+            sink.expect_matches(plan.counts.iter().sum());
+            plan.apply_demand(sink);
+            plan.add_stored_rows(&list_ids, &task_indexes, work)?;
+        }
         plan.group_tasks(sink);
         Ok(Some(plan))
     }

@@ -55,6 +55,8 @@ pub struct Projection<'a> {
     pub facts: Option<&'a FactSpec>,
     /// A tuple that it rejects need not be read from the log for its values.
     pub is_needed: Option<&'a (dyn Fn(&Tuple) -> bool + Sync)>,
+    /// Only the tuples of the stored sample are needed. The sink's demand must be [`Demand::Matches`].
+    pub is_sampled: bool,
 }
 
 /// Not a byte of valid UTF-8.

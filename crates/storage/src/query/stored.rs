@@ -16,12 +16,12 @@ use std::ops::Range;
 pub struct StoredEntries {
     /// The index of a task, and the position in `bytes` of one list's entry for its block. By task, and then by
     /// list.
-    positions: Vec<(u32, usize)>,
+    pub positions: Vec<(u32, usize)>,
     bytes: Vec<u8>,
 }
 
 impl StoredEntries {
-    fn list_entries(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
+    pub fn list_entries(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
         self.positions[range]
             .iter()
             .map(|&(_, position)| &self.bytes[position..])
@@ -69,7 +69,17 @@ impl SegmentPlan<'_> {
             }
             return Ok(());
         }
-        self.stored.details = self.read_entries(&details, task_indexes, work)?;
+        self.add_details(&details, task_indexes, work)
+    }
+
+    /// Reads the details of the lists whose keys the plan has.
+    pub(super) fn add_details(
+        &mut self,
+        sections: &[Section],
+        task_indexes: &[u32],
+        work: &Work,
+    ) -> Result<()> {
+        self.stored.details = self.read_entries(sections, task_indexes, work)?;
         let StoredList { keys, details } = &mut self.stored;
         details.positions.sort_by_key(|entry| entry.0);
         let [key_tasks, detail_tasks] =
@@ -89,7 +99,7 @@ impl SegmentPlan<'_> {
             .sum()
     }
 
-    fn read_entries(
+    pub(super) fn read_entries(
         &self,
         sections: &[Section],
         task_indexes: &[u32],

@@ -11,6 +11,7 @@ mod live_tail;
 mod long_lines;
 mod pruning;
 mod random;
+mod sample;
 mod shared_directories;
 mod support;
 mod unindexed;
