@@ -24,12 +24,12 @@ pub mod words;
 
 use block::Block;
 use codec::Result;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use insitu_model::store::Work;
 use parking_lot::Mutex;
 use segment::{Extent, Segment};
 use shape_table::{ShapeHead, ShapeTable};
-use std::any::{Any, TypeId};
+use std::any::Any;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Instant;
@@ -128,21 +128,9 @@ impl Index {
 
     pub fn publish(&self, segments: Vec<Arc<Segment>>) {
         let set = Arc::new(SegmentSet::new(segments));
-        let previous = std::mem::replace(&mut *self.segments.lock(), set.clone());
-        let mut cache = self.cache.lock();
-        for removed in previous
-            .segments
-            .iter()
-            .filter(|old| set.segments.iter().all(|new| new.id != old.id))
-        {
-            for type_id in [
-                TypeId::of::<ShapeTable>(),
-                TypeId::of::<Vec<ShapeHead>>(),
-                TypeId::of::<Vec<Block>>(),
-            ] {
-                cache.remove(removed.id, type_id);
-            }
-        }
+        let ids = HashSet::from_iter(set.segments.iter().map(|segment| segment.id));
+        *self.segments.lock() = set;
+        self.cache.lock().retain_segments(|id| ids.contains(&id));
     }
 
     pub fn release_expired_tables(&self) {

@@ -7,6 +7,7 @@ mod constants;
 mod decide;
 mod duplicates;
 mod equal_shapes;
+mod far_future;
 mod groups;
 mod line_page;
 mod lines;

@@ -76,7 +76,15 @@ impl TableCache {
         }
     }
 
-    pub fn remove(&mut self, segment_id: u64, type_id: TypeId) {
+    /// Removes the tables, of every type, of the segments whose IDs `is_retained` rejects.
+    pub fn retain_segments(&mut self, is_retained: impl Fn(u64) -> bool) {
+        let keys = self.entries.iter().map(|(&key, _)| key);
+        for (segment_id, type_id) in Vec::from_iter(keys.filter(|key| !is_retained(key.0))) {
+            self.remove(segment_id, type_id);
+        }
+    }
+
+    fn remove(&mut self, segment_id: u64, type_id: TypeId) {
         let entry = self.entries.pop(&(segment_id, type_id));
         self.size -= entry.map_or(0, |entry| entry.size);
     }
@@ -110,5 +118,8 @@ mod tests {
         assert_eq!(cache.size, cache.max_size);
         cache.remove_expired(start + EXPIRY_TIME);
         assert_eq!(cache.size, 3 * LARGE_TABLE_BYTES);
+        cache.insert(10, Arc::new("another type"), 1, start);
+        cache.retain_segments(|id| id != 10);
+        assert_eq!(cache.size, 2 * LARGE_TABLE_BYTES);
     }
 }

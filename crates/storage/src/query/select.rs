@@ -210,15 +210,6 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// The selection with each window ended as [`Window::exclude_far_future`] does.
-    fn exclude_far_future(&self, now: Micros) -> Selection<'a> {
-        let mut selection = self.clone();
-        for (_, window) in &mut selection.steps {
-            *window = window.exclude_far_future(now);
-        }
-        selection
-    }
-
     pub fn match_event(&self, located: &LocatedEvent<'_, '_>, source: &SourceFields) -> StepMask {
         self.steps
             .iter()
@@ -370,8 +361,7 @@ impl NodeSnapshot {
         self.select_matches(&selection, &DiscardingSink);
     }
 
-    pub(super) fn select_matches(&self, selection: &Selection<'_>, sink: &dyn Sink) {
-        let selection = &selection.exclude_far_future(self.time);
+    pub(super) fn select_in_windows(&self, selection: &Selection<'_>, sink: &dyn Sink) {
         let window = selection.get_window();
         let predicates = Predicates::new(selection, self.shared.fingerprint_seed);
         let segments: Vec<&SegmentUse> = self

@@ -3,6 +3,7 @@
 
 mod boundaries;
 mod equivalence;
+mod far_future;
 mod host;
 mod indexer;
 mod layouts;
