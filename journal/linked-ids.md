@@ -55,9 +55,14 @@ With a margin shorter than the window, each link carries its own times.
 - The links of one query have a limit, but are not charged to a memory budget. A proxy with 2.5 million IDs peaked at 485 MB.
 - A shared line is written once, but crosses the network once for each trace.
 
-## Open fault: placeholders in early revisions
+## Placeholders in early revisions
 
-With nodes paused at random, seed 9 of `random_linked_revisions_are_right_for_their_coverage` failed in 2 of 6 runs, each time on an `unknown-` trace in a
-numbered revision. Once the trace had no lines, although the reference requires one from a covered node. Once the reference found no trace for its ID. A node that
-misses the member search before the fetch is the suspect. Whether the engine or the reference is wrong is not known. The test skips queries with
-such a trace in an early revision; pass `checks_placeholders = true` to reproduce it.
+With nodes paused at random, `random_linked_revisions_are_right_for_their_coverage` failed on an `unknown-` trace in about a third of the runs of seeds 9, 72, 88 and 97.
+For a while the test skipped such queries. I suspected a node that misses the member search, and then a late `AddLinks` of a hedged owner. Both guesses were wrong: in each kept
+answer the engine was right, and the oracle had three faults.
+
+- The reference reads all events only of the traces whose IDs the answer names. An `unknown-` record names none, so its lines with a 64-bit ID that match no step were in no trace.
+- The first trace that had all lines of such a record claimed it. A linked line can be in several traces, so the right one was left without its record. Records with events
+  now take part in the bipartite matching of those without.
+- It required a line with a 64-bit ID although every event with the 128-bit ID was in a `fetch` gap. Those events are the link's pairs, and it already allowed the same loss for
+  request IDs. The timeline is not `whole` then. Returning the winners' links from the owners would keep such lines, for more bytes in every shuffle, and is not built.

@@ -59,13 +59,12 @@ fn random_linked_queries_equal_the_reference() {
 
 #[test]
 fn random_revisions_are_right_for_their_coverage() {
-    check_seeds(|seed, directory| check_revisions(seed, directory, PLAIN, true));
+    check_seeds(|seed, directory| check_revisions(seed, directory, PLAIN));
 }
 
-/// Known fault (journal/linked-ids.md): placeholders in early revisions can disagree with the reference, so their queries are not checked.
 #[test]
 fn random_linked_revisions_are_right_for_their_coverage() {
-    check_seeds(|seed, directory| check_revisions(seed, directory, LINKED, false));
+    check_seeds(|seed, directory| check_revisions(seed, directory, LINKED));
 }
 
 #[test]
@@ -159,12 +158,7 @@ fn check_random_queries(seed: u64, directory: &Path, workload: Workload) -> Resu
 }
 
 /// Pauses some nodes at a random point of each query, and resumes them one by one. Returns the number of early revisions.
-fn check_revisions(
-    seed: u64,
-    directory: &Path,
-    workload: Workload,
-    checks_placeholders: bool,
-) -> Result<u64> {
+fn check_revisions(seed: u64, directory: &Path, workload: Workload) -> Result<u64> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut logs = create_logs(rng, directory, workload)?;
     logs.write_until(Micros::MAX)?;
@@ -191,16 +185,12 @@ fn check_revisions(
             }
             answer.join().unwrap()
         })?;
-        let mut early_traces = answer
-            .earlier_revisions
-            .iter()
-            .flat_map(|revision| &revision.traces);
-        if !checks_placeholders && early_traces.any(|trace| trace.trace_id.starts_with("unknown-"))
-        {
-            continue;
-        }
         reference
             .check(&query, &answer)
+            // The timing of the pauses is not seeded, so a failure keeps its answer.
+            .inspect_err(|_| {
+                _ = std::fs::write(directory.join("answer.txt"), format!("{answer:#?}"))
+            })
             .with_context(|| format!("with {paused_nodes:?} paused"))?;
         revision_count += answer.earlier_revisions.len() as u64;
     }

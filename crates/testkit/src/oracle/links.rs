@@ -8,7 +8,7 @@ use super::{KnownEvent, RankedId, TraceKey};
 use crate::linking::get_low_half;
 use crate::time::{HOUR, Micros};
 use crate::{Operation, Query};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 /// A child with more parents on one node in one UTC hour is a constant.
@@ -20,8 +20,8 @@ pub struct Linker<'a> {
     query: &'a Query,
     /// By child.
     pairs: HashMap<&'a RankedId, Vec<Pair<'a>>>,
-    /// The 128-bit trace IDs by their low half.
-    long_ids: HashMap<&'a str, BTreeSet<&'a TraceKey>>,
+    /// The 128-bit trace IDs by their low half, each with the strongest inclusion of its events in the fetch.
+    long_ids: HashMap<&'a str, BTreeMap<&'a TraceKey, Inclusion>>,
 }
 
 struct Pair<'a> {
@@ -77,11 +77,9 @@ impl<'a> Linker<'a> {
                 .iter()
                 .filter(|(rank, id)| has_default_key && *rank == 0 && get_low_half(id) != id)
             {
-                linker
-                    .long_ids
-                    .entry(get_low_half(id))
-                    .or_default()
-                    .insert(id);
+                let keys = linker.long_ids.entry(get_low_half(id)).or_default();
+                let fetch = keys.entry(id).or_insert(Inclusion::Forbidden);
+                *fetch = claims.get_inclusions(event).fetch.max(*fetch);
             }
         }
         for ((child, _, hour), events) in buckets {
@@ -157,21 +155,26 @@ impl<'a> Linker<'a> {
 
     /// A 64-bit ID belongs to the 128-bit ID that ends in it. Among several of those, it may be in any or none.
     fn find_long_ids(&self, id: &'a TraceKey, inclusions: Inclusions, paths: &mut Vec<Path<'a>>) {
-        let mut keys = Vec::from_iter(
-            self.long_ids
-                .get(id.as_str())
-                .into_iter()
-                .flatten()
-                .copied(),
-        );
+        let mut keys = Vec::from_iter(self.long_ids.get(id.as_str()).into_iter().flatten());
         let inclusions = inclusions.weaken_if(keys.len() > 1);
         if keys.len() != 1 {
-            keys.push(id);
+            keys.push((&id, &Inclusion::Required));
         }
-        paths.extend(keys.into_iter().map(|key| Path {
-            key,
-            inclusions,
-            is_unpaired: false,
+        paths.extend(keys.into_iter().map(|(&key, &long_fetch)| {
+            // The events with the 128-bit ID are the pairs of this link, and the fetch may have lost all of them.
+            let link = Inclusions {
+                fetch: long_fetch,
+                is_lost_after_count: true,
+                ..Inclusions::REQUIRED
+            };
+            Path {
+                key,
+                inclusions: match long_fetch {
+                    Inclusion::Allowed => inclusions.intersect(link),
+                    _ => inclusions,
+                },
+                is_unpaired: false,
+            }
         }));
     }
 }

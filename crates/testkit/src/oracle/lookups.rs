@@ -52,7 +52,11 @@ impl Case<'_> {
                     min_count += u64::from(inclusions.fetch == Inclusion::Required);
                     max_count += u64::from(inclusions.count != Inclusion::Forbidden);
                     if inclusions.fetch != Inclusion::Forbidden
-                        && let Some(timeline) = timelines.take(&trace)
+                        && let Some(timeline) = timelines.take_named(&trace).or_else(|| {
+                            timelines
+                                .take_unnamed(|timeline| timeline.is_unnamed_part(&trace))
+                                .next()
+                        })
                     {
                         self.check_timeline(&trace, &timeline)
                             .with_context(|| format!("trace {}", trace.key))?;

@@ -1,6 +1,7 @@
 //! Accounts for the traces that an answer does not return by ID.
 //!
-//! A match whose nodes were all lost after the count is returned as a placeholder, without events or a real ID.
+//! A match whose nodes were all lost after the count is returned as a placeholder, without a real ID. It has
+//! no events, or only linked ones.
 //! Each placeholder must stand for a trace of its own, and each due trace needs a placeholder.
 
 use super::bounds::Evaluator;
@@ -9,7 +10,7 @@ use super::matches::{KnownTrace, Outcomes};
 use super::{Promise, Violation, require, violation};
 use crate::answer::Trace;
 use crate::time::Micros;
-use anyhow::Result;
+use anyhow::{Error, Result};
 use std::collections::{HashMap, HashSet};
 
 /// What a trace must satisfy to stand behind a placeholder, in the order of the checks.
@@ -24,12 +25,14 @@ pub struct Placeholders<'a> {
     indexes_by_time: HashMap<Micros, Vec<usize>>,
     /// The due ones first, after [`Placeholders::check_identities`].
     candidates: Vec<Candidate>,
+    /// By the index of a placeholder with events, why a trace that has them cannot stand behind it.
+    rejections: HashMap<usize, Error>,
 }
 
 /// A trace that is due, or that may stand behind a placeholder.
 struct Candidate {
-    /// Set if the trace is due.
-    due_description: Option<String>,
+    description: String,
+    is_due: bool,
     /// The index of a placeholder, and how many of [`CONDITIONS`] the trace satisfies for it.
     options: Vec<(usize, usize)>,
 }
@@ -38,7 +41,7 @@ impl<'a> Placeholders<'a> {
     pub fn new(traces: &'a [Trace]) -> Result<Placeholders<'a>> {
         let records: Vec<_> = traces
             .iter()
-            .filter(|trace| trace.is_placeholder())
+            .filter(|trace| trace.has_unknown_id())
             .collect();
         let ids: HashSet<_> = records.iter().map(|record| &record.trace_id).collect();
         require!(
@@ -47,7 +50,11 @@ impl<'a> Placeholders<'a> {
             "two placeholders have one ID"
         );
         let mut indexes_by_time: HashMap<_, Vec<_>> = HashMap::new();
-        for (index, record) in records.iter().enumerate() {
+        for (index, record) in records
+            .iter()
+            .enumerate()
+            .filter(|(_, record)| record.is_placeholder())
+        {
             indexes_by_time
                 .entry(record.match_time)
                 .or_default()
@@ -57,17 +64,31 @@ impl<'a> Placeholders<'a> {
             records,
             indexes_by_time,
             candidates: Vec::new(),
+            rejections: HashMap::new(),
         })
     }
 
-    pub fn add_candidate(
+    /// `timeline_checks` has each placeholder with events that are all in `trace`, and the result of checking it as that trace.
+    pub fn add_candidate<'t>(
         &mut self,
         evaluator: &Evaluator,
         trace: &KnownTrace<'_>,
         outcomes: &Outcomes,
         is_due: bool,
+        timeline_checks: impl Iterator<Item = (&'t Trace, Result<()>)>,
     ) {
         let mut options = Vec::new();
+        for (record, result) in timeline_checks {
+            let index = self
+                .records
+                .iter()
+                .position(|other| other.trace_id == record.trace_id);
+            let index = index.expect("a record with an unknown ID is a placeholder");
+            match result {
+                Ok(()) => options.push((index, CONDITIONS.len())),
+                Err(error) => _ = self.rejections.insert(index, error),
+            }
+        }
         for (time, bounds) in &outcomes.matches {
             let Some(indexes) = self.indexes_by_time.get(time) else {
                 continue;
@@ -92,19 +113,28 @@ impl<'a> Placeholders<'a> {
         }
         if is_due || !options.is_empty() {
             self.candidates.push(Candidate {
-                due_description: is_due.then(|| format!("{outcomes:?} of {trace:?}")),
+                description: format!("{outcomes:?} of {trace:?}"),
+                is_due,
                 options,
             });
         }
     }
 
     pub fn check_identities(&mut self) -> Result<()> {
-        self.candidates
-            .sort_by_key(|candidate| candidate.due_description.is_none());
+        self.candidates.sort_by_key(|candidate| !candidate.is_due);
         for (index, (promise, condition)) in CONDITIONS.into_iter().enumerate() {
             let owners = self.assign_candidates(index + 1);
             if let Some(index) = owners.iter().position(Option::is_none) {
-                let description = format!("no trace behind {:?} {condition}", self.records[index]);
+                if let Some(error) = self.rejections.remove(&index) {
+                    return Err(error);
+                }
+                let candidates = (self.candidates.iter())
+                    .filter(|candidate| candidate.options.iter().any(|option| option.0 == index));
+                let description = format!(
+                    "no trace behind {:?} {condition}, among {:?}",
+                    self.records[index],
+                    Vec::from_iter(candidates.map(|candidate| &candidate.description))
+                );
                 return Err(Violation {
                     promise,
                     description,
@@ -123,8 +153,10 @@ impl<'a> Placeholders<'a> {
             .collect();
         let candidates = self.candidates.iter().enumerate();
         let mut unassigned = candidates.filter(|(index, _)| !owners.contains(index));
-        match unassigned.find_map(|(_, candidate)| candidate.due_description.as_ref()) {
-            Some(description) => Err(violation!(Completeness, "the result lacks {description}")),
+        match unassigned.find(|(_, candidate)| candidate.is_due) {
+            Some((_, Candidate { description, .. })) => {
+                Err(violation!(Completeness, "the result lacks {description}"))
+            }
             None => Ok(()),
         }
     }

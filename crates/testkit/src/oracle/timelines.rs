@@ -23,6 +23,19 @@ pub(super) struct Timeline<'a> {
 pub(super) struct Timelines<'a>(HashMap<TraceKey, Timeline<'a>>);
 
 impl Timeline<'_> {
+    /// Whether this can be the timeline of `trace` after all its events with the key were lost. A linked line can be in
+    /// several traces, so this can hold for several.
+    pub fn is_unnamed_part(&self, trace: &KnownTrace<'_>) -> bool {
+        let members = || trace.members.iter().map(|member| member.event);
+        (trace.members.iter()).any(|member| member.inclusions.is_lost_after_count)
+            && members().any(|member| member.occurrence.time == self.record.match_time)
+            && self.events.iter().all(|(event, _)| {
+                members().any(|member| {
+                    member.get_position() == event.get_position() && !member.has_key(trace.key)
+                })
+            })
+    }
+
     pub fn list_marked_positions(&self) -> HashSet<(u32, u64)> {
         let marked = self.events.iter().filter(|(_, marks)| marks.matched);
         marked.map(|(event, _)| event.get_position()).collect()
@@ -30,41 +43,37 @@ impl Timeline<'_> {
 }
 
 impl<'a> Timelines<'a> {
+    /// Also has the keys that the events of an `unknown-` record log, which are 64-bit IDs.
     pub fn list_keys(&self) -> HashSet<TraceKey> {
-        self.0.keys().cloned().collect()
+        let unnamed = self
+            .0
+            .values()
+            .filter(|timeline| timeline.record.has_unknown_id());
+        let lines = unnamed.flat_map(|timeline| &timeline.record.events);
+        let logged_keys = lines.filter_map(|line| Some(line.trace_id.as_ref()?.to_lowercase()));
+        self.0.keys().cloned().chain(logged_keys).collect()
     }
 
-    /// A trace whose events with the 128-bit ID are not in its timeline has the 64-bit ID. One whose events with
-    /// any form of the key were all lost is identified by its linked events.
-    pub fn take(&mut self, trace: &KnownTrace<'_>) -> Option<Timeline<'a>> {
+    /// A trace whose events with the 128-bit ID are not in its timeline has the 64-bit ID.
+    pub fn take_named(&mut self, trace: &KnownTrace<'_>) -> Option<Timeline<'a>> {
         let low_half = get_low_half(trace.key);
         let has_short_id = trace
             .members
             .iter()
             .any(|member| member.event.has_key(low_half));
-        let named = self
-            .0
+        self.0
             .remove(trace.key)
-            .or_else(|| has_short_id.then(|| self.0.remove(low_half))?);
-        if named.is_some()
-            || !trace
-                .members
-                .iter()
-                .any(|member| member.inclusions.is_lost_after_count)
-        {
-            return named;
-        }
-        let members = || trace.members.iter().map(|member| member.event);
-        let is_its_timeline = |_: &TraceKey, timeline: &mut Timeline<'_>| {
-            timeline.record.has_unknown_id()
-                && members().any(|member| member.occurrence.time == timeline.record.match_time)
-                && timeline.events.iter().all(|(event, _)| {
-                    members().any(|member| {
-                        member.get_position() == event.get_position() && !member.has_key(trace.key)
-                    })
-                })
-        };
-        Some(self.0.extract_if(is_its_timeline).next()?.1)
+            .or_else(|| has_short_id.then(|| self.0.remove(low_half))?)
+    }
+
+    /// Removes the `unknown-` records that pass `is_taken`.
+    pub fn take_unnamed(
+        &mut self,
+        is_taken: impl Fn(&Timeline<'_>) -> bool,
+    ) -> impl Iterator<Item = Timeline<'a>> {
+        let entries = (self.0)
+            .extract_if(move |_, timeline| timeline.record.has_unknown_id() && is_taken(timeline));
+        entries.map(|(_, timeline)| timeline)
     }
 
     pub fn check_all_taken(&self) -> Result<()> {

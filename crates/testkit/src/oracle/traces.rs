@@ -27,6 +27,7 @@ impl Case<'_> {
         let evaluator = &create_evaluator(self.source, pattern, &self.query, &self.claims)?;
         let mut timelines = self.resolve_timelines()?;
         let keys = timelines.list_keys();
+        let unnamed_timelines = Vec::from_iter(timelines.take_unnamed(|_| true));
         let mut placeholders = Placeholders::new(&self.answer.traces)?;
         let mut counts = CountBounds::default();
         let mut rows = RowBounds::default();
@@ -37,12 +38,21 @@ impl Case<'_> {
                 |trace: &KnownTrace<'_>| trace.find_outcomes(evaluator, &self.query);
             let all_outcomes: Vec<_> = traces.par_iter().map(find_outcomes).collect();
             for (trace, outcomes) in traces.iter().zip(&all_outcomes) {
-                if let Some(timeline) = &timelines.take(trace) {
+                if let Some(timeline) = &timelines.take_named(trace) {
                     self.check_match(evaluator, trace, outcomes, timeline)
                         .with_context(|| format!("trace {}", trace.key))?;
                 } else {
                     let is_due = self.is_trace_due(trace, outcomes);
-                    placeholders.add_candidate(evaluator, trace, outcomes, is_due);
+                    let timelines = unnamed_timelines
+                        .iter()
+                        .filter(|timeline| timeline.is_unnamed_part(trace));
+                    let checks = timelines.map(|timeline| {
+                        (
+                            timeline.record,
+                            self.check_match(evaluator, trace, outcomes, timeline),
+                        )
+                    });
+                    placeholders.add_candidate(evaluator, trace, outcomes, is_due, checks);
                 }
                 counts.add_trace(outcomes);
                 if has_rows {
