@@ -60,3 +60,17 @@ An eviction by count cannot serve `--sort p99`, since the slowest group may have
 one range of group hashes at a time, which is exact for every order. For counts, one recount of the candidates usually proves the answer first.
 
 HyperLogLog with 2^14 registers has a standard error of 0.81%, so one row in 70 would miss 2%. 2^16 registers take 64 KB, less than the 10,000 exact hashes before them.
+
+## One first error
+
+`traces --by first_error` saw only a trace's errors, and a timeline all its events. They differed where a span between two errors logs none,
+where nesting is inferred, and where a clock is shifted.
+
+| Option | Result |
+| --- | --- |
+| The timeline ranks by the errors alone | Equal, but the timeline becomes wrong where a silent span lies between two errors. Not built. |
+| Tuples of all events go to the owners, as for `duration` | Equal, but `{*} --by first_error.service` would parse every line. Not built. |
+| Owners decide what the errors show, and the coordinator stitches the rest (chosen) | The timeline calls the owners' function first, and the coordinator calls the timeline's, so there is no second rule. |
+
+Any line with a request ID and a duration used to count as a proxy's. Lengths cannot tell a proxy from a callee: a caller with one line has no length, and queued
+work is longer than its caller. So a proxy now needs evidence in its format, its fields or its name.

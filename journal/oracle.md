@@ -78,10 +78,10 @@ ID links under any key, a whole-second timestamp does not stretch a duration, an
 ## Wrong guesses
 
 - *A row of `--by first_error.FIELD` is for the event that the timeline marks.* Fourteen of 96 runs disagreed. The join sees only errors, so it
-  cannot follow a span without one. Each is now checked alone against the errors that the clocks allow.
+  cannot follow a span without one. That was a fault of the product, which now reads the other events where the errors do not decide ([causes.md](causes.md)).
 - *`whole` is false in every timeline of a result with a gap.* Seed 373 of the simulation sends a page of timelines and then loses a
   node. Those timelines are whole, so a result of several pages is checked against the complete logs instead.
 - *`traces --by` breaks ties between streams by their index.* No document says so, and the index changed when overlapping
-  files became streams of their own. Each of the tied events is now allowed.
+  files became streams of their own. The order is now documented as that of nodes, sources, paths and lines, and the oracle allows only that.
 - *If no path of file order leads from a child's first event to its parent's, the parent must come first.* That holds only while
   each span is in one stream. A span in several streams can start in any of them, so all those starts count.

@@ -3,7 +3,7 @@
 use crate::evaluator::Verdict;
 use crate::owner::{JoinRequest, Pass};
 use crate::steps::get_positive_steps;
-use crate::trace_facts::{find_error_group, find_group};
+use crate::trace_facts::{ErrorGroup, find_error_group, find_group};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::facts::FactSpec;
 use insitu_model::record::{Certainty, Count};
@@ -16,6 +16,8 @@ use std::cmp::Reverse;
 /// The traces that are evaluated together, whose tuples stay in the L1 cache from one loop to the next.
 pub(crate) const MAX_MATCHES: usize = 256;
 const MAX_TIME_COUNTS: usize = 1 << 12;
+/// The limit on [`JoinResult::ungrouped`].
+const MAX_UNGROUPED_MATCHES: usize = 500_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Winner {
@@ -35,6 +37,8 @@ pub struct JoinResult {
     /// Newest first.
     pub winners: Vec<Winner>,
     pub aggregate: Aggregate,
+    /// The fingerprints and times of the matches that `aggregate` lacks, since only a timeline shows their first error.
+    pub ungrouped: Vec<(u64, Micros)>,
 }
 
 impl JoinResult {
@@ -57,6 +61,8 @@ impl JoinResult {
         self.add_counts(other.match_counts, other.first_match_time);
         self.undecided_count += other.undecided_count;
         self.aggregate.merge(other.aggregate);
+        self.ungrouped.extend(other.ungrouped);
+        self.ungrouped.truncate(MAX_UNGROUPED_MATCHES);
         self.winners.extend(other.winners);
         self.truncate_winners(limit);
     }
@@ -196,9 +202,17 @@ impl<'a> Collector<'a> {
                     events.extend(pass.iterate_facts(trace, &self.facts));
                     let group = match self.facts.needs_errors {
                         true => find_error_group(&events, self.request.context.clocks),
-                        false => find_group(&events, self.positive_steps),
+                        false => ErrorGroup::Value(find_group(&events, self.positive_steps)),
                     };
-                    self.result.aggregate.add(spec, time, &[group], 1, None);
+                    match group {
+                        ErrorGroup::Value(value) => {
+                            self.result.aggregate.add(spec, time, &[value], 1, None)
+                        }
+                        ErrorGroup::NeedsTimeline => {
+                            (self.result.ungrouped).push((pass.fingerprints[trace as usize], time));
+                            self.result.ungrouped.truncate(MAX_UNGROUPED_MATCHES);
+                        }
+                    }
                 }
             }
         }

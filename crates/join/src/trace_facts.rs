@@ -1,9 +1,9 @@
 //! Answers the questions about a whole trace from the facts of its events.
 
 use crate::clocks::{Clocks, TraceEvent};
-use foldhash::HashSet;
 use insitu_model::facts::EventFacts;
-use insitu_model::timeline::{ErrorEvent, find_first_error};
+use insitu_model::store::get_log_id;
+use insitu_model::timeline::{ErrorEvent, find_evident_first_error};
 use insitu_query::pattern::StepMask;
 use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
@@ -35,27 +35,40 @@ fn measure_extent(events: &[(TraceEvent, Micros)]) -> Micros {
     own_extents.chain(mixed_extent).fold(0, Micros::max)
 }
 
-/// The value of the latest event that has one and matches one of `steps`, or else of the first that has one.
+/// The value of the latest event that has one and matches one of `steps`, or else of the first that has one. Events
+/// with equal timestamps are in the order of their nodes, their logs and their lines.
 pub(crate) fn find_group<'a>(
     events: &[(TraceEvent, EventFacts<'a>)],
     steps: StepMask,
 ) -> Option<&'a [u8]> {
     let values = (events.iter()).filter_map(|(event, facts)| Some((event, facts.value?)));
     let matching_values = values.clone().filter(|(event, _)| event.steps & steps != 0);
-    let (_, value) = matching_values.max().or_else(|| values.min())?;
+    // Among the streams of one log, an older one has a higher ID.
+    let get_order = |(event, _): &(&TraceEvent, &[u8])| {
+        let log = (event.node, get_log_id(event.stream));
+        (event.time, log, Reverse(event.stream), event.position)
+    };
+    let (_, value) =
+        (matching_values.max_by_key(get_order)).or_else(|| values.min_by_key(get_order))?;
     Some(value)
 }
 
-/// The value of the error at which the trace's failure began.
+/// What the errors of a trace say of its group.
+pub(crate) enum ErrorGroup<'a> {
+    /// The value of the error at which the failure began. `None` if that has none, or if there is no error.
+    Value(Option<&'a [u8]>),
+    /// It depends on the trace's other events.
+    NeedsTimeline,
+}
+
 pub(crate) fn find_error_group<'a>(
     events: &[(TraceEvent, EventFacts<'a>)],
     clocks: &Clocks,
-) -> Option<&'a [u8]> {
+) -> ErrorGroup<'a> {
     let convert_error = |(event, facts): &(TraceEvent, EventFacts<'a>)| {
         let spans = facts.error?;
         let error = ErrorEvent {
-            time: (spans.proxy_duration)
-                .map_or(event.time, |duration| duration.get_range(event.time).1),
+            time: event.time.saturating_add(spans.delay),
             resolution: event.resolution,
             clock: clocks.get_node_clock(Some(event.node), event.time),
             node: event.node,
@@ -64,23 +77,13 @@ pub(crate) fn find_error_group<'a>(
             span: spans.span,
             parent: spans.parent,
         };
-        Some((
-            error,
-            spans.proxy_duration.map(|duration| duration.length),
-            facts.value,
-        ))
+        Some((error, facts.value))
     };
-    let mut errors = Vec::from_iter(events.iter().filter_map(convert_error));
-    // A proxy's error is the caller of that of the next faster proxy, and the fastest of all other outermost errors.
-    errors.sort_by_key(|(error, duration, _)| (Reverse(*duration), error.node, error.position));
-    let failed_spans = HashSet::from_iter(errors.iter().filter_map(|entry| entry.0.span));
-    let mut proxy_span = None;
-    for ((error, duration, _), index) in errors.iter_mut().zip(0..) {
-        error.parent = (error.parent.filter(|parent| failed_spans.contains(parent))).or(proxy_span);
-        if duration.is_some() {
-            error.span = Some(index);
-            proxy_span = error.span;
-        }
+    let (errors, values): (Vec<_>, Vec<_>) = events.iter().filter_map(convert_error).unzip();
+    if values.iter().all(|value| *value == values[0]) {
+        return ErrorGroup::Value(values.first().copied().flatten());
     }
-    errors[find_first_error(&Vec::from_iter(errors.iter().map(|entry| entry.0)))?].2
+    find_evident_first_error(&errors).map_or(ErrorGroup::NeedsTimeline, |index| {
+        ErrorGroup::Value(values[index])
+    })
 }

@@ -9,6 +9,7 @@ mod elements;
 mod ranking;
 mod rows;
 mod sketch;
+mod values;
 
 pub use buckets::UtcOffset;
 pub use distinct::{DistinctCount, DistinctSketch, MAX_EXACT_DISTINCT};
@@ -16,11 +17,12 @@ pub use elements::pack_elements;
 pub use ranking::SortOrder;
 pub use rows::Row;
 pub use sketch::{PERCENTILE_ERROR, Sketch, ValueSummary};
+pub use values::ValueKinds;
 
 use elements::{expand_elements, is_packed, unpack_elements};
 use foldhash::fast::FixedState;
 use insitu_query::Micros;
-use insitu_query::number::{Number, parse_numbers};
+use insitu_query::number::Number;
 use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
 
@@ -92,6 +94,7 @@ pub struct Aggregate {
     pub total: u64,
     pub first_time: Option<Micros>,
     pub count_error: u64,
+    pub value_kinds: ValueKinds,
     /// Empty between calls.
     #[serde(skip)]
     pub key_buffer: Vec<u8>,
@@ -151,13 +154,15 @@ impl Aggregate {
             Summand::Number(number) => (number, None),
             Summand::Text(text) => (None, Some(text)),
         };
+        let mut kinds = self.value_kinds;
+        kinds.has_numbers |= number.is_some();
         if key
             .iter()
             .chain([&text])
             .flatten()
             .any(|value| is_packed(value))
         {
-            let expansion = expand_elements(spec, key, text);
+            let expansion = expand_elements(spec, key, text, &mut kinds);
             for (group, numbers) in expansion.groups {
                 self.add_to_cell(
                     spec,
@@ -174,11 +179,12 @@ impl Aggregate {
                 (bucket, key),
                 distinct,
                 count,
-                parse_numbers(text).map(Number::to_f64),
+                kinds.parse_values(spec, text),
             );
         } else {
             self.add_to_cell(spec, (bucket, key), distinct, count, number.into_iter());
         }
+        self.value_kinds = kinds;
         // Every event has the field `node` once, so that name counts the events.
         if !matches!(spec.by, GroupBy::FieldName) || key == [Some(&b"node"[..])] {
             self.total += count;
@@ -237,6 +243,7 @@ impl Aggregate {
             });
         }
         self.total = self.total.saturating_add(other.total);
+        self.value_kinds.merge(other.value_kinds);
         self.first_time = self.first_time.into_iter().chain(other.first_time).min();
         self.count_error = self.count_error.saturating_add(other.count_error);
         self.enforce_size_limit();

@@ -4,7 +4,7 @@
 
 use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::links::QueryFields;
-use crate::timeline::{LoggedDuration, find_logged_duration};
+use crate::timeline::find_logged_duration;
 use insitu_formats::Event;
 use insitu_query::extract::build_predicate;
 use insitu_query::filter::{Filter, Test};
@@ -104,9 +104,7 @@ impl FactSpec {
             error: is_error.then(|| ErrorSpans {
                 span: event.span_id.map(xxh3_64),
                 parent: event.parent_span_id.map(xxh3_64),
-                proxy_duration: (!event.has_trace_id && event.span_id.is_none() && is_of_request)
-                    .then(|| find_logged_duration(event))
-                    .flatten(),
+                delay: find_logged_duration(event).map_or(0, |duration| duration.get_range(0).1),
             }),
             duration: (self.needs_durations && is_of_request).then(get_duration),
         };
@@ -142,6 +140,6 @@ pub struct EventFacts<'a> {
 pub struct ErrorSpans {
     pub span: Option<u64>,
     pub parent: Option<u64>,
-    /// Set for an event that states a duration and has no trace or span ID, such as a proxy's. It encloses the spans.
-    pub proxy_duration: Option<LoggedDuration>,
+    /// From the event's timestamp to the end of what it reports.
+    pub delay: Micros,
 }

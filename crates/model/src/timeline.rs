@@ -9,17 +9,20 @@ mod first_error;
 mod logged_duration;
 mod merge;
 mod nesting;
+mod proxies;
 mod spans;
 
 pub use clocks::NodeClock;
-pub use first_error::{ErrorEvent, find_first_error};
+pub use first_error::{ErrorEvent, find_evident_first_error};
 pub use logged_duration::{LoggedDuration, find_logged_duration};
 
 use crate::record::{Line, Placement, Span};
 use crate::store::get_log_id;
 use clocks::Schedule;
+use first_error::find_first_error;
 use insitu_query::{Level, Micros};
 use spans::SpanTree;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Merges `lines`, given in any order, so that each stream keeps file order and a parent span's first
 /// event precedes its children's unless file order forbids it. Sets each line's [`Placement`], and also returns the
@@ -42,7 +45,7 @@ pub fn stitch_timeline(
     let ranks = Vec::from_iter(line_times.map(|(time, span)| (*time, depths[*span])));
     let order = merge::merge_streams(&lines, &ranks, &tree.logged);
     let (spans, span_indexes) = tree.list_spans(&lines, &order, &schedule);
-    let first_error = find_first_error_line(&lines, &tree, &schedule);
+    let first_error = find_first_error_line(&lines, &tree, &schedule, get_clock);
     let line_spans = tree.line_spans;
     let start = schedule.get_start();
     for (index, line) in lines.iter_mut().enumerate() {
@@ -86,11 +89,34 @@ fn is_error(line: &Line) -> bool {
     line.level >= Some(Level::Error)
 }
 
-/// A timeline knows the spans between two errors, so an error's parent is the nearest ancestor with an error.
-fn find_first_error_line(lines: &[Line], tree: &SpanTree, schedule: &Schedule) -> Option<usize> {
+/// `traces --by first_error` needs no timeline where the errors decide, so that rule comes first here too. Otherwise
+/// the clocks are the fitted ones, and an error's parent is its nearest ancestor with an error.
+fn find_first_error_line(
+    lines: &[Line],
+    tree: &SpanTree,
+    schedule: &Schedule,
+    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+) -> Option<usize> {
     let indexes = Vec::from_iter((0..lines.len()).filter(|index| is_error(&lines[*index])));
-    if indexes.len() < 2 {
-        return indexes.first().copied();
+    let mut errors = Vec::from_iter(indexes.iter().map(|index| {
+        let line = &lines[*index];
+        let hash_id = |id: &str| xxh3_64(id.as_bytes());
+        ErrorEvent {
+            time: line.get_range(line.key.time).1,
+            resolution: line.resolution,
+            clock: get_clock(&line.key.node, line.key.time),
+            node: tree.spans[tree.line_spans[*index]].node as u32,
+            stream: line.stream,
+            position: line.position,
+            span: line.content.get_span_id().map(hash_id),
+            parent: line.content.get_parent_span_id().map(hash_id),
+        }
+    }));
+    if errors.is_empty() {
+        return None;
+    }
+    if let Some(error) = find_evident_first_error(&errors) {
+        return Some(indexes[error]);
     }
     let mut has_error = vec![false; tree.spans.len()];
     for index in &indexes {
@@ -106,21 +132,12 @@ fn find_first_error_line(lines: &[Line], tree: &SpanTree, schedule: &Schedule) -
             };
         }
     }
-    let errors = Vec::from_iter(indexes.iter().map(|index| {
-        let line = &lines[*index];
+    for (error, index) in errors.iter_mut().zip(&indexes) {
         let span = tree.line_spans[*index];
-        let node = tree.spans[span].node;
-        ErrorEvent {
-            time: line.key.time,
-            resolution: line.resolution,
-            clock: schedule.get_fitted_clock(node),
-            node: node as u32,
-            stream: line.stream,
-            position: line.position,
-            span: Some(span as u64),
-            parent: failed_ancestors[span],
-        }
-    }));
+        error.clock = schedule.get_fitted_clock(tree.spans[span].node);
+        error.span = Some(span as u64);
+        error.parent = failed_ancestors[span];
+    }
     find_first_error(&errors).map(|error| indexes[error])
 }
 

@@ -61,6 +61,8 @@ pub struct Marks {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SharedEvent {
     pub id: String,
+    /// The event's position among all events of the trace.
+    pub index: usize,
     #[serde(flatten)]
     pub marks: Marks,
 }

@@ -22,6 +22,7 @@ pub(crate) mod measure_traces;
 pub(crate) mod probe;
 pub(crate) mod read_lines;
 pub(crate) mod read_link_partition;
+pub(crate) mod read_outlines;
 pub(crate) mod read_partition;
 pub(crate) mod read_tuples;
 pub(crate) mod sample_trace;
@@ -154,6 +155,7 @@ register_operators!(
     probe::Probe,
     read_lines::ReadLines,
     read_link_partition::ReadLinkPartition,
+    read_outlines::ReadOutlines,
     read_partition::ReadPartition,
     read_tuples::ReadTuples,
     sample_trace::SampleTrace,

@@ -14,7 +14,6 @@ use insitu_model::facts::{ErrorSpans, EventFacts};
 use insitu_model::links::TupleOrigin;
 use insitu_model::record::{ContentFields, LineContent};
 use insitu_model::store::{Tuple, TupleRun};
-use insitu_model::timeline::LoggedDuration;
 use insitu_query::Resolution;
 use insitu_query::ids::Id;
 use insitu_query::time::Window;
@@ -104,10 +103,7 @@ fn packed_formats_match_their_golden_samples() {
         error: Some(ErrorSpans {
             span: Some(300),
             parent: None,
-            proxy_duration: Some(LoggedDuration {
-                length: 2_000,
-                starts_at_event: true,
-            }),
+            delay: 2_000,
         }),
         duration: Some(1_500),
     };

@@ -253,6 +253,25 @@ fn events_are_compared_by_ranges_of_numbers() {
 }
 
 #[test]
+fn events_are_compared_by_ranges_of_durations() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let events = (0..300).map(|index| {
+        let event = match index % 3 {
+            0 => json!({"msg": "failed", "queued": format!("{}s", 2 + index)}),
+            _ => json!({"msg": "done", "queued": format!("{index}ms")}),
+        };
+        (index, event)
+    });
+    write_log(logs.path(), "a", "api", events);
+    let cluster = start_cluster(logs.path());
+    assert_eq!(
+        list_differences(&cluster.client, &["failed"]),
+        ["queued>=2s"]
+    );
+}
+
+#[test]
 fn the_generated_incidents_lead_to_their_causes() {
     let _machine = reserve_machine();
     let logs = tempfile::tempdir().unwrap();

@@ -4,6 +4,7 @@ mod causes;
 mod check;
 mod errors;
 mod exports;
+mod first_errors;
 mod follow;
 mod generate;
 mod host;

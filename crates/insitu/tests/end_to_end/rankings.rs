@@ -151,3 +151,45 @@ fn a_line_shows_its_message_first_or_the_requested_fields() {
     assert!(text.ends_with("cart@a cart 12 is empty\n"), "{text}");
     assert!(read_text(client, &["search", "empty", "--full"]).contains("pool-7"));
 }
+
+#[test]
+fn durations_are_values_in_the_unit_of_their_field() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    for (node, value) in [("a", "1.5s"), ("b", "1m0.25s"), ("c", "500µs")] {
+        let event = json!({"took": value, "wait_seconds": [value, 2], "delay": [value, 2]});
+        write_log(logs.path(), node, "api", [(0, event)].into_iter());
+    }
+    let cluster = start_cluster(logs.path());
+    for (field, expected_sum, expected_notice) in [
+        ("took", 61_750.5, Some("are in milliseconds")),
+        ("wait_seconds", 67.7505, None),
+        ("delay", 61_756.5, Some("numbers without a unit")),
+    ] {
+        let (rows, summary) = run_command(&cluster.client, &["stats", "--value", field]);
+        assert_eq!(rows[0]["value"]["sum"], expected_sum, "{}", rows[0]);
+        let notice = summary["notices"][0].as_str();
+        assert_eq!(notice.is_some(), expected_notice.is_some(), "{summary}");
+        assert!(notice.unwrap_or("").contains(expected_notice.unwrap_or("")));
+    }
+}
+
+#[test]
+fn equal_timestamps_group_a_trace_by_the_order_of_nodes_paths_and_lines() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    for (node, service) in [("b", "y"), ("a", "y"), ("b", "x"), ("a", "x")] {
+        let create_event = |line: i64| {
+            let source = format!("{node}/{service}/{line}");
+            (0, json!({"trace_id": "abc123".repeat(3), "source": source}))
+        };
+        write_log(logs.path(), node, service, (0..3).map(create_event));
+    }
+    let event = json!({"trace_id": "abc123".repeat(3), "msg": "done"});
+    write_log(logs.path(), "c", "z", [(1, event)].into_iter());
+    let cluster = start_cluster(logs.path());
+    for (pattern, expected) in [("{source:*}", "b/y/2"), ("{done}", "a/x/0")] {
+        let (rows, _) = run_command(&cluster.client, &["traces", pattern, "--by=source"]);
+        assert_eq!(rows[0]["group"]["source"], expected);
+    }
+}

@@ -24,12 +24,33 @@ pub fn visit_trace_lines(
         fields,
         (traces, members),
         (window, steps),
-        &|event, paths| {
-            let mut line = (event.create_line)();
-            line.ids = list_line_ids(fields, event, paths, &line);
-            visit(paths[0].0, line)
-        },
+        &|event, paths| visit(paths[0].0, create_trace_line(fields, event, paths)),
     );
+}
+
+/// Like [`visit_trace_lines`], with each event's fields besides its line.
+pub fn visit_parsed_trace_lines(
+    snapshot: &dyn LinkSnapshot,
+    fields: &IdFields,
+    traces: (&[u64], &[Member]),
+    window: Window,
+    visit: &(dyn Fn(u64, Line, Option<&ParsedEvent<'_>>) + Sync),
+) {
+    visit_paths(snapshot, fields, traces, (window, &[]), &|event, paths| {
+        let line = create_trace_line(fields, event, paths);
+        visit(paths[0].0, line, event.parsed.as_ref());
+        ControlFlow::Continue(())
+    });
+}
+
+fn create_trace_line(
+    fields: &IdFields,
+    event: &FoundEvent<'_>,
+    paths: &[(u64, &LoggedId<'_>)],
+) -> Line {
+    let mut line = (event.create_line)();
+    line.ids = list_line_ids(fields, event, paths, &line);
+    line
 }
 
 /// Like [`visit_trace_lines`], with each event's fields instead of its line.

@@ -7,7 +7,6 @@ use insitu_model::coverage::Coverage;
 use insitu_model::facts::{ErrorSpans, EventFacts};
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun, Work};
-use insitu_model::timeline::LoggedDuration;
 use insitu_query::pattern::StepMask;
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
@@ -226,7 +225,7 @@ fn the_first_error_is_the_callees_although_its_clock_is_ahead() {
             error: Some(ErrorSpans {
                 span: Some(span),
                 parent,
-                proxy_duration: None,
+                delay: 0,
             }),
             duration: None,
         };
@@ -254,17 +253,14 @@ fn the_first_error_is_the_callees_although_its_clock_is_ahead() {
 }
 
 #[test]
-fn a_proxys_error_follows_the_errors_that_it_encloses() {
-    let create_error = |node, milliseconds, service: &str, span, length: Option<Micros>| {
+fn errors_that_do_not_show_their_order_are_left_to_the_timeline() {
+    let create_error = |node, milliseconds, service: &str, delay| {
         let facts = EventFacts {
             value: Some(service.as_bytes()),
             error: Some(ErrorSpans {
-                span,
-                parent: span.map(|span| span + 1),
-                proxy_duration: length.map(|length| LoggedDuration {
-                    length,
-                    starts_at_event: false,
-                }),
+                span: None,
+                parent: None,
+                delay,
             }),
             duration: None,
         };
@@ -276,14 +272,27 @@ fn a_proxys_error_follows_the_errors_that_it_encloses() {
             ..Event::default()
         }
     };
-    let find_service = |payment_time| {
-        let events = [
-            create_error(0, 100, "edge", None, Some(9_000)),
-            create_error(1, 200, "sidecar", None, Some(8_000)),
-            create_error(2, payment_time, "payment", Some(1 << 40), None),
-        ];
-        find_group("first_error.service", &events)
+    let create_events = |edge_delay, payment_time| {
+        [
+            create_error(0, 100, "edge", edge_delay),
+            create_error(1, payment_time, "payment", 0),
+        ]
     };
-    assert_eq!(find_service(300).as_deref(), Some("payment"));
-    assert_eq!(find_service(60_000).as_deref(), Some("sidecar"));
+    let question = Question {
+        pattern: "{a}",
+        by: Some("first_error.service"),
+        ..Question::default()
+    };
+    let (result, _) = join_events(&question, &create_events(0, 300));
+    assert_eq!(result.ungrouped.len(), 1);
+    assert_eq!(result.aggregate.get_total(), 0);
+    for (edge_delay, payment_time, expected) in
+        [(0, 60_000, "edge"), (9 * SECOND, 3_000, "payment")]
+    {
+        let events = create_events(edge_delay, payment_time);
+        assert_eq!(
+            find_group("first_error.service", &events).as_deref(),
+            Some(expected)
+        );
+    }
 }

@@ -1,7 +1,6 @@
 //! The elements of an array as one projected value, and the groups that an event with arrays counts in.
 
-use super::{AggregateSpec, GroupBy, MAX_GROUP_VALUE_BYTES};
-use insitu_query::number::{Number, parse_numbers};
+use super::{AggregateSpec, GroupBy, MAX_GROUP_VALUE_BYTES, ValueKinds};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -64,6 +63,7 @@ pub(super) fn expand_elements<'a>(
     spec: &AggregateSpec,
     key: &[Option<&'a [u8]>],
     value: Option<&'a [u8]>,
+    kinds: &mut ValueKinds,
 ) -> Expansion<'a> {
     let columns: Vec<_> = key
         .iter()
@@ -105,16 +105,15 @@ pub(super) fn expand_elements<'a>(
             .or_default()
             .push(get_index(key.len()));
     }
-    let list_numbers = |mut indexes: Vec<usize>| {
+    let mut list_numbers = |mut indexes: Vec<usize>| {
         indexes.sort_unstable();
         indexes.dedup();
         let elements = indexes
             .into_iter()
             .filter_map(|index| columns[key.len()][index]);
-        elements
-            .flat_map(parse_numbers)
-            .map(Number::to_f64)
-            .collect()
+        let mut numbers = Vec::new();
+        elements.for_each(|element| numbers.extend(kinds.parse_values(spec, element)));
+        numbers
     };
     Expansion {
         groups: indexes

@@ -5,6 +5,7 @@ mod field_kinds;
 use super::features::{Features, FieldValues, NODE_FIELD, count_distinct_items};
 use field_kinds::{Restatements, has_meaningful_order, is_symptom};
 use foldhash::HashMap;
+use insitu_query::duration::parse_nanoseconds;
 use insitu_query::filter::Filter;
 use insitu_query::number::Number;
 use insitu_query::syntax::quote_value;
@@ -131,7 +132,10 @@ impl FieldComparison<'_> {
 
     /// The best range of the numbers whose product with `sign` is at least a threshold.
     fn find_range_row(&self, operator: &str, sign: f64) -> Option<Difference> {
-        let extremes = self.values.map(|values| list_extremes(values, sign));
+        // A filter with a number does not select a duration, so a range has the kind that most values have.
+        let durations = (self.values[0].keys()).filter(|text| parse_nanoseconds(text).is_some());
+        let has_durations = 2 * durations.count() > self.values[0].len();
+        let extremes = (self.values).map(|values| list_extremes(values, sign, has_durations));
         let thresholds = extremes[0].chunk_by(|left, right| left.0 == right.0);
         let scored = thresholds.map(|equal| {
             let (threshold, text) = equal[0];
@@ -163,10 +167,14 @@ impl FieldComparison<'_> {
 }
 
 /// For each item, the largest product of `sign` and one of its numbers, with that number's text. In ascending order.
-fn list_extremes(values: &FieldValues, sign: f64) -> Vec<(f64, &str)> {
+/// With `has_durations`, the numbers are the values such as `1.5s`.
+fn list_extremes(values: &FieldValues, sign: f64, has_durations: bool) -> Vec<(f64, &str)> {
     let mut extremes: HashMap<u32, (f64, &str)> = HashMap::default();
     for (text, items) in values {
-        let number = Number::parse(text.as_bytes()).map(Number::to_f64);
+        let number = match has_durations {
+            true => parse_nanoseconds(text),
+            false => Number::parse(text.as_bytes()).map(Number::to_f64),
+        };
         let Some(number) = number.filter(|number| number.is_finite()) else {
             continue;
         };

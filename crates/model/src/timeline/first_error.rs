@@ -4,10 +4,13 @@ use super::NodeClock;
 use foldhash::HashMap;
 use insitu_query::{Micros, Resolution};
 
+/// An error with more failed spans between it and another is not taken for that one's callee without the timeline.
+const MAX_EVIDENT_DEPTH: usize = 64;
+
 /// An event of one trace whose level is `error` or higher.
 #[derive(Clone, Copy, Debug)]
 pub struct ErrorEvent {
-    /// As logged.
+    /// By the node's clock. For an event that is dated at the start of what it reports, the end of that.
     pub time: Micros,
     pub resolution: Resolution,
     pub clock: NodeClock,
@@ -51,9 +54,39 @@ impl ErrorEvent {
     }
 }
 
+/// The index of the first error, if `errors` decide it without the trace's other events: each other error is certainly
+/// later, or is in a calling span and not certainly earlier. `span` and `parent` are those that the errors log, and
+/// `clock` is as measured. The result depends neither on the order of `errors` nor on the numbering of their nodes.
+pub fn find_evident_first_error(errors: &[ErrorEvent]) -> Option<usize> {
+    let mut parents: HashMap<u64, u64> = HashMap::default();
+    for (span, parent) in (errors.iter()).filter_map(|error| error.span.zip(error.parent)) {
+        let known_parent = parents.entry(span).or_insert(parent);
+        *known_parent = parent.max(*known_parent);
+    }
+    let is_caller = |caller: &ErrorEvent, callee: &ErrorEvent| {
+        let spans = std::iter::successors(callee.span, |span| parents.get(span).copied());
+        (spans.skip(1).take(MAX_EVIDENT_DEPTH)).any(|span| Some(span) == caller.span)
+    };
+    let precedes = |index: usize, other_index: usize| {
+        let [error, other] = [&errors[index], &errors[other_index]];
+        error.is_certainly_before(other)
+            || (!other.is_certainly_before(error)
+                && is_caller(other, error)
+                && !is_caller(error, other))
+    };
+    // Of two errors at most one precedes the other, so this finds the one that precedes all, if there is one.
+    let first = (0..errors.len()).reduce(|first, index| match precedes(first, index) {
+        true => first,
+        false => index,
+    })?;
+    (0..errors.len())
+        .all(|index| index == first || precedes(first, index))
+        .then_some(first)
+}
+
 /// The index of the error that caused the others: the earliest by corrected time, unless one of its callees has an
 /// error that the clocks do not prove to be later. The result does not depend on the order of `errors`.
-pub fn find_first_error(errors: &[ErrorEvent]) -> Option<usize> {
+pub(super) fn find_first_error(errors: &[ErrorEvent]) -> Option<usize> {
     let mut callee_errors: HashMap<u64, Vec<usize>> = HashMap::default();
     for (index, error) in errors.iter().enumerate() {
         if let Some(parent) = error.parent {

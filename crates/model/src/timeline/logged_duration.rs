@@ -1,5 +1,6 @@
 //! The duration that an event states, such as a request's response time.
 
+use super::proxies::is_proxy_event;
 use insitu_formats::{Event, LineFormat, Role};
 use insitu_query::Micros;
 use insitu_query::time::DAY;
@@ -61,6 +62,8 @@ pub struct LoggedDuration {
     pub length: Micros,
     /// The event's timestamp is the operation's start. Most loggers write its end.
     pub starts_at_event: bool,
+    /// The event has a request ID but no span ID, and the format or the fields of a proxy's.
+    pub is_from_proxy: bool,
 }
 
 impl LoggedDuration {
@@ -94,6 +97,9 @@ pub fn find_logged_duration(event: &Event<'_>) -> Option<LoggedDuration> {
     Some(LoggedDuration {
         length,
         starts_at_event: is_proxy_column || has_start_time(),
+        is_from_proxy: event.request_id.is_some()
+            && event.span_id.is_none()
+            && is_proxy_event(event),
     })
 }
 

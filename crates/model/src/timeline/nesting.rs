@@ -85,7 +85,7 @@ fn nest_in_request_span(
         let distance = (hulls[request].0 - hulls[index].0).max(hulls[index].1 - hulls[request].1);
         if span.parent.is_none()
             && Some(index) != root
-            && (span.has_id || span.is_proxy || has_skew)
+            && (span.has_id || span.is_request_handler || has_skew)
             && get_length(index) <= get_length(request)
             && distance <= schedule.get_tolerance(span.node, request_node)
         {

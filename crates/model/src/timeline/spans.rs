@@ -1,6 +1,7 @@
 //! The tree of a trace's spans.
 
 use super::clocks::Schedule;
+use super::proxies::is_proxy_service;
 use crate::record::{Line, LineIds, Span};
 use foldhash::HashMap;
 use insitu_query::{Micros, Resolution};
@@ -23,6 +24,8 @@ pub(super) struct TreeSpan {
     pub is_inferred: bool,
     pub has_id: bool,
     /// It has no ID, and a line that states a duration is in the trace only by its request ID.
+    pub is_request_handler: bool,
+    /// It is a request handler, and its service or its line is a proxy's.
     pub is_proxy: bool,
     /// The index of a line that names the parent's ID. That parent may have no events.
     pub parent_id_line: Option<usize>,
@@ -87,6 +90,7 @@ impl SpanTree {
                 parent: None,
                 is_inferred: false,
                 has_id: line.content.get_span_id().is_some(),
+                is_request_handler: false,
                 is_proxy: false,
                 parent_id_line: None,
                 extent: (start, end),
@@ -102,8 +106,13 @@ impl SpanTree {
             || span.extent.0 < span.extent.1
             || (span.first_line != line_index && !span.is_coarse());
         let is_linked = |ids: &LineIds| ids.trace.is_none() && !ids.is_from_link_field;
-        span.is_proxy |=
-            !span.has_id && line.duration.is_some() && line.ids.as_deref().is_some_and(is_linked);
+        if let Some(duration) = line.duration
+            && !span.has_id
+            && line.ids.as_deref().is_some_and(is_linked)
+        {
+            span.is_request_handler = true;
+            span.is_proxy |= duration.is_from_proxy || is_proxy_service(line.content.get_service());
+        }
         if span.parent_id_line.is_none() && line.content.get_parent_span_id().is_some() {
             span.parent_id_line = Some(line_index);
         }

@@ -83,6 +83,7 @@ fn a_whole_second_timestamp_does_not_stretch_a_request() {
     proxy_line.duration = Some(LoggedDuration {
         length: 16_000,
         starts_at_event: false,
+        is_from_proxy: true,
     });
     let (lines, spans) = stitch_timeline(lines, &get_unmeasured_clock);
     assert_eq!(list_offsets(lines), [16_000, 3_000, 13_000]);

@@ -68,20 +68,13 @@ impl KnownTrace<'_> {
     }
 }
 
-/// Equal timestamps in different streams have no defined order.
+/// Streams are numbered by node, source, path and age, which is also the order of equal timestamps.
 fn is_later(event: &Occurrence, other: &Occurrence) -> bool {
-    event.time > other.time
-        || (event.time == other.time
-            && event.stream == other.stream
-            && event.position > other.position)
+    (event.time, event.stream, event.position) > (other.time, other.stream, other.position)
 }
 
-/// Within one stream, timestamps and file order must agree.
 fn is_earlier(event: &Occurrence, other: &Occurrence) -> bool {
-    match event.stream == other.stream {
-        true => event.time <= other.time && event.position < other.position,
-        false => event.time < other.time,
-    }
+    is_later(other, event)
 }
 
 /// Those of `errors`, each with whether it is required, that can be the first error.

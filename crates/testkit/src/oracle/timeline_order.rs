@@ -1,14 +1,14 @@
 //! The order promise: within one trace, streams keep file order and parent spans precede their children.
 
 use super::KnownEvent;
-use crate::answer::Trace;
+use crate::answer::{Line, Trace};
 use crate::time::Micros;
 use anyhow::{Result, ensure};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
-/// `events[i]` is the event of `trace.events[i]`. With `has_shared_span`, a span may have started in an event that they lack.
-pub fn check_order(trace: &Trace, events: &[&KnownEvent], has_shared_span: bool) -> Result<()> {
+/// `lines` are those of `trace` and of its shared events, in the order of the timeline. `events[i]` is the event of `lines[i]`.
+pub fn check_order(trace: &Trace, lines: &[&Line], events: &[&KnownEvent]) -> Result<()> {
     check_file_order(events)?;
     // An edge says that one event must precede another.
     let mut edges: Vec<Vec<usize>> = vec![Vec::new(); events.len()];
@@ -18,18 +18,14 @@ pub fn check_order(trace: &Trace, events: &[&KnownEvent], has_shared_span: bool)
             edges[previous].push(index);
         }
     }
-    if has_shared_span {
-        return check_spans(trace);
-    }
-    let parent_edges = find_parent_edges(trace);
+    let parent_edges = find_parent_edges(lines);
     // A span with events in several streams can start in any of them.
     let list_span_starts = |first: usize| -> Vec<usize> {
         let mut streams = HashSet::new();
         let is_start = |index: &usize| {
-            trace.events[*index].span_id == trace.events[first].span_id
-                && streams.insert(get_log(events[*index]))
+            lines[*index].span_id == lines[first].span_id && streams.insert(get_log(events[*index]))
         };
-        (first..trace.events.len()).filter(is_start).collect()
+        (first..lines.len()).filter(is_start).collect()
     };
     if parent_edges.iter().any(|(parent, child)| parent > child) {
         for &(parent, child) in &parent_edges {
@@ -38,7 +34,7 @@ pub fn check_order(trace: &Trace, events: &[&KnownEvent], has_shared_span: bool)
             }
         }
     }
-    let is_satisfiable = LazyCell::new(|| has_parent_first_order(trace, events));
+    let is_satisfiable = LazyCell::new(|| has_parent_first_order(lines, events));
     for (parent, child) in parent_edges {
         // A path from the child span back to the parent means that no order satisfies all constraints.
         let has_cycle = || {
@@ -50,15 +46,15 @@ pub fn check_order(trace: &Trace, events: &[&KnownEvent], has_shared_span: bool)
             "event {child} precedes event {parent}, the first of its parent span, although file order allows both"
         );
     }
-    check_spans(trace)
+    check_spans(trace, lines)
 }
 
 /// Whether some order keeps each log's order and starts every span after its parents.
-fn has_parent_first_order(trace: &Trace, events: &[&KnownEvent]) -> bool {
-    let logged: HashSet<_> = trace.events.iter().map(|line| &line.span_id).collect();
+fn has_parent_first_order(lines: &[&Line], events: &[&KnownEvent]) -> bool {
+    let logged: HashSet<_> = lines.iter().map(|line| &line.span_id).collect();
     let mut parents: HashMap<_, HashSet<_>> = HashMap::new();
     let mut logs: HashMap<_, VecDeque<_>> = HashMap::new();
-    for (line, event) in trace.events.iter().zip(events) {
+    for (line, event) in lines.iter().zip(events) {
         let (span, parent) = (&line.span_id, &line.parent_span_id);
         if span.is_some() && parent.is_some() && parent != span && logged.contains(parent) {
             parents.entry(span).or_default().insert(parent);
@@ -109,17 +105,16 @@ fn check_file_order(events: &[&KnownEvent]) -> Result<()> {
 }
 
 /// The indexes of the first event of each parent span and the first event of its child.
-fn find_parent_edges(trace: &Trace) -> BTreeSet<(usize, usize)> {
+fn find_parent_edges(lines: &[&Line]) -> BTreeSet<(usize, usize)> {
     let mut first_events = HashMap::new();
-    for (index, event) in trace
-        .events
+    for (index, event) in lines
         .iter()
         .enumerate()
         .filter(|(_, event)| event.span_id.is_some())
     {
         first_events.entry(&event.span_id).or_insert(index);
     }
-    let edges = trace.events.iter().filter_map(|event| {
+    let edges = lines.iter().filter_map(|event| {
         Some((
             *first_events.get(&event.parent_span_id)?,
             *first_events.get(&event.span_id)?,
@@ -137,9 +132,8 @@ fn has_path(edges: &[Vec<usize>], start: usize, end: usize) -> bool {
     visited.contains(&end)
 }
 
-fn check_spans(trace: &Trace) -> Result<()> {
-    let logged: HashSet<&String> = trace
-        .events
+fn check_spans(trace: &Trace, lines: &[&Line]) -> Result<()> {
+    let logged: HashSet<&String> = lines
         .iter()
         .filter_map(|event| event.span_id.as_ref())
         .collect();

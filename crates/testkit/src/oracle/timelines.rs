@@ -4,7 +4,7 @@ use super::claims::Inclusion;
 use super::groups::list_first_errors;
 use super::matches::{KnownTrace, Member};
 use super::{Case, KnownEvent, TraceKey, require, timeline_order, violation};
-use crate::answer::{Marks, Trace};
+use crate::answer::{Line, Marks, Trace};
 use crate::linking::get_low_half;
 use anyhow::Result;
 use std::collections::{HashMap, HashSet};
@@ -13,10 +13,10 @@ use std::collections::{HashMap, HashSet};
 pub(super) struct Timeline<'a> {
     pub record: &'a Trace,
     key: TraceKey,
-    /// Those of `events`, and then those of `shared_events`.
+    /// Those of `events` and `shared_events`, in the order of the timeline.
     events: Vec<(KnownEvent, Marks)>,
-    /// A shared event has a span, so the record's own events do not show every span's start.
-    has_shared_span: bool,
+    /// One for each of `events`. That of a shared event is in an earlier record.
+    lines: Vec<&'a Line>,
 }
 
 /// The records of an answer that are no placeholders, and that no trace has claimed yet.
@@ -97,7 +97,7 @@ impl Case<'_> {
             .traces
             .iter()
             .any(|trace| !trace.shared_events.is_empty());
-        let mut earlier_lines: HashMap<&String, (KnownEvent, bool)> = HashMap::new();
+        let mut earlier_lines: HashMap<&String, (KnownEvent, &Line)> = HashMap::new();
         let mut timelines = HashMap::new();
         for record in self
             .answer
@@ -116,27 +116,31 @@ impl Case<'_> {
                 events: own_events
                     .map(|(line, event)| (event, line.get_marks()))
                     .collect(),
-                has_shared_span: false,
+                lines: record.events.iter().collect(),
             };
+            let own_lines = record.events.iter().zip(&timeline.events);
+            let own_lines = Vec::from_iter(
+                (own_lines.filter(|_| has_shared_events))
+                    .map(|(line, (event, _))| (&line.id, (event.clone(), line))),
+            );
             for shared in &record.shared_events {
-                let (event, has_span) = earlier_lines.get(&shared.id).ok_or_else(|| {
+                let (event, line) = earlier_lines.get(&shared.id).ok_or_else(|| {
                     violation!(
                         Authenticity,
                         "no record before {} has the line of {shared:?}",
                         record.trace_id
                     )
                 })?;
-                timeline.events.push((event.clone(), shared.marks));
-                timeline.has_shared_span |= has_span;
+                require!(
+                    shared.index <= timeline.events.len(),
+                    Order,
+                    "the index of {shared:?} is past the events of {}",
+                    record.trace_id
+                );
+                (timeline.events).insert(shared.index, (event.clone(), shared.marks));
+                timeline.lines.insert(shared.index, line);
             }
-            for (line, (event, _)) in record
-                .events
-                .iter()
-                .zip(&timeline.events)
-                .filter(|_| has_shared_events)
-            {
-                earlier_lines.insert(&line.id, (event.clone(), line.span_id.is_some()));
-            }
+            earlier_lines.extend(own_lines);
             require!(
                 timelines.insert(timeline.key.clone(), timeline).is_none(),
                 Authenticity,
@@ -154,9 +158,8 @@ impl Case<'_> {
     ) -> Result<()> {
         self.check_members(trace, timeline)?;
         self.check_ids(trace, timeline)?;
-        let own_events = timeline.events.iter().take(timeline.record.events.len());
-        let events: Vec<_> = own_events.map(|(event, _)| event).collect();
-        timeline_order::check_order(timeline.record, &events, timeline.has_shared_span)
+        let events: Vec<_> = timeline.events.iter().map(|(event, _)| event).collect();
+        timeline_order::check_order(timeline.record, &timeline.lines, &events)
             .map_err(|error| violation!(Order, "{error}"))?;
         self.check_first_error(timeline)
     }

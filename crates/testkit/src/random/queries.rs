@@ -122,6 +122,7 @@ fn draw_grouping(rng: &mut StdRng, operation: &Operation) -> Grouping {
                     Some("status"),
                     Some("tags"),
                     Some("upstream"),
+                    Some("took"),
                 ],
             ),
         ),

@@ -2,7 +2,7 @@
 
 use super::filter::get_values;
 use super::scan::ScannedEvent;
-use super::values::{list_elements, parse_number};
+use super::values::{get_field_unit, list_elements, parse_duration, parse_number};
 use crate::Grouping;
 use crate::time::Micros;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,12 +36,15 @@ pub(crate) fn add_to_rows(
 }
 
 impl ScannedEvent<'_> {
-    /// Every number in the field `name`.
+    /// Every number in the field `name`, and every duration in the unit of that name or else in milliseconds.
     pub(super) fn list_numbers(&self, name: &str) -> Vec<f64> {
         let values = get_values(name, self.event, self.file).into_iter();
         values
             .flat_map(list_elements)
-            .filter_map(parse_number)
+            .filter_map(|value| {
+                let unit = get_field_unit(name).unwrap_or(1e6);
+                parse_number(value).or_else(|| Some(parse_duration(value)? / unit))
+            })
             .collect()
     }
 

@@ -77,7 +77,7 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
         });
     }
     let mut streams = BTreeMap::new();
-    for source in &config.source {
+    for (source_index, source) in config.source.iter().enumerate() {
         let mut format = Format::new(&FormatConfig {
             format: source.format.clone(),
             pattern: source.pattern.clone(),
@@ -108,12 +108,13 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
                 ));
             }
             stream.sort_by_key(|(age, _)| *age);
-            streams
-                .entry(live_path)
-                .or_insert(stream.into_iter().map(|(_, file)| file).collect());
+            let files = Stream::from_iter(stream.into_iter().map(|(_, file)| file));
+            streams.entry(live_path).or_insert((source_index, files));
         }
     }
-    Ok(streams.into_values().collect())
+    let mut streams = Vec::from_iter(streams.into_values());
+    streams.sort_by_key(|(source_index, _)| *source_index);
+    Ok(streams.into_iter().map(|(_, files)| files).collect())
 }
 
 /// The files that `globs` match and their rotated siblings, by the path of the live file.

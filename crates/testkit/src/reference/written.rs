@@ -65,7 +65,9 @@ impl Reference {
             let streams = node.streams.into_iter();
             let streams =
                 streams.map(|files| files.into_iter().map(convert_file).collect::<Result<_>>());
-            Ok((node.name.clone(), streams.collect::<Result<_>>()?))
+            let mut streams: Vec<Vec<ReferenceFile>> = streams.collect::<Result<_>>()?;
+            streams.sort_by_key(|files| files.last().map(|newest| newest.file.path.clone()));
+            Ok((node.name.clone(), streams))
         };
         Reference::new(nodes.into_iter().map(convert_node).collect::<Result<_>>()?)
     }

@@ -18,6 +18,7 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     accept_line_counts(pass, &groups.counts);
     pass.summary.first_seen = groups.aggregate.get_first_time();
     let mut aggregate = groups.aggregate;
+    (pass.summary.notices).extend(aggregate.value_kinds.describe_unit(spec));
     // An early revision does not wait for further scans.
     if aggregate.is_capped()
         && (spec.top.is_some() || spec.distinct.is_some())

@@ -3,6 +3,7 @@
 mod administration;
 mod aggregates;
 mod comparison;
+mod first_errors;
 mod incremental_fetch;
 mod line_merger;
 mod lines;

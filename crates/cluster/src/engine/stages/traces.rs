@@ -1,6 +1,7 @@
 //! A pattern query: its join, and the pages of its winners.
 
 use super::aggregates::emit_rows;
+use super::first_errors::group_by_timelines;
 use super::resumption::skip_preceding_matches;
 use super::selections::{Selections, select_again, select_within_budget};
 use super::timelines::{build_matcher, emit_winners};
@@ -94,6 +95,10 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
     else {
         return;
     };
+    if let Some(spec) = aggregate {
+        let context = (&matcher.clocks, &selections.links.graph);
+        group_by_timelines(pass, &mut page.result, spec, context).await;
+    }
     let aggregate_result = std::mem::take(&mut page.result.aggregate);
     let undecided_count = page.result.undecided_count;
     while let winners = skip_preceding_matches(pass, &page.result.winners).await

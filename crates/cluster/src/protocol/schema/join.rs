@@ -37,6 +37,7 @@ tag_struct!(JoinResult {
     3: first_match_time,
     4: winners,
     5: aggregate,
+    6: ungrouped,
 });
 tag_enum!(Verdict {
     1: Possible,

@@ -3,7 +3,7 @@
 use crate::protocol::{tag_enum, tag_struct};
 use insitu_model::aggregate::{
     Aggregate, AggregateSpec, Cell, DistinctCount, DistinctSketch, GroupBy, Row, Sketch, SortOrder,
-    UtcOffset, ValueSummary,
+    UtcOffset, ValueKinds, ValueSummary,
 };
 use insitu_model::links::{FieldOptions, IdPresence};
 use insitu_model::request::{Operation, Options, PlanOverrides, Request, SemiJoin};
@@ -115,8 +115,13 @@ tag_struct!(Aggregate {
     2: size_bytes,
     3: total,
     4: first_time,
-    5: count_error;
+    5: count_error,
+    6: value_kinds;
     key_buffer
+});
+tag_struct!(ValueKinds {
+    1: has_numbers,
+    2: has_durations
 });
 tag_struct!(UtcOffset {
     1: since,

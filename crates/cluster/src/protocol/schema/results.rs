@@ -240,7 +240,8 @@ tag_struct!(StoreStatus {
 });
 tag_struct!(LoggedDuration {
     1: length,
-    2: starts_at_event
+    2: starts_at_event,
+    3: is_from_proxy
 });
 tag_enum!(Level {
     1: Trace,

@@ -1,0 +1,134 @@
+//! Reads what places the events of some traces in their timelines, without their text, for `--by first_error`.
+
+use super::{Operator, Reply};
+use crate::leaf::{Leaf, NodeCall, TraceSet, narrow_window};
+use crate::protocol::{Block, NodeIndex, tag_struct};
+use bytes::Bytes;
+use insitu_join::links::{Member, visit_parsed_trace_lines};
+use insitu_model::aggregate::pack_elements;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_model::record::{ContentFields, Line};
+use insitu_model::request::Operation;
+use insitu_query::Level;
+use insitu_query::time::Window;
+use insitu_trust::{Inventory, Node};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+
+#[derive(Clone)]
+pub(crate) struct ReadOutlines {
+    pub traces: TraceSet,
+}
+tag_struct!(ReadOutlines { 1: traces });
+
+/// One event of a trace.
+pub(crate) struct OutlineEvent {
+    pub node: NodeIndex,
+    /// Without its text, path and trace ID.
+    pub line: Line,
+    /// For an error, that of the field of `--by`.
+    pub value: Option<Bytes>,
+}
+tag_struct!(OutlineEvent {
+    1: node,
+    2: line,
+    3: value
+});
+
+/// By the fingerprint of their trace.
+pub(crate) type Outlines = BTreeMap<u64, Vec<OutlineEvent>>;
+
+impl Operator for ReadOutlines {
+    const TAG: u32 = 53;
+    const ROUND: Round = Round::Fetch;
+    /// Those of the traces that the node may have events of.
+    type Argument = Vec<Member>;
+    type Output = Outlines;
+
+    fn is_allowed(&self, _: &Vec<Member>, operation: &Operation, _: &Inventory) -> bool {
+        matches!(operation, Operation::Traces { .. })
+    }
+
+    async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+        let read = move |operator: &Self, leaf: &Leaf, range| {
+            Ok(read_outlines(&operator.traces, &members, leaf, range)?.into())
+        };
+        call.read_store(self, read).await
+    }
+
+    fn merge(&self, reply: &mut Reply<Outlines>, other: Outlines, _: &[Node]) {
+        for (trace, events) in other {
+            reply.output.entry(trace).or_default().extend(events);
+        }
+    }
+
+    fn get_window(&self, leaf: &Leaf) -> Window {
+        leaf.get_timeline_window()
+    }
+}
+
+fn is_error(line: &Line) -> bool {
+    line.level >= Some(Level::Error)
+}
+
+/// Keeps `max_count` of `events`: the errors first, and then the oldest.
+fn limit_events(events: &mut Vec<OutlineEvent>, max_count: usize) {
+    if events.len() > max_count {
+        events.select_nth_unstable_by_key(max_count, |OutlineEvent { line, .. }| {
+            (!is_error(line), line.key.time, line.key.id)
+        });
+        events.truncate(max_count);
+    }
+}
+
+fn remove_text(line: &mut Line) {
+    let content = ContentFields {
+        trace_id: None,
+        path: "",
+        text: b"",
+        ..line.content.get_fields()
+    };
+    line.content = content.into();
+    line.parts = Vec::new();
+    if let Some(ids) = &mut line.ids {
+        ids.others = Vec::new();
+    }
+}
+
+fn read_outlines(
+    traces: &TraceSet,
+    members: &[Member],
+    leaf: &Leaf,
+    range: Window,
+) -> Result<Outlines, GapReason> {
+    let fields = &leaf.statement.fields;
+    let name = (leaf.statement.facts.field.as_ref()).ok_or(GapReason::Unauthorized)?;
+    let target = fields.extracts.find_target(name);
+    let max_count = leaf.request.options.max_timeline_events as usize;
+    let outlines = Mutex::new(Outlines::new());
+    visit_parsed_trace_lines(
+        &*leaf.get_snapshot(),
+        &fields.ids,
+        (&traces.list_fingerprints(), members),
+        narrow_window(leaf.get_timeline_window(), range),
+        &|trace, mut line, parsed| {
+            let value = (parsed.filter(|_| is_error(&line))).and_then(|parsed| {
+                pack_elements(target.list_elements(parsed.event, parsed.source))
+            });
+            remove_text(&mut line);
+            let mut outlines = outlines.lock();
+            let events = outlines.entry(trace).or_default();
+            events.push(OutlineEvent {
+                node: leaf.node,
+                line,
+                value: value.map(Bytes::from_owner),
+            });
+            if events.len() > 2 * max_count {
+                limit_events(events, max_count);
+            }
+        },
+    );
+    let mut outlines = outlines.into_inner();
+    (outlines.values_mut()).for_each(|events| limit_events(events, max_count));
+    Ok(outlines)
+}

@@ -1,0 +1,143 @@
+//! `traces --by first_error.FIELD` against the error that each timeline marks, on clocks that were never measured.
+
+use crate::causes::run_command;
+use crate::support::{FLEET_START, share_machine, start_cluster};
+use insitu_testkit::Client;
+use insitu_testkit::time::{Micros, SECOND, format_time};
+use rand::prelude::*;
+use serde_json::{Value, json};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+const MILLISECOND: Micros = 1_000;
+const SERVICES: [&str; 6] = ["edge", "front", "cart", "payment", "ledger", "bank"];
+
+/// The events of each service, which has one node.
+#[derive(Default)]
+struct Logs(BTreeMap<&'static str, Vec<(Micros, Value)>>);
+
+impl Logs {
+    /// Gives `event` a unique field `event`.
+    fn add_event(&mut self, service: &'static str, time: Micros, level: &str, mut event: Value) {
+        let events = self.0.entry(service).or_default();
+        event["event"] = format!("{service}-{}", events.len()).into();
+        event["time"] = format_time(FLEET_START + time).into();
+        event["level"] = level.into();
+        event["msg"] = "step".into();
+        events.push((time, event));
+    }
+
+    fn write_files(self, directory: &Path) {
+        for (service, mut events) in self.0 {
+            events.sort_by_key(|(time, _)| *time);
+            let lines = events.iter().map(|(_, event)| format!("{event}\n"));
+            std::fs::create_dir_all(directory.join(service)).unwrap();
+            let path = directory.join(format!("{service}/{service}.log"));
+            std::fs::write(path, String::from_iter(lines)).unwrap();
+        }
+    }
+}
+
+/// A chain of calls through [`SERVICES`], each of which may log an error, its parent's ID, or only the request ID.
+fn add_random_request(logs: &mut Logs, rng: &mut StdRng, index: i64) {
+    let request_id = format!("request-{index}-abcdef");
+    let has_parent_ids = rng.random_bool(0.7);
+    let format_span_id = |depth: i64| format!("{:016x}", 0xabc0_0000 + index * 16 + depth);
+    for (depth, service) in (0..).zip(SERVICES) {
+        let start =
+            index * 10 * SECOND + depth * 5 * MILLISECOND + rng.random_range(0..400) * MILLISECOND;
+        let duration_ms = 100 - depth * 10;
+        let mut event = json!({"request_id": request_id});
+        if depth > 0 && (service != "ledger" || rng.random_bool(0.5)) {
+            event["trace_id"] = format!("{:032x}", 0xdef_0000 + index).into();
+            event["span_id"] = format_span_id(depth).into();
+            if has_parent_ids && depth > 1 {
+                event["parent_span_id"] = format_span_id(depth - 1).into();
+            }
+            if rng.random_bool(0.7) {
+                logs.add_event(service, start, "info", event.clone());
+            }
+        } else {
+            event["duration_ms"] = duration_ms.into();
+        }
+        let level = if rng.random_bool(0.45) {
+            "error"
+        } else {
+            "info"
+        };
+        logs.add_event(service, start + duration_ms * MILLISECOND, level, event);
+    }
+}
+
+/// The values of `field` in the events that the timelines mark, and the groups of `--by first_error.FIELD`.
+fn list_first_errors(client: &Client, field: &str, flags: &[&str]) -> [BTreeSet<String>; 2] {
+    let arguments = [&["traces", "{level:error}"], flags].concat();
+    let (traces, _) = run_command(client, &[&arguments[..], &["--limit=all"]].concat());
+    let find_marked = |trace: &Value| {
+        let mut events = trace["events"].as_array().unwrap().iter();
+        let marked = events.find(|event| event["first_error"] == true).unwrap();
+        let logged: Value = serde_json::from_str(marked["text"].as_str().unwrap()).unwrap();
+        logged[field].as_str().unwrap().to_owned()
+    };
+    let group = format!("first_error.{field}");
+    let (rows, summary) = run_command(client, &[&arguments[..], &["--by", &group]].concat());
+    assert_eq!(summary["status"], "complete", "{summary}");
+    let get_group = |row: &Value| row["group"][&group].as_str().unwrap().to_owned();
+    [
+        traces.iter().map(find_marked).collect(),
+        rows.iter().map(get_group).collect(),
+    ]
+}
+
+#[test]
+fn each_group_is_the_error_that_the_timeline_marks() {
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut logs = Logs::default();
+    let mut rng = StdRng::seed_from_u64(7);
+    (0..3_000).for_each(|index| add_random_request(&mut logs, &mut rng, index));
+    logs.write_files(directory.path());
+    let cluster = start_cluster(directory.path());
+    for flag in [
+        "--plan-owner-count=1",
+        "--plan-owner-count=3",
+        "--clock-skew=0s",
+    ] {
+        let [marked, grouped] = list_first_errors(&cluster.client, "event", &[flag]);
+        assert!(marked.len() > 2_800);
+        let differences = Vec::from_iter(marked.symmetric_difference(&grouped));
+        assert!(differences.is_empty(), "{flag}: {differences:?}");
+    }
+}
+
+#[test]
+fn only_a_proxy_is_taken_for_the_caller_of_the_traced_services() {
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut logs = Logs::default();
+    // Each service logs its error 30 ms before `front` does.
+    let cases = [
+        ("ledger", json!({})),
+        ("edge", json!({})),
+        ("door", json!({"upstream_addr": "10.0.0.1:80"})),
+    ];
+    for ((service, mut event), index) in cases.into_iter().zip(0..) {
+        let time = index * 10 * SECOND;
+        let request_id = format!("request-{index}-abcdef");
+        let front_event = json!({
+            "request_id": request_id, "trace_id": format!("{:032x}", 0xdef_0000 + index),
+            "span_id": format!("{:016x}", 0xabc0_0000 + index), "case": format!("front with {service}"),
+        });
+        logs.add_event("front", time + 30 * MILLISECOND, "error", front_event);
+        event["request_id"] = request_id.into();
+        event["duration_ms"] = 20.into();
+        event["case"] = service.into();
+        logs.add_event(service, time, "error", event);
+    }
+    logs.write_files(directory.path());
+    let cluster = start_cluster(directory.path());
+    let expected = ["front with door", "front with edge", "ledger"].map(String::from);
+    for first_errors in list_first_errors(&cluster.client, "case", &[]) {
+        assert_eq!(Vec::from_iter(first_errors), expected);
+    }
+}
