@@ -9,8 +9,8 @@ use crate::structured::delimited::Columns;
 use crate::structured::logfmt;
 use crate::tables::names::LOCAL_TIME_DIRECTIVE;
 use crate::text::header::{Header, HeaderRules};
-use crate::time::suffix::{Evidence, SuffixRules, find_next_word};
-use crate::time::timestamp::Timestamp;
+use crate::time::suffix::{Evidence, SuffixRules, find_next_word, is_civil_offset};
+use crate::time::timestamp::{Timestamp, Zone};
 use crate::{Role, text};
 use bumpalo::Bump;
 use foldhash::HashSet;
@@ -135,7 +135,7 @@ impl FileLayout {
             .collect();
         layout.header_rules.suffixes = SuffixRules {
             half_day: weigh_suffix(&timestamps, 0),
-            zone: weigh_suffix(&timestamps, 1),
+            zone: find_number_after_time(&headers).unwrap_or_else(|| weigh_suffix(&timestamps, 1)),
         };
         layout.has_prefixed_records = headers.iter().any(|(line, header)| {
             header.syslog.is_some() || prefixed::split_severity(line).is_some()
@@ -165,6 +165,41 @@ impl FileLayout {
         layout.has_service_in_message = service_count >= 2 && 2 * service_count > events.len();
         layout
     }
+}
+
+/// [`Evidence::Absent`] if messages start with a number that reads as an offset, such as `-1200`. A logger writes its zone
+/// on every line, and the zone has at most two offsets, which are an hour apart and in civil use.
+fn find_number_after_time(headers: &[(&[u8], Header<'_>)]) -> Option<Evidence> {
+    // For each timestamp: its bare length, its offset, and whether that directly precedes the message.
+    let describe = |(line, header): &(&[u8], Header<'_>)| {
+        let start = header.time.as_ref()?.1.start;
+        let (timestamp, cursor) = Timestamp::parse_with_cursor(&line[start..], SuffixRules::ANY)?;
+        let [bare_length, zone_start] = cursor.suffix_starts;
+        let end = start + cursor.index;
+        let offset = match timestamp.zone {
+            Zone::Offset(seconds) => Some(seconds),
+            _ => None,
+        };
+        let is_number = matches!(
+            line[start + zone_start..end],
+            [b' ', b'+' | b'-', _, _, _, _]
+        );
+        let rest = line[end..].trim_ascii_start();
+        let precedes_message = header.message_start <= line.len() - rest.len()
+            && rest.first().is_none_or(u8::is_ascii_alphanumeric);
+        Some((bare_length, offset, is_number && precedes_message))
+    };
+    let timestamps = Vec::from_iter(headers.iter().filter_map(describe));
+    let &(length, ..) = timestamps.iter().find(|timestamp| timestamp.2)?;
+    let similar = timestamps.iter().filter(|timestamp| timestamp.0 == length);
+    let [number_count, offset_count] = [
+        similar.clone().filter(|timestamp| timestamp.2).count(),
+        similar.clone().filter_map(|timestamp| timestamp.1).count(),
+    ];
+    let offsets = similar.map(|timestamp| timestamp.1.filter(|&seconds| is_civil_offset(seconds)));
+    let is_zone = offsets.clone().min()?.zip(offsets.max()?);
+    let is_zone = is_zone.is_some_and(|(min, max)| max - min <= 3600);
+    (!is_zone && 2 * number_count > offset_count).then_some(Evidence::Absent(length as u8))
 }
 
 /// What `lines`, which each start with a timestamp, show about its first (AM or PM) or second (zone) suffix.

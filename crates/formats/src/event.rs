@@ -1,9 +1,10 @@
 //! The parsed form of one event.
 
 use crate::limits::{MAX_FRAME_BYTES, MIN_CUT_BYTES};
-use crate::{Level, Skeleton};
+use crate::{Columns, Level, Skeleton};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Microseconds: since the Unix epoch for a time, or the length of a duration.
 pub type Micros = i64;
@@ -136,6 +137,9 @@ pub struct Event<'a> {
     pub fields: &'a [Field<'a>],
     /// Set if the event was recognised as a variation of an earlier one, so that a consumer can reuse its work.
     pub skeleton: Option<&'a Skeleton>,
+    /// The columns that the last header before the event names, unless they are the file's initial ones. A reader of
+    /// the frame alone needs them: see [`crate::EventReader::set_columns`].
+    pub columns: Option<&'a Arc<Columns>>,
 }
 
 impl<'a> Event<'a> {

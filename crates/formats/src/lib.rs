@@ -60,4 +60,5 @@ pub use level::Level;
 pub use path::find_path_fields;
 pub use reader::EventReader;
 pub use skeleton::{Skeleton, Variability};
+pub use structured::delimited::Columns;
 pub use time::clock::ReadState;

@@ -8,6 +8,7 @@ use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::line::{Line, decode_text, trim_line};
 use crate::framing::stack_trace;
 use crate::skeleton::{Effort, SkeletonCache};
+use crate::structured::delimited::Columns;
 use crate::structured::{json, otlp};
 use crate::time::clock::{Clock, ReadState};
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
@@ -23,6 +24,8 @@ const MAX_KEPT_ARENA_BYTES: usize = 1 << 20;
 const MIN_SAMPLE_FRAMES: usize = 8;
 
 pub struct EventReader {
+    /// The format at the file's start. That of `classifier` has the columns of the last header.
+    format: Arc<Format>,
     classifier: Classifier,
     clock: Clock,
     arena: Bump,
@@ -42,11 +45,42 @@ impl EventReader {
     pub fn new(format: Arc<Format>, modified: Micros, state: ReadState) -> EventReader {
         let clock = Clock::new(&format, modified, state);
         let skeletons = SkeletonCache::new(&format);
-        EventReader {
+        let mut reader = EventReader {
             skeletons,
-            classifier: Classifier::new(format),
+            classifier: Classifier::new(format.clone()),
+            format,
             clock,
             arena: Bump::new(),
+        };
+        reader.apply_columns();
+        reader
+    }
+
+    /// Sets the columns of the next frame, as [`Event::columns`] or [`ReadState::get_columns`] gave them.
+    #[inline]
+    pub fn set_columns(&mut self, columns: Option<&Arc<Columns>>) {
+        if self.clock.state.columns.as_ref() != columns {
+            self.clock.state.columns = columns.cloned();
+            self.apply_columns();
+        }
+    }
+
+    fn apply_columns(&mut self) {
+        self.classifier.format = self.format.clone();
+        if let Some(columns) = &self.clock.state.columns {
+            let layout = &mut Arc::make_mut(&mut self.classifier.format).context.layout;
+            layout.columns = vec![Columns::clone(columns)];
+        }
+    }
+
+    /// Takes the columns that the last line of `text` names, if it is a header. The file has columns.
+    #[cold]
+    fn read_header(&mut self, text: &[u8]) {
+        let start = memchr::memrchr(b'\n', text).map_or(0, |newline| newline + 1);
+        let initial = &self.format.context.layout.columns;
+        if let Some(columns) = initial[0].parse_next_header(&text[start..]) {
+            let is_initial = matches!(initial.as_slice(), [only] if *only == columns);
+            self.set_columns((!is_initial).then(|| Arc::new(columns)).as_ref());
         }
     }
 
@@ -80,6 +114,7 @@ impl EventReader {
     /// The state depends on the last two timestamps. So their events and the next must each start with a line
     /// that continues no frame, and the timestamps must have only one reading. The lines of a traceback
     /// that repeat one header look like such events too, so a sample of one needs a change of time before them.
+    /// A file with columns has no such position, since any earlier line may be a header.
     pub fn find_boundary(mut self, sample: &[u8]) -> Option<(usize, ReadState)> {
         let (mut starts, mut times) = (Vec::new(), Vec::new());
         let end = self.read(sample, false, |event| {
@@ -100,6 +135,7 @@ impl EventReader {
         };
         let is_certain = starts.len() >= MIN_SAMPLE_FRAMES
             && !self.clock.has_used_context
+            && self.format.context.layout.columns.is_empty()
             && !(times[1] == times[times.len() - 2] && stack_trace::has_traceback_frame(sample))
             && starts
                 .iter()
@@ -123,6 +159,9 @@ impl EventReader {
             let mut visit = |event: &Event<'_>| is_stopped |= visit(event).is_break();
             if framer.pieces.is_empty() {
                 self.read_lines(bytes, &frame, &mut visit);
+                if !self.format.context.layout.columns.is_empty() {
+                    self.read_header(&bytes[frame.range.start..frame.text_end]);
+                }
             } else {
                 self.read_pieces(bytes, &frame, &mut framer.pieces, &mut visit);
             }
@@ -204,6 +243,7 @@ impl EventReader {
             clock,
             arena,
             skeletons,
+            ..
         } = self;
         let text = decode_text(raw, frame.has_color, arena);
         let location = Location {
@@ -239,6 +279,7 @@ impl EventReader {
                 clock,
                 arena,
                 skeletons,
+                ..
             } = self;
             let text = join_output(pieces, arena);
             let parts = collect_parts(pieces, arena);
@@ -357,6 +398,7 @@ fn emit_event(
             &record.fields
         },
         skeleton,
+        columns: clock.state.columns.as_ref(),
     });
 }
 

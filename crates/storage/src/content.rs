@@ -4,7 +4,7 @@ use crate::long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use crate::source::Source;
 use crate::stream::undated::EventDater;
 use insitu_formats::limits::MAX_FRAME_BYTES;
-use insitu_formats::{Event, EventReader, Format, Micros, ReadState, Resolution};
+use insitu_formats::{Columns, Event, EventReader, Format, Micros, ReadState, Resolution};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::ids::IdKinds;
@@ -78,6 +78,8 @@ pub struct Locator {
     pub frames: Range<u64>,
     pub time: Micros,
     pub resolution: Resolution,
+    /// At the start of `frames`. See [`Event::columns`].
+    pub columns: Option<Arc<Columns>>,
 }
 
 pub struct LocatedEvent<'a, 'b> {
@@ -112,6 +114,7 @@ pub fn parse_events(
             frames,
             time: event.time,
             resolution: event.resolution,
+            columns: event.columns.cloned(),
         };
         visit(LocatedEvent {
             event,
@@ -136,6 +139,8 @@ pub struct Content {
     pub continuation: Option<Arc<Continuation>>,
     /// The time of the first event, if the file has only times of day. See [`crate::stream::assumed_dates`].
     pub assumed_start: Option<Micros>,
+    /// The time of the first event, if the file has no years and is long. See [`crate::stream::assumed_years`].
+    pub year_start: Option<Micros>,
     /// The first timestamp, which the events before it cannot be later than.
     pub first_time: Option<Micros>,
 }
@@ -161,6 +166,7 @@ impl Content {
             is_settled,
             continuation: None,
             assumed_start: None,
+            year_start: None,
             first_time: None,
         }
     }
@@ -168,13 +174,14 @@ impl Content {
     pub fn get_start(&self) -> Cursor {
         Cursor {
             offset: self.generation.start,
-            state: ReadState::new(self.assumed_start),
+            state: ReadState::new(self.assumed_start).with_year_start(self.year_start),
         }
     }
 
     /// Whether a parse from `cursor` gives events the dates that they have now.
     pub fn has_dates_of(&self, cursor: &Cursor) -> bool {
         cursor.state.get_assumed_start() == self.assumed_start
+            && cursor.state.get_year_start() == self.year_start
     }
 
     /// Whether a last frame that ended at `offset` when it was read is still the same, and still the last.

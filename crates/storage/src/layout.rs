@@ -8,6 +8,7 @@ use crate::index::{ExtentRef, SegmentSet};
 use crate::scan_cache::{Head, ScanCache};
 use crate::store::Shared;
 use crate::stream::assumed_dates::assume_dates;
+use crate::stream::assumed_years::assume_years;
 use crate::stream::order::{StreamPosition, order_files};
 use foldhash::HashMap;
 use insitu_formats::Micros;
@@ -198,6 +199,11 @@ impl Layout {
                 if head.is_date_assumed {
                     assume_dates(&mut content, &mut head, &segments, &shared.scan_cache, work);
                     parts = split_content(&content, &segments, work);
+                } else if head.is_year_assumed {
+                    assume_years(&mut content, &mut head, &segments, &shared.scan_cache, work);
+                    if content.year_start.is_some() {
+                        parts = split_content(&content, &segments, work);
+                    }
                 }
                 content.first_time = head.first_time;
                 files.push(LogFile {

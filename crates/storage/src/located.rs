@@ -120,7 +120,11 @@ pub fn parse_located_events(
     mut visit: impl FnMut(usize, LocatedEvent<'_, '_>),
 ) -> Result<(), ReadError> {
     let mut index = 0;
-    while let Some(Locator { frames, .. }) = locators.get(index) {
+    while let Some(Locator {
+        frames, columns, ..
+    }) = locators.get(index)
+    {
+        parser.set_columns(columns.as_ref());
         let first_index = index;
         let frame_bytes = &bytes[(frames.start - offset) as usize..(frames.end - offset) as usize];
         parse_events(parser, frame_bytes, frames.start, true, |event| {

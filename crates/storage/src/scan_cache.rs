@@ -3,6 +3,7 @@
 
 use crate::content::{Content, Cursor, EventStream, LocatedEvent, Stage, TimeRange, parse_events};
 use crate::index::SegmentSet;
+use crate::stream::assumed_years::YearCheck;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::{CONTEXT_BYTES, Format, Micros, ReadState, TimeSource};
 use insitu_logfiles::{ContentMark, Generation, ReadError};
@@ -27,6 +28,8 @@ pub struct Head {
     pub start_times: Option<StartTimes>,
     /// The timestamps are times of day, and their dates are a guess.
     pub is_date_assumed: bool,
+    /// The timestamps have no year.
+    pub is_year_assumed: bool,
     /// The first lines could belong to the last frame of the previous generation.
     pub could_continue: bool,
     /// Growth of the file changes none of this.
@@ -80,6 +83,7 @@ impl Head {
             first_time,
             start_times: StartTimes::new(times),
             is_date_assumed: has_assumed_start && first_time.is_some(),
+            is_year_assumed: parser.get_state().is_year_assumed(),
             could_continue: content.format.measure_continuation(None, bytes) > 0
                 || is_inside_first_line,
             is_final: bytes.len() == max_length,
@@ -120,6 +124,7 @@ struct Entry {
     /// The format that `head` and `chunks` were parsed with.
     format: Option<Arc<Format>>,
     assumed_start: Option<Micros>,
+    year_check: Option<YearCheck>,
     end_time: EndTime,
     /// The ID and length of a generation whose last frame does not continue in this one.
     unrelated_predecessor: Option<(u64, Option<u64>)>,
@@ -157,6 +162,7 @@ impl ScanCache {
             head: None,
             format: None,
             assumed_start: None,
+            year_check: None,
             end_time: EndTime::default(),
             unrelated_predecessor: None,
             chunks: BTreeMap::new(),
@@ -251,6 +257,14 @@ impl ScanCache {
 
     pub fn set_assumed_start(&self, generation: &Arc<Generation>, time: Micros) {
         self.access(generation, |entry| entry.assumed_start = Some(time));
+    }
+
+    pub fn get_year_check(&self, generation: &Arc<Generation>) -> Option<YearCheck> {
+        self.access(generation, |entry| entry.year_check)
+    }
+
+    pub fn set_year_check(&self, generation: &Arc<Generation>, check: YearCheck) {
+        self.access(generation, |entry| entry.year_check = Some(check));
     }
 
     /// Whether `generation` is known not to continue the last frame of `previous`.

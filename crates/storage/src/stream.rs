@@ -1,6 +1,7 @@
 //! Reads what the rules of `insitu-streams` need from a stream's files, and applies those rules.
 
 pub mod assumed_dates;
+pub mod assumed_years;
 pub mod continuation;
 pub mod order;
 mod tail;

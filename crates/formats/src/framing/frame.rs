@@ -74,8 +74,13 @@ impl<'a> Framer<'a> {
             ),
             None => {
                 let mut multiline = None;
+                let mut previous = head.bytes;
                 self.extend_frame(head, |line, envelope| {
+                    let previous = std::mem::replace(&mut previous, line.bytes);
+                    let columns = classifier.format.context.layout.columns.first();
                     envelope.is_none()
+                        && !columns
+                            .is_some_and(|columns| columns.is_header_boundary(previous, line.bytes))
                         && (multiline.is_some()
                             || !is_obvious_boundary(
                                 &classifier.format.context.layout,

@@ -68,8 +68,9 @@ pub struct Key {
 
 impl SkeletonCache {
     pub fn new(format: &Format) -> SkeletonCache {
-        // A regex or a configured name can look for certain digits.
+        // A regex or a configured name can look for certain digits, and a later header changes the columns of a row.
         let is_enabled = !matches!(format.syntax, Syntax::Regex(_))
+            && format.context.layout.columns.is_empty()
             && format
                 .configured_names
                 .iter()

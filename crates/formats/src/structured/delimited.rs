@@ -38,7 +38,7 @@ impl Columns {
     }
 
     /// Parses a directive such as `#Fields: date time c-ip`.
-    pub fn parse_directive(line: &[u8]) -> Option<Columns> {
+    pub(crate) fn parse_directive(line: &[u8]) -> Option<Columns> {
         let names = COLUMN_DIRECTIVES
             .iter()
             .find_map(|directive| line.strip_prefix(directive.as_bytes()))?;
@@ -49,7 +49,7 @@ impl Columns {
     }
 
     /// Parses a row of names, of which one is that of a timestamp.
-    pub fn parse_header_row(line: &[u8]) -> Option<Columns> {
+    pub(crate) fn parse_header_row(line: &[u8]) -> Option<Columns> {
         let separator = *line.get(find_any(line, 0, *b",;\t|"))?;
         let names = str::from_utf8(line)
             .ok()?
@@ -74,11 +74,35 @@ impl Columns {
         is_header.then(|| Columns::new(separator, names))
     }
 
-    pub fn has_name(&self, name: &str) -> bool {
+    /// Parses a later header of a file that starts with these columns.
+    pub(crate) fn parse_next_header(&self, line: &[u8]) -> Option<Columns> {
+        let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+        match line {
+            [b'0'..=b'9', ..] => None,
+            _ if self.is_directive() => Columns::parse_directive(line),
+            _ => Columns::parse_header_row(line).filter(|next| next.separator == self.separator),
+        }
+    }
+
+    /// Whether `line` cannot be in one frame with the line `previous` before it, because a header starts or ends there.
+    pub(crate) fn is_header_boundary(&self, previous: &[u8], line: &[u8]) -> bool {
+        let is_header = |line| self.parse_next_header(line).is_some();
+        is_header(previous)
+            || match self.is_directive() {
+                true => line.starts_with(b"#") && !previous.starts_with(b"#"),
+                false => is_header(line),
+            }
+    }
+
+    fn is_directive(&self) -> bool {
+        self.separator == b' '
+    }
+
+    pub(crate) fn has_name(&self, name: &str) -> bool {
         self.names.iter().any(|(own, _)| own == name)
     }
 
-    pub fn is_row(&self, line: &[u8], arena: &Bump) -> bool {
+    pub(crate) fn is_row(&self, line: &[u8], arena: &Bump) -> bool {
         self.split_row(line, arena).is_some()
     }
 
@@ -106,7 +130,7 @@ impl Columns {
     }
 
     /// Adds the cells of `line` as derived fields, if it is a row of these columns. Returns whether it is.
-    pub fn add_cells<'a>(&'a self, record: &mut Record<'a>, line: &'a [u8]) -> bool {
+    pub(crate) fn add_cells<'a>(&'a self, record: &mut Record<'a>, line: &'a [u8]) -> bool {
         let Some(cells) = self.split_row(line, record.arena) else {
             return false;
         };

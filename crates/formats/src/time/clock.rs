@@ -1,5 +1,6 @@
 //! Turns written timestamps into UTC, supplying the year, date or zone that they leave out.
 
+use crate::structured::delimited::Columns;
 use crate::tables::times::ABBREVIATIONS;
 use crate::time::timestamp::{
     Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days,
@@ -7,6 +8,7 @@ use crate::time::timestamp::{
 use crate::{Format, Micros, Resolution, TimeSource};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// How far after its file's modification time an event may be: time zones and clock errors.
 const FUTURE_TOLERANCE_DAYS: i32 = 7;
@@ -21,11 +23,14 @@ const REORDER_TOLERANCE: Micros = 5 * MICROS_PER_SECOND;
 const CACHED_DATE_COUNT: usize = 32;
 const MICROS_PER_MINUTE: Micros = 60 * MICROS_PER_SECOND;
 
-/// What a frame's time can depend on. The default is the state at the start of a file.
+/// What a frame's time and columns can depend on. The default is the state at the start of a file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadState {
     previous: Option<PreviousTime>,
     assumed_start: Option<Micros>,
+    year_start: Option<Micros>,
+    /// Those of the last header, unless they are the file's initial ones.
+    pub(crate) columns: Option<Arc<Columns>>,
 }
 
 impl ReadState {
@@ -39,11 +44,34 @@ impl ReadState {
             resolution,
             is_date_assumed,
             is_zone_assumed: false,
+            is_year_assumed: false,
         };
         ReadState {
             previous: assumed_start.map(create),
             assumed_start,
+            ..ReadState::default()
         }
+    }
+
+    /// With `year_start`, which is the time of the file's first event, a date without a year is the one nearest to the
+    /// previous event, and not long before `year_start`. Without it, the modification time decides the year.
+    pub fn with_year_start(self, year_start: Option<Micros>) -> ReadState {
+        ReadState { year_start, ..self }
+    }
+
+    pub fn get_year_start(&self) -> Option<Micros> {
+        self.year_start
+    }
+
+    /// See [`crate::Event::columns`].
+    pub fn get_columns(&self) -> Option<&Arc<Columns>> {
+        self.columns.as_ref()
+    }
+
+    /// Whether the last timestamp has a day and a month, but no year.
+    pub fn is_year_assumed(&self) -> bool {
+        self.previous
+            .is_some_and(|previous| previous.is_year_assumed)
     }
 
     /// The state at the start of a file with only times of day, if they span less than the day before `modified`.
@@ -81,6 +109,7 @@ struct PreviousTime {
     resolution: Resolution,
     is_date_assumed: bool,
     is_zone_assumed: bool,
+    is_year_assumed: bool,
 }
 
 /// The order of the numbers in a date such as `03/04/05`.
@@ -141,6 +170,8 @@ impl Clock {
                     resolution,
                     is_date_assumed,
                     is_zone_assumed: timestamp.is_some_and(|own| own.zone == Zone::Absent),
+                    is_year_assumed: timestamp
+                        .is_some_and(|own| matches!(own.date, Date::WithoutYear { .. })),
                 });
                 (time, resolution, TimeSource::Own)
             }
@@ -166,7 +197,8 @@ impl Clock {
         let days = match timestamp.date {
             Date::Days(days) => days,
             date => {
-                self.has_used_context |= !matches!(date, Date::WithoutYear { .. });
+                self.has_used_context |=
+                    !matches!(date, Date::WithoutYear { .. }) || self.state.year_start.is_some();
                 self.infer_days(date, timestamp.time_of_day)?
             }
         };
@@ -183,6 +215,13 @@ impl Clock {
         let last_day = (self.modified / MICROS_PER_DAY) as i32 + FUTURE_TOLERANCE_DAYS;
         match date {
             Date::Days(days) => Some(days),
+            Date::WithoutYear { month, day } if let Some(start) = self.state.year_start => {
+                let previous_day = (previous.unwrap_or(start) / MICROS_PER_DAY) as i32;
+                let first_day = (start / MICROS_PER_DAY) as i32 - FUTURE_TOLERANCE_DAYS;
+                list_candidate_days(previous_day, month, day)
+                    .filter(|&days| days >= first_day)
+                    .min_by_key(|days| days.abs_diff(previous_day))
+            }
             Date::WithoutYear { month, day } => {
                 let index = usize::from(month + day) % CACHED_DATE_COUNT;
                 if self.cached_dates[index].0 != date {
@@ -217,16 +256,7 @@ impl Clock {
     /// is not long after the modification time and not in the future.
     #[cold]
     fn infer_year(&self, month: u8, day: u8) -> Option<i32> {
-        let list_candidates = |reference: i32| {
-            let year = Offset::UTC
-                .to_datetime(to_instant(Micros::from(reference) * MICROS_PER_DAY))
-                .year()
-                .max(1970) as u32;
-            // Eight years back reach a 29 February.
-            (year - 8..=year + 1)
-                .rev()
-                .filter_map(move |year| count_days(year, month.into(), day.into()))
-        };
+        let list_candidates = |reference| list_candidate_days(reference, month, day);
         let find_near = |reference: i32, max_distance: u32| {
             list_candidates(reference).find(|days| days.abs_diff(reference) <= max_distance)
         };
@@ -278,6 +308,18 @@ impl Clock {
         }
         self.cached_offsets.1
     }
+}
+
+/// The days with `month` and `day` from the year after that of the day `reference` backwards.
+fn list_candidate_days(reference: i32, month: u8, day: u8) -> impl Iterator<Item = i32> {
+    let year = Offset::UTC
+        .to_datetime(to_instant(Micros::from(reference) * MICROS_PER_DAY))
+        .year()
+        .max(1970) as u32;
+    // Eight years back reach a 29 February.
+    (year - 8..=year + 1)
+        .rev()
+        .filter_map(move |year| count_days(year, month.into(), day.into()))
 }
 
 fn to_instant(time: Micros) -> jiff::Timestamp {

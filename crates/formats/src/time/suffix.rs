@@ -196,6 +196,16 @@ pub fn parse_offset(text: &[u8], start: usize, min_hour_digits: usize) -> Option
     is_valid.then_some((sign * (hours * 3600 + minutes * 60) as i32, end))
 }
 
+/// Whether some inhabited zone is `seconds` east of UTC.
+pub fn is_civil_offset(seconds: i32) -> bool {
+    match (seconds / 3600, seconds.abs() / 60 % 60) {
+        (hours, 0) => (-11..=14).contains(&hours),
+        (hours, 30) => matches!(hours, -9 | -4..=-2 | 3..=6 | 8..=11),
+        (hours, 45) => matches!(hours, 5 | 8 | 12 | 13),
+        _ => false,
+    }
+}
+
 #[inline]
 fn parse_abbreviation(text: &[u8], start: usize) -> Option<(usize, usize)> {
     let end = skip_while(text, start, |byte| {

@@ -48,9 +48,28 @@ fn the_first_word_of_a_message_is_no_zone() {
 }
 
 #[test]
+fn a_number_on_most_lines_is_no_zone() {
+    for messages in [
+        &["-1200 debit", "-1200 fee", "-1200 debit", "-1200"][..],
+        &["-0500 debit", "-0500 fee", "-0500 tax", "closed"],
+        &["+1000 credit", "+1000 bonus", "+1000 XP", "+1234 XP"],
+        &["+1000 credit", "-1100 debit", "+0300 credit"],
+    ] {
+        let format_line = |message: &&str| format!("2024-03-05 10:00:00 {message}\n");
+        let log = String::from_iter(messages.iter().map(format_line));
+        let expected = vec!["2024-03-05T10:00:00Z"; messages.len()];
+        assert_eq!(list_values(&log, "time"), expected, "{log}");
+        assert!(list_values(&log, "message")[0].contains(&messages[0][1..]));
+    }
+    let log = "2024-03-05 10:00:00 -0500 [info]: a\n".repeat(4) + "2024-03-05 15:00:00 b\n";
+    assert_eq!(list_values(&log, "time"), ["2024-03-05T15:00:00Z"; 5]);
+}
+
+#[test]
 fn a_zone_that_every_line_has_counts() {
     for (suffix, hour) in [
         ("-03", 13),
+        ("-0500", 15),
         ("WEST", 9),
         ("PM", 22),
         ("GMT+8", 2),

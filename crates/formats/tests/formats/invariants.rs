@@ -1,6 +1,8 @@
 //! What must hold for any input. The fuzz target includes this file too.
 
-use insitu_formats::{Event, EventReader, Format, Level, ReadState, Resolution, Role, TimeSource};
+use insitu_formats::{
+    Columns, Event, EventReader, Format, Level, ReadState, Resolution, Role, TimeSource,
+};
 use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -32,6 +34,7 @@ pub struct OwnedEvent {
     pub span_id: Option<String>,
     pub parent_span_id: Option<String>,
     pub fields: Vec<OwnedField>,
+    pub columns: Option<Arc<Columns>>,
 }
 
 pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
@@ -60,6 +63,7 @@ pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
         span_id: event.span_id.map(copy),
         parent_span_id: event.parent_span_id.map(copy),
         fields: fields.collect(),
+        columns: event.columns.cloned(),
     }
 }
 
@@ -114,7 +118,13 @@ pub fn check_invariants(
             "bytes before {frame:?} are in no frame"
         );
         covered = frame.end;
-        let alone = read(frame.clone(), usize::MAX);
+        let mut alone = Vec::new();
+        let mut reader = EventReader::new(format.clone(), modified, ReadState::default());
+        reader.set_columns(frame_events[0].columns.as_ref());
+        reader.read(&bytes[frame.clone()], true, |event| {
+            alone.push(copy_event(event, frame.start));
+            ControlFlow::Continue(())
+        });
         assert_eq!(
             alone.len(),
             frame_events.len(),

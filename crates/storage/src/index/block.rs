@@ -50,7 +50,7 @@ pub struct Block {
     pub length: u32,
     pub times: TimeRange,
     pub row_count: u32,
-    /// Some frame has several events, so reading one event takes a parse of the whole block.
+    /// Some frame has several events, or a header changes the columns, so reading one event takes a parse of the whole block.
     pub has_shared_frames: bool,
     /// Where the first column starts in the segment, and the size of each column's section.
     pub position: u32,
@@ -155,6 +155,7 @@ impl Rows {
             frames: self.get_frames(row, block),
             time: self.times[row],
             resolution: shapes[self.shapes[row] as usize].attributes.resolution,
+            columns: block.start.state.get_columns().cloned(),
         }
     }
 

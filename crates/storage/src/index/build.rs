@@ -186,7 +186,8 @@ impl SegmentBuilder {
             let result = stream.advance(|located| {
                 block.times.add_event(located.event);
                 block.has_shared_frames |= located.locator.offset != located.locator.frames.start
-                    || located.event.index_in_frame > 0;
+                    || located.event.index_in_frame > 0
+                    || located.event.columns != block.start.state.get_columns();
                 block.row_count += 1;
                 self.collector
                     .add_event(&located, block.start.offset, &mut self.context);

@@ -24,6 +24,7 @@ impl Tail {
         let is_whole = offset == content.generation.start;
         let state = match content.assumed_start {
             Some(_) if !is_whole => ReadState::assume_last_day(content.generation.modified),
+            None if !is_whole => ReadState::default(),
             _ => content.get_start().state,
         };
         let fragment_length = match is_whole {

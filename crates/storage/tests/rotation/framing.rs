@@ -346,3 +346,43 @@ fn only_the_last_event_of_a_plain_file_is_marked_as_last() {
         assert!(list_marked_indexes(1_700_008_999_000_000).is_empty());
     }
 }
+
+#[test]
+fn a_later_header_renames_the_columns() {
+    let headers = [
+        (
+            "#Date: 2024-03-05 00:00:00\n#Fields: date time ",
+            " ",
+            "2024-03-05 00:00:01 ",
+        ),
+        ("time,", ",", "2024-03-05T00:00:01Z,"),
+    ];
+    for (header_start, separator, row_start) in headers {
+        for is_indexed in [false, true] {
+            let mut log = String::new();
+            for names in [&["from", "to"][..], &["to", "from"], &["via", "to", "from"]] {
+                log += &format!("{header_start}{}\n", names.join(separator));
+                for row in 0..50_000 {
+                    let cells = Vec::from_iter(names.iter().map(|name| format!("{name}x{row}")));
+                    log += &format!("{row_start}{}\n", cells.join(separator));
+                }
+            }
+            let mut node = Node::new(is_indexed);
+            append(&node.get_log_path("a.log"), log.as_bytes());
+            mark_idle(&node.get_log_path("a.log"));
+            node.wait_until_indexed();
+            for (filter, expected) in [
+                ("to:tox0", 3),
+                ("to:tox30000", 3),
+                ("from:fromx49999", 3),
+                ("via:viax30000", 1),
+                ("to:fromx30000", 0),
+            ] {
+                let (count, lines) = search_lines(&*node.open_snapshot(), filter, Window::ALL);
+                assert_eq!(count, expected, "{filter}");
+                let is_row = |text: &[u8]| text.starts_with(b"2024") && !text.contains(&b'\n');
+                assert!(lines.iter().all(|line| is_row(line.content.get_text())));
+            }
+        }
+    }
+}

@@ -207,3 +207,37 @@ fn unrecognised_timestamps_have_a_notice_that_names_the_file() {
         );
     }
 }
+
+#[test]
+fn a_long_file_without_years_ends_at_its_modification_time() {
+    let create_days = |count: i64| Vec::from_iter((0..=count * 12).map(|step| step * 2 * HOUR));
+    let offset_lists = [
+        create_days(30),
+        create_days(300),
+        create_days(360),
+        create_days(800),
+        vec![0, 340 * DAY],
+        vec![0, 220 * DAY, 300 * DAY],
+    ];
+    for offsets in offset_lists {
+        for (name, is_indexed) in [("syslog", false), ("syslog", true), ("syslog.1.gz", true)] {
+            let span = offsets[offsets.len() - 1];
+            let times = Vec::from_iter(offsets.iter().map(|offset| MIDNIGHT - span + offset));
+            let format_line = |time: &Micros| {
+                let time = jiff::Timestamp::from_microsecond(*time).unwrap();
+                let time = time.strftime("%b %e %H:%M:%S");
+                format!("{time} web1 shop[7]: order placed\n")
+            };
+            let mut log = String::from_iter(times.iter().map(format_line)).into_bytes();
+            if name.ends_with(".gz") {
+                log = compress_gzip(&log);
+            }
+            let mut node = Node::new(is_indexed);
+            append(&node.get_log_path(name), &log);
+            set_modified(&node.get_log_path(name), MIDNIGHT);
+            check_times(&mut node, &times);
+            node.close_store();
+            check_times(&mut node, &times);
+        }
+    }
+}

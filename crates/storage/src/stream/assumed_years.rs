@@ -1,0 +1,169 @@
+//! Dates the events of a file whose timestamps have no year, such as syslog's, if it spans most of a year or more.
+//!
+//! The parser gives each date the year that is nearest to the file's modification time, which is right for the last
+//! months of a file. Here samples of the file measure its span. If that puts the first event in another year, parsing
+//! starts from that time, and each date follows from the one before it.
+
+use crate::content::{Content, LocatedEvent, parse_events};
+use crate::index::SegmentSet;
+use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
+use insitu_formats::{Micros, ReadState, TimeSource};
+use insitu_logfiles::ReadError;
+use insitu_model::store::Work;
+use insitu_query::time::{DAY, HOUR};
+use jiff::{Timestamp, ToSpan, tz::TimeZone};
+use std::sync::Arc;
+
+const YEAR: Micros = 365 * DAY + 6 * HOUR;
+/// A large archive that seems to start at most this long before its modification time is not sampled, since that takes
+/// a pass over all of it.
+const MAX_ROTATION_PERIOD: Micros = 8 * DAY;
+/// The same for a large plain file.
+const MAX_UNSAMPLED_SPAN: Micros = 2 * DAY;
+/// How far the first event may be after the last, and the last after the modification time.
+const TOLERANCE: Micros = 7 * DAY;
+const SAMPLE_BYTES: u64 = 8 << 10;
+const SAMPLE_COUNT: u64 = 64;
+
+/// The result of sampling a file at one modification time.
+#[derive(Clone, Copy)]
+pub struct YearCheck {
+    modified: Micros,
+    year_start: Option<Micros>,
+}
+
+/// Sets the `year_start` of `content` if it needs one, and moves the times of `head` to it.
+pub fn assume_years(
+    content: &mut Content,
+    head: &mut Head,
+    segments: &SegmentSet,
+    scan_cache: &ScanCache,
+    work: &Arc<Work>,
+) {
+    let Some(first_time) = head.first_time else {
+        return;
+    };
+    let generation = &content.generation;
+    let modified = generation.modified;
+    let extents = segments.get_extents(generation.id).iter();
+    let indexed_start = extents
+        .max_by_key(|extent| extent.segment.id)
+        .map(|extent| extent.chunk.start.state.get_year_start());
+    // A start stays right as the file grows, but a file without one may come to need it.
+    let is_current = |check: &YearCheck| {
+        check.year_start.is_some() || check.modified.abs_diff(modified) < DAY as u64
+    };
+    let known_start = indexed_start
+        .filter(|start| start.is_some() || generation.is_compressed)
+        .or_else(|| {
+            Some(
+                scan_cache
+                    .get_year_check(generation)
+                    .filter(is_current)?
+                    .year_start,
+            )
+        });
+    content.year_start = known_start.unwrap_or_else(|| {
+        // A read error becomes a gap when the file is scanned.
+        let year_start = find_year_start(content, first_time, work).ok()?;
+        scan_cache.set_year_check(
+            generation,
+            YearCheck {
+                modified,
+                year_start,
+            },
+        );
+        year_start
+    });
+    if let Some(start) = content.year_start {
+        head.move_to(start);
+    }
+}
+
+/// The time of the first event, if the modification time alone would put it in another year.
+fn find_year_start(
+    content: &Content,
+    first_time: Micros,
+    work: &Arc<Work>,
+) -> Result<Option<Micros>, ReadError> {
+    let generation = &content.generation;
+    let max_span = match generation.is_compressed {
+        true => MAX_ROTATION_PERIOD,
+        false => MAX_UNSAMPLED_SPAN,
+    };
+    let is_recent = |time: Micros| time.abs_diff(first_time) <= max_span as u64;
+    let has_short_span = is_recent(generation.modified)
+        || content.format.get_file_day_start().is_some_and(is_recent);
+    if has_short_span && generation.file_size > HEAD_BYTES as u64 {
+        return Ok(None);
+    }
+    let times = sample_times(content, work)?;
+    let (Some(&first), Some(&last)) = (times.first(), times.last()) else {
+        return Ok(None);
+    };
+    let get_step = |pair: &[Micros]| (pair[1] - pair[0] + YEAR / 2).rem_euclid(YEAR) - YEAR / 2;
+    let mut start = last - times.windows(2).map(get_step).sum::<Micros>();
+    // A pause of over half a year reads as a step back.
+    if start > last.max(generation.modified) + TOLERANCE {
+        start -= YEAR;
+    }
+    let year_count = (first - start + YEAR / 2).div_euclid(YEAR);
+    let subtract_years = || {
+        let time = TimeZone::UTC.to_datetime(Timestamp::from_microsecond(first)?);
+        TimeZone::UTC.to_timestamp(time.checked_sub(year_count.years())?)
+    };
+    let start = subtract_years().ok().filter(|_| year_count > 0);
+    Ok(start.map(|start| start.as_microsecond()))
+}
+
+/// The times of events without a year in evenly spaced samples, from the first event to the last.
+fn sample_times(content: &Content, work: &Arc<Work>) -> Result<Vec<Micros>, ReadError> {
+    let generation = &content.generation;
+    let mut reader = content.open_reader(work);
+    let step = (content.estimate_length(generation.start, None) / SAMPLE_COUNT).max(SAMPLE_BYTES);
+    let mut parser = content.create_parser(ReadState::default());
+    let mut times = Vec::new();
+    let mut sampled_end = generation.start;
+    let mut add_sample = |mut offset: u64, bytes: &[u8]| {
+        for (index, line) in bytes.split_inclusive(|&byte| byte == b'\n').enumerate() {
+            let is_new = offset == sampled_end || offset > sampled_end && index > 0;
+            offset += line.len() as u64;
+            if is_new && line.ends_with(b"\n") {
+                sampled_end = offset;
+                let mut time = None;
+                parse_events(
+                    &mut parser,
+                    line,
+                    0,
+                    true,
+                    |LocatedEvent { event, .. }| {
+                        time = (event.time_source == TimeSource::Own).then_some(event.time);
+                    },
+                );
+                times.extend(time.filter(|_| parser.get_state().is_year_assumed()));
+            }
+        }
+    };
+    if let Some(length) = generation.length {
+        let last_offset = length.saturating_sub(SAMPLE_BYTES).max(generation.start);
+        let offsets = (generation.start..last_offset).step_by(step as usize);
+        for offset in offsets.chain([last_offset]) {
+            add_sample(offset, &reader.read_prefix(offset, SAMPLE_BYTES as usize)?);
+        }
+        return Ok(times);
+    }
+    // The end of an archive is found only by reading all of it.
+    let mut offset = generation.start;
+    let mut last_bytes = Vec::new();
+    loop {
+        let bytes = reader.read_prefix(offset, HEAD_BYTES.min(step as usize))?;
+        if bytes.is_empty() {
+            add_sample(offset - last_bytes.len() as u64, &last_bytes);
+            return Ok(times);
+        }
+        add_sample(offset, &bytes[..bytes.len().min(SAMPLE_BYTES as usize)]);
+        offset += bytes.len() as u64;
+        last_bytes.extend(bytes);
+        last_bytes.drain(..last_bytes.len().saturating_sub(SAMPLE_BYTES as usize));
+    }
+}
