@@ -11,6 +11,7 @@ mod authority;
 mod credential;
 mod files;
 mod inventory;
+mod query_secret;
 mod request;
 mod signature;
 mod store;
@@ -21,6 +22,7 @@ pub use authority::Authority;
 pub use credential::{Credential, Identity, NODE_DNS_NAME, Role};
 pub use files::{Visibility, write_atomically};
 pub use inventory::{Inventory, Node, Revocations, SignedInventory};
+pub use query_secret::{PermitKey, QuerySecret, Token, derive_pull_token, verify_permit};
 pub use request::UserSigner;
 pub use store::{TrustPaths, TrustStore};
 

@@ -1,5 +1,6 @@
 //! The receiving end of a link: runs each call of another agent, as a leaf, a relay or a forwarder.
 
+use super::access::{Access, check_first_call};
 use super::services::describe_incomplete_nodes;
 use super::session::{Refusal, Session, VerifiedQuery};
 use super::sessions::Attachment;
@@ -34,12 +35,15 @@ pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Ope
         start.clock_offset = agent.compose_offset(caller, start.clock_offset.take());
     }
     if let Some(callee) = open.forward_to.take() {
+        open.is_forwarded = true;
         forward_link(agent, callee, open, wire).await.ok();
         return;
     }
-    let attachment = match (agent.sessions.attach(open.query_id), open.start) {
+    let attachment = agent.sessions.attach(open.query_id);
+    let may_make_first_call = attachment.is_none();
+    let attachment = match (attachment, open.start.take()) {
         (Some(attachment), _) => Ok(attachment),
-        (None, Some(start)) => open_session(agent, open.query_id, start, &mut wire)
+        (None, Some(start)) => open_session(agent, caller, &open, start, &mut wire)
             .await
             .map_err(|refusal| {
                 agent.record_refusal(caller, &refusal.cause);
@@ -49,7 +53,7 @@ pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Ope
         (None, None) => Err(GapReason::Unreachable),
     };
     match attachment {
-        Ok(attachment) => serve_session(attachment, caller, open.call, wire).await,
+        Ok(attachment) => serve_session(attachment, caller, open, may_make_first_call, wire).await,
         Err(reason) => wire
             .writer
             .send(&ToCaller::Refusal(reason))
@@ -78,7 +82,8 @@ async fn forward_link(
 
 async fn open_session(
     agent: &Arc<Agent>,
-    query_id: u64,
+    caller: &str,
+    open: &Open,
     start: Start,
     wire: &mut Wire,
 ) -> Result<Attachment, Refusal> {
@@ -100,13 +105,21 @@ async fn open_session(
         }
         refusal
     })?;
-    if verified.query.id != query_id {
+    if verified.query.id != open.query_id {
         return Err(Refusal::new(
             GapReason::Unauthorized,
             "the query ID differs from the signed one",
         ));
     }
-    Session::open(agent, verified, start, None)
+    let direct_caller = Some(caller).filter(|_| !open.is_forwarded);
+    check_first_call(
+        agent,
+        &verified.query,
+        start.parameters.coordinator,
+        direct_caller,
+        &open.call,
+    )?;
+    Session::open(agent, verified, start, None, Access::default())
 }
 
 async fn request_inventory(wire: &mut Wire) -> Result<Bytes, WireError> {
@@ -120,17 +133,25 @@ async fn request_inventory(wire: &mut Wire) -> Result<Bytes, WireError> {
     }
 }
 
-async fn serve_session(attachment: Attachment, caller: &str, first_call: Call, wire: Wire) {
+async fn serve_session(
+    attachment: Attachment,
+    caller: &str,
+    open: Open,
+    may_make_first_call: bool,
+    wire: Wire,
+) {
     let session = attachment.session.clone();
     let mut callee = Callee {
         session: &session,
         caller,
+        is_forwarded: open.is_forwarded,
+        may_make_first_call,
         wire,
         contact: Arc::new(Contact::new()),
         relay_tree: None,
         has_replied: false,
     };
-    run_until(callee.serve_calls(first_call), session.ended.cancelled()).await;
+    run_until(callee.serve_calls(open.call), session.ended.cancelled()).await;
     let has_replied = callee.has_replied;
     drop((callee, attachment));
     if has_replied && !session.ended.is_cancelled() {
@@ -147,6 +168,9 @@ async fn serve_session(attachment: Attachment, caller: &str, first_call: Call, w
 struct Callee<'a> {
     session: &'a Arc<Session>,
     caller: &'a str,
+    is_forwarded: bool,
+    /// The link has passed [`check_first_call`].
+    may_make_first_call: bool,
     wire: Wire,
     contact: Arc<Contact>,
     relay_tree: Option<Arc<Tree>>,
@@ -188,9 +212,43 @@ impl Callee<'_> {
         }
     }
 
+    fn check_access(&mut self, call: &Call) -> Result<(), GapReason> {
+        let Session {
+            agent,
+            query,
+            start,
+            ..
+        } = &**self.session;
+        if call.number == 0 && !self.may_make_first_call {
+            let direct_caller = Some(self.caller).filter(|_| !self.is_forwarded);
+            check_first_call(
+                agent,
+                query,
+                start.parameters.coordinator,
+                direct_caller,
+                call,
+            )
+            .inspect_err(|refusal| agent.record_refusal(self.caller, &refusal.cause))
+            .map_err(|refusal| refusal.reason)?;
+            self.may_make_first_call = true;
+        }
+        self.session.check_token(call).inspect_err(|&reason| {
+            if reason == GapReason::Unauthorized {
+                agent.record_refusal(
+                    self.caller,
+                    "the call lacks this node's token for the query",
+                );
+            }
+        })
+    }
+
     /// `None` if the call is refused.
     async fn start_call(&mut self, call: Call) -> Option<Fuse<BoxStream<'static, LocalEvent>>> {
         let session = self.session;
+        if let Err(reason) = self.check_access(&call) {
+            self.wire.writer.send(&ToCaller::Refusal(reason)).await.ok();
+            return None;
+        }
         self.contact.renew();
         session.agent.peers.add_slow_nodes(&call.slow_nodes);
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));

@@ -1,5 +1,6 @@
 //! The coordinator's side of a client's channel: admission, heartbeats, records, and cancellation.
 
+use crate::agent::access::Access;
 use crate::agent::session::{Refusal, Session, VerifiedQuery};
 use crate::agent::sessions::Attachment;
 use crate::agent::{Agent, find_node};
@@ -20,6 +21,7 @@ use insitu_model::coverage::GapReason;
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, Window};
+use insitu_trust::QuerySecret;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -36,11 +38,12 @@ pub(crate) async fn serve_client(
     signed_query: Bytes,
     hedge: ClientHedge,
     client_inventory: Option<InventoryVersion>,
+    secret: Bytes,
     mut wire: Wire,
 ) {
     let (sender, receiver) = mpsc::channel(1);
     let interrupt = CancellationToken::new();
-    let verified = match verify_query(agent, user, &signed_query) {
+    let (verified, secret) = match verify_query(agent, user, &signed_query, &secret) {
         Ok(verified) => verified,
         Err(Refusal { reason, cause }) => {
             agent.record_refusal(user, &cause);
@@ -80,6 +83,7 @@ pub(crate) async fn serve_client(
             agent,
             verified,
             signed_query,
+            secret,
             &silent_nodes,
             hedge.elapsed,
             interrupt.clone(),
@@ -120,7 +124,12 @@ pub(crate) async fn serve_client(
     .await;
 }
 
-fn verify_query(agent: &Agent, user: &str, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
+fn verify_query(
+    agent: &Agent,
+    user: &str,
+    signed_query: &[u8],
+    secret: &[u8],
+) -> Result<(VerifiedQuery, QuerySecret), Refusal> {
     let verified = VerifiedQuery::verify(agent, signed_query)?;
     if verified.user != user {
         return Err(Refusal::new(
@@ -128,13 +137,17 @@ fn verify_query(agent: &Agent, user: &str, signed_query: &[u8]) -> Result<Verifi
             "the request is signed by another user",
         ));
     }
-    Ok(verified)
+    let secret = secret
+        .try_into()
+        .map_err(|_| Refusal::new(GapReason::Version, "the request lacks its secret"))?;
+    Ok((verified, QuerySecret(secret)))
 }
 
 async fn start_session(
     agent: &Arc<Agent>,
     verified: VerifiedQuery,
     signed_query: Bytes,
+    secret: QuerySecret,
     silent_nodes: &[NodeIndex],
     elapsed: Micros,
     interrupt: CancellationToken,
@@ -200,6 +213,7 @@ async fn start_session(
             clock_offset,
         },
         Some(interrupt),
+        Access::new_coordinator(secret, parameters.coordinator),
     )
 }
 

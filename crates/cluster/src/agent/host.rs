@@ -4,7 +4,7 @@ use super::session::Session;
 use crate::fanout::{Host, Route, RouteChecker, Routes, Topology, Updates};
 use crate::leaf::run_call;
 use crate::liveness::{Contact, Peers};
-use crate::protocol::{Call, Hello, NodeIndex, Open, ToCallee, Wire};
+use crate::protocol::{Call, Delegation, Hello, NodeIndex, Open, ToCallee, Wire};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -53,6 +53,14 @@ impl Host for Session {
         self.agent.verifier.export_inventory().into()
     }
 
+    fn authorize_call(&self, route: Route, call: &mut Call, is_root: bool) {
+        self.add_credentials(route, call, is_root);
+    }
+
+    fn delegate_to_owner(&self) -> Option<Delegation> {
+        self.build_owner_delegation()
+    }
+
     fn open_link(&self, route: Route, call: Call) -> BoxFuture<'_, Result<Wire, GapReason>> {
         let open = Open {
             query_id: self.query.id,
@@ -60,6 +68,7 @@ impl Host for Session {
             // A later call would give a node that has restarted since its reply a second snapshot.
             start: (call.number == 0).then(|| self.start.clone()),
             call,
+            is_forwarded: false,
         };
         let send_open = async move {
             let mut wire = self

@@ -1,5 +1,6 @@
 //! The state that all queries on one node share, and the loop that accepts channels.
 
+mod access;
 pub(crate) mod admission;
 mod callee;
 mod clock_history;
@@ -145,6 +146,7 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
                 signed_query,
                 hedge,
                 inventory,
+                secret,
             }),
         ) => {
             Box::pin(serve_client(
@@ -153,6 +155,7 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
                 signed_query,
                 hedge,
                 inventory,
+                secret,
                 wire,
             ))
             .await;

@@ -1,5 +1,6 @@
 //! One node's state for one query, which all of the node's roles in that query share.
 
+use super::access::Access;
 use super::admission::{Rank, Reservation};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
@@ -33,6 +34,7 @@ pub(crate) struct Session {
     pub leaf: Arc<Leaf>,
     /// Present on the coordinator. Cancelling it ends the query with what is covered so far.
     pub interrupt: Option<CancellationToken>,
+    pub(super) access: Access,
     pub ended: CancellationToken,
     /// Set when the query ends.
     pub end: OnceLock<End>,
@@ -99,6 +101,7 @@ impl Session {
         }: VerifiedQuery,
         start: Start,
         interrupt: Option<CancellationToken>,
+        access: Access,
     ) -> Result<Attachment, Refusal> {
         let parameters = start.parameters;
         let pin_own_node = |inventory: Arc<Inventory>| {
@@ -135,6 +138,7 @@ impl Session {
             inventory,
             own_node,
             interrupt,
+            access,
         });
         let attachment = agent.sessions.insert(&session);
         let attachment = attachment.map_err(|reason| {

@@ -18,6 +18,7 @@ use insitu_model::record::Record;
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
+use insitu_trust::QuerySecret;
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -196,7 +197,7 @@ impl Failover {
             let signals = start_attempt(
                 self.client.clone(),
                 coordinator_index,
-                self.build_hello(),
+                self.build_hello(coordinator_index),
                 self.interrupt.clone(),
             );
             let attempt = Attempt {
@@ -231,7 +232,7 @@ impl Failover {
         Err(ClientError(format!("no coordinator is available: {cause}")))
     }
 
-    fn build_hello(&self) -> Hello {
+    fn build_hello(&self, coordinator_index: usize) -> Hello {
         let client = &self.client;
         let mut request = self.request.clone();
         let timeout = request.options.timeout;
@@ -239,7 +240,11 @@ impl Failover {
             let remaining = timeout.saturating_sub(to_micros(self.started.elapsed()));
             request.options.timeout = remaining.max(timeout.min(MIN_RETRY_TIMEOUT));
         }
+        let secret = [(); 4].map(|()| client.runtime.get_random().to_le_bytes());
+        let secret = QuerySecret(std::array::from_fn(|index| secret.as_flattened()[index]));
         let query = Query {
+            coordinator: client.coordinators[coordinator_index].0.clone(),
+            permit_key: secret.derive_permit_key().get_public_key().to_vec().into(),
             id: client.runtime.get_random(),
             required_level: get_required_level(&request),
             request,
@@ -250,6 +255,7 @@ impl Failover {
         let connected =
             attempts.filter(|attempt| !matches!(attempt.phase, Phase::Connecting { .. }));
         Hello::Query {
+            secret: secret.0.to_vec().into(),
             signed_query: client.signer.sign_request(&encode(&query), expiry).into(),
             hedge: ClientHedge {
                 silent_coordinators: connected

@@ -147,6 +147,7 @@ impl Calls {
             task,
             targets,
             is_regional: false,
+            delegation: None,
             slow_nodes: std::mem::take(&mut self.unannounced_slow_nodes),
         };
         let updates = self.tree.call(call.clone(), &self.contact);
@@ -171,6 +172,7 @@ impl Calls {
             task,
             targets: vec![Target::new(self.session.own_node)],
             is_regional: false,
+            delegation: None,
             slow_nodes: Vec::new(),
         };
         self.tree.call_owner(candidates, call, &self.contact)

@@ -137,9 +137,9 @@ impl Pass<'_> {
             .into_iter()
             .filter(|(node, _)| self.manifest.is_live(*node));
         let build_target = |(node, argument)| Target {
-            node,
             frontier: self.manifest.get_frontier(node),
             argument: encode(&argument),
+            ..Target::new(node)
         };
         live.map(build_target).collect()
     }

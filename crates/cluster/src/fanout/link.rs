@@ -122,7 +122,8 @@ impl Exchange {
         Ok(None)
     }
 
-    async fn send_call(&mut self, call: Call) -> Result<(), GapReason> {
+    async fn send_call(&mut self, mut call: Call) -> Result<(), GapReason> {
+        (self.tree.host).authorize_call(self.route, &mut call, self.tree.is_root());
         self.link = self.tree.take_idle_link(self.route);
         if let Some(link) = &mut self.link {
             return Ok(link.get_wire().writer.send(&ToCallee::Call(call)).await?);

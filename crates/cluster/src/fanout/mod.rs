@@ -28,7 +28,7 @@ pub(crate) use topology::{Topology, get_region_label};
 pub(crate) use tree::Tree;
 
 use crate::liveness::{Contact, Peers};
-use crate::protocol::{Call, NodeIndex, Update, Wire};
+use crate::protocol::{Call, Delegation, NodeIndex, Update, Wire};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -69,6 +69,12 @@ pub(crate) trait Host: Send + Sync {
     fn get_route_checker(&self) -> Arc<dyn RouteChecker>;
 
     fn export_inventory(&self) -> Bytes;
+
+    /// Adds to `call` what shows the nodes at and behind the end of `route` that it belongs to the query's tree.
+    fn authorize_call(&self, route: Route, call: &mut Call, is_root: bool);
+
+    /// What lets an owner pull. `None` unless this node is the coordinator.
+    fn delegate_to_owner(&self) -> Option<Delegation>;
 
     /// Opens a channel to the query's session at the end of `route`, and sends `call` on it.
     fn open_link(&self, route: Route, call: Call) -> BoxFuture<'_, Result<Wire, GapReason>>;

@@ -155,6 +155,29 @@ impl Topology {
         }
     }
 
+    /// The nodes above `node` in the tree of `root` while no relay is replaced, starting with `root`.
+    pub fn list_ancestors(
+        &self,
+        root: NodeIndex,
+        node: NodeIndex,
+        is_flat: Option<bool>,
+    ) -> Vec<NodeIndex> {
+        let mut ancestors = Vec::new();
+        let mut caller = root;
+        while caller != node {
+            ancestors.push(caller);
+            let subtree = self.find_subtree(caller, node, is_flat);
+            caller = subtree.map_or(node, |subtree| self.list_relays(caller, subtree)[0]);
+        }
+        ancestors
+    }
+
+    /// Whether `node` calls a part of its own region through relays.
+    pub fn has_relays(&self, node: NodeIndex, is_flat: Option<bool>) -> bool {
+        let grid = self.regions[self.cells[node as usize].region].grid;
+        !is_flat.unwrap_or(grid.is_fully_connected())
+    }
+
     /// The peers of `caller` that could forward to `callee`, starting with the one that usually relays for it. Within a
     /// region they are peers of both, and for another region they are its gateways.
     pub fn list_forwarders(&self, caller: NodeIndex, callee: NodeIndex) -> Vec<NodeIndex> {

@@ -137,9 +137,10 @@ impl Tree {
     pub fn call_owner(
         self: &Arc<Self>,
         candidates: Vec<NodeIndex>,
-        call: Call,
+        mut call: Call,
         contact: &Arc<Contact>,
     ) -> Updates {
+        call.delegation = self.host.delegate_to_owner();
         call_role(self, Role::Owner, candidates, call, contact)
     }
 

@@ -20,7 +20,7 @@ mod trace_lines;
 
 pub(crate) use call::{LocalEvent, NodeCall, run_call, run_call_with_early_frames};
 pub(crate) use links::IdPartition;
-pub(crate) use pull::{OwnerOutput, Senders};
+pub(crate) use pull::{OwnerOutput, Senders, is_pulled};
 pub(crate) use selections::{ENCODED_TUPLE_BYTES, Selection, SelectionKey};
 pub(crate) use slicer::Slicing;
 pub(crate) use store_calls::StoreCalls;

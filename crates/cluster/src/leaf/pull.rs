@@ -4,8 +4,15 @@
 
 use super::NodeCall;
 use crate::fanout::{Merger, Tree};
+use crate::operators::add_links::AddLinks;
+use crate::operators::find_links::FindLinks;
+use crate::operators::list_keyless_ids::ListKeylessIds;
+use crate::operators::read_link_partition::ReadLinkPartition;
+use crate::operators::read_partition::ReadPartition;
 use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
-use crate::protocol::{Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Usage, tag_struct};
+use crate::protocol::{
+    Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Task, Usage, tag_struct,
+};
 use futures::StreamExt;
 use insitu_model::coverage::GapReason;
 
@@ -34,6 +41,18 @@ pub(crate) struct OwnerOutput<T> {
 }
 tag_struct!(impl[T: Value] OwnerOutput<T> { 1: result, 2: lost, 3: reports, 4: usage });
 
+/// Whether owners pull with the operator of `task`. Their tokens allow no other, and none of these returns a line.
+pub(crate) fn is_pulled(task: &Task) -> bool {
+    [
+        ReadPartition::TAG,
+        ReadLinkPartition::TAG,
+        ListKeylessIds::TAG,
+        FindLinks::<false>::TAG,
+        AddLinks::TAG,
+    ]
+    .contains(&task.tag)
+}
+
 impl NodeCall {
     /// Has `senders` run `operator`. Returns at the first one that is lost or stalled. The caller sets `result`.
     pub async fn pull<O: Operator, T: Default>(
@@ -53,8 +72,14 @@ impl NodeCall {
             task: encode_task(&operator, self.feature_level),
             targets: senders.targets,
             is_regional: false,
+            delegation: None,
             slow_nodes: Vec::new(),
         };
+        debug_assert!(
+            is_pulled(&call.task),
+            "`is_pulled` lacks operator {}",
+            O::TAG
+        );
         let mut merger = ReplyMerger::new(operator, session.inventory.clone());
         let mut output = OwnerOutput::default();
         let mut updates = tree.call(call, &self.contact);

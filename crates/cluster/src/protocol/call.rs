@@ -8,6 +8,7 @@ use insitu_model::links::IdPresence;
 use insitu_model::record::LogReadCause;
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
+use insitu_trust::Token;
 
 /// Asks the callee to have `targets` run `task`. It ends once its updates have accounted for each target.
 #[derive(Clone)]
@@ -22,6 +23,7 @@ pub(crate) struct Call {
     pub is_regional: bool,
     /// The nodes that the coordinator has found slow in this query so far.
     pub slow_nodes: Vec<NodeIndex>,
+    pub delegation: Option<Delegation>,
 }
 tag_struct!(Call {
     1: number,
@@ -29,7 +31,24 @@ tag_struct!(Call {
     3: task,
     4: targets,
     5: is_regional,
-    6: slow_nodes
+    6: slow_nodes,
+    7: delegation
+});
+
+/// What lets a callee make calls that its targets' tokens do not cover. `agent::access` has the rules.
+#[derive(Clone, Default)]
+pub(crate) struct Delegation {
+    /// For the nodes whose first call comes on another path than the usual one.
+    pub permits: Vec<(NodeIndex, Bytes)>,
+    /// For a gateway that has relays: the key that signs permits.
+    pub permit_key: Bytes,
+    /// For an owner: each node's pull token, in the inventory's order.
+    pub pull_tokens: Bytes,
+}
+tag_struct!(Delegation {
+    1: permits,
+    2: permit_key,
+    3: pull_tokens
 });
 
 /// An encoded operator.
@@ -71,11 +90,14 @@ pub(crate) struct Target {
     pub frontier: Option<Micros>,
     /// The operator's argument for this node.
     pub argument: Bytes,
+    /// The root of the tree sets it when it sends the call.
+    pub token: Token,
 }
 tag_struct!(Target {
     1: node,
     2: frontier,
-    3: argument
+    3: argument,
+    4: token
 });
 
 /// What has changed about some targets of a call.
@@ -206,6 +228,7 @@ impl Call {
             targets,
             is_regional: false,
             slow_nodes: self.slow_nodes.clone(),
+            delegation: self.delegation.clone(),
         }
     }
 }
@@ -275,6 +298,7 @@ impl Target {
             node,
             frontier: None,
             argument: Bytes::new(),
+            token: Token::default(),
         }
     }
 }

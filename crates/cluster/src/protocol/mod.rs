@@ -10,7 +10,8 @@ mod schema;
 mod wire;
 
 pub(crate) use call::{
-    Block, Call, CallMode, LeafReport, Liveness, RouteFailure, Target, Task, Update, Usage,
+    Block, Call, CallMode, Delegation, LeafReport, Liveness, RouteFailure, Target, Task, Update,
+    Usage,
 };
 pub(crate) use codec::{Value, decode, encode, tag_enum, tag_struct};
 pub(crate) use features::{BASE_LEVEL, describe_outdated_agent, get_required_level};
@@ -38,6 +39,8 @@ pub(crate) enum Hello {
         hedge: ClientHedge,
         /// `None` if the client has only addresses.
         inventory: Option<InventoryVersion>,
+        /// The bytes of a [`insitu_trust::QuerySecret`], which no other node gets.
+        secret: Bytes,
     },
     Open(Box<Open>),
     /// [`Ping`] and [`Pong`] follow in turn.
@@ -51,7 +54,8 @@ tag_enum!(Hello {
     1: Query {
         1: signed_query,
         2: hedge,
-        3: inventory
+        3: inventory,
+        4: secret
     },
     2: Open(value),
     3: Pings,
@@ -79,12 +83,18 @@ pub(crate) struct Query {
     pub resume: Option<Box<Resume>>,
     /// The client works it out, since an older agent does not see the options that need a newer one.
     pub required_level: FeatureLevel,
+    /// The name of the node that the user sends it to.
+    pub coordinator: String,
+    /// The public key of the query's permits.
+    pub permit_key: Bytes,
 }
 tag_struct!(Query {
     1: id,
     2: request,
     3: resume,
     4: required_level,
+    5: coordinator,
+    6: permit_key,
 });
 
 /// Continues a result whose first records came from another coordinator.
@@ -207,12 +217,15 @@ pub(crate) struct Open {
     /// Present in the first round, which alone may create a session.
     pub start: Option<Start>,
     pub call: Call,
+    /// Set by the node that copies the messages, so that the callee does not take it for the caller.
+    pub is_forwarded: bool,
 }
 tag_struct!(Open {
     1: query_id,
     2: forward_to,
     3: start,
-    4: call
+    4: call,
+    5: is_forwarded
 });
 
 #[derive(Clone)]

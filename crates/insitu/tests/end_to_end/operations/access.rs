@@ -235,63 +235,173 @@ async fn node_credential_cannot_start_a_query() {
     );
 }
 
-/// Replaces the agent of node "b", and returns its network and the call that "a" sends it for a search.
-async fn receive_call_as_node(installation: &mut Installation) -> (TlsNetwork, Vec<u8>) {
-    installation.stop_agent("b");
+fn open_node_network(
+    installation: &Installation,
+    name: &str,
+) -> (TlsNetwork, Arc<insitu_trust::TrustStore>) {
     let trust = insitu_trust::TrustStore::open(insitu_trust::TrustPaths {
-        credential: installation.get_path("b/credential.pem"),
-        installed_inventory: installation.get_path("b/inventory.signed"),
-        adopted_inventory: installation.get_path("b/unused"),
+        credential: installation.get_path(&format!("{name}/credential.pem")),
+        installed_inventory: installation.get_path(&format!("{name}/inventory.signed")),
+        adopted_inventory: installation.get_path(&format!("{name}/unused")),
     });
     let trust = Arc::new(trust.unwrap());
-    let socket = TcpListener::bind(installation.read_setting("b", "address")).unwrap();
-    let network = TlsNetwork::for_node(trust.clone()).unwrap();
-    let mut incoming = insitu_transport::Listener::start(socket, &network, trust).unwrap();
-    installation
-        .admin
-        .run(&["search", "*", "--coordinator=a"])
+    (TlsNetwork::for_node(trust.clone()).unwrap(), trust)
+}
+
+/// A search that "a" coordinates. It runs until this is dropped, because the test plays node "b" and never answers.
+struct RunningSearch {
+    /// The call that "a" has sent to "b".
+    message: Vec<u8>,
+    _channel: insitu_transport::Channel,
+    client: tokio::task::JoinHandle<()>,
+}
+
+impl Drop for RunningSearch {
+    fn drop(&mut self) {
+        self.client.abort();
+    }
+}
+
+impl RunningSearch {
+    async fn start(installation: &mut Installation, nodes: &str) -> RunningSearch {
+        installation.stop_agent("b");
+        let (network, trust) = open_node_network(installation, "b");
+        let socket = TcpListener::bind(installation.read_setting("b", "address")).unwrap();
+        let mut incoming = insitu_transport::Listener::start(socket, &network, trust).unwrap();
+        let user = Credential::load(
+            &installation.get_path("cluster/users/admin/credential.pem"),
+            Role::User,
+        )
         .unwrap();
-    loop {
-        let message = incoming
-            .recv()
-            .await
-            .unwrap()
-            .channel
-            .receiver
-            .receive()
-            .await
-            .unwrap()
-            .unwrap();
-        // The other channels are for pings, and have no signed query.
-        if message.windows(5).any(|window| window == b"admin") {
-            return (network, message.into());
+        let client = insitu_cluster::Client::new(
+            Arc::new(TlsNetwork::for_user(user.clone()).unwrap()),
+            Arc::new(UserSigner::new(&user).unwrap()),
+            vec![("a".into(), installation.read_setting("a", "address"))],
+        );
+        let request = Request {
+            operation: Operation::Search {
+                filter: "*".into(),
+                context: 0,
+            },
+            window: Window::ALL,
+            options: Options {
+                nodes: Some(nodes.into()),
+                stall_timeout: Some(60_000_000),
+                timeout: 60_000_000,
+                ..Options::default()
+            },
+        };
+        let client = tokio::spawn(async move {
+            let mut response = client.run(request);
+            while let Ok(Some(_)) = response.next_record().await {}
+        });
+        loop {
+            let mut channel = incoming.recv().await.unwrap().channel;
+            let message = channel.receiver.receive().await.unwrap().unwrap();
+            // The other channels are for pings, and have no signed query.
+            if message.windows(5).any(|window| window == b"admin") {
+                tokio::spawn(async move { while incoming.recv().await.is_some() {} });
+                return RunningSearch {
+                    message: message.into(),
+                    _channel: channel,
+                    client,
+                };
+            }
         }
+    }
+
+    /// The call to "b" with "c" as its target. `number` counts the query's calls from 0.
+    fn redirect_call(&self, number: u8) -> Vec<u8> {
+        let find_last = |message: &[u8], bytes: &[u8]| {
+            message
+                .windows(bytes.len())
+                .rposition(|window| window == bytes)
+                .unwrap()
+        };
+        let mut message = self.message.clone();
+        // In CBOR, the targets are tag 4 and an array of one map, whose tag 1 is the node. The call ends with them.
+        let targets = message
+            .windows(5)
+            .rposition(|window| matches!(window, [4, 0x81, 0xa0..=0xaf, 1, 1]))
+            .unwrap();
+        message[targets + 4] = 2;
+        if number > 0 {
+            // The call is tag 4 of the message, and a map that starts with the mode, since its number is 0.
+            let call = find_last(&message[..targets], &[4, 0xa3, 2]) + 1;
+            message.splice(call..=call, [0xa4, 1, number]);
+        }
+        message
+    }
+}
+
+/// Sends `message` from node `caller` to node `callee`, and returns the first reply.
+async fn send_as_node(
+    installation: &Installation,
+    caller: &str,
+    callee: &str,
+    message: Vec<u8>,
+) -> Vec<u8> {
+    let (network, _) = open_node_network(installation, caller);
+    let address = installation.read_setting(callee, "address");
+    let mut channel = network.open(callee, &address).await.unwrap();
+    channel.sender.send(message.into()).await.unwrap();
+    channel.receiver.receive().await.unwrap().unwrap().into()
+}
+
+/// A refusal has only a tag and a reason.
+const MAX_REFUSAL_BYTES: usize = 8;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_cannot_use_a_running_query_to_ask_another() {
+    let mut installation = Installation::start(&["a", "b", "c"]);
+    let search = RunningSearch::start(&mut installation, "*").await;
+    installation.expect_audit_line("c", "queries", "search *");
+    for (number, cause) in [(0, "not above this node"), (1, "lacks this node's token")] {
+        let reply = send_as_node(&installation, "b", "c", search.redirect_call(number)).await;
+        assert!(reply.len() <= MAX_REFUSAL_BYTES, "{reply:?}");
+        installation.expect_audit_line("c", "refusals", cause);
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn node_cannot_replay_a_query_that_has_ended() {
+async fn node_cannot_bring_a_query_to_a_node_that_lacks_it() {
+    let mut installation = Installation::start(&["a", "b", "c"]);
+    let search = RunningSearch::start(&mut installation, "node:b").await;
+    for number in [0, 1] {
+        let reply = send_as_node(&installation, "b", "c", search.redirect_call(number)).await;
+        assert!(reply.len() <= MAX_REFUSAL_BYTES, "{reply:?}");
+    }
+    installation.expect_audit_line("c", "refusals", "not above this node");
+    // The same message is valid from the coordinator.
+    let reply = send_as_node(&installation, "a", "c", search.redirect_call(0)).await;
+    assert!(reply.len() > MAX_REFUSAL_BYTES, "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn coordinator_cannot_replay_a_query_that_has_ended() {
     const LATER_QUERY_COUNT: usize = 300;
-    let mut installation = Installation::start(&["a", "b"]);
-    let (network, message) = receive_call_as_node(&mut installation).await;
+    let mut installation = Installation::start(&["a", "b", "c"]);
+    let search = RunningSearch::start(&mut installation, "*").await;
+    installation.expect_audit_line("c", "queries", "search *");
+    let message = search.redirect_call(0);
+    drop(search);
     for _ in 0..LATER_QUERY_COUNT {
         installation
             .admin
-            .run(&["search", "node:a", "--coordinator=a"])
+            .run(&["search", "node:c", "--coordinator=a"])
             .unwrap();
     }
-    let mut channel = network
-        .open("a", &installation.read_setting("a", "address"))
-        .await
-        .unwrap();
-    channel.sender.send(message.into()).await.unwrap();
-    installation.expect_audit_line("a", "refusals", "already ended");
+    send_as_node(&installation, "a", "c", message).await;
+    installation.expect_audit_line("c", "refusals", "already ended");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn user_credential_cannot_act_as_a_node() {
     let mut installation = Installation::start(&["a", "b"]);
-    let (_, message) = receive_call_as_node(&mut installation).await;
+    let message = RunningSearch::start(&mut installation, "*")
+        .await
+        .message
+        .clone();
     let user = Credential::load(
         &installation.get_path("cluster/users/admin/credential.pem"),
         Role::User,
