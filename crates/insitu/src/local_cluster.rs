@@ -103,7 +103,12 @@ impl LocalCluster {
             deployment.write_node_files(settings, CREDENTIAL_LIFETIME)?;
             // An agent would keep its last inventory if the new one drops or reorders nodes.
             let directory = deployment.get_node_directory(&settings.node.name);
-            std::fs::remove_file(directory.join(ADOPTED_INVENTORY_FILE_NAME)).ok();
+            let path = directory.join(ADOPTED_INVENTORY_FILE_NAME);
+            if let Err(error) = std::fs::remove_file(&path)
+                && error.kind() != std::io::ErrorKind::NotFound
+            {
+                return Err(error).with_context(|| format!("cannot remove {}", path.display()));
+            }
         }
         let mut cluster = LocalCluster {
             client_config: deployment.write_first_user(CREDENTIAL_LIFETIME)?,

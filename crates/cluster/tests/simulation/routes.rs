@@ -314,6 +314,36 @@ fn paused_gateway_or_cut_off_region_loses_no_other_node() {
     });
 }
 
+#[test]
+fn replaced_relays_and_gateways_have_permits() {
+    // In regions of 72 nodes: a near relay, a gateway, a relay below the other gateway, and one below the next gateway.
+    for (node_count, failed_nodes) in [(216, &[1, 3, 5, 28][..]), (30, &[1])] {
+        for fault in [Fault::Crash, Fault::Pause] {
+            simulate(async {
+                let fleet = start_regions(3, node_count, true).await;
+                (failed_nodes.iter()).for_each(|&node| fleet.set_fault(node, fault, true));
+                // Node 26 needs a forwarder.
+                set_link_faults(&fleet, Some(LinkFault::RejectConnections), |from, to| {
+                    to == 26 && from != 6
+                });
+                for _ in 0..2 {
+                    let losses = run_to_final(&fleet, 0, &build_flagship())
+                        .await
+                        .list_losses();
+                    assert_eq!(
+                        Vec::from_iter(losses.iter().map(|loss| loss.0)),
+                        failed_nodes
+                    );
+                }
+                for node in (0..node_count).filter(|node| !failed_nodes.contains(node)) {
+                    let refusal_count = fleet.get_metrics(node).refused_query_count.load(Relaxed);
+                    assert_eq!(refusal_count, 0, "node {node} of {node_count}");
+                }
+            });
+        }
+    }
+}
+
 /// A client's inventory that never changes.
 struct FixedInventory(Arc<Inventory>);
 
