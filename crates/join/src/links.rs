@@ -26,11 +26,11 @@ mod time_set;
 
 pub use children::ChildSearch;
 pub use collect::MAX_PARENT_COUNT;
-pub use graph::LinkGraph;
-pub use keyless::{KeylessCollector, KeylessTuples};
+pub use graph::{LinkGraph, LinkGraphBuilder};
+pub use keyless::{KeylessCollector, KeylessTuples, SortedIds};
 pub use lines::{visit_parsed_trace_lines, visit_trace_events, visit_trace_lines};
 pub use members::{Member, MemberSearch};
-pub use node::{MAX_LINK_COUNT, TooManyLinks, answer_request, pack_partitions};
+pub use node::{TooManyLinks, answer_request, pack_partitions};
 pub use packing::{decode_ids, decode_links, encode_ids, encode_links};
 pub use parents::ParentSearch;
 

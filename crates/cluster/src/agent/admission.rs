@@ -11,6 +11,8 @@ use tokio::sync::oneshot;
 
 /// Hedges on a busy node can ask for hundreds of such scans, each with its own thread and buffers.
 const MAX_PARTITION_SCANS: u64 = 4;
+/// Each takes up to 45 MB.
+const MAX_LINK_SCANS: u64 = 1;
 
 /// Lower ranks run first. Every node computes the same rank for a query, so all nodes shed the same ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +29,10 @@ pub(crate) struct Budgets {
     pub scans: Arc<Budget>,
     /// One unit for each scan of a single partition, which has no part of `reply_memory`.
     pub partition_scans: Arc<Budget>,
+    /// One unit for each read of all pairs of a window.
+    pub link_scans: Arc<Budget>,
+    /// For the IDs and links that a node keeps to link its tuples. Nothing waits for it.
+    pub link_memory: Arc<Budget>,
     /// For the input of joins, and for timelines.
     pub working_memory: Arc<Budget>,
     /// For encoded partitions that their owners have yet to pull, and for very long lines until they are sent.
@@ -76,6 +82,8 @@ impl Budgets {
                 None,
             ),
             partition_scans: Budget::new(MAX_PARTITION_SCANS, usize::MAX, None),
+            link_scans: Budget::new(MAX_LINK_SCANS, usize::MAX, None),
+            link_memory: create_memory_budget(6),
             working_memory: create_memory_budget(6),
             reply_memory: create_memory_budget(3),
             revision_memory: create_memory_budget(2),
@@ -135,6 +143,14 @@ impl Budget {
         self.reserve(rank, amount.min(self.capacity)).await
     }
 
+    /// A reservation of nothing, for [`Reservation::try_resize`].
+    pub fn create_empty_reservation(self: &Arc<Self>) -> Reservation {
+        Reservation {
+            amount: 0,
+            budget: self.clone(),
+        }
+    }
+
     fn take(self: &Arc<Self>, state: &mut BudgetState, amount: u64) -> Option<Reservation> {
         state.reserved = state
             .reserved
@@ -147,6 +163,24 @@ impl Budget {
             amount,
             budget: self.clone(),
         })
+    }
+}
+
+impl Reservation {
+    /// Changes the amount without waiting. Returns false, and changes nothing, if the budget lacks the difference.
+    pub fn try_resize(&mut self, amount: u64) -> bool {
+        match amount.checked_sub(self.amount) {
+            Some(growth) => match self.budget.try_reserve(growth) {
+                Some(mut added) => added.amount = 0,
+                None => return false,
+            },
+            None => drop(Reservation {
+                amount: self.amount - amount,
+                budget: self.budget.clone(),
+            }),
+        }
+        self.amount = amount;
+        true
     }
 }
 

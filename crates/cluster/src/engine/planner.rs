@@ -2,7 +2,7 @@
 //! measurements behind the thresholds.
 
 use super::plan::{NodeScope, Plan, SemiJoinPlan, Shuffle, Stage};
-use crate::leaf::ENCODED_TUPLE_BYTES;
+use crate::leaf::{ENCODED_TUPLE_BYTES, MAX_COORDINATOR_IDS};
 use crate::operators::select_tuples::NodeTuples;
 use crate::protocol::NodeIndex;
 use crate::statement::{Statement, has_revisions};
@@ -31,8 +31,6 @@ const MAX_SENDER_TUPLES: u64 = 3_000_000;
 const MAX_SOURCE_TUPLES: u64 = 250_000;
 /// Fewer tuples cross a network in less time than an extra call for the source's takes.
 const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
-/// Up to this many IDs without the key, the coordinator links them all. Each node with pairs gets a filter of them.
-pub(super) const MAX_COORDINATOR_IDS: u64 = 250_000;
 /// The IDs that one owner links at a time.
 const MAX_OWNER_IDS: u64 = 250_000;
 /// Linking one trace from the log takes about as long as linking this many IDs from the index.

@@ -1,10 +1,11 @@
 //! What a node keeps to link its tuples: their IDs, the links that it was sent, and its own links for owners.
 
 use super::Leaf;
+use super::link_memory::{HeldIds, LinkMemory};
 use crate::protocol::tag_struct;
 use bytes::Bytes;
 use insitu_join::links::{
-    Link, LinkContext, LinkGraph, MAX_LINK_COUNT, get_partition, pack_partitions,
+    Link, LinkContext, LinkGraph, LinkGraphBuilder, SortedIds, get_partition, pack_partitions,
 };
 use insitu_model::coverage::GapReason;
 use insitu_model::links::IdPresence;
@@ -13,11 +14,14 @@ use insitu_query::Micros;
 use insitu_query::ids::{Id, KEY_RANK, Rank};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// The coordinator uses only those of its last two passes, and the third allows for a call that arrives late.
 const MAX_LINK_SETS: usize = 3;
+/// Up to this many IDs without the key, the coordinator links them all, and a later pass may rely on the node having
+/// those links. The links of more IDs are *large*: only the latest pass uses them.
+pub(crate) const MAX_COORDINATOR_IDS: u64 = 250_000;
 
 /// One of `count` hash ranges of IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,17 +43,9 @@ impl IdPartition {
         get_partition(id, self.count) == self.index
     }
 
-    /// Those of `ids`, which ascend, that are in the partition.
-    pub fn select_ids(self, mut ids: &[Id]) -> Vec<Id> {
-        let mut selected = Vec::new();
-        while let Some(&Id { rank, .. }) = ids.first() {
-            let find_start = |index| {
-                ids.partition_point(|&id| id.rank == rank && get_partition(id, self.count) < index)
-            };
-            selected.extend(&ids[find_start(self.index)..find_start(self.index + 1)]);
-            ids = &ids[find_start(self.count)..];
-        }
-        selected
+    /// Those of `ids` that are in the partition, in ascending order.
+    pub fn select_ids(self, ids: &SortedIds) -> Vec<Id> {
+        ids.list_partition(self.index, self.count)
     }
 }
 
@@ -69,16 +65,24 @@ struct LinkPacks {
     windows: [Window; 2],
     /// By partition.
     encoded: Vec<Bytes>,
+    _memory: LinkMemory,
 }
 
 /// The links of one selection's IDs.
 struct LinkSet {
     id: u64,
     range: Window,
-    partition_count: u32,
-    /// By index, until `graph` takes them.
-    partitions: BTreeMap<u32, Vec<Link>>,
-    graph: Option<Arc<LinkGraph>>,
+    is_large: bool,
+    missing_partitions: BTreeSet<u32>,
+    /// Until all partitions have arrived.
+    builder: Option<(LinkGraphBuilder, LinkMemory)>,
+    graph: Option<Arc<HeldGraph>>,
+}
+
+pub(super) struct HeldGraph {
+    pub links: LinkGraph,
+    pub is_large: bool,
+    _memory: LinkMemory,
 }
 
 impl Leaf {
@@ -127,34 +131,55 @@ impl Leaf {
         }
     }
 
-    /// Adds one partition of the set `id`. A repeated call changes nothing.
+    /// Adds one partition of the set `id`, which is for `ids`. A repeated call changes nothing.
     pub fn add_links(
         &self,
-        id: u64,
-        range: Window,
+        (id, range): (u64, Window),
+        ids: &HeldIds,
         partition: IdPartition,
         links: Vec<Link>,
     ) -> Result<(), GapReason> {
         let mut sets = self.links.sets.lock();
-        let index = sets
-            .iter()
-            .position(|set| (set.id, set.range) == (id, range));
-        let mut set = index.map_or_else(
-            || LinkSet {
-                id,
-                range,
-                partition_count: partition.count,
-                partitions: BTreeMap::new(),
-                graph: None,
-            },
-            |index| sets.remove(index),
-        );
-        let link_count = links.len() + set.partitions.values().map(Vec::len).sum::<usize>();
-        if link_count > MAX_LINK_COUNT {
-            return Err(GapReason::Budget);
-        }
-        if set.graph.is_none() {
-            set.partitions.insert(partition.index, links);
+        let index = (sets.iter()).position(|set| (set.id, set.range) == (id, range));
+        let mut set = match index {
+            Some(index) => sets.remove(index),
+            None => {
+                let link_count = match partition.count {
+                    1 => links.len(),
+                    _ => ids.tuples.id_count.min(ids.max_count) as usize,
+                };
+                let is_large = partition.count > 1 && link_count as u64 > MAX_COORDINATOR_IDS;
+                if is_large {
+                    // A call of an abandoned round may arrive late, and the sets on owners are numbered in order.
+                    if sets.iter().any(|set| set.is_large && set.id > id) {
+                        return Err(GapReason::Deadline);
+                    }
+                    sets.retain(|set| !set.is_large);
+                    self.drop_selections(|selection| selection.has_large_graph());
+                }
+                let memory = ids.link_memory.lock().take();
+                let memory = memory.unwrap_or_else(|| self.create_link_memory());
+                LinkSet {
+                    id,
+                    range,
+                    is_large,
+                    missing_partitions: (0..partition.count).collect(),
+                    builder: Some((LinkGraphBuilder::with_capacity(link_count), memory)),
+                    graph: None,
+                }
+            }
+        };
+        if set.missing_partitions.remove(&partition.index)
+            && let Some((builder, memory)) = &mut set.builder
+        {
+            builder.add_links(links);
+            let byte_count = builder.get_size_bytes();
+            // Until the last partition, the rest of the reservation is kept for the others.
+            let is_resized =
+                set.missing_partitions.is_empty() || byte_count > memory.get_size_bytes();
+            if is_resized && !memory.try_resize(byte_count) {
+                return Err(GapReason::Budget);
+            }
         }
         if sets.len() == MAX_LINK_SETS {
             sets.remove(0);
@@ -168,18 +193,27 @@ impl Leaf {
         &self,
         id: u64,
         range: Window,
-    ) -> Result<Arc<LinkGraph>, GapReason> {
+    ) -> Result<Arc<HeldGraph>, GapReason> {
         let mut sets = self.links.sets.lock();
         let set = sets
             .iter_mut()
             .find(|set| (set.id, set.range) == (id, range));
         let set = set.ok_or(GapReason::Failed)?;
-        if set.partitions.len() == set.partition_count as usize {
-            let mut graph = LinkGraph::default();
-            graph.add_links(std::mem::take(&mut set.partitions).into_values().flatten());
-            set.graph = Some(Arc::new(graph));
+        if let Some((builder, memory)) = set.builder.take_if(|_| set.missing_partitions.is_empty())
+        {
+            set.graph = Some(Arc::new(HeldGraph {
+                links: builder.finish(),
+                is_large: set.is_large,
+                _memory: memory,
+            }));
         }
         set.graph.clone().ok_or(GapReason::Failed)
+    }
+
+    /// Frees the large lists of IDs and sets of links, which belong to an earlier window or pass.
+    pub(super) fn drop_large_links(&self) {
+        self.links.sets.lock().retain(|set| !set.is_large);
+        self.drop_selections(|selection| selection.has_large_graph() || selection.has_many_ids());
     }
 
     /// The encoded links of this node's children of `rank` in `partition`. One read serves all partitions.
@@ -198,7 +232,15 @@ impl Leaf {
             return Ok(known.encoded[partition.index as usize].clone());
         }
         let context = self.get_link_context(window, range);
-        let encoded = pack_partitions(&*self.get_snapshot(), context, rank, partition.count);
+        let mut memory = self.create_link_memory();
+        let reserve_bytes = |byte_count| memory.try_resize(byte_count);
+        let encoded = pack_partitions(
+            &*self.get_snapshot(),
+            context,
+            rank,
+            partition.count,
+            reserve_bytes,
+        );
         let encoded = Vec::from_iter(
             encoded
                 .map_err(|_| GapReason::Budget)?
@@ -211,6 +253,7 @@ impl Leaf {
             rank,
             windows: [window, range],
             encoded,
+            _memory: memory,
         });
         Ok(pack)
     }

@@ -5,12 +5,13 @@
 //! | `call` | Runs one operator, and reports the disk's liveness meanwhile |
 //! | `first_round`, `slicer` | Scan newest first, and keep what is finished |
 //! | `selections`, `trace_lines` | The tuples of a pattern, and the lines of traces |
-//! | `links` | What it keeps to link the tuples that lack the key |
+//! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
 //! | `pull` | An owner's call to the senders of its partition |
 //! | `store_calls` | The blocking calls of all queries |
 
 mod call;
 mod first_round;
+mod link_memory;
 mod links;
 mod pull;
 mod selections;
@@ -19,7 +20,7 @@ mod store_calls;
 mod trace_lines;
 
 pub(crate) use call::{LocalEvent, NodeCall, run_call, run_call_with_early_frames};
-pub(crate) use links::IdPartition;
+pub(crate) use links::{IdPartition, MAX_COORDINATOR_IDS};
 pub(crate) use pull::{OwnerOutput, Senders, is_pulled};
 pub(crate) use selections::{ENCODED_TUPLE_BYTES, Selection, SelectionKey};
 pub(crate) use slicer::Slicing;

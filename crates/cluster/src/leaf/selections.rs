@@ -1,11 +1,12 @@
 //! The tuples that a node contributes to a join: selects them, keeps small sets, and encodes them for their owners.
 
+use super::link_memory::HeldIds;
+use super::links::{HeldGraph, MAX_COORDINATOR_IDS};
 use super::{Leaf, narrow_window};
 use crate::agent::admission::Reservation;
 use crate::operators::select_tuples::SemiJoinFilter;
 use crate::protocol::{Frame, FrameKind, tag_struct};
 use crate::statement::Statement;
-use insitu_join::links::{KeylessCollector, KeylessTuples, LinkGraph};
 use insitu_join::{BatchWriter, IdFilter, filter_run, get_existence_steps};
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
@@ -67,9 +68,9 @@ pub(crate) struct Selection {
     key: SelectionKey,
     range: Window,
     scans: Vec<StepScan>,
-    graph: Option<Arc<LinkGraph>>,
+    graph: Option<Arc<HeldGraph>>,
     filter: Option<(StepMask, IdFilter)>,
-    keyless: OnceLock<KeylessTuples>,
+    keyless: OnceLock<HeldIds>,
     pub step_counts: Vec<u64>,
     /// An upper bound.
     pub tuple_count: u64,
@@ -80,6 +81,14 @@ pub(crate) struct Selection {
 impl Selection {
     pub fn is_held(&self) -> bool {
         self.held_runs.is_some()
+    }
+
+    pub(super) fn has_large_graph(&self) -> bool {
+        self.graph.as_ref().is_some_and(|graph| graph.is_large)
+    }
+
+    pub(super) fn has_many_ids(&self) -> bool {
+        (self.keyless.get()).is_some_and(|ids| ids.tuples.id_count > MAX_COORDINATOR_IDS)
     }
 
     /// False if the filter drops every tuple that `tuple`, as the snapshot gives it, is resolved to.
@@ -99,7 +108,7 @@ impl Selection {
             return filter.contains(tuple.fingerprint);
         };
         let mut ids = vec![tuple.get_id()];
-        graph.resolve_ids(fields, tuple.time, &mut ids);
+        graph.links.resolve_ids(fields, tuple.time, &mut ids);
         ids.iter().any(|id| filter.contains(id.fingerprint))
     }
 
@@ -124,6 +133,10 @@ impl Leaf {
             Some(_) => self.find_selection(key, range).ok_or(GapReason::Failed),
             None => self.select_tuples(key, range, None),
         }
+    }
+
+    pub(super) fn drop_selections(&self, is_dropped: impl Fn(&Selection) -> bool) {
+        (self.selections.lock()).retain(|selection| !is_dropped(selection));
     }
 
     fn find_selection(&self, key: SelectionKey, range: Window) -> Option<Arc<Selection>> {
@@ -296,7 +309,9 @@ impl Leaf {
         let fields = &self.statement.fields.ids;
         let visit_selected =
             |run: &TupleRun| match selection.graph.as_ref().filter(|_| !is_resolved) {
-                Some(graph) => visit(&selection.apply_filter(&graph.resolve_run(fields, run))),
+                Some(graph) => {
+                    visit(&selection.apply_filter(&graph.links.resolve_run(fields, run)))
+                }
                 None => visit(&selection.apply_filter(run)),
             };
         if let Some(source) = source {
@@ -324,13 +339,13 @@ impl Leaf {
     }
 
     /// The first call reads the tuples.
-    pub fn find_keyless_tuples<'a>(&self, selection: &'a Selection) -> &'a KeylessTuples {
+    pub fn find_keyless_tuples<'a>(&self, selection: &'a Selection) -> &'a HeldIds {
         selection.keyless.get_or_init(|| {
-            let collector = Mutex::new(KeylessCollector::default());
-            self.visit_runs(selection, StepMask::MAX, &FactSpec::default(), &|run| {
-                collector.lock().add_run(run)
-            });
-            collector.into_inner().finish()
+            self.collect_ids(selection.tuple_count, |collector| {
+                self.visit_runs(selection, StepMask::MAX, &FactSpec::default(), &|run| {
+                    collector.lock().add_run(run)
+                })
+            })
         })
     }
 

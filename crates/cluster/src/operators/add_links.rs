@@ -19,12 +19,15 @@ pub(crate) struct AddLinks {
     pub partition: IdPartition,
     /// Runs after the links are added, which saves a round if there is one partition.
     pub select: Option<SelectTuples>,
+    /// The links refer to the IDs that the node has listed.
+    pub has_listed_ids: bool,
 }
 tag_struct!(AddLinks {
     1: key,
     2: link_set,
     3: partition,
-    4: select
+    4: select,
+    5: has_listed_ids
 });
 
 impl Operator for AddLinks {
@@ -42,10 +45,11 @@ impl Operator for AddLinks {
     async fn run(self, call: NodeCall, encoded_links: Bytes) -> Result<Block, GapReason> {
         let add_links = move |operator: &Self, leaf: &Leaf, range| {
             let selection = leaf.get_selection(operator.key, range)?;
-            let ids = leaf.find_keyless_tuples(&selection).ids.as_deref();
-            let ids = operator.partition.select_ids(ids.unwrap_or_default());
+            let held = leaf.find_keyless_tuples(&selection);
+            let listed = held.tuples.ids.as_ref().filter(|_| operator.has_listed_ids);
+            let ids = listed.map_or(Vec::new(), |ids| operator.partition.select_ids(ids));
             let links = decode_links(&encoded_links, &ids).map_err(|_| GapReason::Version)?;
-            leaf.add_links(operator.link_set, range, operator.partition, links)?;
+            leaf.add_links((operator.link_set, range), held, operator.partition, links)?;
             let select = operator.select.as_ref();
             select.map_or(Ok(Reply::default()), |select| {
                 select_tuples(select, leaf, range)

@@ -3,14 +3,16 @@
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall};
 use crate::protocol::{Block, Frame, FrameKind, tag_struct};
-use insitu_join::links::{LinkReply, LinkRequest, answer_request, decode_links, encode_links};
+use insitu_join::links::{
+    Link, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
+};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 
-/// The most bytes of links that one round decodes. A decoded link is about three times as large.
-const MAX_ENCODED_BYTES: usize = 32 << 20;
+/// The most links that one round keeps, at 48 bytes each.
+const MAX_DECODED_LINKS: usize = 1 << 20;
 
 /// `IS_FOR_FETCH` is false before the join.
 #[derive(Clone)]
@@ -57,6 +59,10 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
                 frames: Vec::from_iter(frame),
             })
         };
+        let _permit = match self.request {
+            LinkRequest::FilteredParents { .. } => Some(call.reserve_link_scan().await?),
+            _ => None,
+        };
         call.read_store(self, find_links).await
     }
 
@@ -70,17 +76,18 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     }
 }
 
-/// Adds the links in `frames` to `output`.
+/// Adds the links in `frames` that pass `is_needed` to `output`.
 pub(crate) fn decode_link_frames(
     mut output: LinkReply,
     frames: &[Frame],
+    is_needed: impl Fn(&Link) -> bool,
 ) -> Result<LinkReply, GapReason> {
-    if frames.iter().map(|frame| frame.bytes.len()).sum::<usize>() > MAX_ENCODED_BYTES {
-        return Err(GapReason::Budget);
-    }
     for frame in frames {
-        let links = decode_links(&frame.bytes, &[]);
-        output.links.extend(links.map_err(|_| GapReason::Version)?);
+        let links = decode_links(&frame.bytes, &[]).map_err(|_| GapReason::Version)?;
+        output.links.extend(links.into_iter().filter(&is_needed));
+        if output.links.len() > MAX_DECODED_LINKS {
+            return Err(GapReason::Budget);
+        }
     }
     Ok(output)
 }

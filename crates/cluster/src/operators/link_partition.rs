@@ -11,7 +11,7 @@ use crate::protocol::{Block, NodeIndex, Target, encode, tag_struct};
 use crate::runtime::{JobKind, Runtime, run_blocking};
 use bytes::Bytes;
 use insitu_join::links::{
-    LinkGraph, LinkReply, LinkRequest, ParentSearch, decode_ids, encode_links,
+    Link, LinkGraph, LinkReply, LinkRequest, ParentSearch, decode_ids, encode_links,
 };
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::links::IdPresence;
@@ -160,6 +160,7 @@ impl Owner<'_> {
             link_set: operator.link_set,
             partition: operator.partition,
             select: None,
+            has_listed_ids: true,
         };
         self.pull(add_links, targets).await.map(drop)
     }
@@ -191,13 +192,19 @@ impl Owner<'_> {
                 .frames
             }
             _ => {
-                let request = request.compress();
+                let request = request.clone().compress();
                 self.pull(FindLinks::<false> { request, window }, targets)
                     .await?
                     .frames
             }
         };
-        decode_link_frames(LinkReply::default(), &frames)
+        let is_requested = |link: &Link| match &request {
+            LinkRequest::Parents { children, .. } => {
+                children.binary_search(&link.child.fingerprint).is_ok()
+            }
+            _ => true,
+        };
+        decode_link_frames(LinkReply::default(), &frames, is_requested)
     }
 
     /// Fails if one of `targets` is lost.

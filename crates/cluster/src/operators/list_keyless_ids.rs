@@ -25,24 +25,28 @@ tag_struct!(ListKeylessIds {
 #[derive(Clone, Debug)]
 pub(crate) struct KeylessIds {
     pub node: NodeIndex,
-    /// In all partitions. Above [`insitu_join::links::MAX_LINK_COUNT`] it is an upper bound.
+    /// In all partitions. Above `max_count` it is an upper bound.
     pub count: u64,
     /// Contains the times of their tuples.
     pub extent: Window,
     /// Those of the partition, by [`encode_ids`].
     pub encoded: Option<Bytes>,
+    /// The most IDs that the node has memory for.
+    pub max_count: u64,
 }
 tag_struct!(KeylessIds {
     1: node,
     2: count,
     3: extent,
-    4: encoded
+    4: encoded,
+    5: max_count
 });
 
 impl ListKeylessIds {
     /// `None` if every tuple of `selection` has the key.
     pub fn list_ids(self, leaf: &Leaf, selection: &Selection) -> Option<KeylessIds> {
-        let tuples = leaf.find_keyless_tuples(selection);
+        let held = leaf.find_keyless_tuples(selection);
+        let tuples = &held.tuples;
         let ids = tuples
             .ids
             .as_ref()
@@ -50,6 +54,7 @@ impl ListKeylessIds {
         Some(KeylessIds {
             node: leaf.node,
             count: tuples.id_count,
+            max_count: held.max_count,
             extent: tuples.extent?,
             encoded: ids.map(|ids| encode_ids(&self.partition.select_ids(ids)).into()),
         })

@@ -52,6 +52,7 @@ impl Operator for ReadLinkPartition {
             })
         };
         let _guard = call.session.leaf.links.packing.lock().await;
+        let _permit = call.reserve_link_scan().await?;
         call.read_store(self, read_pack).await
     }
 

@@ -15,7 +15,7 @@ pub struct ChildSearch {
 impl ChildSearch {
     /// Starts from `ids` and the parents in `graph`. `presence` is that of all nodes.
     pub fn new(mut ids: Vec<Id>, graph: LinkGraph, presence: IdPresence) -> ChildSearch {
-        ids.extend(graph.get_links().iter().map(|link| link.parent));
+        ids.extend(graph.list_links().map(|link| link.parent));
         ChildSearch {
             presence,
             pending_ids: ids,

@@ -1,6 +1,6 @@
 //! Turns one node's pairs into links, and leaves out those of constants.
 
-use super::{Link, LinkContext, MAX_LINK_COUNT, TooManyLinks};
+use super::{Link, LinkContext, TooManyLinks};
 use foldhash::HashSet;
 use insitu_model::links::Pair;
 use insitu_query::Micros;
@@ -15,8 +15,11 @@ const NO_TIMES: Window = Window {
     until: Micros::MAX,
 };
 const MIN_COMPACTED_LENGTH: usize = 1 << 12;
+/// With the pairs between two compactions, this many links take 30 MB.
+const MAX_COLLECTED_LINKS: usize = 1 << 18;
 
-/// Takes pairs in any order. Its memory grows with the links, and not with repeated pairs or constants.
+/// Takes pairs in any order. Its memory grows with the links, and not with repeated pairs or constants. Past
+/// [`MAX_COLLECTED_LINKS`], it keeps only those of the lowest children.
 pub(super) struct LinkCollector<'a> {
     context: LinkContext<'a>,
     max_parent_count: usize,
@@ -25,25 +28,31 @@ pub(super) struct LinkCollector<'a> {
     /// The length of `links` after the last compaction.
     compacted_length: usize,
     constants: HashSet<(Id, Micros)>,
-    is_full: bool,
+    /// The lowest child whose links are kept.
+    first_child: Id,
+    /// The lowest child whose links did not fit.
+    next_child: Option<Id>,
 }
 
 impl<'a> LinkCollector<'a> {
-    pub fn new(context: LinkContext<'a>, max_parent_count: usize) -> LinkCollector<'a> {
+    /// For the children from `first_child` on.
+    pub fn new(
+        context: LinkContext<'a>,
+        max_parent_count: usize,
+        first_child: Id,
+    ) -> LinkCollector<'a> {
         LinkCollector {
             context,
             max_parent_count,
             links: Vec::new(),
             compacted_length: 0,
             constants: HashSet::default(),
-            is_full: false,
+            first_child,
+            next_child: None,
         }
     }
 
     pub fn add_pairs(&mut self, pairs: impl Iterator<Item = Pair>) {
-        if self.is_full {
-            return;
-        }
         for Pair {
             child,
             parent,
@@ -51,7 +60,10 @@ impl<'a> LinkCollector<'a> {
         } in pairs
         {
             let hour = time.div_euclid(HOUR);
-            if !self.constants.contains(&(child, hour)) {
+            if child >= self.first_child
+                && self.next_child.is_none_or(|next| child < next)
+                && !self.constants.contains(&(child, hour))
+            {
                 let times = if time < self.context.frontier {
                     NO_TIMES
                 } else if self.context.fields.is_low_half(child.rank, parent.rank) {
@@ -74,14 +86,15 @@ impl<'a> LinkCollector<'a> {
         }
     }
 
-    /// The links, ordered by child.
-    pub fn finish(mut self) -> Result<Vec<Link>, TooManyLinks> {
+    /// The links, ordered by child, and the `first_child` of the rest if they did not all fit.
+    pub fn finish(mut self) -> Result<(Vec<Link>, Option<Id>), TooManyLinks> {
         self.compact_links();
-        if self.is_full {
+        if self.next_child == Some(self.first_child) {
             return Err(TooManyLinks);
         }
         let links = self.links.into_iter().map(|(_, link)| link);
-        Ok(links.filter(|link| link.times != NO_TIMES).collect())
+        let links = links.filter(|link| link.times != NO_TIMES);
+        Ok((links.collect(), self.next_child))
     }
 
     fn compact_links(&mut self) {
@@ -106,7 +119,11 @@ impl<'a> LinkCollector<'a> {
         if !self.constants.is_empty() {
             (self.links).retain(|entry| !self.constants.contains(&get_group(entry)));
         }
+        if let Some(&(_, Link { child, .. })) = self.links.get(MAX_COLLECTED_LINKS) {
+            let length = (self.links).partition_point(|entry| entry.1.child < child);
+            self.links.truncate(length);
+            self.next_child = Some(child);
+        }
         self.compacted_length = self.links.len();
-        self.is_full |= self.compacted_length > MAX_LINK_COUNT;
     }
 }

@@ -1,47 +1,173 @@
 //! Follows links from children to parents.
 
 use super::Link;
+use crate::scale_hash;
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun};
 use insitu_query::Micros;
-use insitu_query::ids::{Id, IdFields, KEY_RANK};
+use insitu_query::ids::{Id, IdFields, KEY_RANK, Rank};
+use insitu_query::time::Window;
 
 /// A resolved run may have many tuples for one event. Runs are at least one position per byte apart, so this shift
 /// keeps them apart with up to 32 traces per byte of an event. Positions leave these bits free.
 const POSITION_SHIFT: u32 = 5;
+/// The links that a lookup searches on average.
+const LINKS_PER_BUCKET: usize = 8;
 
 /// A set of links.
 #[derive(Clone, Debug, Default)]
 pub struct LinkGraph {
-    /// Ordered by child. Each parent has a lower rank than its child.
-    links: Vec<Link>,
+    /// Ordered by the child's fingerprint. Each parent has a lower rank than its child.
+    links: Vec<StoredLink>,
+    /// Most links of a broad join share one.
+    times: Vec<Window>,
+    /// For each hash range of children, and for the end, the index of the first link.
+    bucket_starts: Vec<u32>,
+}
+
+/// Collects the links of a graph in several parts, and sorts them once.
+pub struct LinkGraphBuilder(LinkGraph);
+
+#[derive(Clone, Copy, Debug)]
+struct StoredLink {
+    child: u64,
+    parent: u64,
+    times_index: u32,
+    child_rank: Rank,
+    parent_rank: Rank,
+}
+
+impl StoredLink {
+    fn get_sort_key(&self) -> (u64, Rank, Rank, u64) {
+        (self.child, self.child_rank, self.parent_rank, self.parent)
+    }
+}
+
+impl LinkGraphBuilder {
+    /// With room for `link_count` links.
+    pub fn with_capacity(link_count: usize) -> LinkGraphBuilder {
+        LinkGraphBuilder(LinkGraph {
+            links: Vec::with_capacity(link_count),
+            ..LinkGraph::default()
+        })
+    }
+
+    /// Adds `links`, which may be in any order and may repeat.
+    pub fn add_links(&mut self, links: impl IntoIterator<Item = Link>) {
+        self.0.append_links(links);
+    }
+
+    /// The memory that the links so far take.
+    pub fn get_size_bytes(&self) -> usize {
+        self.0.get_size_bytes()
+    }
+
+    /// The graph of all added links.
+    pub fn finish(mut self) -> LinkGraph {
+        self.0.sort_links();
+        self.0
+    }
 }
 
 impl LinkGraph {
+    /// The memory of a link whose times differ from those of the others.
+    pub const MAX_BYTES_PER_LINK: usize = size_of::<StoredLink>() + size_of::<Window>();
+
     /// Adds `links`, which may be in any order and may repeat.
     pub fn add_links(&mut self, links: impl IntoIterator<Item = Link>) {
-        let links = links.into_iter();
-        (self.links).extend(links.filter(|link| link.parent.rank < link.child.rank));
-        (self.links).sort_by_key(|link| (link.child, link.parent, link.times.since));
-        self.links.dedup_by(|next, merged| {
-            let is_adjacent = (next.child, next.parent) == (merged.child, merged.parent)
-                && next.times.since <= merged.times.until;
-            if is_adjacent {
-                merged.times = merged.times.unite(next.times);
-            }
-            is_adjacent
-        });
+        self.append_links(links);
+        self.sort_links();
     }
 
-    /// All links, ordered by child.
-    pub fn get_links(&self) -> &[Link] {
-        &self.links
+    fn append_links(&mut self, links: impl IntoIterator<Item = Link>) {
+        for link in (links.into_iter()).filter(|link| link.parent.rank < link.child.rank) {
+            if self.times.last() != Some(&link.times) {
+                self.times.push(link.times);
+            }
+            self.links.push(StoredLink {
+                child: link.child.fingerprint,
+                parent: link.parent.fingerprint,
+                times_index: self.times.len() as u32 - 1,
+                child_rank: link.child.rank,
+                parent_rank: link.parent.rank,
+            });
+        }
+    }
+
+    fn sort_links(&mut self) {
+        let times = &mut self.times;
+        self.links.sort_unstable_by(|left, right| {
+            let get_since = |link: &StoredLink| times[link.times_index as usize].since;
+            (left.get_sort_key().cmp(&right.get_sort_key()))
+                .then_with(|| get_since(left).cmp(&get_since(right)))
+        });
+        self.links.dedup_by(|next, merged| {
+            if next.get_sort_key() != merged.get_sort_key() {
+                return false;
+            }
+            let [next_times, merged_times] =
+                [&next, &merged].map(|link| times[link.times_index as usize]);
+            if (merged_times.since..=merged_times.until).contains(&next_times.since)
+                && next_times.until > merged_times.until
+            {
+                merged.times_index = times.len() as u32;
+                times.push(merged_times.unite(next_times));
+            }
+            next_times.since <= merged_times.until
+        });
+        self.links.shrink_to_fit();
+        self.times.shrink_to_fit();
+        let bucket_count = self.links.len().div_ceil(LINKS_PER_BUCKET);
+        self.bucket_starts = vec![0; bucket_count + 1];
+        for link in &self.links {
+            self.bucket_starts[scale_hash(link.child, bucket_count) + 1] += 1;
+        }
+        for bucket in 0..bucket_count {
+            self.bucket_starts[bucket + 1] += self.bucket_starts[bucket];
+        }
+    }
+
+    /// Whether the graph has no link.
+    pub fn is_empty(&self) -> bool {
+        self.links.is_empty()
+    }
+
+    /// The memory that the links take.
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(&self.links[..]) + size_of_val(&self.times[..])
+    }
+
+    /// All links, in no useful order.
+    pub fn list_links(&self) -> impl Iterator<Item = Link> {
+        self.links.iter().map(|link| self.expand_link(link))
     }
 
     /// The links of `child`.
-    pub fn find_links(&self, child: Id) -> &[Link] {
-        let rest = &self.links[self.links.partition_point(|link| link.child < child)..];
-        &rest[..rest.iter().take_while(|link| link.child == child).count()]
+    pub fn find_links(&self, child: Id) -> impl Iterator<Item = Link> {
+        let bucket_count = self.bucket_starts.len().saturating_sub(1);
+        let bucket = scale_hash(child.fingerprint, bucket_count);
+        let links = match self.bucket_starts.get(bucket..bucket + 2) {
+            Some(&[start, end]) => &self.links[start as usize..end as usize],
+            _ => &[],
+        };
+        let key = (child.fingerprint, child.rank);
+        let rest = &links[links.partition_point(|link| (link.child, link.child_rank) < key)..];
+        let own = (rest.iter()).take_while(move |link| (link.child, link.child_rank) == key);
+        own.map(|link| self.expand_link(link))
+    }
+
+    fn expand_link(&self, link: &StoredLink) -> Link {
+        Link {
+            child: Id {
+                rank: link.child_rank,
+                fingerprint: link.child,
+            },
+            parent: Id {
+                rank: link.parent_rank,
+                fingerprint: link.parent,
+            },
+            times: self.times[link.times_index as usize],
+        }
     }
 
     /// The links on all paths from `ids`.
@@ -67,13 +193,10 @@ impl LinkGraph {
             for index in 0..length {
                 let id = ids[index];
                 let previous_length = ids.len();
-                let links = if id.rank == rank {
-                    self.find_links(id)
-                } else {
-                    &[]
-                };
-                let links = links.iter().filter(|link| link.times.contains(time));
-                ids.extend(links.map(|link| link.parent));
+                if id.rank == rank {
+                    let links = self.find_links(id).filter(|link| link.times.contains(time));
+                    ids.extend(links.map(|link| link.parent));
+                }
                 if id.rank != rank || ids.len() == previous_length && fields.is_root(rank) {
                     ids[kept_count] = id;
                     kept_count += 1;

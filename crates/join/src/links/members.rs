@@ -137,7 +137,7 @@ impl<'a> MemberSearch<'a> {
             members.insert((id, id.fingerprint), invert_times(&paired_times));
         }
         for rank in self.fields.list_ranks() {
-            let links = graphs.iter().flat_map(|graph| graph.get_links());
+            let links = graphs.iter().flat_map(|graph| graph.list_links());
             let mut children = Vec::new();
             for Link {
                 child,
@@ -145,10 +145,9 @@ impl<'a> MemberSearch<'a> {
                 times,
             } in links.filter(|link| link.child.rank == rank)
             {
-                for ((_, trace), parent_times) in members.range((*parent, 0)..=(*parent, u64::MAX))
-                {
-                    let windows = parent_times.iter().map(|window| window.intersect(*times));
-                    children.extend(windows.map(|window| ((*child, *trace), window)));
+                for ((_, trace), parent_times) in members.range((parent, 0)..=(parent, u64::MAX)) {
+                    let windows = parent_times.iter().map(|window| window.intersect(times));
+                    children.extend(windows.map(|window| ((child, *trace), window)));
                 }
             }
             for (key, window) in children {

@@ -14,14 +14,18 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-/// The most links that a node holds for one request, at 56 bytes each.
-pub const MAX_LINK_COUNT: usize = 2_000_000;
+/// The most links in one node's reply, at 48 bytes each.
+const MAX_REPLY_LINKS: usize = 1 << 19;
+const LOWEST_ID: Id = Id {
+    rank: KEY_RANK,
+    fingerprint: 0,
+};
 /// A longer range is not read an hour at a time.
 const MAX_SEPARATE_HOURS: Micros = 10_000;
 
-/// A request needs more than [`MAX_LINK_COUNT`] links.
+/// The links of a request exceed their memory limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("over {MAX_LINK_COUNT} links")]
+#[error("too many links")]
 pub struct TooManyLinks;
 
 /// The children whose links are needed.
@@ -62,39 +66,39 @@ pub fn answer_request(
 }
 
 /// All links of `rank`, with their times cut to the context's window, encoded by the partition of their child.
+/// Fails once `reserve_bytes` refuses their size so far.
 pub fn pack_partitions(
     snapshot: &dyn LinkSnapshot,
     context: LinkContext<'_>,
     rank: Rank,
     partition_count: u32,
+    mut reserve_bytes: impl FnMut(usize) -> bool,
 ) -> Result<Vec<Vec<u8>>, TooManyLinks> {
     let window = context.get_pair_window();
     let length = match window.until.saturating_sub(window.since) / HOUR {
         ..=MAX_SEPARATE_HOURS => HOUR.cast_unsigned(),
         _ => u64::MAX,
     };
-    let mut packs = vec![Vec::new(); partition_count as usize];
+    let mut packs = vec![Vec::<u8>::new(); partition_count as usize];
     let mut since = window.since;
     while since < window.until {
         let until = since.saturating_add_unsigned(length).min(window.until);
-        let mut links = find_links(
-            snapshot,
-            context,
-            rank,
-            Children::All,
-            Window { since, until },
-        )?;
-        links.retain_mut(|link| {
-            link.times = link.times.intersect(context.window);
-            link.times.since < link.times.until
-        });
-        let get_index = |link: &Link| get_partition(link.child, partition_count) as usize;
-        for links in links.chunk_by(|left, right| get_index(left) == get_index(right)) {
-            packs[get_index(&links[0])].extend(encode_links(links.to_vec(), &[]));
-        }
-        if packs.iter().map(Vec::len).sum::<usize>() > MAX_LINK_COUNT * size_of::<Link>() {
-            return Err(TooManyLinks);
-        }
+        let pack_links = |mut links: Vec<Link>| {
+            links.retain_mut(|link| {
+                link.times = link.times.intersect(context.window);
+                link.times.since < link.times.until
+            });
+            let get_index = |link: &Link| get_partition(link.child, partition_count) as usize;
+            for links in links.chunk_by(|left, right| get_index(left) == get_index(right)) {
+                let bytes = encode_links(links.to_vec(), &[]);
+                let pack = &mut packs[get_index(&links[0])];
+                pack.reserve_exact(bytes.len());
+                pack.extend(bytes);
+            }
+            reserve_bytes(packs.iter().map(Vec::len).sum())
+        };
+        let hour = Window { since, until };
+        visit_links(snapshot, context, (rank, Children::All), hour, pack_links)?;
         since = until;
     }
     Ok(packs)
@@ -113,24 +117,47 @@ fn find_links(
     children: Children<'_>,
     window: Window,
 ) -> Result<Vec<Link>, TooManyLinks> {
+    let mut links = Vec::new();
+    visit_links(snapshot, context, (rank, children), window, |mut part| {
+        links.append(&mut part);
+        links.len() <= MAX_REPLY_LINKS
+    })?;
+    Ok(links)
+}
+
+/// Passes what [`find_links`] returns to `accept` in parts of a bounded size, each from one read of the pairs. Fails
+/// if that returns false.
+fn visit_links(
+    snapshot: &dyn LinkSnapshot,
+    context: LinkContext<'_>,
+    (rank, children): (Rank, Children<'_>),
+    window: Window,
+    mut accept: impl FnMut(Vec<Link>) -> bool,
+) -> Result<(), TooManyLinks> {
     let max_parent_count = match is_short_key(context, rank) {
         true => usize::MAX,
         false => MAX_PARENT_COUNT,
     };
-    let collector = Mutex::new(LinkCollector::new(context, max_parent_count));
     let (listed, filter) = match children {
         Children::All => (None, None),
         Children::Listed(fingerprints) => (Some(fingerprints), None),
         Children::Filtered(filter) => (None, Some(filter)),
     };
-    snapshot.visit_pairs(rank, listed, window, &|pairs| {
-        let is_needed =
-            |pair: &Pair| filter.is_none_or(|filter| filter.contains(pair.child.fingerprint));
-        collector
-            .lock()
-            .add_pairs(pairs.iter().copied().filter(is_needed))
-    });
-    collector.into_inner().finish()
+    let is_needed =
+        |pair: &Pair| filter.is_none_or(|filter| filter.contains(pair.child.fingerprint));
+    let mut next_child = Some(LOWEST_ID);
+    while let Some(first_child) = next_child {
+        let collector = Mutex::new(LinkCollector::new(context, max_parent_count, first_child));
+        snapshot.visit_pairs(rank, listed, window, &|pairs| {
+            (collector.lock()).add_pairs(pairs.iter().copied().filter(is_needed))
+        });
+        let links;
+        (links, next_child) = collector.into_inner().finish()?;
+        if !accept(links) {
+            return Err(TooManyLinks);
+        }
+    }
+    Ok(())
 }
 
 fn find_children(
@@ -140,7 +167,7 @@ fn find_children(
     child_ranks: RankMask,
 ) -> Result<LinkReply, TooManyLinks> {
     let parent_set: HashSet<Id> = parents.iter().copied().collect();
-    let candidates = Mutex::new(LinkCollector::new(context, usize::MAX));
+    let candidates = Mutex::new(LinkCollector::new(context, usize::MAX, LOWEST_ID));
     let found_parents = Mutex::new(BTreeMap::new());
     let pair_times = Mutex::new(None::<Window>);
     snapshot.visit_linking_events(parents, child_ranks, context.get_pair_window(), &|event| {
@@ -171,7 +198,9 @@ fn find_children(
         ControlFlow::Continue(())
     });
     let window = round_to_hours(pair_times.into_inner().unwrap_or(Window::ALL));
-    let candidates = candidates.into_inner().finish()?;
+    let (candidates, None) = candidates.into_inner().finish()? else {
+        return Err(TooManyLinks);
+    };
     let mut links = Vec::new();
     for candidates in candidates.chunk_by(|left, right| left.child.rank == right.child.rank) {
         let rank = candidates[0].child.rank;

@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! ids     = ([rank] fingerprints)*
-//! links   = ([child rank] [parent rank] [has own times] [since] [length] children link*)*
-//! link    = parent  ([since - the section's]  [length - the section's])?
+//! links   = ([child rank] [parent rank] [offset bytes] [since] [length] children link*)*
+//! link    = parent  (since - the section's  [length - the section's, in zigzag form])?
 //! ```
 //!
 //! `fingerprints` and `children` are [sorted lists](super::sorted_list). A parent has 8 bytes.
-//! Integers in brackets are LEB128. Most links of a broad join hold throughout its window, and so share their times.
+//! Integers in brackets are LEB128. Most links of a broad join hold throughout its window, and so share their times:
+//! their section has 0 offset bytes. Otherwise most have about the median length, which is twice the margin.
 
 use super::Link;
 use super::sorted_list::{read_sorted_list, write_sorted_list};
@@ -68,18 +69,21 @@ pub fn encode_links(mut links: Vec<Link>, listed_ids: &[Id]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for section in links.chunk_by(|left, right| get_section(left) == get_section(right)) {
         let (child_rank, parent_rank, has_own_times) = get_section(&section[0]);
-        let min_since = section
-            .iter()
-            .map(|link| link.times.since)
-            .min()
-            .unwrap_or(0);
-        let min_length = section.iter().map(get_length).min().unwrap_or(0);
+        let starts = section.iter().map(|link| link.times.since);
+        let min_since = starts.clone().min().unwrap_or(0);
+        let max_offset = starts.max().unwrap_or(0).abs_diff(min_since);
+        let offset_bytes = match has_own_times {
+            true => max_offset.max(1).ilog2() as usize / 8 + 1,
+            false => 0,
+        };
+        let mut lengths = Vec::from_iter(section.iter().map(get_length));
+        let usual_length = *lengths.select_nth_unstable(section.len() / 2).1;
         let header = [
             child_rank.into(),
             parent_rank.into(),
-            has_own_times.into(),
+            offset_bytes as u64,
             min_since.cast_unsigned(),
-            min_length,
+            usual_length,
         ];
         header
             .into_iter()
@@ -89,8 +93,9 @@ pub fn encode_links(mut links: Vec<Link>, listed_ids: &[Id]) -> Vec<u8> {
         for link in section {
             bytes.extend(link.parent.fingerprint.to_le_bytes());
             if has_own_times {
-                write_varint(&mut bytes, link.times.since.abs_diff(min_since));
-                write_varint(&mut bytes, get_length(link) - min_length);
+                bytes.extend(&link.times.since.abs_diff(min_since).to_le_bytes()[..offset_bytes]);
+                let excess = get_length(link).wrapping_sub(usual_length).cast_signed();
+                write_varint(&mut bytes, (excess << 1 ^ excess >> 63).cast_unsigned());
             }
         }
     }
@@ -109,9 +114,9 @@ pub fn decode_links(mut bytes: &[u8], listed_ids: &[Id]) -> Result<Vec<Link>, De
 fn read_section(bytes: &mut &[u8], listed_ids: &[Id], links: &mut Vec<Link>) -> Option<()> {
     let child_rank = Rank::try_from(read_varint(bytes)?).ok()?;
     let parent_rank = read_rank(bytes)?;
-    let has_own_times = read_varint(bytes)? != 0;
+    let offset_bytes = usize::try_from(read_varint(bytes)?).ok()?;
     let min_since = read_varint(bytes)?.cast_signed();
-    let min_length = read_varint(bytes)?;
+    let usual_length = read_varint(bytes)?;
     for fingerprint in read_sorted_list(bytes)? {
         let child = match child_rank {
             LISTED_RANK => *listed_ids.get(usize::try_from(fingerprint).ok()?)?,
@@ -121,15 +126,15 @@ fn read_section(bytes: &mut &[u8], listed_ids: &[Id], links: &mut Vec<Link>) -> 
             rank: parent_rank,
             fingerprint: u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?),
         };
-        let mut read_excess = || {
-            if has_own_times {
-                read_varint(bytes)
-            } else {
-                Some(0)
-            }
+        let mut offset = [0; 8];
+        (offset.get_mut(..offset_bytes)?).copy_from_slice(bytes.split_off(..offset_bytes)?);
+        let zigzag = match offset_bytes {
+            0 => 0,
+            _ => read_varint(bytes)?,
         };
-        let since = min_since.checked_add_unsigned(read_excess()?)?;
-        let until = since.checked_add_unsigned(min_length.checked_add(read_excess()?)?)?;
+        let length = usual_length.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        let since = min_since.checked_add_unsigned(u64::from_le_bytes(offset))?;
+        let until = since.checked_add_unsigned(length)?;
         let times = Window { since, until };
         links.push(Link {
             child,

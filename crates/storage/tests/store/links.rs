@@ -262,9 +262,9 @@ impl<'a> Fleet<'a> {
         }
         let runs = runs.into_inner();
         let presence = self.get_presence();
-        let mut collector = KeylessCollector::default();
+        let mut collector = KeylessCollector::new(usize::MAX);
         runs.iter().for_each(|run| collector.add_run(run));
-        let ids = collector.finish().ids.unwrap();
+        let ids = collector.finish().ids.unwrap().list_partition(0, 1);
         let mut search = ParentSearch::new(ids.clone(), presence.child_ranks);
         while let Some(request) = search.take_request() {
             search.add_reply(self.run_round(&request));

@@ -8,8 +8,8 @@ use super::selections::{Selections, build_operator};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, Shuffle};
-use crate::engine::planner::{MAX_COORDINATOR_IDS, plan_link_shuffle, should_link_from_source};
-use crate::leaf::{IdPartition, SelectionKey};
+use crate::engine::planner::{plan_link_shuffle, should_link_from_source};
+use crate::leaf::{IdPartition, MAX_COORDINATOR_IDS, SelectionKey};
 use crate::operators::add_links::AddLinks;
 use crate::operators::find_links::{FindLinks, decode_link_frames};
 use crate::operators::join_partition::borrow_batches;
@@ -20,7 +20,7 @@ use crate::operators::select_tuples::SelectTuples;
 use crate::protocol::NodeIndex;
 use bytes::Bytes;
 use insitu_join::links::{
-    ChildSearch, LinkGraph, LinkReply, LinkRequest, MAX_LINK_COUNT, ParentSearch, encode_links,
+    ChildSearch, LinkGraph, LinkReply, LinkRequest, ParentSearch, encode_links,
 };
 use insitu_join::read_fingerprints;
 use insitu_model::coverage::GapReason;
@@ -43,8 +43,8 @@ pub(super) struct Links {
     pub graph: LinkGraph,
     /// The links are only those of the traces that have a source step. No other trace can match.
     pub is_from_source: bool,
-    /// The most IDs of one node, if they are too many. No tuple is linked then.
-    pub excess_id_count: Option<u64>,
+    /// The largest ratio of a node's IDs to its limit, if that is above 1. No tuple is linked then.
+    pub excess_factor: Option<f64>,
 }
 
 /// Replaces the selections that have tuples without the key. Each match has one of the `source_count` tuples of
@@ -65,15 +65,16 @@ pub(super) async fn link_tuples(
     }
     let lists = count_ids(pass, selections, child_ranks).await;
     let id_count = lists.iter().map(|list| list.count).sum();
-    let max_count = lists.iter().map(|list| list.count).max();
-    let excess_id_count = max_count.filter(|&count| count > MAX_LINK_COUNT as u64);
+    let excess_factor = (lists.iter().filter(|list| list.count > list.max_count))
+        .map(|list| list.count as f64 / list.max_count.max(1) as f64)
+        .reduce(f64::max);
     if lists.is_empty() {
         return;
     }
     let nodes = Vec::from_iter(lists.iter().map(|list| list.node));
     let node_count = pass.manifest.list_live_nodes().len();
     let overrides = &pass.request.options.plan;
-    let is_over_limit = excess_id_count.is_some();
+    let is_over_limit = excess_factor.is_some();
     let result =
         if should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit) {
             pass.summary.decisions.push(Decision::LinkFromSource {
@@ -82,7 +83,7 @@ pub(super) async fn link_tuples(
             });
             link_from_source(pass, selections, &nodes, source_steps).await
         } else if is_over_limit {
-            selections.links.excess_id_count = excess_id_count;
+            selections.links.excess_factor = excess_factor;
             return;
         } else {
             let shuffle = plan_link_shuffle(overrides, id_count, node_count);
@@ -208,7 +209,7 @@ async fn link_from_source(
         search.add_reply(reply);
     }
     let graph = search.into_graph();
-    let encoded = Bytes::from(encode_links(graph.get_links().to_vec(), &[]));
+    let encoded = Bytes::from(encode_links(graph.list_links().collect(), &[]));
     let arguments = nodes.iter().map(|&node| (node, encoded.clone())).collect();
     selections.links.is_from_source = true;
     send_links(pass, selections, arguments, graph).await;
@@ -252,6 +253,7 @@ async fn send_links(
         link_set,
         partition: IdPartition::ALL,
         select: Some(select),
+        has_listed_ids: !selections.links.is_from_source,
     };
     let reply = pass.gather(operator, arguments).await;
     selections.replace_linked(reply);
@@ -272,7 +274,10 @@ pub(super) async fn find_links<const IS_FOR_FETCH: bool>(
         .gather(FindLinks::<IS_FOR_FETCH> { request, window }, targets)
         .await;
     let sources = reply.frames.iter().map(|frame| frame.header.node).collect();
-    Ok((decode_link_frames(reply.output, &reply.frames)?, sources))
+    Ok((
+        decode_link_frames(reply.output, &reply.frames, |_| true)?,
+        sources,
+    ))
 }
 
 /// Records that `nodes` have `link_set`, and returns the operator that selects their linked tuples.

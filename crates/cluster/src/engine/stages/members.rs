@@ -50,7 +50,7 @@ pub(super) async fn find_members(
     graph: &LinkGraph,
 ) -> Members {
     let presence = pass.manifest.get_id_presence();
-    if presence.get_linked_ranks() == 0 && graph.get_links().is_empty() {
+    if presence.get_linked_ranks() == 0 && graph.is_empty() {
         return Members::default();
     }
     let fields = &pass.session.leaf.statement.fields.ids;
@@ -101,7 +101,7 @@ pub(super) async fn find_traces_of_id(
     graph.resolve_ids(fields, 0, &mut ids);
     let is_own = |id: &Id| parse_id(id.rank) == Some(*id);
     ids.retain(|id| {
-        has_own_lines || !is_own(id) || graph.get_links().iter().any(|link| link.parent == *id)
+        has_own_lines || !is_own(id) || graph.list_links().any(|link| link.parent == *id)
     });
     (ids.into_iter().map(|id| id.fingerprint).collect(), graph)
 }

@@ -13,7 +13,6 @@ use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::{NodeTuples, SelectTuples, SemiJoinFilter};
 use crate::protocol::{Frame, NodeIndex};
 use crate::runtime::{JobKind, run_blocking};
-use insitu_join::links::MAX_LINK_COUNT;
 use insitu_join::{IdFilter, choose_source_steps, could_match, read_fingerprints};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::SemiJoin;
@@ -80,10 +79,9 @@ impl Selections {
 
     /// What the budget of `max_count` tuples is charged. A node's limit on IDs to link counts as the whole budget.
     fn get_charged_count(&self, max_count: u64) -> u64 {
-        let scale =
-            |count: u64| (count as f64 / MAX_LINK_COUNT as f64 * max_count as f64).ceil() as u64;
+        let scale = |factor: f64| (factor * max_count as f64).ceil() as u64;
         self.count_tuples()
-            .max(self.links.excess_id_count.map_or(0, scale))
+            .max(self.links.excess_factor.map_or(0, scale))
     }
 
     /// Drops the tuples of the nodes that have left `manifest` before the count, or that cannot send them any more.
@@ -147,8 +145,8 @@ pub(super) async fn select_within_budget(pass: &mut Pass<'_>, pattern: &Pattern)
         length = next_length;
         let since = until - length;
         pass.manifest.move_since(since);
-        let cause = match selections.links.excess_id_count {
-            Some(_) => format!("a node has over {MAX_LINK_COUNT} IDs to link"),
+        let cause = match selections.links.excess_factor {
+            Some(_) => "a node has more IDs to link than it has memory for".into(),
             None => format!("the steps match over {max_count} events"),
         };
         pass.truncate(format!(
@@ -156,7 +154,7 @@ pub(super) async fn select_within_budget(pass: &mut Pass<'_>, pattern: &Pattern)
         ));
         selections = select_again(pass, pattern, since).await;
     }
-    if selections.links.excess_id_count.is_some() {
+    if selections.links.excess_factor.is_some() {
         (selections.by_node.keys())
             .for_each(|&node| pass.manifest.remove_node(node, GapReason::Budget));
     }
@@ -212,7 +210,7 @@ async fn prepare_join(
     if source_count > 0 {
         link_tuples(pass, &mut selections, source_steps, source_count).await;
     }
-    if selections.links.excess_id_count.is_none() {
+    if selections.links.excess_factor.is_none() {
         reduce_by_semi_join(pass, pattern, &mut selections).await;
     }
     selections
