@@ -5,6 +5,7 @@ mod candidates;
 mod failover;
 mod inventory;
 mod records;
+mod returned_traces;
 mod summary;
 
 pub use inventory::ClientInventory;

@@ -1,12 +1,12 @@
 //! Decides which of a coordinator's records the user gets now, and where another coordinator would resume.
 
+use super::returned_traces::{ResumeCheck, ReturnedTraces};
 use super::summary::{TimelineNotes, amend_summary};
 use crate::protocol::{Cursor, Losses, Resume};
 use crate::statement::has_revisions;
 use insitu_model::record::{Record, Status, Summary, Trace};
 use insitu_model::request::Request;
 use insitu_query::Micros;
-use std::collections::HashSet;
 
 /// What the user has so far.
 pub(super) struct Delivery {
@@ -14,9 +14,7 @@ pub(super) struct Delivery {
     started: Micros,
     /// `None` until the user has a record that no later revision replaces.
     pub resume: Option<Resume>,
-    /// The fingerprints of the returned traces. Without a lost node's events, a trace's match time can move back into
-    /// a later page.
-    returned_traces: HashSet<u64>,
+    returned_traces: ReturnedTraces,
     notes: TimelineNotes,
     revision_count: u32,
 }
@@ -27,8 +25,7 @@ pub(super) struct Held {
     /// The records that no cursor can resume after, which wait for their summary.
     records: Vec<Record>,
     pub lost: Losses,
-    /// The fingerprints of the matches that precede the cursor, and that the user did not have when they were listed.
-    skipped_traces: Vec<u64>,
+    resume_check: ResumeCheck,
 }
 
 impl Delivery {
@@ -36,7 +33,7 @@ impl Delivery {
         Delivery {
             started,
             resume: None,
-            returned_traces: HashSet::new(),
+            returned_traces: ReturnedTraces::default(),
             notes: TimelineNotes::default(),
             revision_count: 0,
         }
@@ -45,9 +42,7 @@ impl Delivery {
     /// Notes those of the `matches` before the cursor that the user lacks.
     pub fn check_preceding_matches(&self, matches: Vec<[u8; 8]>, held: &mut Held) {
         let fingerprints = matches.into_iter().map(u64::from_le_bytes);
-        let skipped =
-            fingerprints.filter(|fingerprint| !self.returned_traces.contains(fingerprint));
-        held.skipped_traces.extend(skipped);
+        (self.returned_traces).check_matches(fingerprints, &mut held.resume_check);
     }
 
     /// Like [`Delivery::accept_records`], for one page of `traces` with their fingerprints. Drops those of earlier pages.
@@ -58,8 +53,13 @@ impl Delivery {
         held: &mut Held,
     ) -> Vec<Record> {
         if !has_revisions(request) {
-            traces.retain(|(fingerprint, _)| !self.returned_traces.contains(fingerprint));
-            (self.returned_traces).extend(traces.iter().map(|(fingerprint, _)| fingerprint));
+            traces.retain(|(fingerprint, _)| !self.returned_traces.contains(*fingerprint));
+            for (fingerprint, trace) in &traces {
+                let event_times = trace.events.iter().map(|line| line.key.time);
+                let earliest_time = event_times.min().filter(|_| !trace.is_truncated);
+                let times = (earliest_time.unwrap_or(Micros::MIN), trace.match_time);
+                (self.returned_traces).add_trace(*fingerprint, times, &mut held.resume_check);
+            }
         }
         let records = traces.into_iter().map(|(_, trace)| Record::Trace(trace));
         self.accept_records(request, records.collect(), held)
@@ -103,8 +103,7 @@ impl Delivery {
             std::mem::take(&mut self.notes).amend_summary(summary, request);
         }
         if let Some(resume) = &self.resume {
-            let is_returned = |fingerprint| self.returned_traces.contains(fingerprint);
-            let has_skipped_trace = !held.skipped_traces.iter().all(is_returned);
+            let has_skipped_trace = held.resume_check.has_skipped_trace();
             // The coordinator counts a repeated trace towards the limit.
             let is_cut_early =
                 request.options.limit == Some(sent_count) && resume.returned_count < sent_count;

@@ -25,10 +25,14 @@ struct RoundRequest {
 impl Pass<'_> {
     /// The first round of a scan, on all nodes. A node that has not finished may contribute its newest range, which is
     /// then its range for the rest of the pass.
-    pub async fn scan<O: Operator<Argument = ()>>(&mut self, operator: O) -> Reply<O::Output> {
+    /// Each node gets an empty argument.
+    pub async fn scan<O: Operator>(&mut self, operator: O) -> Reply<O::Output> {
         self.has_first_round = true;
         let mut request = RoundRequest {
-            round: Round::Count,
+            round: match O::ROUND {
+                Round::Fetch => Round::Fetch,
+                Round::Count | Round::Join => Round::Count,
+            },
             mode: CallMode::First,
             task: self.encode_task(&operator),
         };

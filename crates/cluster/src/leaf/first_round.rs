@@ -1,12 +1,13 @@
 //! Runs a query's first scan in slices, newest first. Hedges share it, and a preview returns what it has finished.
 
-use super::slicer::{Slicer, Slicing};
+use super::slicer::{IndexUse, Slicer, Slicing};
 use super::{Leaf, NodeCall};
 use crate::agent::admission::Rank;
 use crate::operators::{Operator, Reply, ReplyMerger};
 use crate::protocol::{Block, CallMode};
 use crate::runtime::{run_with, to_duration};
 use insitu_model::coverage::GapReason;
+use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::time::{Window, format_duration};
 use std::sync::Arc;
@@ -43,6 +44,16 @@ struct Scan<O: Operator> {
     /// `None` until the snapshot is open.
     slicer: Option<Slicer>,
     deadline: Option<Instant>,
+}
+
+impl IndexUse {
+    fn from_query(leaf: &Leaf) -> IndexUse {
+        match leaf.request.operation {
+            Operation::Trace { .. } if leaf.statement.fields.ids.is_default() => IndexUse::Lookup,
+            _ if leaf.statement.has_regex() => IndexUse::Nothing,
+            _ => IndexUse::Scan,
+        }
+    }
 }
 
 impl NodeCall {
@@ -181,7 +192,7 @@ impl<O: Operator> Scan<O> {
             Slicer::new(
                 self.slicing,
                 &extents,
-                leaf.statement.has_regex(),
+                IndexUse::from_query(leaf),
                 leaf.request.window.intersect(past),
             )
         });
@@ -205,7 +216,10 @@ impl<O: Operator> Scan<O> {
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;
-            report.ids = leaf.get_id_presence(slicer.get_range());
+            report.ids = leaf.get_id_presence(Window {
+                until: Micros::MAX,
+                ..slicer.get_range()
+            });
         }
         Ok(block)
     }

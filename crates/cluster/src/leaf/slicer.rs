@@ -10,6 +10,8 @@ use std::time::Duration;
 const FIRST_SLICE_COST: f64 = 16e6;
 /// An hour of a busy host's indexed log, even with a margin of another hour, is one slice.
 const COST_PER_INDEXED_BYTE: f64 = 1.0 / 160.0;
+/// A lookup reads a few pages of each day's directory, so a week of a busy host is one slice.
+const COST_PER_LOOKED_UP_BYTE: f64 = 1.0 / 20_000.0;
 /// A slice takes the rest too, unless that makes it more than this many times as large.
 const MAX_LAST_SLICE_FACTOR: f64 = 1.5;
 const MIN_SLICE_DURATION: Duration = Duration::from_millis(200);
@@ -29,6 +31,16 @@ pub(crate) enum Slicing {
     Growing,
 }
 
+/// What the index is expected to do for a scan.
+#[derive(Clone, Copy)]
+pub(super) enum IndexUse {
+    /// It saves no read of the log.
+    Nothing,
+    Scan,
+    /// Its directories name the few blocks to read.
+    Lookup,
+}
+
 pub(super) struct Slicer {
     slicing: Slicing,
     /// Each extent's window and cost.
@@ -43,11 +55,19 @@ pub(super) struct Slicer {
 }
 
 impl Slicer {
-    /// With `has_regex`, the index is not expected to save any reads.
-    pub fn new(slicing: Slicing, extents: &[Extent], has_regex: bool, window: Window) -> Slicer {
-        let get_cost = |extent: &Extent| match extent.is_indexed && !has_regex {
-            true => extent.byte_count as f64 * COST_PER_INDEXED_BYTE,
-            false => extent.byte_count as f64,
+    pub fn new(
+        slicing: Slicing,
+        extents: &[Extent],
+        index_use: IndexUse,
+        window: Window,
+    ) -> Slicer {
+        let get_cost = |extent: &Extent| {
+            let cost_per_byte = match index_use {
+                IndexUse::Scan if extent.is_indexed => COST_PER_INDEXED_BYTE,
+                IndexUse::Lookup if extent.is_indexed => COST_PER_LOOKED_UP_BYTE,
+                _ => 1.0,
+            };
+            extent.byte_count as f64 * cost_per_byte
         };
         let mut slicer = Slicer {
             slicing,
@@ -152,7 +172,7 @@ mod tests {
     fn list_ranges(
         slicing: Slicing,
         hour_count: i64,
-        has_regex: bool,
+        index_use: IndexUse,
         bytes_per_second: f64,
     ) -> Vec<Window> {
         let window = Window {
@@ -164,7 +184,7 @@ mod tests {
             byte_count: (hour_count as f64 * BYTES_PER_HOUR) as u64,
             is_indexed: true,
         };
-        let mut slicer = Slicer::new(slicing, &[extent], has_regex, window);
+        let mut slicer = Slicer::new(slicing, &[extent], index_use, window);
         let mut ranges = vec![slicer.get_range().intersect(window)];
         while slicer.get_frontier().is_some() {
             let seconds = count_bytes(&ranges[ranges.len() - 1..]) / bytes_per_second;
@@ -181,12 +201,23 @@ mod tests {
 
     #[test]
     fn two_indexed_hours_are_one_slice() {
-        assert_eq!(list_ranges(Slicing::Growing, 2, false, 1e12).len(), 1);
+        assert_eq!(
+            list_ranges(Slicing::Growing, 2, IndexUse::Scan, 1e12).len(),
+            1
+        );
+    }
+
+    #[test]
+    fn lookup_in_an_indexed_week_is_one_slice() {
+        assert_eq!(
+            list_ranges(Slicing::Disjoint, 168, IndexUse::Lookup, 1e12).len(),
+            1
+        );
     }
 
     #[test]
     fn disjoint_slices_are_short_and_cover_the_window_once() {
-        let ranges = list_ranges(Slicing::Disjoint, 24, true, 125e6);
+        let ranges = list_ranges(Slicing::Disjoint, 24, IndexUse::Nothing, 125e6);
         assert!(
             ranges
                 .array_windows()
@@ -202,7 +233,7 @@ mod tests {
     #[test]
     fn growing_slices_repeat_a_seventh_of_the_scan() {
         for hour_count in [1, 5, 24, 168] {
-            let ranges = list_ranges(Slicing::Growing, hour_count, true, 125e6);
+            let ranges = list_ranges(Slicing::Growing, hour_count, IndexUse::Nothing, 125e6);
             assert!(
                 ranges.len() > 1
                     && count_bytes(&ranges) < 1.17 * hour_count as f64 * BYTES_PER_HOUR

@@ -1,7 +1,7 @@
 //! Reads the lines of the traces that qualified. They travel in text frames, which only the client decodes.
 
 use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Slicing, TraceSet};
 use crate::protocol::{Block, tag_struct};
 use crate::timelines::{LineWriter, measure_line};
 use insitu_join::links::Member;
@@ -68,6 +68,12 @@ impl Operator for FetchTraces {
     }
 
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
+        // The first round of a lookup has no members.
+        if members.is_empty() {
+            let read =
+                |operator: &Self, leaf: &Leaf, range| fetch_lines(operator, &[], leaf, range);
+            return call.scan(self, Slicing::Disjoint, read).await;
+        }
         call.read_store(self, move |operator, leaf, range| {
             fetch_lines(operator, &members, leaf, range)
         })

@@ -371,7 +371,7 @@ fn slow_later_round_of_one_node_does_not_delay_a_late_node() {
 
 #[test]
 fn timeout_and_interrupt_keep_each_finished_range() {
-    for (mut request, is_interrupted) in list_requests()[..3]
+    for (mut request, is_interrupted) in list_requests()
         .iter()
         .flat_map(|request| [(request.clone(), false), (request.clone(), true)])
     {
@@ -409,7 +409,7 @@ fn timeout_and_interrupt_keep_each_finished_range() {
 
 #[test]
 fn long_scan_has_few_revisions_with_growing_ranges() {
-    for request in &list_requests()[..3] {
+    for request in &list_requests() {
         simulate(async {
             let fleet = Fleet::start(5, 4, 600).await;
             for node in 0..4 {

@@ -20,6 +20,9 @@ pub(super) async fn fetch_incrementally(
     fingerprints: &[u64],
     build_operator: impl Fn(&[u64]) -> FetchTraces,
 ) -> Reply<FetchedLines> {
+    if !pass.has_first_round {
+        return pass.scan(build_operator(fingerprints)).await;
+    }
     let mut merger = ReplyMerger::new(build_operator(fingerprints), pass.session.inventory.clone());
     // The nodes by the fingerprints that they have yet to answer for.
     let mut groups = BTreeMap::from([(
@@ -27,11 +30,7 @@ pub(super) async fn fetch_incrementally(
         BTreeSet::from_iter(pass.manifest.list_live_nodes()),
     )]);
     let earlier_sets = pass.context.fetched_sets.lock().clone();
-    for earlier in earlier_sets
-        .iter()
-        .filter(|_| pass.has_first_round)
-        .collect::<Vec<_>>()
-    {
+    for earlier in &earlier_sets {
         let earlier_set = BTreeSet::from_iter(earlier);
         let count_shared = |others: &[u64]| {
             others
