@@ -6,6 +6,7 @@ use insitu_query::Micros;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use tokio::sync::watch;
 
 pub struct AgentConfig {
     pub node: String,
@@ -17,9 +18,8 @@ pub struct AgentConfig {
     pub feature_level: FeatureLevel,
     /// Where the history of clock offsets is kept.
     pub state_directory: Option<PathBuf>,
-    /// The threads that one join of a partition may use.
-    pub join_thread_count: usize,
-    pub limits: Limits,
+    /// A new value applies to running queries too, but takes nothing from them that they hold.
+    pub limits: watch::Receiver<Limits>,
     pub metrics: Arc<Metrics>,
     pub status: Arc<AgentStatus>,
 }
@@ -42,6 +42,8 @@ pub struct Limits {
     pub max_join_tuples: u64,
     /// The default of `--stall-timeout`.
     pub stall_timeout_ms: u64,
+    /// The threads that one join of a partition may use.
+    pub join_thread_count: usize,
 }
 
 impl Default for Limits {
@@ -54,6 +56,7 @@ impl Default for Limits {
             query_memory_bytes: 160 << 20,
             max_join_tuples: 250_000_000,
             stall_timeout_ms: 700,
+            join_thread_count: 2,
         }
     }
 }

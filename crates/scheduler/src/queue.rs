@@ -43,6 +43,11 @@ impl Queue {
         }
     }
 
+    pub fn set_slot_count(&mut self, slot_count: usize) {
+        self.slot_count = slot_count;
+        self.grant_slots();
+    }
+
     pub fn add_runner(&mut self, runner: Arc<Runner>, status: Status) {
         self.entries.push(Entry {
             runner,

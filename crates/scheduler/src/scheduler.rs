@@ -7,6 +7,7 @@ use crate::threads::Threads;
 use crate::work::{Priority, Work};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -15,7 +16,7 @@ use std::{fmt, io};
 pub struct Scheduler(Arc<Shared>);
 
 struct Shared {
-    slot_count: usize,
+    slot_count: AtomicUsize,
     queues: Arc<Queues>,
     threads: Arc<Threads>,
     monitor: Monitor,
@@ -32,7 +33,7 @@ impl Scheduler {
         let create_queue = |priority| Mutex::new(Queue::new(priority, slot_count));
         let queues = Arc::new([Priority::Normal, Priority::Low].map(create_queue));
         Ok(Scheduler(Arc::new(Shared {
-            slot_count,
+            slot_count: slot_count.into(),
             threads: Arc::new(Threads::new(nice_increment)?),
             monitor: Monitor::start(queues.clone())?,
             queues,
@@ -40,7 +41,16 @@ impl Scheduler {
     }
 
     pub fn get_slot_count(&self) -> usize {
-        self.0.slot_count
+        self.0.slot_count.load(Relaxed)
+    }
+
+    /// Above a lower `slot_count`, a job keeps its slot until its slice ends.
+    pub fn set_slot_count(&self, slot_count: usize) {
+        let slot_count = slot_count.max(1);
+        self.0.slot_count.store(slot_count, Relaxed);
+        for queue in self.0.queues.iter() {
+            queue.lock().set_slot_count(slot_count);
+        }
     }
 
     /// Starts `job` at once on a thread of its own. Fails, and drops `job`, if no thread can be started.
@@ -69,6 +79,6 @@ impl Scheduler {
 
 impl fmt::Debug for Scheduler {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Scheduler({} slots)", self.0.slot_count)
+        write!(formatter, "Scheduler({} slots)", self.get_slot_count())
     }
 }

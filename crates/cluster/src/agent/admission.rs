@@ -6,7 +6,7 @@ use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use tokio::sync::oneshot;
 
 /// Hedges on a busy node can ask for hundreds of such scans, each with its own thread and buffers.
@@ -45,8 +45,8 @@ pub(crate) struct Budgets {
 
 /// A weighted semaphore whose waiters are served in the order of their rank.
 pub(crate) struct Budget {
-    capacity: u64,
-    max_waiting_count: usize,
+    capacity: AtomicU64,
+    max_waiting_count: AtomicUsize,
     /// Present if the units are bytes.
     metrics: Option<Arc<Metrics>>,
     state: Mutex<BudgetState>,
@@ -90,13 +90,45 @@ impl Budgets {
             cache_memory: create_memory_budget(1),
         }
     }
+
+    /// Takes the sizes of `other`. What is reserved stays so, even above a lower capacity.
+    pub fn resize_like(&self, other: Budgets) {
+        let Budgets {
+            scans,
+            partition_scans,
+            working_memory,
+            reply_memory,
+            cache_memory,
+            revision_memory,
+        } = other;
+        self.scans.resize_like(&scans);
+        self.partition_scans.resize_like(&partition_scans);
+        self.working_memory.resize_like(&working_memory);
+        self.reply_memory.resize_like(&reply_memory);
+        self.cache_memory.resize_like(&cache_memory);
+        self.revision_memory.resize_like(&revision_memory);
+    }
 }
 
 impl Budget {
+    fn resize_like(self: &Arc<Self>, other: &Budget) {
+        let capacity = other.capacity.load(Relaxed);
+        self.capacity.store(capacity, Relaxed);
+        self.max_waiting_count
+            .store(other.max_waiting_count.load(Relaxed), Relaxed);
+        // A waiter that can no longer fit would block those behind it.
+        (self.state.lock().waiting).retain(|_, (amount, _)| *amount <= capacity);
+        // Releasing nothing serves the waiters that fit now.
+        drop(Reservation {
+            amount: 0,
+            budget: self.clone(),
+        });
+    }
+
     fn new(capacity: u64, max_waiting_count: usize, metrics: Option<Arc<Metrics>>) -> Arc<Budget> {
         Arc::new(Budget {
-            capacity,
-            max_waiting_count,
+            capacity: capacity.into(),
+            max_waiting_count: max_waiting_count.into(),
             metrics,
             state: Mutex::default(),
         })
@@ -114,7 +146,7 @@ impl Budget {
         rank: Rank,
         amount: u64,
     ) -> Result<Reservation, GapReason> {
-        if amount > self.capacity {
+        if amount > self.capacity.load(Relaxed) {
             return Err(GapReason::Budget);
         }
         let (sender, receiver) = oneshot::channel();
@@ -127,7 +159,7 @@ impl Budget {
             let key = (rank, state.waiter_count);
             state.waiting.retain(|_, (_, sender)| !sender.is_closed());
             state.waiting.insert(key, (amount, sender));
-            if state.waiting.len() > self.max_waiting_count {
+            if state.waiting.len() > self.max_waiting_count.load(Relaxed) {
                 state.waiting.pop_last();
             }
         }
@@ -140,7 +172,8 @@ impl Budget {
         rank: Rank,
         amount: u64,
     ) -> Result<Reservation, GapReason> {
-        self.reserve(rank, amount.min(self.capacity)).await
+        self.reserve(rank, amount.min(self.capacity.load(Relaxed)))
+            .await
     }
 
     /// A reservation of nothing, for [`Reservation::try_resize`].
@@ -155,7 +188,7 @@ impl Budget {
         state.reserved = state
             .reserved
             .checked_add(amount)
-            .filter(|&total| total <= self.capacity)?;
+            .filter(|&total| total <= self.capacity.load(Relaxed))?;
         self.metrics
             .iter()
             .for_each(|metrics| _ = metrics.reserved_memory_bytes.fetch_add(amount, Relaxed));
@@ -245,6 +278,20 @@ mod tests {
         assert!(later.now_or_never().is_none());
         assert!(matches!(earlier.now_or_never(), Some(Ok(_))));
         assert!(matches!(later.now_or_never(), Some(Ok(_))));
+    }
+
+    #[test]
+    fn resizing_serves_the_waiters_that_fit_and_sheds_those_that_never_will() {
+        let budget = Budget::new(10, 8, None);
+        let _reservation = budget.try_reserve(8).unwrap();
+        let mut large = budget.reserve(get_rank(0, 0), 10).boxed();
+        let mut small = budget.reserve(get_rank(0, 1), 4).boxed();
+        assert!((&mut large).now_or_never().is_none() && (&mut small).now_or_never().is_none());
+        budget.resize_like(&Budget::new(5, 8, None));
+        assert!(matches!(large.now_or_never(), Some(Err(_))));
+        assert!((&mut small).now_or_never().is_none());
+        budget.resize_like(&Budget::new(12, 8, None));
+        assert!(matches!(small.now_or_never(), Some(Ok(_))));
     }
 
     #[test]

@@ -23,7 +23,7 @@ use crate::runtime::{Runtime, SystemRuntime, run_until, run_with};
 use admission::Budgets;
 use clock_history::ClockHistory;
 use coordinator::serve_client;
-use futures::future::join;
+use futures::future::join3;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::{LogStore, Scheduler};
@@ -84,9 +84,10 @@ pub async fn run_agent_on(
     network: Arc<dyn Network>,
     mut incoming: mpsc::Receiver<Incoming>,
 ) {
-    let (limits, metrics) = (&config.limits, &config.metrics);
+    let metrics = &config.metrics;
+    let limits = config.limits.borrow().clone();
     let agent = Arc::new(Agent {
-        sessions: Sessions::new(limits.clone(), metrics.clone()),
+        sessions: Sessions::new(config.limits.clone(), metrics.clone()),
         peers: Peers::new(metrics.clone()),
         routes: Routes::new(),
         topology: Mutex::default(),
@@ -98,7 +99,7 @@ pub async fn run_agent_on(
             config.status.clone(),
         ),
         services: services::Services::default(),
-        budgets: Budgets::new(limits, metrics),
+        budgets: Budgets::new(&limits, metrics),
         store_calls: Arc::default(),
         clock_history: Mutex::new(
             config
@@ -122,13 +123,22 @@ pub async fn run_agent_on(
     };
     run_with(
         accept_channels,
-        join(
+        join3(
+            apply_limit_changes(&agent),
             pings::join_fleet(&agent),
             pings::save_history_periodically(&agent),
         ),
     )
     .await;
     pings::save_history(&agent).await;
+}
+
+async fn apply_limit_changes(agent: &Agent) {
+    let mut limits = agent.config.limits.clone();
+    while limits.changed().await.is_ok() {
+        let budgets = Budgets::new(&limits.borrow_and_update(), &agent.config.metrics);
+        agent.budgets.resize_like(budgets);
+    }
 }
 
 async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) {

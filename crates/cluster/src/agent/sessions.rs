@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 
 /// With this many times `max_queries` sessions, the oldest query is interrupted. A node refuses twice as many.
@@ -30,9 +30,10 @@ const OVERLOADED_QUEUE_DIVISOR: usize = 4;
 const USER_LOAD_DIVISOR: usize = 4;
 
 pub(crate) struct Sessions {
-    limits: Limits,
+    limits: watch::Receiver<Limits>,
     metrics: Arc<Metrics>,
     table: Mutex<Table>,
+    /// Only counts the queued queries, since their limit can change.
     queue_slots: Semaphore,
     last_refusal: Mutex<Option<Instant>>,
     load_decreased: Notify,
@@ -65,8 +66,8 @@ pub(crate) struct Attachment {
 }
 
 impl Sessions {
-    pub fn new(limits: Limits, metrics: Arc<Metrics>) -> Sessions {
-        let queue_slots = Semaphore::new(limits.max_queued_queries.min(Semaphore::MAX_PERMITS));
+    pub fn new(limits: watch::Receiver<Limits>, metrics: Arc<Metrics>) -> Sessions {
+        let queue_slots = Semaphore::new(Semaphore::MAX_PERMITS);
         Sessions {
             limits,
             metrics,
@@ -94,7 +95,7 @@ impl Sessions {
         user: &str,
         is_stalled: impl Fn(NodeIndex) -> bool,
     ) -> Option<u32> {
-        let queued_count = self.limits.max_queued_queries - self.queue_slots.available_permits();
+        let queued_count = Semaphore::MAX_PERMITS - self.queue_slots.available_permits();
         if let Some(user_share) = self
             .try_admit(user, &is_stalled)
             .filter(|&share| queued_count == 0 || (share as usize) < self.get_max_user_load())
@@ -103,14 +104,22 @@ impl Sessions {
         }
         // A long queue absorbs a burst. Under lasting overload it would only delay every answer and refusal, and
         // cost heartbeats, so it is kept just long enough that no capacity stays unused.
-        let queue_timeout = Duration::from_millis(self.limits.queue_timeout_ms);
+        let queue_timeout = Duration::from_millis(self.limits.borrow().queue_timeout_ms);
         let is_overloaded = self
             .last_refusal
             .lock()
             .is_some_and(|time| time.elapsed() < queue_timeout);
         if is_overloaded
-            && queued_count >= self.limits.max_queries.div_ceil(OVERLOADED_QUEUE_DIVISOR)
+            && queued_count
+                >= self
+                    .limits
+                    .borrow()
+                    .max_queries
+                    .div_ceil(OVERLOADED_QUEUE_DIVISOR)
         {
+            return None;
+        }
+        if queued_count >= self.limits.borrow().max_queued_queries {
             return None;
         }
         let _slot = self.queue_slots.try_acquire().ok()?;
@@ -132,7 +141,7 @@ impl Sessions {
 
     /// The most queries of one user that count against another user.
     fn get_max_user_load(&self) -> usize {
-        self.limits.max_queries.div_ceil(USER_LOAD_DIVISOR)
+        self.limits.borrow().max_queries.div_ceil(USER_LOAD_DIVISOR)
     }
 
     /// A user with many queries blocks only further ones of its own, and a user without a running query may exceed
@@ -148,7 +157,7 @@ impl Sessions {
         let user_share = counts_by_user.remove(user).unwrap_or(0);
         let other_loads =
             (counts_by_user.values()).map(|&count| count.min(self.get_max_user_load()));
-        let max_count = self.limits.max_queries * if user_share == 0 { 2 } else { 1 };
+        let max_count = self.limits.borrow().max_queries * if user_share == 0 { 2 } else { 1 };
         (user_share + other_loads.sum::<usize>() < max_count).then_some(user_share as u32)
     }
 
@@ -172,7 +181,11 @@ impl Sessions {
         {
             return Err(GapReason::Failed);
         }
-        let session_limit = self.limits.max_queries.saturating_mul(SESSION_LIMIT_FACTOR);
+        let session_limit = self
+            .limits
+            .borrow()
+            .max_queries
+            .saturating_mul(SESSION_LIMIT_FACTOR);
         if table.entries.len() / 2 >= session_limit {
             return Err(GapReason::Overloaded);
         }

@@ -5,6 +5,7 @@
 
 use super::attempt::{Event, start_attempt};
 use super::records::{Delivery, Held};
+use super::versions::describe_other_versions;
 use super::{ClientError, ClientState};
 use crate::liveness::timeouts::{
     CONNECT_HEDGE_DELAY, COORDINATOR_HEDGE_DELAY, MAX_ROUND_TRIP, MIN_POLL_PERIOD,
@@ -18,8 +19,9 @@ use insitu_model::record::Record;
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
+use insitu_transport::TransportError;
 use insitu_trust::QuerySecret;
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -56,6 +58,8 @@ pub(super) struct Failover {
     rejection_count: usize,
     overdue_heartbeat_count: u32,
     last_error: Option<String>,
+    /// The names of the coordinators that have another protocol version.
+    incompatible_coordinators: BTreeSet<String>,
     delivery: Delivery,
 }
 
@@ -92,6 +96,7 @@ impl Failover {
             rejection_count: 0,
             overdue_heartbeat_count: 0,
             last_error: None,
+            incompatible_coordinators: BTreeSet::new(),
         }
     }
 
@@ -229,7 +234,10 @@ impl Failover {
                 .unwrap_or_else(|| "the config names none".into()),
             false => self.describe_error(0, "it does not answer"),
         };
-        Err(ClientError(format!("no coordinator is available: {cause}")))
+        let remedy = describe_other_versions(&self.incompatible_coordinators);
+        Err(ClientError(format!(
+            "no coordinator is available: {cause}{remedy}"
+        )))
     }
 
     fn build_hello(&self, coordinator_index: usize) -> Hello {
@@ -289,6 +297,10 @@ impl Failover {
     fn remove_failed_attempt(&mut self, index: usize, cause: &WireError) {
         self.last_error = Some(self.describe_error(index, &cause.to_string()));
         let coordinator_index = self.race.attempts.remove(index).key.coordinator_index;
+        if let WireError::Transport(TransportError::Version) = cause {
+            let (name, _) = &self.client.coordinators[coordinator_index];
+            self.incompatible_coordinators.insert(name.clone());
+        }
         if self.failed_coordinators.insert(coordinator_index) {
             self.candidates.push_back(coordinator_index);
         }

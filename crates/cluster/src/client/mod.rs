@@ -7,6 +7,7 @@ mod inventory;
 mod records;
 mod returned_traces;
 mod summary;
+mod versions;
 
 pub use inventory::ClientInventory;
 pub(crate) use inventory::synchronize_inventory;

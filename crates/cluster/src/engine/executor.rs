@@ -114,7 +114,7 @@ pub(crate) fn build_refusal(agent: &Agent, request: &Request, reason: String) ->
         is_final: true,
         status: Status::Refused,
         reason: Some(reason),
-        retry_after_ms: Some(agent.config.limits.queue_timeout_ms),
+        retry_after_ms: Some(agent.config.limits.borrow().queue_timeout_ms),
         count: Count::default(),
         returned: 0,
         notices: Vec::new(),

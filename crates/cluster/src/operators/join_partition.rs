@@ -91,7 +91,7 @@ pub(crate) async fn join_batches(
     batches: Vec<Frame>,
 ) -> Result<JoinResult, GapReason> {
     let thread_count = count_useful_threads(&borrow_batches(&batches))
-        .min(session.agent.config.join_thread_count)
+        .min(session.agent.config.limits.borrow().join_thread_count)
         .max(1);
     let leaf = session.leaf.clone();
     let limit = join.limit as usize;

@@ -203,12 +203,11 @@ impl Fleet {
         let process = Process::new(self.rng.lock().random(), self.epoch, node.clock_offset);
         let config = AgentConfig {
             node: node.logs.node.clone(),
-            join_thread_count: 2,
             clock_skew: CLOCK_SKEW,
             simulated_clock_offset: 0,
             feature_level: node.feature_level,
             state_directory: None,
-            limits: self.limits.clone(),
+            limits: tokio::sync::watch::channel(self.limits.clone()).1,
             metrics: metrics.clone(),
             status: Arc::default(),
         };

@@ -21,6 +21,8 @@ use tracing_subscriber::prelude::*;
 const AUDIT_TARGET: &str = "audit";
 const QUERIES_FILE: &str = "audit/queries.ndjson";
 const REFUSALS_FILE: &str = "audit/refusals.ndjson";
+/// Those two, and the predecessor of each.
+const AUDIT_FILE_COUNT: u64 = 4;
 const QUEUE_LENGTH: usize = 4096;
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -49,6 +51,8 @@ enum Entry {
 pub struct Logger {
     queue: SyncSender<Entry>,
     pub counters: Arc<LogCounters>,
+    /// Of all audit files together.
+    pub max_audit_bytes: Arc<AtomicU64>,
 }
 
 impl Logger {
@@ -58,9 +62,10 @@ impl Logger {
         max_audit_bytes: u64,
         level: LevelFilter,
     ) -> anyhow::Result<Logger> {
+        let max_audit_bytes = Arc::new(AtomicU64::new(max_audit_bytes));
         let open_file = |name| RotatingFile {
             path: state_directory.join(name),
-            max_bytes: max_audit_bytes / 4,
+            max_audit_bytes: max_audit_bytes.clone(),
         };
         let queries = open_file(QUERIES_FILE);
         let refusals = open_file(REFUSALS_FILE);
@@ -69,6 +74,7 @@ impl Logger {
         let logger = Logger {
             queue,
             counters: Arc::default(),
+            max_audit_bytes,
         };
         let counters = logger.counters.clone();
         std::thread::Builder::new()
@@ -185,17 +191,19 @@ fn write_entries(
 /// A file that is renamed to `PATH.1` when it is full.
 struct RotatingFile {
     path: PathBuf,
-    max_bytes: u64,
+    /// Of the [`AUDIT_FILE_COUNT`] files together.
+    max_audit_bytes: Arc<AtomicU64>,
 }
 
 impl RotatingFile {
     /// Opens the file for each line, so that an operator can move or delete it at any time.
     fn append_line(&self, line: &[u8]) -> io::Result<()> {
+        let max_bytes = self.max_audit_bytes.load(Ordering::Relaxed) / AUDIT_FILE_COUNT;
         std::fs::create_dir_all(self.path.parent().unwrap_or(&self.path))?;
         if self
             .path
             .metadata()
-            .is_ok_and(|metadata| metadata.len() + line.len() as u64 > self.max_bytes)
+            .is_ok_and(|metadata| metadata.len() + line.len() as u64 > max_bytes)
         {
             std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
         }
@@ -246,7 +254,7 @@ mod tests {
         let path = directory.path().join(QUERIES_FILE);
         let file = RotatingFile {
             path: path.clone(),
-            max_bytes: 10,
+            max_audit_bytes: Arc::new((10 * AUDIT_FILE_COUNT).into()),
         };
         for number in 100..105 {
             file.append_line(format!("{number}\n").as_bytes()).unwrap();

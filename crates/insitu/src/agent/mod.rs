@@ -12,7 +12,7 @@ use crate::config::AgentFile;
 use crate::deployment::ADOPTED_INVENTORY_FILE_NAME;
 use crate::host;
 use anyhow::{Context, anyhow, ensure};
-use insitu_cluster::{AgentConfig, run_agent};
+use insitu_cluster::{AgentConfig, Limits, run_agent};
 use insitu_model::store::LogStore;
 use insitu_query::Micros;
 use insitu_query::time::DAY;
@@ -26,6 +26,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
 pub use pid_file::find_running_agent;
@@ -50,18 +51,21 @@ pub fn run_daemon(
     )?;
     let (trust, node) = open_trust_store(config)?;
     let socket = socket.map_or_else(|| bind_socket(config, &node), Ok)?;
-    let agent_config = build_agent_config(config, &node);
-    memory::start_purge_thread(
-        agent_config.metrics.clone(),
-        agent_config.limits.query_memory_bytes,
-    )?;
+    let query_limits = watch::Sender::new(config.limits.get_query_limits());
+    let agent_config = build_agent_config(config, &node, query_limits.subscribe());
+    memory::start_purge_thread(agent_config.metrics.clone(), query_limits.subscribe())?;
 
     let scheduler = Scheduler::new(config.limits.scan_threads.get(), config.limits.nice)?;
     let runtime = priority::start_runtime(&config.limits)?;
     let result = runtime.block_on(async {
         let stop_signal = host::watch_stop_signals()?;
         let reload_signals = signal(SignalKind::hangup())?;
-        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), scheduler.clone())?;
+        let limited_parts = reload::LimitedParts {
+            scheduler: scheduler.clone(),
+            query_limits,
+            logger: logger.clone(),
+        };
+        let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), limited_parts)?;
         let store: Arc<dyn LogStore> = reloader.store.clone();
         tokio::spawn(reloader.run(reload_signals));
         let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
@@ -178,17 +182,20 @@ fn build_store_config(
     })
 }
 
-fn build_agent_config(config: &AgentFile, node: &Node) -> AgentConfig {
+fn build_agent_config(
+    config: &AgentFile,
+    node: &Node,
+    limits: watch::Receiver<Limits>,
+) -> AgentConfig {
     AgentConfig {
         node: node.name.clone(),
-        join_thread_count: config.limits.scan_threads.get(),
         clock_skew: config.clock_skew.0,
         simulated_clock_offset: config.simulated_clock_offset.0,
         feature_level: config
             .simulated_feature_level
             .unwrap_or(insitu_cluster::FEATURE_LEVEL),
         state_directory: Some(config.state_directory.clone()),
-        limits: config.limits.get_query_limits(),
+        limits,
         metrics: Arc::default(),
         status: Arc::default(),
     }

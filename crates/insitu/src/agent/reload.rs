@@ -1,8 +1,10 @@
 //! Applies a changed config on SIGHUP, while queries go on.
 
 use super::build_store_config;
-use crate::config::{AgentFile, ConfigText};
+use super::logging::Logger;
+use crate::config::{AgentFile, ConfigText, LimitsTable};
 use anyhow::{Context, ensure};
+use insitu_cluster::Limits;
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_storage::{Scheduler, StoreConfig, open_store};
 use insitu_trust::{Node, TrustStore, Verifier};
@@ -10,13 +12,27 @@ use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::signal::unix::Signal;
+use tokio::sync::watch;
 
 /// The keys that the store is opened with. A key stands for all keys of its table too.
-const STORE_KEYS: [&str; 4] = ["source", "labels", "log_directory", "index"];
+const STORE_KEYS: [&str; 5] = [
+    "source",
+    "labels",
+    "log_directory",
+    "index",
+    "limits.scan_threads",
+];
 /// The keys that apply without a new store. The inventory has `address`.
-const QUERY_KEYS: [&str; 1] = ["address"];
+const QUERY_KEYS: [&str; 2] = ["address", "limits"];
+/// The exceptions: the runtime's threads are fixed, and an unprivileged thread cannot lower its nice value.
+const THREAD_KEYS: [&str; 3] = [
+    "limits.network_threads",
+    "limits.network_cores",
+    "limits.nice",
+];
 /// How long a reload waits for the calls that are listing the old sources.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const DRAIN_POLL_PERIOD: Duration = Duration::from_millis(1);
@@ -73,6 +89,21 @@ impl LogStore for ReloadableStore {
     }
 }
 
+/// The parts of the agent that `[limits]` sizes.
+pub struct LimitedParts {
+    pub scheduler: Scheduler,
+    pub query_limits: watch::Sender<Limits>,
+    pub logger: Logger,
+}
+
+impl LimitedParts {
+    fn apply_limits(&self, limits: &LimitsTable) {
+        self.scheduler.set_slot_count(limits.scan_threads.get());
+        self.query_limits.send_replace(limits.get_query_limits());
+        (self.logger.max_audit_bytes).store(limits.audit_log_size.as_u64(), Relaxed);
+    }
+}
+
 /// What a reload compares with, and what it changes.
 pub struct Reloader {
     pub store: Arc<ReloadableStore>,
@@ -82,7 +113,7 @@ pub struct Reloader {
     node: Node,
     state_directory: PathBuf,
     trust: Arc<TrustStore>,
-    scheduler: Scheduler,
+    parts: LimitedParts,
 }
 
 impl Reloader {
@@ -92,10 +123,15 @@ impl Reloader {
         config: &AgentFile,
         node: &Node,
         trust: Arc<TrustStore>,
-        scheduler: Scheduler,
+        parts: LimitedParts,
     ) -> anyhow::Result<Reloader> {
         let seed = trust.get_inventory().fingerprint_seed;
-        let store = open_store(build_store_config(config, node, seed, scheduler.clone())?)?;
+        let store = open_store(build_store_config(
+            config,
+            node,
+            seed,
+            parts.scheduler.clone(),
+        )?)?;
         Ok(Reloader {
             store: Arc::new(ReloadableStore(RwLock::new(store))),
             path: path.to_owned(),
@@ -103,7 +139,7 @@ impl Reloader {
             node: node.clone(),
             state_directory: config.state_directory.clone(),
             trust,
-            scheduler,
+            parts,
         })
     }
 
@@ -138,19 +174,21 @@ impl Reloader {
         changed_keys.retain(|key| self.values.get(key) != values.get(key));
         changed_keys.sort();
         changed_keys.dedup();
-        let is_store_key =
-            |key: &String| STORE_KEYS.contains(&key.split('.').next().unwrap_or(key));
-        let (applied_keys, restart_keys): (Vec<_>, Vec<_>) = (changed_keys.into_iter())
-            .partition(|key| is_store_key(key) || QUERY_KEYS.contains(&key.as_str()));
-        if applied_keys.iter().any(is_store_key) || node.labels != self.node.labels {
-            config.state_directory = self.state_directory.clone();
-            let seed = inventory.fingerprint_seed;
-            self.store.reopen(build_store_config(
-                &config,
-                node,
-                seed,
-                self.scheduler.clone(),
-            )?)?;
+        let (applied_keys, restart_keys): (Vec<_>, Vec<_>) =
+            changed_keys.into_iter().partition(|key| {
+                is_listed(key, &STORE_KEYS)
+                    || is_listed(key, &QUERY_KEYS) && !is_listed(key, &THREAD_KEYS)
+            });
+        config.state_directory = self.state_directory.clone();
+        let scheduler = self.parts.scheduler.clone();
+        let store_config =
+            build_store_config(&config, node, inventory.fingerprint_seed, scheduler)?;
+        // The new indexer takes its thread count from the scheduler.
+        self.parts.apply_limits(&config.limits);
+        if applied_keys.iter().any(|key| is_listed(key, &STORE_KEYS))
+            || node.labels != self.node.labels
+        {
+            self.store.reopen(store_config)?;
             self.node = node.clone();
         }
         for key in &applied_keys {
@@ -167,6 +205,14 @@ impl Reloader {
         }
         Ok(())
     }
+}
+
+/// Whether `keys` has `key` or its table.
+fn is_listed(key: &str, keys: &[&str]) -> bool {
+    keys.contains(&key)
+        || key
+            .split_once('.')
+            .is_some_and(|(table, _)| keys.contains(&table))
 }
 
 /// The values of the config at `path`, with those of its tables under dotted keys.

@@ -57,6 +57,7 @@ impl LimitsTable {
         let defaults = Limits::default();
         let to_milliseconds = |duration: Duration| (duration.0 / MILLISECOND).unsigned_abs();
         Limits {
+            join_thread_count: self.scan_threads.get(),
             query_memory_bytes: self
                 .query_memory
                 .map_or(defaults.query_memory_bytes, |size| size.as_u64()),

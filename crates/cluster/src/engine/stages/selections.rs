@@ -121,7 +121,7 @@ impl Selections {
 /// Moves `since` until the fleet's tuples fit the budget.
 pub(super) async fn select_within_budget(pass: &mut Pass<'_>, pattern: &Pattern) -> Selections {
     let window = pass.request.window;
-    let max_count = pass.session.agent.config.limits.max_join_tuples;
+    let max_count = pass.session.agent.config.limits.borrow().max_join_tuples;
     let node_count = pass.session.get_nodes().len();
     let key = SelectionKey::new(window.since);
     let reply = pass

@@ -503,6 +503,29 @@ fn node_of_another_protocol_version_is_named() {
     .unwrap();
 }
 
+#[test]
+fn client_that_finds_only_other_versions_names_them_and_the_remedy() {
+    let installation = Installation::create(&["a", "b"]);
+    for node in ["a", "b"] {
+        let directory = format!("cluster/nodes/{node}");
+        installation.copy_directory(&directory, node);
+        let path = installation.get_path(&format!("{directory}/credential.pem"));
+        let credential = Credential::load(&path, Role::Node).unwrap();
+        start_tls_server(
+            &installation.read_setting(node, "address"),
+            credential,
+            PROTOCOL_VERSION - 1,
+        );
+    }
+    let output = installation.admin.run(&SEARCH_ALL).unwrap();
+    assert_output(
+        &output,
+        1,
+        "The agents on a, b lack this client's protocol version",
+    );
+    assert_output(&output, 1, "Upgrade them");
+}
+
 #[tokio::test]
 async fn oversized_or_malformed_message_is_refused() {
     let target = Target::start();

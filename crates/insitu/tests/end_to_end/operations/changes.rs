@@ -23,6 +23,19 @@ fn count_lines(installation: &Installation, filter: &str) -> usize {
     answer.lines.len()
 }
 
+/// Replaces the config of node "a", and waits until its agent has logged `expected` once more.
+fn reload_config(installation: &Installation, config: String, expected: &str) {
+    let count_messages = || {
+        let log = fs::read_to_string(installation.get_path("a/stderr")).unwrap();
+        log.matches(expected).count()
+    };
+    let earlier_count = count_messages();
+    fs::write(installation.get_path("a/agent.toml"), config).unwrap();
+    let pid = Pid::from_raw(installation.get_agent_pid("a") as i32).unwrap();
+    kill_process(pid, Signal::HUP).unwrap();
+    wait_until(expected, TIMEOUT, || Ok(count_messages() > earlier_count)).unwrap();
+}
+
 #[test]
 fn a_node_overrides_its_roles_and_sources_add_up() {
     let installation = Installation::create(&["a"]);
@@ -70,16 +83,8 @@ fn a_node_overrides_its_roles_and_sources_add_up() {
 #[test]
 fn sighup_reloads_sources_and_labels_and_ignores_an_invalid_config() {
     let installation = Installation::start(&["a"]);
-    let pid = Pid::from_raw(installation.get_agent_pid("a") as i32).unwrap();
-    let path = installation.get_path("a/agent.toml");
-    let config = fs::read_to_string(&path).unwrap();
-    let reload = |config: String, expected: &str| {
-        fs::write(&path, config).unwrap();
-        kill_process(pid, Signal::HUP).unwrap();
-        let has_message =
-            || Ok(fs::read_to_string(installation.get_path("a/stderr"))?.contains(expected));
-        wait_until(expected, TIMEOUT, has_message).unwrap();
-    };
+    let config = fs::read_to_string(installation.get_path("a/agent.toml")).unwrap();
+    let reload = |config, expected| reload_config(&installation, config, expected);
     write_log(&installation.get_path("a/extra"), "extra");
     let additions = "[[source]]\npaths = ['extra/*.log']\n[labels]\ntier = 'gold'\n";
     reload(
@@ -94,6 +99,56 @@ fn sighup_reloads_sources_and_labels_and_ignores_an_invalid_config() {
         "the config is not reloaded",
     );
     assert_eq!(count_lines(&installation, "tier:gold"), 2 * LINES_PER_NODE);
+}
+
+#[test]
+fn sighup_lowers_and_raises_limits() {
+    let installation = Installation::start(&["a"]);
+    let format_line = |index: u32| {
+        let time = format!("2024-05-01T11:{:02}:{:02}Z", index / 600, index / 10 % 60);
+        format!("{{\"time\":\"{time}\",\"trace_id\":\"f{index:031x}\",\"msg\":\"paid\"}}\n")
+    };
+    let log = String::from_iter((0..20_000).map(format_line));
+    fs::write(installation.get_path("a/logs/traces.log"), log).unwrap();
+    let run_traces = || {
+        let window = [
+            "--since=2024-05-01T11:00:00Z",
+            "--until=2024-05-01T12:00:00Z",
+        ];
+        let arguments = [&["traces", "{paid}", "--limit=1"][..], &window].concat();
+        let summary = installation.admin.run_ndjson(&arguments).unwrap().summary;
+        (
+            format!("{:?}", summary.status),
+            summary.count.total == 20_000,
+        )
+    };
+    let config = fs::read_to_string(installation.get_path("a/agent.toml")).unwrap();
+    for limits in [
+        "max_join_tuples = 5000\nscan_threads = 1",
+        "query_memory = '1 KiB'",
+    ] {
+        reload_config(
+            &installation,
+            format!("{config}[limits]\n{limits}"),
+            "reloaded the config",
+        );
+        assert_ne!(run_traces().0, "Complete", "{limits}");
+        reload_config(&installation, config.clone(), "reloaded the config");
+        assert_eq!(run_traces(), ("Complete".into(), true), "{limits}");
+    }
+    let limits = "[limits]\nnice = 5\nmax_queries = 7\naudit_log_size = '4 KiB'";
+    reload_config(
+        &installation,
+        format!("{config}{limits}"),
+        r#""keys":"limits.nice""#,
+    );
+    wait_until("the audit log rotates", TIMEOUT, || {
+        count_lines(&installation, "line");
+        Ok(installation
+            .get_path("a/state/audit/queries.ndjson.1")
+            .exists())
+    })
+    .unwrap();
 }
 
 #[test]
