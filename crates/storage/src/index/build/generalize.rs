@@ -1,6 +1,7 @@
 //! Chooses each field's templates once all values are known, so that any log has a bounded dictionary.
 
 mod masked_choices;
+mod rare_words;
 mod words;
 
 use super::collect::{
@@ -257,7 +258,8 @@ impl FieldPlan {
             .words
             .take()
             .unwrap_or_else(|| FieldWords::new(&values));
-        if matches!(detail, Detail::Frequent(_)) {
+        let has_templates = matches!(detail, Detail::Masked | Detail::Frequent(_));
+        if has_templates {
             words.count_rows(&values);
         }
         let map_value = |index: usize, detail, max_length| {
@@ -272,6 +274,12 @@ impl FieldPlan {
         let mut mappings: Vec<Mapping> = (0..values.len())
             .map(|index| map_value(index, detail, usize::MAX))
             .collect();
+        if has_templates {
+            let rare_detail = Detail::Frequent(rare_words::MIN_CONSTANT_ROWS);
+            rare_words::join_variants(&values, &words, &mut mappings, |index| {
+                map_value(index, rare_detail, usize::MAX)
+            });
+        }
         if min_count > 0
             && values
                 .iter()
