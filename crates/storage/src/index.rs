@@ -13,6 +13,7 @@ pub mod merge;
 pub mod postings;
 pub mod section;
 pub mod segment;
+pub mod shape_sets;
 pub mod shape_table;
 pub mod shared_slice;
 pub mod stored_rows;

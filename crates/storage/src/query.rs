@@ -1,6 +1,7 @@
 //! One query's view of the node.
 
 mod blocks;
+mod candidates;
 mod causes;
 mod columns;
 mod constants;

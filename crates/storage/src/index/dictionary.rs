@@ -8,6 +8,7 @@ use super::words::Variables;
 use foldhash::HashMap;
 use insitu_formats::{Level, Resolution};
 use insitu_query::ids::IdKinds;
+use insitu_query::words::find_words;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -138,7 +139,7 @@ pub struct Shape {
     pub row_count: u64,
     /// The length column stores the difference from this.
     pub min_length: u32,
-    /// The list that holds the shape's rows, with those of the other shapes of its message.
+    /// The list that holds the shape's rows, with those of the other shapes of its message and of similar messages.
     pub stored_list: Option<u32>,
 }
 
@@ -185,7 +186,8 @@ impl Dictionary {
     }
 
     /// Chooses the rarest messages, warnings and errors first. Counting by message keeps a frequent message
-    /// from looking rare because other fields split it into many shapes.
+    /// from looking rare because other fields split it into many shapes. Warnings and errors of one level and first word
+    /// share a list, since a fixed text with a free error after it has many templates, and a query selects all.
     fn choose_stored_shapes(&mut self) {
         let total_count: u64 = self.shapes.iter().map(|shape| shape.row_count).sum();
         let mut groups: HashMap<_, (u64, Vec<usize>)> = HashMap::default();
@@ -203,17 +205,25 @@ impl Dictionary {
         }
         let mut groups: Vec<_> = groups
             .into_iter()
-            .map(|((level, _), group)| (level < Some(Level::Warn), group))
+            .map(|(key, group)| (key.0 < Some(Level::Warn), group, key))
             .collect();
         groups.sort_unstable();
         let mut remaining_count = total_count / STORED_ROWS_DIVISOR;
-        for (_, (row_count, shape_indexes)) in groups {
-            if row_count <= remaining_count.min(total_count / RARE_MESSAGE_DIVISOR) {
-                remaining_count -= row_count;
-                shape_indexes.into_iter().for_each(|index| {
-                    self.shapes[index].stored_list = Some(self.stored_list_count)
-                });
-                self.stored_list_count += 1;
+        let mut shared_lists = HashMap::default();
+        for (is_minor, (row_count, shape_indexes), (level, message)) in groups {
+            if row_count > remaining_count.min(total_count / RARE_MESSAGE_DIVISOR) {
+                continue;
+            }
+            remaining_count -= row_count;
+            let mut list = self.stored_list_count;
+            if !is_minor && let Some(message) = message {
+                let text = &*self.templates[message as usize].text;
+                let first_word = find_words(text).next().map(|range| &text[range]);
+                list = *shared_lists.entry((level, first_word)).or_insert(list);
+            }
+            self.stored_list_count = self.stored_list_count.max(list + 1);
+            for index in shape_indexes {
+                self.shapes[index].stored_list = Some(list);
             }
         }
     }

@@ -6,6 +6,7 @@ use super::codec::{Decoder, IndexError, Result, ensure, write_fixed_column};
 use super::dictionary::{Attributes, Dictionary, FieldKey, Kind, Shape, Template};
 use super::postings::{ListSections, StoredList};
 use super::section::{Section, SectionReader, SectionWriter, compress};
+use super::shape_sets::ShapeSets;
 use super::shared_slice::SharedSlice;
 use super::summary::Summary;
 use super::text::{decode_texts, encode_texts};
@@ -21,6 +22,7 @@ use std::sync::Arc;
 pub struct ShapeTable {
     /// Without its choices.
     pub dictionary: Dictionary,
+    pub sets: ShapeSets,
     pub lists: ListSections,
     /// By ascending template.
     pub choice_lists: Vec<ChoiceList>,
@@ -196,14 +198,16 @@ impl ShapeTable {
             + shapes.len() * (size_of::<Shape>() + size_of::<Section>())
             + (preamble.id_count + preamble.number_lists.iter().map(Vec::len).sum::<usize>())
                 * size_of::<u32>();
+        let dictionary = Dictionary {
+            templates,
+            variables,
+            shapes,
+            stored_list_count: preamble.stored_lists.len() as u32,
+            ..Dictionary::default()
+        };
         let table = ShapeTable {
-            dictionary: Dictionary {
-                templates,
-                variables,
-                shapes,
-                stored_list_count: preamble.stored_lists.len() as u32,
-                ..Dictionary::default()
-            },
+            sets: ShapeSets::new(&dictionary),
+            dictionary,
             lists: ListSections {
                 postings,
                 stored: preamble.stored_lists,
@@ -212,6 +216,7 @@ impl ShapeTable {
         };
         let has_template = |list: &ChoiceList| (list.template as usize) < preamble.template_count;
         ensure(table.choice_lists.iter().all(has_template), "choice list")?;
+        let size = size + table.sets.get_size();
         Ok((table, size))
     }
 

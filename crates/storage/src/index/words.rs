@@ -176,6 +176,10 @@ impl WordSet {
         self.alphabet & ADDRESS != 0
     }
 
+    pub fn has_word_without_digit(&self) -> bool {
+        self.has_word_without_digit
+    }
+
     pub fn extend(&mut self, other: WordSet) {
         self.lengths |= other.lengths;
         self.alphabet |= other.alphabet;

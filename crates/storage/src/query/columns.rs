@@ -138,7 +138,8 @@ impl ColumnTests {
     pub fn new(decider: &Decider<'_>) -> ColumnTests {
         let dictionary = &decider.table.dictionary;
         let mut row_counts = vec![0u64; dictionary.templates.len()];
-        for shape in &dictionary.shapes {
+        let candidates = decider.candidates.shapes.iter();
+        for shape in candidates.map(|&id| &dictionary.shapes[id as usize]) {
             for &template in &shape.number_templates {
                 row_counts[template as usize] =
                     row_counts[template as usize].saturating_add(shape.row_count);
@@ -147,6 +148,7 @@ impl ColumnTests {
         let create_test = |(template, row_count): (usize, u64)| {
             let is_open = |&index: &usize| {
                 row_count > 0
+                    && decider.predicates.infos[index].step_bit & decider.candidates.steps != 0
                     && match decider.get_outcome(index, template) {
                         Outcome::Unknown(_) => {
                             dictionary.templates[template].kind.has_column_values()

@@ -1,6 +1,5 @@
 //! A segment's constant text for one selection: which templates have a word, and the lists of choices on demand.
 
-use super::predicates::Predicates;
 use crate::index::choices::Choices;
 use crate::index::codec::{Result, ensure};
 use crate::index::decimal::{Decimal, DecimalText};
@@ -20,22 +19,19 @@ pub fn get_constant_key(word: &RequiredWord, alphabet: Alphabet) -> Option<u32> 
 }
 
 /// The templates whose texts or choices have the words of a selection.
-pub struct ConstantWords<'a> {
+#[derive(Default)]
+pub struct ConstantWords {
     /// The keys that were looked up, in ascending order.
-    keys: &'a [u32],
+    keys: Vec<u32>,
     /// In ascending order, with templates in place of blocks.
     entries: Vec<Entry>,
 }
 
-impl<'a> ConstantWords<'a> {
-    pub fn look_up(
-        segment: &Segment,
-        predicates: &'a Predicates<'a>,
-        work: &Work,
-    ) -> Result<ConstantWords<'a>> {
-        let keys = &predicates.constant_keys;
+impl ConstantWords {
+    /// `keys` ascend.
+    pub fn look_up(segment: &Segment, keys: Vec<u32>, work: &Work) -> Result<ConstantWords> {
         let directory = &segment.header.summary.constants;
-        let mut entries = directory.find_entries(&segment.reader, keys, work)?;
+        let mut entries = directory.find_entries(&segment.reader, &keys, work)?;
         entries.sort_unstable();
         Ok(ConstantWords { keys, entries })
     }
@@ -53,7 +49,7 @@ impl<'a> ConstantWords<'a> {
 pub struct Constants<'a> {
     pub segment: &'a Segment,
     pub table: Arc<ShapeTable>,
-    words: ConstantWords<'a>,
+    words: ConstantWords,
     work: &'a Work,
     /// One for each of the table's `choice_lists`. `None` if it is damaged.
     choices: Vec<OnceLock<Option<Choices>>>,
@@ -63,7 +59,7 @@ impl<'a> Constants<'a> {
     pub fn new(
         segment: &'a Segment,
         table: Arc<ShapeTable>,
-        words: ConstantWords<'a>,
+        words: ConstantWords,
         work: &'a Work,
     ) -> Constants<'a> {
         Constants {

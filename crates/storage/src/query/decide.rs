@@ -1,5 +1,6 @@
 //! Evaluates a selection on a shape, in three-valued logic, from whatever is known about a block or a row.
 
+use super::candidates::Candidates;
 use super::constants::Constants;
 use super::predicates::{Outcome, Predicates};
 use super::prefilter::Prefilter;
@@ -134,10 +135,11 @@ pub struct Decider<'a> {
     pub predicates: &'a Predicates<'a>,
     pub table: Arc<ShapeTable>,
     pub constants: Constants<'a>,
+    pub candidates: Candidates,
     /// By predicate and template: 0 until the outcome is needed, and then its [`OutcomeCode`].
     outcomes: Vec<AtomicU32>,
     /// By template.
-    column_shapes: Vec<OnceLock<Box<[bool]>>>,
+    column_shapes: OnceLock<Vec<OnceLock<Box<[bool]>>>>,
     /// Nearly all rows have their values as substrings, so a regex can search their raw bytes.
     is_borrowed: bool,
     /// Some verbatim rows have escapes.
@@ -150,14 +152,19 @@ impl<'a> Decider<'a> {
     /// Past this, outcomes are computed each time, so that a query with many predicates has bounded memory.
     const MAX_OUTCOME_COUNT: usize = 1 << 18;
 
-    pub fn new(predicates: &'a Predicates<'a>, constants: Constants<'a>) -> Decider<'a> {
+    pub fn new(
+        predicates: &'a Predicates<'a>,
+        constants: Constants<'a>,
+        candidates: Candidates,
+    ) -> Decider<'a> {
         let table = constants.table.clone();
         let count = (predicates.infos.len() * table.dictionary.templates.len())
             .min(Self::MAX_OUTCOME_COUNT);
-        let rows = table.dictionary.shapes.iter().map(|shape| {
+        let groups = &table.sets.attribute_groups;
+        let rows = groups.iter().map(|group| {
             (
-                shape.attributes.has(Attributes::IS_BORROWED),
-                shape.row_count as f64,
+                group.attributes.has(Attributes::IS_BORROWED),
+                group.row_count as f64,
             )
         });
         let is_borrowed = rows
@@ -171,10 +178,9 @@ impl<'a> Decider<'a> {
             .sum::<f64>()
             >= 0.0;
         let outcomes = (0..count).map(|_| AtomicU32::new(0)).collect();
-        let column_shapes = vec![OnceLock::new(); table.dictionary.templates.len()];
-        let has_escapes = table.dictionary.shapes.iter().any(|shape| {
-            shape.attributes.has(Attributes::IS_VERBATIM)
-                && !shape.attributes.has(Attributes::IS_BORROWED)
+        let has_escapes = groups.iter().any(|group| {
+            group.attributes.has(Attributes::IS_VERBATIM)
+                && !group.attributes.has(Attributes::IS_BORROWED)
         });
         Decider {
             has_escapes,
@@ -183,7 +189,8 @@ impl<'a> Decider<'a> {
             predicates,
             table,
             outcomes,
-            column_shapes,
+            candidates,
+            column_shapes: OnceLock::new(),
             is_borrowed,
         }
     }
@@ -284,7 +291,8 @@ impl<'a> Decider<'a> {
         let kind = self.table.dictionary.templates[template].kind;
         for (index, info) in self.predicates.infos.iter().enumerate() {
             let target = &info.predicate.target;
-            if !self.may_have_templates(target)
+            if info.step_bit & self.candidates.steps == 0
+                || !self.may_have_templates(target)
                 || get_presence(target, Attributes::default()).is_some()
             {
                 continue;
@@ -300,7 +308,8 @@ impl<'a> Decider<'a> {
 
     /// By shape: whether its rows have a value in the column of `template`.
     pub fn get_column_shapes(&self, template: u32) -> &[bool] {
-        self.column_shapes[template as usize].get_or_init(|| {
+        let create_cells = || vec![OnceLock::new(); self.table.dictionary.templates.len()];
+        self.column_shapes.get_or_init(create_cells)[template as usize].get_or_init(|| {
             self.get_shapes()
                 .iter()
                 .map(|shape| shape.number_templates.contains(&template))
@@ -315,6 +324,9 @@ impl<'a> Decider<'a> {
             return verdict;
         }
         for (step, (filter, _)) in selection.steps.iter().enumerate() {
+            if self.candidates.steps >> step & 1 == 0 {
+                continue;
+            }
             let mut open = verdict;
             let result = filter.evaluate(&mut |predicate| {
                 let index = self.predicates.get_index(predicate);

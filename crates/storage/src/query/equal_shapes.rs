@@ -4,8 +4,6 @@
 use super::decide::Decider;
 use crate::index::dictionary::Attributes;
 use foldhash::HashMap;
-use insitu_formats::Level;
-use insitu_query::filter::Target;
 
 /// One bit for each distinct description of a template.
 type DescriptionSet = u128;
@@ -47,45 +45,25 @@ impl TemplateBits<'_> {
     }
 }
 
-/// By shape, the first shape that has its verdict whatever is known of a block or a row.
-pub fn find_equal_shapes(decider: &Decider<'_>) -> Vec<u32> {
-    let selection = decider.predicates.selection;
-    let may_match = |level: Option<Level>| {
-        selection.steps.iter().any(|(filter, _)| {
-            let result = filter.evaluate(&mut |predicate| {
-                let passes = |level: Level| predicate.test.matches(level.as_str().as_bytes());
-                (predicate.target == Target::Level).then(|| level.is_some_and(passes))
-            });
-            result != Some(false)
-        })
-    };
-    let mut level_results = HashMap::default();
+/// Sets the entry of each of `shapes`, which ascend, in `first_shapes` to the first of them that has its verdict whatever
+/// is known of a block or a row.
+pub fn find_equal_shapes(decider: &Decider<'_>, shapes: &[u32], first_shapes: &mut [u32]) {
     let mut templates = TemplateBits {
         decider,
         bits: vec![0; decider.table.dictionary.templates.len()],
         bits_by_description: HashMap::default(),
         description: Vec::new(),
     };
-    let mut first_shapes: HashMap<(Attributes, DescriptionSet), u32> = HashMap::default();
-    let shapes = (0..).zip(decider.get_shapes()).map(|(id, shape)| {
-        let level = shape.attributes.level;
+    let mut known_shapes: HashMap<(Attributes, DescriptionSet), u32> = HashMap::default();
+    for &id in shapes {
+        let shape = &decider.get_shapes()[id as usize];
         let mut descriptions = 0;
-        // Describing a template may decompress its text, which a shape of another level does not need.
-        if *level_results
-            .entry(level)
-            .or_insert_with(|| may_match(level))
-            && selection.may_have_ids(shape.attributes)
-        {
-            for &template in &shape.templates {
-                descriptions |= templates.get_bit(template as usize);
-            }
+        for &template in &shape.templates {
+            descriptions |= templates.get_bit(template as usize);
         }
-        match descriptions & OVERFLOW_BIT {
-            0 => *first_shapes
-                .entry((shape.attributes, descriptions))
-                .or_insert(id),
-            _ => id,
+        if descriptions & OVERFLOW_BIT == 0 {
+            let key = (shape.attributes, descriptions);
+            first_shapes[id as usize] = *known_shapes.entry(key).or_insert(id);
         }
-    });
-    shapes.collect()
+    }
 }

@@ -1,16 +1,17 @@
 //! Decides, for one segment, which blocks a selection must visit and what it must read of each.
 
 use super::NodeSnapshot;
+use super::candidates::find_candidates;
 use super::columns::ColumnTests;
 use super::constants::Constants;
 use super::decide::Decider;
 use super::predicates::{Predicates, is_target};
-use super::pruning::look_up_constants;
+use super::pruning::SegmentWords;
 use super::scan::get_task_bytes;
 use super::select::{Demand, Sink};
 use super::stored::StoredEntries;
 use super::task::BlockTask;
-use super::verdicts::{VerdictTables, run_probes};
+use super::verdicts::{FoundBlocks, VerdictTables, run_probes};
 use crate::index::block::Block;
 use crate::index::codec::Result;
 use crate::index::postings::{StoredList, read_postings};
@@ -96,15 +97,25 @@ impl<'a> SegmentPlan<'a> {
             return Ok(None);
         }
         let (index, work) = (&snapshot.shared.index, &*snapshot.work);
-        let Some(words) = look_up_constants(snapshot, used, predicates)? else {
+        let Some(words) = SegmentWords::look_up(snapshot, used, predicates)? else {
             return Ok(None);
         };
         let table = index.load_shape_table(&used.segment, work)?;
+        let files = used
+            .extents
+            .iter()
+            .map(|(index, _)| &snapshot.files[*index]);
+        let sources = Vec::from_iter(files.map(LogFile::get_fields));
+        let candidates = find_candidates(predicates, &table, &words, &sources);
+        if candidates.steps == 0 {
+            return Ok(None);
+        }
         let mut plan = SegmentPlan {
             segment: &used.segment,
             decider: Decider::new(
                 predicates,
-                Constants::new(&used.segment, table, words, work),
+                Constants::new(&used.segment, table, words.constants, work),
+                candidates,
             ),
             blocks: Arc::default(),
             tables: VerdictTables::default(),
@@ -116,8 +127,8 @@ impl<'a> SegmentPlan<'a> {
             first_match_bound: Micros::MAX,
             groups: Vec::new(),
         };
-        let extents = plan.find_candidate_extents(snapshot, used);
-        plan.add_tasks(snapshot, used, extents)?;
+        let extents = plan.find_candidate_extents(snapshot, used, words.found_blocks.as_ref());
+        plan.add_tasks(snapshot, used, extents, words.found_blocks)?;
         plan.load_choices()?;
         if plan.tasks.is_empty() {
             return Ok(None);
@@ -159,6 +170,7 @@ impl<'a> SegmentPlan<'a> {
         &mut self,
         snapshot: &'a NodeSnapshot,
         used: &SegmentUse,
+        found: Option<&FoundBlocks>,
     ) -> Vec<CandidateExtent<'a>> {
         let window = self.decider.predicates.selection.get_window();
         let mut candidates = Vec::new();
@@ -169,7 +181,7 @@ impl<'a> SegmentPlan<'a> {
             }
             let table = self
                 .tables
-                .find_file_table(&self.decider, file.get_fields());
+                .find_file_table(&self.decider, file.get_fields(), found);
             if self.tables[table].has_candidate {
                 candidates.push(CandidateExtent {
                     file,
@@ -187,15 +199,12 @@ impl<'a> SegmentPlan<'a> {
         snapshot: &NodeSnapshot,
         used: &SegmentUse,
         extents: Vec<CandidateExtent<'a>>,
+        found: Option<FoundBlocks>,
     ) -> Result<()> {
-        let has_unknown = self
-            .tables
-            .iter()
-            .flat_map(|table| &table.verdicts)
-            .any(|verdict| verdict.unknown != 0);
-        let probes = &self.decider.predicates.probes;
-        let found = has_unknown
-            .then(|| run_probes(used, probes, &snapshot.work))
+        let steps = self.decider.candidates.steps;
+        let probe = || run_probes(used, self.decider.predicates, steps, &snapshot.work);
+        let found = (self.tables.iter().any(|table| table.has_unknown))
+            .then(|| found.map_or_else(probe, Ok))
             .transpose()?;
         if found.is_none() {
             self.tasks
@@ -214,7 +223,7 @@ impl<'a> SegmentPlan<'a> {
                 None => file_table,
             };
             for block in blocks.map(|block| block as usize) {
-                let table = match found.as_ref().and_then(|found| found.get(&block)) {
+                let table = match found.as_ref().and_then(|found| found.by_block.get(&block)) {
                     Some(probes) => {
                         self.tables
                             .find_block_table(&self.decider, file_table, probes.clone())
@@ -258,7 +267,10 @@ impl<'a> SegmentPlan<'a> {
                 .clone()
                 .any(|table| table.verdicts[id].get_possible() != 0)
         };
-        let mut shape_ids: Vec<usize> = (0..shapes.len()).filter(may_match).collect();
+        let mut shape_ids: Vec<usize> = (self.decider.candidates.shapes.iter())
+            .map(|&id| id as usize)
+            .filter(may_match)
+            .collect();
         shape_ids.sort_unstable_by_key(|&id| {
             (table.lists.postings[id].start, table.lists.postings[id].end)
         });

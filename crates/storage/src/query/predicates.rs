@@ -16,6 +16,7 @@ use insitu_query::filter::{
     WordKind,
 };
 use insitu_query::names::is_same_name;
+use insitu_query::pattern::StepMask;
 use insitu_query::words::find_words;
 use memchr::memmem::Finder;
 use std::sync::OnceLock;
@@ -28,6 +29,7 @@ const MAX_CONSTANT_KEYS: usize = 256;
 /// A lookup that finds the blocks in which a word or trace ID may occur.
 #[derive(Clone, Copy, Default)]
 pub struct Probe {
+    pub step_bit: StepMask,
     pub word_key: Option<u32>,
     pub trace_key: Option<u32>,
 }
@@ -73,6 +75,8 @@ impl From<bool> for Outcome {
 
 pub struct PredicateInfo<'a> {
     pub predicate: &'a Predicate,
+    /// The bit of the step whose filter has the predicate.
+    pub step_bit: StepMask,
     /// In every value that passes, each condition has an alternative whose words all occur.
     conditions: Vec<Vec<Vec<Word>>>,
     /// The index of the predicate's first probe.
@@ -92,8 +96,6 @@ pub struct Predicates<'a> {
     pub selection: &'a Selection<'a>,
     pub infos: Vec<PredicateInfo<'a>>,
     pub probes: Vec<Probe>,
-    /// The keys to look up in each segment's directory of constants, in ascending order.
-    pub constant_keys: Vec<u32>,
     /// By the address of the predicate.
     indexes: HashMap<usize, usize>,
 }
@@ -101,31 +103,38 @@ pub struct Predicates<'a> {
 impl<'a> Predicates<'a> {
     pub fn new(selection: &'a Selection<'a>, fingerprint_seed: u64) -> Predicates<'a> {
         let mut probes = Vec::new();
-        let predicates = selection
-            .steps
-            .iter()
-            .flat_map(|(filter, _)| filter.get_predicates());
-        let infos: Vec<_> = predicates
-            .map(|predicate| PredicateInfo::new(predicate, fingerprint_seed, &mut probes))
-            .collect();
+        let mut infos = Vec::new();
+        for (step, (filter, _)) in selection.steps.iter().enumerate() {
+            infos.extend(filter.get_predicates().into_iter().map(|predicate| {
+                PredicateInfo::new(predicate, 1 << step, fingerprint_seed, &mut probes)
+            }));
+        }
         let indexes = infos
             .iter()
             .enumerate()
             .map(|(index, info)| (std::ptr::from_ref(info.predicate).addr(), index));
-        let words = infos
-            .iter()
-            .flat_map(|info| info.conditions.iter().flatten().flatten());
-        let mut constant_keys = Vec::from_iter(words.filter_map(|word| word.constant_key));
-        constant_keys.sort_unstable();
-        constant_keys.dedup();
-        constant_keys.truncate(MAX_CONSTANT_KEYS);
         Predicates {
             selection,
-            constant_keys,
             indexes: indexes.collect(),
             infos,
             probes,
         }
+    }
+
+    /// The predicates of `steps`.
+    pub fn list_infos(&self, steps: StepMask) -> impl Iterator<Item = &PredicateInfo<'a>> {
+        (self.infos.iter()).filter(move |info| info.step_bit & steps != 0)
+    }
+
+    /// The keys to look up in a directory of constants for `steps`, in ascending order.
+    pub fn list_constant_keys(&self, steps: StepMask) -> Vec<u32> {
+        let infos = self.list_infos(steps);
+        let words = infos.flat_map(|info| info.conditions.iter().flatten().flatten());
+        let mut keys = Vec::from_iter(words.filter_map(|word| word.constant_key));
+        keys.sort_unstable();
+        keys.dedup();
+        keys.truncate(MAX_CONSTANT_KEYS);
+        keys
     }
 
     #[inline]
@@ -135,9 +144,15 @@ impl<'a> Predicates<'a> {
 }
 
 impl<'a> PredicateInfo<'a> {
-    fn new(predicate: &'a Predicate, seed: u64, probes: &mut Vec<Probe>) -> PredicateInfo<'a> {
+    fn new(
+        predicate: &'a Predicate,
+        step_bit: StepMask,
+        seed: u64,
+        probes: &mut Vec<Probe>,
+    ) -> PredicateInfo<'a> {
         let mut info = PredicateInfo {
             predicate,
+            step_bit,
             conditions: Vec::new(),
             first_probe: probes.len(),
             word_probe_bits: 0,
@@ -151,6 +166,7 @@ impl<'a> PredicateInfo<'a> {
             Test::SameTraceId(id) => {
                 info.fingerprint = id.get_fingerprint(seed);
                 probes.push(Probe {
+                    step_bit,
                     word_key: None,
                     trace_key: info.fingerprint.map(get_key),
                 });
@@ -179,6 +195,7 @@ impl<'a> PredicateInfo<'a> {
                         .then(|| fingerprint_trace_id(seed, text))
                         .flatten();
                     probes.push(Probe {
+                        step_bit,
                         word_key: Some(get_word_key(text, alphabet)),
                         trace_key: fingerprint.map(get_key),
                     });
@@ -206,6 +223,7 @@ impl<'a> PredicateInfo<'a> {
             && probe_count < MAX_PROBED_WORDS
         {
             probes.push(Probe {
+                step_bit,
                 word_key: Some(get_word_key(&text[range], DIGITS)),
                 trace_key: None,
             });
@@ -248,6 +266,18 @@ impl<'a> PredicateInfo<'a> {
         self.regex_prefilters[usize::from(has_escapes)]
             .get_or_init(|| Prefilter::from_regex(regex, has_escapes))
             .as_ref()
+    }
+
+    /// The words that occur in some value of every event that passes. Those of a phrase that spans values may also be
+    /// names, a level or a time.
+    pub fn list_value_words(&self) -> impl Iterator<Item = &Word> {
+        let spanning = self.predicate.get_spanning();
+        self.list_required_words().filter(move |word| {
+            spanning.is_none_or(|spanning| {
+                !spanning.has_names
+                    && (spanning.words.iter()).any(|(_, other)| other.text == word.required.text)
+            })
+        })
     }
 
     /// The words that occur in every value that passes.

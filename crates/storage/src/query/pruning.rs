@@ -1,21 +1,63 @@
-//! Rules a segment out by its summary, so that a segment without candidates costs no read of its shape table.
+//! Rules a segment out by its summary and its directories, so that one without candidates costs no read of its shape table.
 
 use super::NodeSnapshot;
 use super::constants::ConstantWords;
 use super::predicates::{PredicateInfo, Predicates, Word};
-use super::verdicts::run_probes;
+use super::verdicts::{FoundBlocks, run_probes};
 use crate::index::codec::Result;
 use crate::index::summary::Summary;
+use crate::index::words::Variables;
 use crate::layout::SegmentUse;
 use insitu_query::filter::{SourceFields, Target, Test};
-use std::cell::Cell;
+use insitu_query::pattern::StepMask;
 
-/// What is known of a segment's words, beyond its summary.
-#[derive(Clone, Copy, Default)]
-struct WordFacts<'a> {
-    constants: Option<&'a ConstantWords<'a>>,
-    /// By probe: whether it finds any block.
-    found_probes: Option<&'a [bool]>,
+/// What a segment's directories say about the words of a selection.
+#[derive(Default)]
+pub struct SegmentWords {
+    /// The steps that may have a match. The words of other steps may not have been looked up.
+    pub steps: StepMask,
+    pub constants: ConstantWords,
+    /// `None` if the probes were not run.
+    pub found_blocks: Option<FoundBlocks>,
+}
+
+impl SegmentWords {
+    /// `None` if the directories of `used` leave no candidate.
+    pub fn look_up(
+        snapshot: &NodeSnapshot,
+        used: &SegmentUse,
+        predicates: &Predicates<'_>,
+    ) -> Result<Option<SegmentWords>> {
+        let pruner = Pruner::new(snapshot, used, predicates);
+        let mut words = SegmentWords::default();
+        words.steps = pruner.find_steps(&words, StepMask::MAX);
+        let keys = predicates.list_constant_keys(words.steps);
+        words.constants = ConstantWords::look_up(&used.segment, keys, &snapshot.work)?;
+        words.steps = pruner.find_steps(&words, words.steps);
+        if pruner.needs_probes(words.steps) {
+            words.found_blocks = Some(run_probes(used, predicates, words.steps, &snapshot.work)?);
+            words.steps = pruner.find_steps(&words, words.steps);
+        }
+        Ok((words.steps != 0).then_some(words))
+    }
+
+    /// Whether one of `variables` can be `word` of the predicate `info`, in some block.
+    #[inline]
+    pub fn may_be_variable(
+        &self,
+        info: &PredicateInfo<'_>,
+        word: &Word,
+        variables: &Variables,
+    ) -> bool {
+        let probe = info.first_probe + word.probe_bit.trailing_zeros() as usize;
+        (variables.unindexed).could_match(&word.required, word.alphabet)
+            || variables.indexed.could_match(&word.required, word.alphabet)
+                && (word.probe_bit == 0 || self.may_find(probe))
+    }
+
+    fn may_find(&self, probe: usize) -> bool {
+        (self.found_blocks.as_ref()).is_none_or(|found| found.probes.binary_search(&probe).is_ok())
+    }
 }
 
 struct Pruner<'a> {
@@ -23,8 +65,6 @@ struct Pruner<'a> {
     used: &'a SegmentUse,
     predicates: &'a Predicates<'a>,
     summary: &'a Summary,
-    /// Some word is absent unless its probe finds a block.
-    needs_probes: Cell<bool>,
 }
 
 /// Whether the summary of `used` leaves any candidate. Reads nothing.
@@ -33,33 +73,7 @@ pub fn may_have_matches(
     used: &SegmentUse,
     predicates: &Predicates<'_>,
 ) -> bool {
-    Pruner::new(snapshot, used, predicates).may_match(WordFacts::default())
-}
-
-/// `None` if the directories of `used` leave no candidate.
-pub fn look_up_constants<'a>(
-    snapshot: &NodeSnapshot,
-    used: &SegmentUse,
-    predicates: &'a Predicates<'a>,
-) -> Result<Option<ConstantWords<'a>>> {
-    let pruner = Pruner::new(snapshot, used, predicates);
-    let constants = ConstantWords::look_up(&used.segment, predicates, &snapshot.work)?;
-    let mut facts = WordFacts {
-        constants: Some(&constants),
-        found_probes: None,
-    };
-    let mut may_match = pruner.may_match(facts);
-    if may_match && pruner.needs_probes.get() {
-        let mut found_probes = vec![false; predicates.probes.len()];
-        for (_, probes) in run_probes(used, &predicates.probes, &snapshot.work)? {
-            probes
-                .into_iter()
-                .for_each(|probe| found_probes[probe] = true);
-        }
-        facts.found_probes = Some(&found_probes);
-        may_match = pruner.may_match(facts);
-    }
-    Ok(may_match.then_some(constants))
+    Pruner::new(snapshot, used, predicates).find_steps(&SegmentWords::default(), StepMask::MAX) != 0
 }
 
 impl<'a> Pruner<'a> {
@@ -73,24 +87,39 @@ impl<'a> Pruner<'a> {
             used,
             predicates,
             summary: &used.segment.header.summary,
-            needs_probes: Cell::new(false),
         }
     }
 
-    fn may_match(&self, facts: WordFacts<'_>) -> bool {
-        self.used.extents.iter().any(|(file_index, extent)| {
-            let source = self.snapshot.files[*file_index].get_fields();
-            self.predicates
-                .selection
-                .steps
-                .iter()
-                .any(|(filter, window)| {
+    /// Those of `steps` that may have a match.
+    fn find_steps(&self, words: &SegmentWords, steps: StepMask) -> StepMask {
+        let mut found = 0;
+        for (step, (filter, window)) in self.predicates.selection.steps.iter().enumerate() {
+            let may_match = steps >> step & 1 == 1
+                && self.used.extents.iter().any(|(file_index, extent)| {
+                    let source = self.snapshot.files[*file_index].get_fields();
                     extent.chunk.times.to_window().overlaps(*window)
                         && filter.evaluate(&mut |predicate| {
                             let info = &self.predicates.infos[self.predicates.get_index(predicate)];
-                            self.decide_predicate(info, source, facts)
+                            self.decide_predicate(info, source, words)
                         }) != Some(false)
-                })
+                });
+            found |= StepMask::from(may_match) << step;
+        }
+        found
+    }
+
+    /// Whether a probe of `steps` can rule out a trace ID or a variable word.
+    fn needs_probes(&self, steps: StepMask) -> bool {
+        let indexed = &self.summary.variables.indexed;
+        let is_probed =
+            |word: &Word| word.probe_bit != 0 && indexed.could_match(&word.required, word.alphabet);
+        self.predicates.list_infos(steps).any(|info| {
+            let has_words = matches!(
+                info.predicate.target,
+                Target::AnyValue | Target::Message | Target::Named(_)
+            );
+            matches!(info.predicate.test, Test::SameTraceId(_))
+                || has_words && info.list_required_words().any(is_probed)
         })
     }
 
@@ -99,7 +128,7 @@ impl<'a> Pruner<'a> {
         &self,
         info: &PredicateInfo<'_>,
         source: &SourceFields,
-        facts: WordFacts<'_>,
+        words: &SegmentWords,
     ) -> Option<bool> {
         let target = &info.predicate.target;
         let test = &info.predicate.test;
@@ -115,45 +144,19 @@ impl<'a> Pruner<'a> {
                 Some(services) => services.iter().any(|name| test.matches(name)),
                 None => true,
             },
-            (Target::TraceId, Test::SameTraceId(_)) => self.may_find(info.first_probe, facts),
+            (Target::TraceId, Test::SameTraceId(_)) => words.may_find(info.first_probe),
             (Target::AnyValue | Target::Message | Target::Named(_), _) => {
-                // The words of a phrase that spans values may be names, a level or a time.
-                let spanning = info.predicate.get_spanning();
-                let is_in_value = |word: &&Word| {
-                    spanning.is_none_or(|spanning| {
-                        !spanning.has_names
-                            && (spanning.words.iter())
-                                .any(|(_, other)| other.text == word.required.text)
-                    })
-                };
-                (info.list_required_words().filter(is_in_value))
-                    .all(|word| self.may_have_word(info, word, facts))
+                (info.list_value_words()).all(|word| self.may_have_word(info, word, words))
             }
             _ => true,
         };
         (!may_pass && !source_passes).then_some(false)
     }
 
-    fn may_have_word(&self, info: &PredicateInfo<'_>, word: &Word, facts: WordFacts<'_>) -> bool {
-        let Summary {
-            variables,
-            constant_words,
-            ..
-        } = self.summary;
-        let entries =
-            (facts.constants).and_then(|constants| constants.find_entries(word.constant_key));
-        let probe = info.first_probe + word.probe_bit.trailing_zeros() as usize;
-        constant_words.could_match(&word.required, word.alphabet)
+    fn may_have_word(&self, info: &PredicateInfo<'_>, word: &Word, words: &SegmentWords) -> bool {
+        let entries = words.constants.find_entries(word.constant_key);
+        (self.summary.constant_words).could_match(&word.required, word.alphabet)
             && entries.is_none_or(|entries| !entries.is_empty())
-            || variables
-                .unindexed
-                .could_match(&word.required, word.alphabet)
-            || variables.indexed.could_match(&word.required, word.alphabet)
-                && (word.probe_bit == 0 || self.may_find(probe, facts))
-    }
-
-    fn may_find(&self, probe: usize, facts: WordFacts<'_>) -> bool {
-        self.needs_probes.set(true);
-        facts.found_probes.is_none_or(|found| found[probe])
+            || words.may_be_variable(info, word, &self.summary.variables)
     }
 }

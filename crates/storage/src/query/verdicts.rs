@@ -2,7 +2,7 @@
 
 use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
 use super::equal_shapes::find_equal_shapes;
-use super::predicates::Probe;
+use super::predicates::{Predicates, Probe};
 use crate::index::codec::Result;
 use crate::index::directory::Entry;
 use crate::layout::SegmentUse;
@@ -10,15 +10,19 @@ use foldhash::HashMap;
 use insitu_model::store::Work;
 use insitu_query::filter::SourceFields;
 use insitu_query::pattern::StepMask;
+use std::collections::BTreeSet;
 use std::ops::Deref;
 
 /// Past this many verdicts, further blocks share the verdicts that hold for any block.
 const MAX_VERDICT_COUNT: usize = 1 << 16;
+/// Deciding fewer shapes again costs less than finding the equal ones.
+const MIN_GROUPED_SHAPE_COUNT: usize = 32;
 
 pub struct VerdictTable {
     pub facts: BlockFacts,
     pub verdicts: Vec<Verdict>,
     pub has_candidate: bool,
+    pub has_unknown: bool,
     /// By shape: the steps that it may match, or 0 if its rows are prefiltered. Empty until a task uses the
     /// table.
     pub visited_steps: Vec<StepMask>,
@@ -52,8 +56,14 @@ impl Deref for VerdictTables {
 }
 
 impl VerdictTables {
-    /// The index of the table that holds for every block of the file with `source`.
-    pub fn find_file_table(&mut self, decider: &Decider<'_>, source: &SourceFields) -> usize {
+    /// The index of the table that holds for every block of the file with `source`. `found` is `None` if the probes were
+    /// not run.
+    pub fn find_file_table(
+        &mut self,
+        decider: &Decider<'_>,
+        source: &SourceFields,
+        found: Option<&FoundBlocks>,
+    ) -> usize {
         let predicates = decider.predicates.infos.iter().map(|info| info.predicate);
         let source_results = predicates.map(|predicate| {
             predicate
@@ -63,17 +73,27 @@ impl VerdictTables {
         });
         let facts = BlockFacts {
             source_results: source_results.collect(),
-            found_probes: None,
+            found_probes: found.map(|found| found.probes.clone()),
         };
-        self.indexes.get(&facts).copied().unwrap_or_else(|| {
-            if self.first_shapes.is_empty() {
-                self.first_shapes = find_equal_shapes(decider);
+        if let Some(&index) = self.indexes.get(&facts) {
+            return index;
+        }
+        let is_first = self.tables.is_empty();
+        if is_first {
+            self.first_shapes = (0..decider.get_shapes().len() as u32).collect();
+        }
+        let verdicts = map_candidates(decider, &self.first_shapes, |id| {
+            decider.decide_shape(&decider.get_shapes()[id], &facts, RowFacts::default())
+        });
+        if is_first {
+            // Only a shape that is unknown here is decided again, for blocks and rows.
+            let shapes = decider.candidates.shapes.iter().copied();
+            let unknown = Vec::from_iter(shapes.filter(|&id| verdicts[id as usize].unknown != 0));
+            if unknown.len() >= MIN_GROUPED_SHAPE_COUNT {
+                find_equal_shapes(decider, &unknown, &mut self.first_shapes);
             }
-            let verdicts = map_shapes(&self.first_shapes, |id| {
-                decider.decide_shape(&decider.get_shapes()[id], &facts, RowFacts::default())
-            });
-            self.add_table(facts, verdicts)
-        })
+        }
+        self.add_table(decider, facts, verdicts)
     }
 
     /// Refines `file_table` for the blocks that exactly `found_probes` found.
@@ -94,7 +114,7 @@ impl VerdictTables {
                 file_table
             }
             None => {
-                let verdicts = map_shapes(&self.first_shapes, |id| {
+                let verdicts = map_candidates(decider, &self.first_shapes, |id| {
                     match general.verdicts[id].unknown {
                         0 => general.verdicts[id],
                         _ => decider.decide_shape(
@@ -104,18 +124,26 @@ impl VerdictTables {
                         ),
                     }
                 });
-                self.add_table(facts, verdicts)
+                self.add_table(decider, facts, verdicts)
             }
         }
     }
 
-    fn add_table(&mut self, facts: BlockFacts, verdicts: Vec<Verdict>) -> usize {
-        let has_candidate = verdicts.iter().any(|verdict| verdict.get_possible() != 0);
+    fn add_table(
+        &mut self,
+        decider: &Decider<'_>,
+        facts: BlockFacts,
+        verdicts: Vec<Verdict>,
+    ) -> usize {
+        let candidates = || (decider.candidates.shapes.iter()).map(|&id| &verdicts[id as usize]);
+        let has_candidate = candidates().any(|verdict| verdict.get_possible() != 0);
+        let has_unknown = candidates().any(|verdict| verdict.unknown != 0);
         self.indexes.insert(facts.clone(), self.tables.len());
         self.tables.push(VerdictTable {
             facts,
             verdicts,
             has_candidate,
+            has_unknown,
             visited_steps: Vec::new(),
             steps_without_hits: Vec::new(),
         });
@@ -160,35 +188,53 @@ impl VerdictTables {
                 (verdict.get_possible(), verdict.get_possible())
             }
         };
-        (table.visited_steps, table.steps_without_hits) = map_shapes(&self.first_shapes, get_steps)
-            .into_iter()
-            .unzip();
+        (table.visited_steps, table.steps_without_hits) =
+            map_candidates(decider, &self.first_shapes, get_steps)
+                .into_iter()
+                .unzip();
     }
 }
 
-/// By shape, what `compute` gives for its entry of `first_shapes`.
-fn map_shapes<T: Copy>(first_shapes: &[u32], compute: impl Fn(usize) -> T) -> Vec<T> {
-    let mut results: Vec<T> = Vec::with_capacity(first_shapes.len());
-    for &first in first_shapes {
-        let known = results.get(first as usize).copied();
-        results.push(known.unwrap_or_else(|| compute(first as usize)));
+/// By shape, what `compute` gives for its entry of `first_shapes`, or the default if it is no candidate.
+fn map_candidates<T: Copy + Default>(
+    decider: &Decider<'_>,
+    first_shapes: &[u32],
+    compute: impl Fn(usize) -> T,
+) -> Vec<T> {
+    let mut results = vec![T::default(); first_shapes.len()];
+    for id in decider.candidates.shapes.iter().map(|&id| id as usize) {
+        let first = first_shapes[id] as usize;
+        results[id] = if first < id {
+            results[first]
+        } else {
+            compute(id)
+        };
     }
     results
 }
 
-/// For each block that a probe finds, those probes in ascending order.
+/// What the probes have found in a segment.
+pub struct FoundBlocks {
+    /// For each block that a probe finds, those probes in ascending order.
+    pub by_block: HashMap<usize, Vec<usize>>,
+    /// The probes that find any block, in ascending order.
+    pub probes: Vec<usize>,
+}
+
+/// Runs the probes of `steps`.
 pub fn run_probes(
     used: &SegmentUse,
-    probes: &[Probe],
+    predicates: &Predicates<'_>,
+    steps: StepMask,
     work: &Work,
-) -> Result<HashMap<usize, Vec<usize>>> {
+) -> Result<FoundBlocks> {
     let mut found: HashMap<usize, Vec<usize>> = HashMap::default();
     let mut look_up = |get_key: fn(&Probe) -> Option<u32>,
                        find_entries: &dyn Fn(&[u32]) -> Result<Vec<Entry>>|
      -> Result<()> {
-        let mut keyed: Vec<(u32, usize)> = probes
-            .iter()
+        let mut keyed: Vec<(u32, usize)> = (predicates.probes.iter())
             .enumerate()
+            .filter(|(_, probe)| probe.step_bit & steps != 0)
             .filter_map(|(index, probe)| Some((get_key(probe)?, index)))
             .collect();
         keyed.sort_unstable();
@@ -218,5 +264,9 @@ pub fn run_probes(
     found
         .values_mut()
         .for_each(|indexes| indexes.sort_unstable());
-    Ok(found)
+    let probes = BTreeSet::from_iter(found.values().flatten().copied());
+    Ok(FoundBlocks {
+        by_block: found,
+        probes: probes.into_iter().collect(),
+    })
 }
