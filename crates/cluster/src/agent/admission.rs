@@ -96,6 +96,8 @@ impl Budgets {
         let Budgets {
             scans,
             partition_scans,
+            link_scans,
+            link_memory,
             working_memory,
             reply_memory,
             cache_memory,
@@ -103,6 +105,8 @@ impl Budgets {
         } = other;
         self.scans.resize_like(&scans);
         self.partition_scans.resize_like(&partition_scans);
+        self.link_scans.resize_like(&link_scans);
+        self.link_memory.resize_like(&link_memory);
         self.working_memory.resize_like(&working_memory);
         self.reply_memory.resize_like(&reply_memory);
         self.cache_memory.resize_like(&cache_memory);
