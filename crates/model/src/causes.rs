@@ -10,6 +10,7 @@ pub mod templates;
 
 use insitu_query::Micros;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// The default of [`Analysis::Compare::sample_size`] for a filter.
 pub const DEFAULT_EVENT_SAMPLE: u32 = 5_000;
@@ -34,4 +35,10 @@ pub enum Analysis {
         /// The number of events or traces to read of the matches, and of the baseline.
         sample_size: u32,
     },
+}
+
+/// Equals [`String::from_utf8_lossy`], and takes a fraction of its time for ASCII.
+#[inline]
+fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
+    str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
 }

@@ -214,14 +214,14 @@ pub(crate) fn split_context(message: &str) -> Option<(&str, &str)> {
 /// The group in brackets or braces at the start of `text`, and what follows it on the line.
 fn split_group(text: &str) -> Option<(&str, &str)> {
     let mut depth = 0;
-    let line = text
-        .lines()
-        .next()
-        .filter(|line| line.starts_with(['[', '{']))?;
-    let end = line.bytes().position(|byte| {
-        depth += i32::from(b"[{".contains(&byte)) - i32::from(b"]}".contains(&byte));
-        depth == 0
-    })?;
+    let line = text.bytes().take_while(|byte| *byte != b'\n');
+    let end = text
+        .starts_with(['[', '{'])
+        .then_some(line)?
+        .position(|byte| {
+            depth += i32::from(b"[{".contains(&byte)) - i32::from(b"]}".contains(&byte));
+            depth == 0
+        })?;
     Some(text.split_at(end + 1))
 }
 

@@ -25,6 +25,17 @@ impl TraceSample {
         (fingerprint >> FIRST_BIT).trailing_zeros() >= u32::from(self.bits)
     }
 
+    /// A bijection under which the fingerprints of each sample come before all others.
+    #[inline]
+    pub fn get_sort_key(fingerprint: u64) -> u64 {
+        fingerprint.rotate_right(FIRST_BIT).reverse_bits()
+    }
+
+    /// The inverse of [`Self::get_sort_key`].
+    pub fn get_fingerprint(sort_key: u64) -> u64 {
+        sort_key.reverse_bits().rotate_left(FIRST_BIT)
+    }
+
     /// The number of all matches, if the sample has `match_count`.
     ///
     /// Each trace is in the sample independently, whatever its size, so `match_count` is binomial. The bounds are the

@@ -10,12 +10,18 @@ use insitu_model::causes::features::Features;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::EventId;
 use insitu_model::request::Operation;
+use insitu_model::store::ParsedEvent;
+use insitu_query::extract::Extracts;
 use insitu_query::filter::Filter;
 use insitu_query::syntax::{parse_filter, quote_value};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
+use std::cell::RefCell;
+use thread_local::ThreadLocal;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const MAX_THREAD_FEATURE_BYTES: usize = 2 << 20;
 
 /// One side of a comparison.
 #[derive(Clone)]
@@ -159,14 +165,43 @@ fn sample_events(
             id.generation ^ u64::from(leaf.node),
         )
     };
-    let features = Mutex::new(Features::default());
+    let collector = FeatureCollector::new(&leaf.statement.fields.extracts);
     leaf.get_snapshot().visit_sample(
         (&filter, window),
         &|id| hash_event(id) <= operator.max_hash,
-        &|parsed| {
-            let item = hash_event(parsed.id) as u32;
-            (features.lock()).add_event(item, parsed, &leaf.statement.fields.extracts);
-        },
+        &|parsed| collector.add_event(hash_event(parsed.id) as u32, parsed),
     );
-    Ok(features.into_inner().into())
+    Ok(collector.finish().into())
+}
+
+/// Takes events from several threads, which share no lock until one has [`MAX_THREAD_FEATURE_BYTES`].
+pub(super) struct FeatureCollector<'a> {
+    extracts: &'a Extracts,
+    threads: ThreadLocal<RefCell<Features>>,
+    total: Mutex<Features>,
+}
+
+impl<'a> FeatureCollector<'a> {
+    pub fn new(extracts: &'a Extracts) -> FeatureCollector<'a> {
+        FeatureCollector {
+            extracts,
+            threads: ThreadLocal::new(),
+            total: Mutex::default(),
+        }
+    }
+
+    pub fn add_event(&self, item: u32, parsed: &ParsedEvent<'_>) {
+        let features = &mut *self.threads.get_or_default().borrow_mut();
+        features.add_event(item, parsed, self.extracts);
+        if features.size_bytes > MAX_THREAD_FEATURE_BYTES {
+            self.total.lock().merge(std::mem::take(features));
+        }
+    }
+
+    pub fn finish(self) -> Features {
+        let mut total = self.total.into_inner();
+        (self.threads.into_iter()).for_each(|features| total.merge(features.into_inner()));
+        total.remove_repeated_items();
+        total
+    }
 }

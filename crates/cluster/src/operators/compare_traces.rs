@@ -1,24 +1,28 @@
 //! The rounds of `insitu compare PATTERN`: draw the baseline's IDs, and read the fields of a set of traces.
 
-use super::compare_events::Side;
+use super::compare_events::{FeatureCollector, Side};
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet, narrow_window};
 use crate::protocol::{Block, tag_struct};
+use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_model::causes::features::Features;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_model::sample::TraceSample;
 use insitu_model::store::{StepScan, TupleRun};
 use insitu_query::Micros;
 use insitu_query::ids::Rank;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use thread_local::ThreadLocal;
 
-/// Finds the IDs with the smallest fingerprints, which are a uniform sample that all nodes agree on.
+/// Finds the IDs with the smallest [`TraceSample::get_sort_key`], which are a uniform sample that all nodes agree on.
 #[derive(Clone)]
 pub(crate) struct SampleIds {
     pub baseline: Side,
@@ -31,10 +35,38 @@ tag_struct!(SampleIds {
     3: limit
 });
 
-/// By fingerprint and rank, the oldest time of an event with the ID.
+/// By sort key and rank, the oldest time of an event with the ID.
 type SampledIds = BTreeMap<(u64, Rank), Micros>;
 
+type EmitRun<'a> = &'a (dyn Fn(&TupleRun) -> ControlFlow<()> + Sync);
+
 impl SampleIds {
+    /// The first `limit` IDs of `sample` among the tuples that `read` emits.
+    fn collect_ids(&self, sample: TraceSample, read: impl FnOnce(EmitRun<'_>)) -> SampledIds {
+        let sampled = Mutex::new(SampledIds::new());
+        let max_key = AtomicU64::new(u64::MAX >> sample.bits);
+        read(&|run| {
+            let run_max_key = max_key.load(Relaxed);
+            let mut candidates = Vec::from_iter(run.tuples.iter().filter_map(|tuple| {
+                let key = TraceSample::get_sort_key(tuple.fingerprint);
+                (key <= run_max_key).then_some(((key, tuple.origin.rank), tuple.time))
+            }));
+            candidates.sort_unstable();
+            candidates.dedup_by_key(|(id, _)| *id);
+            let ids = &mut *sampled.lock();
+            for (id, time) in candidates.into_iter().take(self.limit as usize) {
+                self.add_id(ids, id, time);
+            }
+            if ids.len() == self.limit as usize
+                && let Some(((key, _), _)) = ids.last_key_value()
+            {
+                max_key.store(*key, Relaxed);
+            }
+            ControlFlow::Continue(())
+        });
+        sampled.into_inner()
+    }
+
     fn add_id(&self, ids: &mut SampledIds, id: (u64, Rank), time: Micros) {
         let oldest_time = ids.entry(id).or_insert(time);
         *oldest_time = time.min(*oldest_time);
@@ -78,36 +110,34 @@ fn sample_ids(
         filter: operator.baseline.build_filter(leaf)?,
         window: narrow_window(window.intersect(leaf.request.window), range),
     };
-    let sampled = Mutex::new(SampledIds::new());
-    let max_fingerprint = AtomicU64::new(u64::MAX);
-    let add_run = |run: &TupleRun| {
-        let tuples = run.tuples.iter();
-        for tuple in tuples.filter(|tuple| tuple.fingerprint <= max_fingerprint.load(Relaxed)) {
-            let ids = &mut *sampled.lock();
-            operator.add_id(ids, (tuple.fingerprint, tuple.origin.rank), tuple.time);
-            if ids.len() == operator.limit as usize
-                && let Some(((fingerprint, _), _)) = ids.last_key_value()
-            {
-                max_fingerprint.store(*fingerprint, Relaxed);
-            }
-        }
-        ControlFlow::Continue(())
-    };
-    leaf.get_snapshot().read_tuples(&[scan], None, &add_run);
-    Ok(sampled.into_inner().into())
+    let scans = [scan];
+    let snapshot = leaf.get_snapshot();
+    // The stored sample has the smallest keys, so it is enough if it has `limit` IDs.
+    let ids = operator.collect_ids(TraceSample::STORED, |emit| {
+        snapshot.read_sample_tuples(&scans, emit)
+    });
+    if ids.len() == operator.limit as usize {
+        return Ok(ids.into());
+    }
+    let read_all = |emit: EmitRun<'_>| snapshot.read_tuples(&scans, None, emit);
+    Ok((operator.collect_ids(TraceSample { bits: 0 }, read_all)).into())
 }
 
 #[derive(Clone)]
 pub(crate) struct ReadTraceFeatures {
     /// A trace's index in it is its item.
     pub traces: TraceSet,
+    pub needs_services: bool,
 }
-tag_struct!(ReadTraceFeatures { 1: traces });
+tag_struct!(ReadTraceFeatures {
+    1: traces,
+    2: needs_services
+});
 
 #[derive(Default)]
 pub(crate) struct TraceFeatures {
     pub features: Features,
-    /// Those of the events that match a step.
+    /// With [`ReadTraceFeatures::needs_services`], those of the events that match a step.
     pub services: BTreeSet<String>,
 }
 tag_struct!(TraceFeatures {
@@ -128,7 +158,7 @@ impl Operator for ReadTraceFeatures {
 
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
         let read = move |operator: &Self, leaf: &Leaf, range| {
-            Ok(read_features(&operator.traces, &members, leaf, range).into())
+            Ok(read_features(operator, &members, leaf, range).into())
         };
         call.read_store(self, read).await
     }
@@ -144,27 +174,31 @@ impl Operator for ReadTraceFeatures {
 }
 
 fn read_features(
-    traces: &TraceSet,
+    operator: &ReadTraceFeatures,
     members: &[Member],
     leaf: &Leaf,
     range: Window,
 ) -> TraceFeatures {
+    let traces = &operator.traces;
     let items: HashMap<u64, u32> = traces.list_fingerprints().into_iter().zip(0..).collect();
     let filters = leaf.statement.list_filters();
-    let output = Mutex::new(TraceFeatures::default());
+    let collector = FeatureCollector::new(&leaf.statement.fields.extracts);
+    let services = ThreadLocal::<RefCell<BTreeSet<String>>>::new();
     leaf.visit_trace_events((traces, members), range, &|trace, parsed| {
         let Some(&item) = items.get(&trace) else {
             return;
         };
-        let is_match = (filters.iter()).any(|filter| filter.matches(parsed.event, parsed.source));
-        let output = &mut *output.lock();
-        (output.features).add_event(item, parsed, &leaf.statement.fields.extracts);
-        if is_match {
+        collector.add_event(item, parsed);
+        if operator.needs_services
+            && (filters.iter()).any(|filter| filter.matches(parsed.event, parsed.source))
+        {
             let service = (parsed.event.service).unwrap_or(parsed.source.service.as_bytes());
-            (output.services).insert(String::from_utf8_lossy(service).into_owned());
+            let service = String::from_utf8_lossy(service).into_owned();
+            services.get_or_default().borrow_mut().insert(service);
         }
     });
-    let mut output = output.into_inner();
-    output.features.remove_repeated_items();
-    output
+    TraceFeatures {
+        features: collector.finish(),
+        services: services.into_iter().flat_map(RefCell::into_inner).collect(),
+    }
 }

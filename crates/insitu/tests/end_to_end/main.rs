@@ -1,5 +1,6 @@
 //! Tests that drive the `insitu` binary and real agent processes. docs/testing.md describes them.
 
+mod cause_routes;
 mod causes;
 mod check;
 mod errors;
@@ -29,6 +30,7 @@ mod scheduling;
 mod stalls;
 mod stitching;
 mod support;
+mod templates;
 mod terminal;
 mod timelines;
 mod tutorial;

@@ -1,11 +1,13 @@
 //! The field values of a sample of items, which are events or traces.
 
+use super::decode_text;
 use crate::store::ParsedEvent;
 use compact_str::{CompactString, format_compact};
 use foldhash::HashMap;
 use insitu_formats::Role;
 use insitu_query::extract::Extracts;
 use insitu_query::filter::CANONICAL_FIELDS;
+use std::collections::hash_map::Entry;
 
 /// Every event has this field.
 pub(super) const NODE_FIELD: &str = "node";
@@ -41,7 +43,7 @@ impl Features {
         }
         let fields = (event.fields()).filter(|field| field.role == Role::Other);
         for field in fields.take(MAX_FIELDS_PER_EVENT) {
-            let name = String::from_utf8_lossy(field.name);
+            let name = decode_text(field.name);
             if CANONICAL_FIELDS
                 .iter()
                 .any(|(canonical, _)| *canonical == name)
@@ -72,7 +74,7 @@ impl Features {
             Some(values) => values,
             None => self.fields.entry(name.into()).or_default(),
         };
-        let value = String::from_utf8_lossy(value);
+        let value = decode_text(value);
         match values.get_mut(&*value) {
             Some(items) if items.last() == Some(&item) => {}
             Some(items) => {
@@ -89,14 +91,17 @@ impl Features {
     pub fn merge(&mut self, other: Features) {
         self.is_capped |= other.is_capped;
         self.size_bytes += other.size_bytes;
-        for (name, other_values) in other.fields {
+        for (name, mut other_values) in other.fields {
             let values = self.fields.entry(name).or_default();
-            if values.is_empty() {
-                *values = other_values;
-                continue;
+            if values.len() < other_values.len() {
+                std::mem::swap(values, &mut other_values);
             }
+            values.reserve(other_values.len() / 2);
             for (value, items) in other_values {
-                values.entry(value).or_default().extend(items);
+                match values.entry(value) {
+                    Entry::Occupied(entry) => entry.into_mut().extend(items),
+                    Entry::Vacant(entry) => drop(entry.insert(items)),
+                }
             }
         }
         self.enforce_size_limit();

@@ -29,7 +29,11 @@ fn find_exponent(min_exponent: u8, first_second: i64, last_second: i64) -> u8 {
 impl Histogram {
     #[inline]
     pub fn add(&mut self, time: Micros) {
-        self.add_count(time.div_euclid(SECOND), 1);
+        let second = time.div_euclid(SECOND);
+        match self.buckets.last_mut() {
+            Some((number, count)) if *number == second >> self.exponent => *count += 1,
+            _ => self.add_count(second, 1),
+        }
     }
 
     fn add_count(&mut self, second: i64, count: u64) {

@@ -1,10 +1,10 @@
 //! Merges the templates that differ in one word of many values, such as a user's name, which no single message shows
 //! to be variable, and the rare ones that differ in free text at their end.
 
+use super::decode_text;
 use super::masking::WILDCARD;
-use super::templates::TemplateStats;
+use super::templates::{TemplateStats, merge_entry};
 use foldhash::HashMap;
-use std::collections::hash_map::Entry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Fewer words at one position are more likely outcomes, such as `refused`, `reset` and `closed`.
@@ -21,34 +21,82 @@ const MIN_PREFIX_WORDS: usize = 3;
 
 type Entries = HashMap<String, TemplateStats>;
 
-/// The index of a word that may be masked, and a hash of the words that stay.
-type Context = (usize, u64);
-type ListContexts = fn(&str, &TemplateStats) -> Vec<Context>;
+/// The index of a word that may be masked in the low [`INDEX_BITS`], and above them a hash of the words that stay.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Context(u64);
 
-fn hash_word((index, word): (usize, &str)) -> u64 {
-    xxh3_64_with_seed(word.as_bytes(), index as u64)
+/// A template has fewer words than these bits can count.
+const INDEX_BITS: u32 = 8;
+
+impl Context {
+    fn new(index: usize, hash: u64) -> Context {
+        Context(hash << INDEX_BITS | u64::from(index as u8))
+    }
+
+    fn get_index(self) -> usize {
+        usize::from(self.0 as u8)
+    }
+}
+
+/// One way to merge templates.
+struct Rule {
+    list_contexts: fn(&str, &TemplateStats) -> Vec<Context>,
+    /// The number of templates that must share a context.
+    min_count: usize,
+    /// A template is masked in the context that has the highest rank of its number of templates and its index.
+    rank: fn(usize, usize) -> (usize, usize),
+    mask: fn(&mut Vec<&str>, usize),
+    max_passes: usize,
+}
+
+const WORD_RULE: Rule = Rule {
+    list_contexts: list_word_contexts,
+    min_count: MIN_VARIANTS,
+    rank: |count, index| (count, index),
+    mask: |words, index| words[index] = WILDCARD,
+    max_passes: MAX_PASSES,
+};
+const ENDING_RULE: Rule = Rule {
+    list_contexts: list_ending_contexts,
+    min_count: MIN_ENDINGS,
+    rank: |count, index| (index, count),
+    mask: |words, index| drop(words.splice(index.., [WILDCARD])),
+    max_passes: 1,
+};
+
+/// Each word of `template` with its hash, which depends on its index too.
+fn list_words(template: &str) -> impl Iterator<Item = (&[u8], u64)> {
+    let words = template.as_bytes().split(|byte| *byte == b' ');
+    (words.zip(0..1 << INDEX_BITS)).map(|(word, index)| (word, xxh3_64_with_seed(word, index)))
 }
 
 /// The contexts in which one word of `template` is masked.
 fn list_word_contexts(template: &str, _: &TemplateStats) -> Vec<Context> {
-    let is_constant = |word: &str| !word.contains('*') && word.contains(char::is_alphabetic);
-    let words = template.split(' ').enumerate();
-    let words = Vec::from_iter(words.map(|word| (word, hash_word(word), is_constant(word.1))));
+    let mut words = Vec::with_capacity(template.len() / 2 + 1);
+    words.extend(list_words(template).map(|(word, hash)| {
+        let has_letter = || {
+            word.iter().any(u8::is_ascii_alphabetic)
+                || decode_text(word).contains(char::is_alphabetic)
+        };
+        (
+            word,
+            hash,
+            word.iter().all(|byte| *byte != b'*') && has_letter(),
+        )
+    }));
     let sum = (words.iter()).fold(0u64, |sum, (_, hash, _)| sum.wrapping_add(*hash));
-    let constant_count = words
-        .iter()
+    let constant_count = (words.iter())
         .filter(|(_, _, is_constant)| *is_constant)
         .count();
-    let contexts = words
-        .into_iter()
-        .filter_map(|((index, word), hash, is_constant)| {
-            // A word before a colon names an exception or a component, and a number is an access line's status.
-            let is_fixed = word.ends_with(|last: char| last == ':' || last.is_ascii_digit())
-                || word.contains('=');
-            (!is_fixed && constant_count >= MIN_CONSTANT_WORDS + usize::from(is_constant))
-                .then_some((index, sum.wrapping_sub(hash)))
-        });
-    contexts.collect()
+    let mut contexts = Vec::with_capacity(words.len());
+    for (index, (word, hash, is_constant)) in words.into_iter().enumerate() {
+        // A word before a colon names an exception or a component, and a number is an access line's status.
+        let is_fixed = matches!(word, [.., b':' | b'0'..=b'9']) || word.contains(&b'=');
+        if !is_fixed && constant_count >= MIN_CONSTANT_WORDS + usize::from(is_constant) {
+            contexts.push(Context::new(index, sum.wrapping_sub(hash)));
+        }
+    }
+    contexts
 }
 
 /// The contexts in which a rare `template` is masked from one word to its end.
@@ -56,69 +104,80 @@ fn list_ending_contexts(template: &str, stats: &TemplateStats) -> Vec<Context> {
     if stats.count > MAX_RARE_COUNT {
         return Vec::new();
     }
-    let contexts = template.split(' ').enumerate().scan(0u64, |sum, word| {
-        let context = (word.0, *sum);
-        *sum = sum.wrapping_add(hash_word(word));
-        Some(context)
-    });
+    let contexts = list_words(template)
+        .enumerate()
+        .scan(0u64, |sum, (index, (_, hash))| {
+            let context = Context::new(index, *sum);
+            *sum = sum.wrapping_add(hash);
+            Some(context)
+        });
     contexts.skip(MIN_PREFIX_WORDS).collect()
 }
 
-/// Applies `mask` to each template that shares a context with enough others, at the index that has the highest `rank`
-/// of its number of templates and itself. Returns whether there was any.
-fn merge_contexts(
-    entries: &mut Entries,
-    (list_contexts, min_count): (ListContexts, usize),
-    rank: fn(usize, usize) -> (usize, usize),
-    mask: fn(&mut Vec<&str>, usize),
-) -> bool {
-    let contexts = Vec::from_iter(
-        entries
-            .iter()
-            .map(|(template, stats)| list_contexts(template, stats)),
-    );
+/// Those of `contexts` that occur at least `min_count` times, with their numbers. Most occur once, so a table of
+/// upper bounds keeps them out of the map.
+fn count_frequent_contexts<'a>(
+    contexts: impl Iterator<Item = &'a Context> + Clone,
+    min_count: usize,
+) -> HashMap<Context, usize> {
+    let mut bounds = vec![0u8; contexts.clone().count().next_power_of_two()];
+    let slot_mask = bounds.len() - 1;
+    let get_slot = |context: &Context| (context.0 >> INDEX_BITS) as usize & slot_mask;
+    for context in contexts.clone() {
+        let bound = &mut bounds[get_slot(context)];
+        *bound = bound.saturating_add(1);
+    }
     let mut counts: HashMap<Context, usize> = HashMap::default();
-    for context in contexts.iter().flatten() {
+    for context in contexts.filter(|context| usize::from(bounds[get_slot(context)]) >= min_count) {
         *counts.entry(*context).or_default() += 1;
     }
     counts.retain(|_, count| *count >= min_count);
-    let mut replacements = Vec::new();
-    for (template, contexts) in entries.keys().zip(&contexts) {
-        let counted =
-            (contexts.iter()).filter_map(|context| Some((*counts.get(context)?, context.0)));
-        if let Some((_, index)) = counted.max_by_key(|&(count, index)| rank(count, index)) {
+    counts.shrink_to_fit();
+    counts
+}
+
+/// Masks each template that shares a context with enough others, until none does or `rule.max_passes` have run.
+fn apply_rule(entries: &mut Entries, rule: &Rule) {
+    let describe = |template: &String, stats: &TemplateStats| {
+        let contexts = (rule.list_contexts)(template, stats);
+        (!contexts.is_empty()).then(|| (template.clone(), contexts))
+    };
+    let mut candidates = Vec::from_iter(
+        entries
+            .iter()
+            .filter_map(|(template, stats)| describe(template, stats)),
+    );
+    for _ in 0..rule.max_passes {
+        let contexts = candidates.iter().flat_map(|(_, contexts)| contexts);
+        let counts = count_frequent_contexts(contexts, rule.min_count);
+        if counts.is_empty() {
+            return;
+        }
+        // All are removed first, since one's replacement may itself be replaced.
+        let mut replacements = Vec::new();
+        candidates.retain(|(template, contexts)| {
+            let counted = (contexts.iter())
+                .filter_map(|context| Some((*counts.get(context)?, context.get_index())));
+            let Some((_, index)) = counted.max_by_key(|&(count, index)| (rule.rank)(count, index))
+            else {
+                return true;
+            };
             let mut words = Vec::from_iter(template.split(' '));
-            mask(&mut words, index);
-            replacements.push((template.clone(), words.join(" ")));
+            (rule.mask)(&mut words, index);
+            replacements.extend((entries.remove(template)).map(|stats| (words.join(" "), stats)));
+            false
+        });
+        for (masked, stats) in replacements {
+            if !entries.contains_key(&masked) {
+                candidates.extend(describe(&masked, &stats));
+            }
+            merge_entry(entries, masked, stats);
         }
     }
-    // All are removed first, since one's replacement may itself be replaced.
-    let removed = (replacements.into_iter())
-        .filter_map(|(template, masked)| Some((masked, entries.remove(&template)?)));
-    for (masked, stats) in Vec::from_iter(removed) {
-        match entries.entry(masked) {
-            Entry::Occupied(entry) => entry.into_mut().merge(stats),
-            Entry::Vacant(entry) => drop(entry.insert(stats)),
-        }
-    }
-    !counts.is_empty()
 }
 
 pub(super) fn merge_variants(mut entries: Entries) -> Entries {
-    for _ in 0..MAX_PASSES {
-        let rule = (list_word_contexts as _, MIN_VARIANTS);
-        let mask_word = |words: &mut Vec<&str>, index: usize| words[index] = WILDCARD;
-        if !merge_contexts(&mut entries, rule, |count, index| (count, index), mask_word) {
-            break;
-        }
-    }
-    let mask_ending = |words: &mut Vec<&str>, index| drop(words.splice(index.., [WILDCARD]));
-    let rule = (list_ending_contexts as _, MIN_ENDINGS);
-    merge_contexts(
-        &mut entries,
-        rule,
-        |count, index| (index, count),
-        mask_ending,
-    );
+    apply_rule(&mut entries, &WORD_RULE);
+    apply_rule(&mut entries, &ENDING_RULE);
     entries
 }

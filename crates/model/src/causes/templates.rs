@@ -2,14 +2,14 @@
 
 use super::histogram::{Histogram, Series};
 use super::merging::merge_variants;
-use crate::record::{Line, LineKey};
+use crate::record::{EventId, Line, LineKey};
 use crate::store::ParsedEvent;
 use compact_str::CompactString;
 use foldhash::HashMap;
 use insitu_query::time::Window;
 use insitu_query::{Level, Micros};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 
 /// The limit on the templates of one node or subtree, which take about 50 MB.
 const MAX_TEMPLATES: usize = 100_000;
@@ -28,13 +28,57 @@ pub struct TemplateStats {
     pub newest: LineKey,
     /// The highest.
     pub level: Option<Level>,
-    pub services: BTreeSet<CompactString>,
+    /// In ascending order.
+    pub services: Vec<CompactString>,
     pub histogram: Histogram,
     /// The oldest time of any log that has the template.
     pub log_start: Micros,
 }
 
 impl TemplateStats {
+    /// For events of `node`, of which it has none yet.
+    pub fn new(node: &str) -> TemplateStats {
+        TemplateStats {
+            count: 0,
+            first_seen: Micros::MAX,
+            newest: LineKey {
+                time: Micros::MIN,
+                node: node.into(),
+                id: EventId {
+                    generation: 0,
+                    offset: 0,
+                },
+            },
+            level: None,
+            services: Vec::new(),
+            histogram: Histogram::default(),
+            log_start: Micros::MAX,
+        }
+    }
+
+    /// Records that some event has `level` and `service`, and is in a log whose oldest time is `log_start`.
+    #[inline]
+    pub fn add_source(&mut self, level: Option<Level>, service: &[u8], log_start: Micros) {
+        self.level = self.level.max(level);
+        self.log_start = self.log_start.min(log_start);
+        let service = &service[..service.len().min(MAX_SERVICE_BYTES)];
+        if !(self.services.iter()).any(|known| known.as_bytes() == service) {
+            self.add_service(CompactString::from_utf8_lossy(service));
+        }
+    }
+
+    #[inline]
+    pub fn add_event(&mut self, time: Micros, id: EventId) {
+        self.count += 1;
+        self.first_seen = self.first_seen.min(time);
+        self.log_start = self.log_start.min(time);
+        if (time, id) > (self.newest.time, self.newest.id) {
+            self.newest.time = time;
+            self.newest.id = id;
+        }
+        self.histogram.add(time);
+    }
+
     pub(super) fn merge(&mut self, other: TemplateStats) {
         self.count += other.count;
         self.first_seen = self.first_seen.min(other.first_seen);
@@ -42,15 +86,15 @@ impl TemplateStats {
             self.newest = other.newest;
         }
         self.level = self.level.max(other.level);
-        self.services.extend(other.services);
-        self.limit_services();
+        (other.services.into_iter()).for_each(|service| self.add_service(service));
         self.histogram.merge(&other.histogram);
         self.log_start = self.log_start.min(other.log_start);
     }
 
-    fn limit_services(&mut self) {
-        while self.services.len() > MAX_SERVICES {
-            self.services.pop_last();
+    fn add_service(&mut self, service: CompactString) {
+        if let Err(index) = self.services.binary_search(&service) {
+            self.services.insert(index, service);
+            self.services.truncate(MAX_SERVICES);
         }
     }
 
@@ -59,6 +103,17 @@ impl TemplateStats {
         let covered_duration = before.until.saturating_sub(self.log_start) as f64;
         let rate = self.count as f64 / (self.newest.time - before.until).max(1) as f64;
         self.log_start <= before.since || rate * covered_duration >= MIN_EXPECTED_EVENTS
+    }
+}
+
+pub(super) fn merge_entry(
+    entries: &mut HashMap<String, TemplateStats>,
+    template: String,
+    stats: TemplateStats,
+) {
+    match entries.entry(template) {
+        Entry::Occupied(entry) => entry.into_mut().merge(stats),
+        Entry::Vacant(entry) => drop(entry.insert(stats)),
     }
 }
 
@@ -76,38 +131,20 @@ impl Templates {
     /// Adds `parsed`, which has `template` and is in a log whose oldest time is `log_start`.
     pub fn add_event(&mut self, template: &str, parsed: &ParsedEvent<'_>, log_start: Micros) {
         self.total += 1;
-        let create_key = || LineKey {
-            time: parsed.time,
-            node: parsed.source.node.as_str().into(),
-            id: parsed.id,
-        };
         let stats = match self.entries.get_mut(template) {
             Some(stats) => stats,
-            None => (self.entries.entry(template.to_owned())).or_insert(TemplateStats {
-                count: 0,
-                first_seen: parsed.time,
-                newest: create_key(),
-                level: None,
-                services: BTreeSet::new(),
-                histogram: Histogram::default(),
-                log_start,
-            }),
+            None => (self.entries.entry(template.to_owned()))
+                .or_insert(TemplateStats::new(&parsed.source.node)),
         };
-        stats.count += 1;
-        stats.first_seen = stats.first_seen.min(parsed.time);
-        if (parsed.time, parsed.id) > (stats.newest.time, stats.newest.id) {
-            stats.newest.time = parsed.time;
-            stats.newest.id = parsed.id;
-        }
-        stats.level = stats.level.max(parsed.event.level);
-        stats.histogram.add(parsed.time);
-        stats.log_start = stats.log_start.min(log_start);
         let service = (parsed.event.service).unwrap_or(parsed.source.service.as_bytes());
-        let service = String::from_utf8_lossy(&service[..service.len().min(MAX_SERVICE_BYTES)]);
-        if !stats.services.contains(&*service) {
-            stats.services.insert(service.into());
-            stats.limit_services();
-        }
+        stats.add_source(parsed.event.level, service, log_start);
+        stats.add_event(parsed.time, parsed.id);
+    }
+
+    /// Adds the events of `stats`, which have `template`.
+    pub fn add_template(&mut self, template: String, stats: TemplateStats) {
+        self.total += stats.count;
+        merge_entry(&mut self.entries, template, stats);
     }
 
     pub fn merge(&mut self, mut other: Templates) {
@@ -117,10 +154,7 @@ impl Templates {
         self.total += other.total;
         self.count_error += other.count_error;
         for (template, stats) in other.entries {
-            match self.entries.get_mut(&template) {
-                Some(known) => known.merge(stats),
-                None => drop(self.entries.insert(template, stats)),
-            }
+            merge_entry(&mut self.entries, template, stats);
         }
         if self.entries.len() > MAX_TEMPLATES {
             self.evict_rarest();

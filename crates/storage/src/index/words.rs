@@ -218,6 +218,13 @@ impl Variables {
         self.indexed.has_address() || self.unindexed.has_address()
     }
 
+    /// Whether each word is ASCII and has a digit.
+    pub fn are_ascii_with_digits(&self) -> bool {
+        [self.indexed, self.unindexed]
+            .iter()
+            .all(|words| !words.has_word_without_digit && words.alphabet & NON_ASCII == 0)
+    }
+
     /// Whether some word has a letter that is not ASCII and folds to `i`.
     pub fn has_non_ascii_i(&self) -> bool {
         (self.indexed.alphabet | self.unindexed.alphabet) & NON_ASCII_I != 0

@@ -1,5 +1,7 @@
 //! Reads events for `patterns` and `compare`: all matches of a filter, or a sample of them.
 
+mod templates;
+
 use super::NodeSnapshot;
 use super::select::{Batch, Projection, Selection, Sink};
 use crate::content::{LocatedEvent, Locator};
@@ -7,21 +9,13 @@ use crate::layout::LogFile;
 use crate::located::LocatedReader;
 use crate::pool::Cost;
 use foldhash::HashMap;
-use insitu_model::causes::masking::write_template;
-use insitu_model::causes::templates::Templates;
 use insitu_model::record::EventId;
 use insitu_model::store::ParsedEvent;
-use insitu_query::Micros;
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::ops::ControlFlow;
 
-/// Threads read different parts of the logs, so they rarely wait for the same shard.
-const SHARD_COUNT: u64 = 61;
-const SHARD_OFFSET_BITS: u32 = 18;
-/// A shard with more templates is merged into the total, which bounds the memory of all.
-const MAX_SHARD_TEMPLATES: usize = 2_000;
 const READ_COST_PER_EVENT: Cost = 3_000;
 
 pub(super) fn build_parsed_event<'a>(
@@ -58,52 +52,6 @@ impl Sink for SampleSink<'_> {
 }
 
 impl NodeSnapshot {
-    /// The scan that replaces a damaged block repeats its events, so a run that finds damage is discarded.
-    pub(super) fn collect_templates(&self, filter: &Filter, window: Window) -> Templates {
-        let count_damaged = || {
-            (self.segments.iter())
-                .filter(|used| used.segment.is_damaged())
-                .count()
-        };
-        loop {
-            let damaged_count = count_damaged();
-            let templates = self.read_templates(filter, window);
-            if count_damaged() == damaged_count {
-                return templates;
-            }
-        }
-    }
-
-    fn read_templates(&self, filter: &Filter, window: Window) -> Templates {
-        let mut log_starts: HashMap<_, Micros> = HashMap::default();
-        for file in &self.files {
-            let since = file.get_known_window(&self.shared.scan_cache).since;
-            let start = log_starts.entry(file.stream_index).or_insert(since);
-            *start = since.min(*start);
-        }
-        let total = Mutex::new(Templates::default());
-        let shards =
-            Vec::from_iter((0..SHARD_COUNT).map(|_| Mutex::<(Templates, String)>::default()));
-        self.visit_matches(filter, 0, window, &|file, located| {
-            let parsed = build_parsed_event(file, located);
-            let index =
-                (parsed.id.generation ^ (parsed.id.offset >> SHARD_OFFSET_BITS)) % SHARD_COUNT;
-            let (templates, template) = &mut *shards[index as usize].lock();
-            write_template(parsed.event, template);
-            templates.add_event(
-                template,
-                &parsed,
-                log_starts[&file.stream_index].min(parsed.time),
-            );
-            if templates.entries.len() > MAX_SHARD_TEMPLATES {
-                total.lock().merge(std::mem::take(templates));
-            }
-        });
-        let mut total = total.into_inner();
-        (shards.into_iter()).for_each(|shard| total.merge(shard.into_inner().0));
-        total
-    }
-
     /// Reads only the sampled events, where the index decides `filter`.
     pub(super) fn read_sample(
         &self,

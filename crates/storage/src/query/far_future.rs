@@ -41,6 +41,7 @@ impl NodeSnapshot {
             let excluded = Selection {
                 steps: excluded_steps,
                 visit: None,
+                take_rows: None,
                 needs_locators: false,
                 projection: Projection::default(),
                 ..included

@@ -64,6 +64,9 @@ impl<'a> Output<'a> {
     ) {
         let get_shape = |found: &RowMatch| view.get_rows().shapes[found.row as usize];
         let selection = self.plan.decider.predicates.selection;
+        if let Some(take_rows) = selection.take_rows {
+            take_rows(view, matches);
+        }
         if !selection.has_only_indexed_ids(view.block.times.ids)
             || (self.projector.as_ref())
                 .is_some_and(|projector| !projector.has_classes(matches.iter().map(get_shape)))

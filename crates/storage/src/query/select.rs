@@ -1,6 +1,7 @@
 //! Finds the events that match a set of filters, and hands them to a sink in batches.
 
 use super::NodeSnapshot;
+use super::blocks::{BlockView, RowMatch};
 use super::plan::{SegmentPlan, TaskGroup};
 use super::predicates::Predicates;
 use super::pruning::may_have_matches;
@@ -37,11 +38,15 @@ pub struct Selection<'a> {
     pub id_kinds: u8,
     /// If set, each match is parsed, and goes here instead of to the sink.
     pub visit: Option<VisitEvent<'a>>,
+    /// If set, it first removes the matching rows of a block that `visit` need not get.
+    pub take_rows: Option<TakeRows<'a>>,
     pub needs_locators: bool,
     pub projection: Projection<'a>,
 }
 
 pub type VisitEvent<'a> = &'a (dyn Fn(&LogFile, &LocatedEvent<'_, '_>) + Sync);
+
+pub type TakeRows<'a> = &'a (dyn Fn(&BlockView<'_>, &mut Vec<RowMatch>) + Sync);
 
 /// The values that each match carries.
 #[derive(Clone, Default)]
@@ -136,6 +141,7 @@ impl<'a> Selection<'a> {
             ids: Some(ids),
             id_kinds: 0,
             visit: None,
+            take_rows: None,
             needs_locators: false,
             projection,
         }
@@ -151,6 +157,7 @@ impl<'a> Selection<'a> {
             ids: None,
             id_kinds: 0,
             visit: None,
+            take_rows: None,
             needs_locators: false,
             projection,
         }

@@ -9,6 +9,7 @@ mod runs;
 mod scan;
 mod sources;
 mod syntax;
+mod templates;
 mod text;
 mod traces;
 mod values;
@@ -18,6 +19,7 @@ pub use expected::{Expected, ExpectedLine, ExpectedTrace};
 pub(crate) use rows::add_to_rows;
 pub use rows::{ExpectedRow, Group, Rows};
 pub use syntax::parse_pattern;
+pub use templates::{ExpectedTemplate, ExpectedTemplates};
 pub use written::{WrittenEvent, WrittenFile, WrittenNode};
 
 use crate::answer::{NodeStatus, Status};

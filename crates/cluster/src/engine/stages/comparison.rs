@@ -15,6 +15,7 @@ use insitu_model::causes::differences::rank_differences;
 use insitu_model::causes::features::Features;
 use insitu_model::record::Record;
 use insitu_model::request::Operation;
+use insitu_model::sample::TraceSample;
 use insitu_query::Micros;
 use insitu_query::ids::Id;
 use std::collections::BTreeSet;
@@ -89,7 +90,7 @@ pub(super) async fn compare_traces(pass: &mut Pass<'_>, sample_size: u32) {
     let sampled = Vec::from_iter(matching.iter().copied().take(sample_size));
     loop {
         let nodes = pass.manifest.list_live_nodes();
-        let matches = read_features(pass, &sampled, &joined.selections.links.graph).await;
+        let matches = read_features(pass, &sampled, &joined.selections.links.graph, true).await;
         let operator = SampleIds {
             baseline: Side::Baseline {
                 services: matches.services.into_iter().collect(),
@@ -98,7 +99,7 @@ pub(super) async fn compare_traces(pass: &mut Pass<'_>, sample_size: u32) {
             limit: (2 * sample_size) as u32,
         };
         let (others, graph) = draw_baseline(pass, operator, &matching, sample_size).await;
-        let baseline = read_features(pass, &others, &graph).await;
+        let baseline = read_features(pass, &others, &graph, false).await;
         // A node that only one sample has would itself be a difference.
         if nodes == pass.manifest.list_live_nodes() {
             return emit_differences(pass, matches.features, baseline.features).await;
@@ -117,8 +118,10 @@ async fn draw_baseline(
         let ids = pass.gather_from_all(operator.clone()).await.output;
         let limit = operator.limit as usize;
         let is_last = ids.len() < limit || limit >= MAX_DRAWN_IDS;
-        let ids =
-            (ids.into_iter()).map(|((fingerprint, rank), time)| (Id { rank, fingerprint }, time));
+        let ids = (ids.into_iter()).map(|((sort_key, rank), time)| {
+            let fingerprint = TraceSample::get_fingerprint(sort_key);
+            (Id { rank, fingerprint }, time)
+        });
         let (mut traces, graph) = resolve_ids(pass, ids.collect()).await;
         let mut known = BTreeSet::new();
         traces.retain(|trace| !matching.contains(trace) && known.insert(*trace));
@@ -130,11 +133,25 @@ async fn draw_baseline(
     }
 }
 
-async fn read_features(pass: &mut Pass<'_>, traces: &[u64], graph: &LinkGraph) -> TraceFeatures {
+async fn read_features(
+    pass: &mut Pass<'_>,
+    traces: &[u64],
+    graph: &LinkGraph,
+    needs_services: bool,
+) -> TraceFeatures {
     let members = find_members(pass, traces, graph).await;
     let arguments = members.list_arguments(pass, traces);
     let traces = TraceSet::new(traces.iter().copied(), pass.request.window.since);
-    (pass.gather(ReadTraceFeatures { traces }, arguments).await).output
+    (pass
+        .gather(
+            ReadTraceFeatures {
+                traces,
+                needs_services,
+            },
+            arguments,
+        )
+        .await)
+        .output
 }
 
 async fn emit_differences(pass: &mut Pass<'_>, matches: Features, baseline: Features) {

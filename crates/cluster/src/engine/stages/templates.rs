@@ -89,7 +89,7 @@ pub(super) async fn list_templates(
                 first_seen: stats.first_seen,
                 last_seen: stats.newest.time,
                 level: stats.level,
-                services: stats.services.iter().cloned().collect(),
+                services: stats.services.clone(),
                 series: stats.histogram.build_series(extent),
                 example: examples.remove(&stats.newest),
                 is_possibly_old: is_possibly_old(stats) || (before.is_some() && count_error > 0),
