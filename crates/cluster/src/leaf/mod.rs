@@ -53,6 +53,8 @@ pub(crate) struct Leaf {
     pub work: Arc<Work>,
     /// Only store calls lock it, since opening the snapshot may hang.
     snapshot: Mutex<Option<Arc<dyn Snapshot>>>,
+    /// The paths of a limited user's streams. It is set only if another node reads one of this node's streams too.
+    readable_paths: OnceLock<Vec<String>>,
     /// The log and index bytes that updates have reported so far.
     reported_bytes: Mutex<(u64, u64)>,
     first_round: OnceLock<Arc<first_round::FirstRound>>,
@@ -89,6 +91,7 @@ impl Leaf {
             statement,
             work: Arc::new(Work::for_user(user)),
             snapshot: Mutex::default(),
+            readable_paths: OnceLock::new(),
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
             selections: Mutex::default(),
@@ -118,6 +121,10 @@ impl Leaf {
         let open_snapshot = || {
             let snapshot = self.get_store().open_snapshot(self.work.clone());
             snapshot.bind_fields(self.statement.fields.clone());
+            if self.statement.groups.is_some() && self.agent.membership.has_shared_streams() {
+                let streams = self.get_store().list_stream_identities().into_iter();
+                (self.readable_paths).get_or_init(|| streams.map(|(_, path)| path).collect());
+            }
             snapshot
         };
         self.snapshot
@@ -188,7 +195,8 @@ impl Leaf {
                 parameters.inventory,
                 parameters.started,
                 window,
-                self.statement.groups.is_none(),
+                (self.statement.groups.as_ref())
+                    .map(|_| self.readable_paths.get().map_or(&[][..], Vec::as_slice)),
             );
             report.feature_level = self.agent.config.feature_level;
             report.clock_offset.clone_from(&self.start.clock_offset);

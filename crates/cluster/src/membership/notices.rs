@@ -62,15 +62,21 @@ impl Membership {
         *self.status.last_clone_report.lock() = Some(Instant::now());
     }
 
+    /// Whether another node has been found to read one of this node's streams.
+    pub fn has_shared_streams(&self) -> bool {
+        let findings = &self.state.lock().findings;
+        (findings.keys()).any(|finding| matches!(finding, Finding::SharedStream { .. }))
+    }
+
     /// Amends this node's first `report` in a query over `window`, which a coordinator with inventory `version`
-    /// started at `started` by its own clock.
+    /// started at `started` by its own clock. A limited user has `readable_paths`, and learns of no other stream.
     pub fn amend_report(
         &self,
         report: &mut SnapshotReport,
         version: InventoryVersion,
         started: Micros,
         window: Window,
-        may_name_paths: bool,
+        readable_paths: Option<&[String]>,
     ) {
         let now = self.runtime.get_time();
         let (inventory, own_version) = self.get_inventory();
@@ -98,12 +104,11 @@ impl Membership {
             {
                 add_gap(format!("node {node} runs, but is not in the inventory"));
             }
-            report.notices.push(match finding {
-                Finding::SharedStream { node, .. } if !may_name_paths => {
-                    format!("{node} reads one of this node's files too, so its lines count twice")
-                }
-                _ => finding.describe(),
-            });
+            let is_hidden = matches!(finding, Finding::SharedStream { path, .. }
+                if readable_paths.is_some_and(|paths| !paths.contains(path)));
+            report
+                .notices
+                .extend((!is_hidden).then(|| finding.describe()));
         }
         let offset = state.clocks.get_offset(now);
         if offset.saturating_abs() > self.clock_skew {

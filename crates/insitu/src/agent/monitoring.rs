@@ -208,24 +208,44 @@ impl Monitor {
     }
 }
 
+/// Whether the `Accept` header names OpenMetrics with a weight above 0, and not below that of the text format.
+fn prefers_open_metrics(accept: &str) -> bool {
+    let find_weight = |media_type: &str| {
+        let parse_range = |range: &str| {
+            let mut parts = range.split(';').map(str::trim);
+            parts
+                .next()
+                .filter(|name| name.eq_ignore_ascii_case(media_type))?;
+            parts
+                .find_map(|part| part.strip_prefix("q="))
+                .map_or(Some(1.0), |weight| weight.parse().ok())
+        };
+        accept
+            .split(',')
+            .filter_map(parse_range)
+            .fold(0.0, f32::max)
+    };
+    let weight = find_weight("application/openmetrics-text");
+    weight > 0.0 && weight >= find_weight("text/plain")
+}
+
 async fn get_metrics(State(monitor): State<Arc<Monitor>>, headers: HeaderMap) -> impl IntoResponse {
     let registry = monitor.build_registry(monitor.get_store_status().await.as_ref());
     let accepted_types = headers
         .get(header::ACCEPT)
         .and_then(|value| value.to_str().ok());
     let mut body = String::new();
-    let (content_type, result) =
-        if accepted_types.is_some_and(|types| types.contains("application/openmetrics-text")) {
-            (
-                OPEN_METRICS_CONTENT_TYPE,
-                text::encode(&mut body, &registry),
-            )
-        } else {
-            (
-                prometheus_text::CONTENT_TYPE,
-                prometheus_text::encode(&mut body, &registry),
-            )
-        };
+    let (content_type, result) = if accepted_types.is_some_and(prefers_open_metrics) {
+        (
+            OPEN_METRICS_CONTENT_TYPE,
+            text::encode(&mut body, &registry),
+        )
+    } else {
+        (
+            prometheus_text::CONTENT_TYPE,
+            prometheus_text::encode(&mut body, &registry),
+        )
+    };
     result.expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, content_type)], body)
 }

@@ -22,7 +22,7 @@ pub enum Action {
         #[arg(long, value_name = "D", default_value = "90d", value_parser = parse_duration)]
         lifetime: Micros,
         /// Limit the user to the sources of these access groups [default: all, or the user's present groups]
-        #[arg(long, value_name = "A,B", value_delimiter = ',')]
+        #[arg(long, value_name = "A,B", value_delimiter = ',', value_parser = |name: &str| name.trim().parse::<Name>())]
         groups: Option<Vec<Name>>,
         /// Lift an existing user's limit
         #[arg(long, conflicts_with = "groups")]

@@ -71,7 +71,11 @@ fn a_limited_user_learns_nothing_of_other_groups() {
     installation.admin.wait_until_indexed().unwrap();
 
     let limited = add_user(&installation, "ann", &["--groups=default"]);
-    let commands: [&[&str]; 8] = [
+    let commands: [&[&str]; 12] = [
+        &["patterns"],
+        &["compare", "ordered", "--baseline=*"],
+        &["compare", "{ordered}"],
+        &["traces", "{*}", "--by=path"],
         &["search", "*", "-C5"],
         &["traces", "{*}"],
         &["trace", TRACE_ID],
@@ -114,13 +118,94 @@ fn a_limited_user_learns_nothing_of_other_groups() {
         0
     );
     assert_eq!(
-        count_events(&add_user(&installation, "di", &["--groups=payments,audit"])),
+        count_events(&add_user(
+            &installation,
+            "di",
+            &["--groups=payments, audit"]
+        )),
         3
     );
     assert_eq!(
         count_events(&add_user(&installation, "ann", &["--all-groups"])),
         4
     );
+}
+
+#[test]
+fn links_context_gaps_and_notices_reveal_nothing_of_other_groups() {
+    let mut installation = Installation::create(&["a", "b"]);
+    let shared = installation.get_path("shared");
+    let path = installation.get_path("inventory.toml");
+    let sources = format!(
+        "[[defaults.source]]\npaths = ['logs/vault*.log', '{}/vault*.log']\ngroup = 'payments'\n",
+        shared.display()
+    );
+    fs::write(&path, fs::read_to_string(&path).unwrap() + &sources).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory");
+    let logs = installation.get_path("a/logs");
+    for directory in [&shared, &logs] {
+        fs::create_dir_all(directory).unwrap();
+    }
+    let request = "request_id=7c1e55d0a9b34f68";
+    fs::write(
+        shared.join("vault-share.log"),
+        format_event(1, "secret", ""),
+    )
+    .unwrap();
+    fs::write(logs.join("vault.log"), format_event(2, "secret", request)).unwrap();
+    fs::write(logs.join("vault-utf16.log"), b"\xff\xfes\0\n\0").unwrap();
+    fs::write(
+        logs.join("web.log"),
+        format!("time=2024-05-01T11:00:01.000Z msg=ordered {request}\n"),
+    )
+    .unwrap();
+    installation.deploy_node("a");
+    installation.deploy_node("b");
+    let run = |client: &Client, arguments: &[&str]| {
+        let output = client
+            .run(&[arguments, &["--output=ndjson"]].concat())
+            .unwrap();
+        String::from_utf8(output.stdout).unwrap() + &output.stderr
+    };
+    let has_notice = || Ok(run(&installation.admin, &["stats", SINCE]).contains("also reads"));
+    wait_until("the shared file is found", TIMEOUT, has_notice).unwrap();
+    let answer = run(
+        &installation.admin,
+        &["search", "secret path:*/vault.log", SINCE],
+    );
+    let line: Value = serde_json::from_str(answer.lines().next().unwrap()).unwrap();
+    let context = [
+        "context",
+        line["id"].as_str().unwrap(),
+        "--time",
+        line["time"].as_str().unwrap(),
+    ];
+
+    let limited = add_user(&installation, "ann", &["--groups=default"]);
+    let member = add_user(&installation, "bob", &["--groups=default,payments"]);
+    let commands: [(&[&str], &str); 5] = [
+        (&["traces", "{ordered}", SINCE], TRACE_ID),
+        (&["trace", "7c1e55d0a9b34f68"], TRACE_ID),
+        (&context, "secret"),
+        (&["stats", SINCE], "also reads"),
+        (&["status", "--problems"], "vault-utf16"),
+    ];
+    for (arguments, expected) in commands {
+        let text = run(&member, arguments);
+        assert!(text.contains(expected), "{arguments:?}: {text}");
+        let text = run(&limited, arguments);
+        let is_revealed = |word: &&str| text.contains(word);
+        assert_eq!(
+            ["secret", "vault", "twice", TRACE_ID]
+                .into_iter()
+                .find(is_revealed),
+            None,
+            "{text}"
+        );
+    }
+    installation.stop_agent("a");
+    assert!(run(&installation.admin, &["stats", SINCE]).contains(r#""vault""#));
+    assert!(!run(&limited, &["stats", SINCE]).contains("vault"));
 }
 
 #[test]

@@ -223,11 +223,16 @@ impl Installation {
 
     /// The whole HTTP response of the node's monitoring endpoint.
     pub fn fetch_monitoring(&self, node: &str, path: &str) -> String {
+        self.fetch_monitoring_as(node, path, "*/*")
+    }
+
+    /// The same with an `Accept` header.
+    pub fn fetch_monitoring_as(&self, node: &str, path: &str, accept: &str) -> String {
         let mut stream =
             std::net::TcpStream::connect(self.read_setting(node, "metrics_listen")).unwrap();
         std::io::Write::write_all(
             &mut stream,
-            format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes(),
+            format!("GET {path} HTTP/1.0\r\nAccept: {accept}\r\n\r\n").as_bytes(),
         )
         .unwrap();
         std::io::read_to_string(stream).unwrap()

@@ -264,6 +264,18 @@ fn agent_reports_health_and_metrics_and_indexes_at_low_priority() {
     assert!(installation.read_metric("a", "insitu_network_sent_bytes_total") > 0);
     let metrics = installation.fetch_monitoring("a", "/metrics");
     assert!(metrics.contains("text/plain; version=0.0.4") && !metrics.contains("# EOF"));
+    for (accept, is_open_metrics) in [
+        (
+            "application/openmetrics-text;version=1.0.0;q=0.5,text/plain;version=0.0.4;q=0.2,*/*;q=0.1",
+            true,
+        ),
+        ("application/openmetrics-text", true),
+        ("text/plain, application/openmetrics-text; q=0.1", false),
+        ("application/openmetrics-text;q=0", false),
+    ] {
+        let response = installation.fetch_monitoring_as("a", "/metrics", accept);
+        assert_eq!(response.contains("# EOF"), is_open_metrics, "{accept}");
+    }
 
     let base_nice = rustix::process::getpriority_process(None).unwrap();
     let low_nice = (base_nice + 10).min(19);

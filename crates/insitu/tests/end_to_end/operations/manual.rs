@@ -130,3 +130,47 @@ fn manual_adds_moves_and_retires_a_node() {
     assert_output(&admin.run(&before_its_logs).unwrap(), 0, "complete: 2/2");
     assert_output(&admin.run(&["status"]).unwrap(), 0, "complete: 2/2 nodes\n");
 }
+
+#[test]
+fn manual_reads_the_logs_of_kubernetes_and_docker() {
+    let mut installation = Installation::create(&["a"]);
+    let section = MANUAL.split_once("## Containers").unwrap().1;
+    let globs = section
+        .lines()
+        .filter_map(|line| line.split_once("paths = [\"/")?.1.split('"').next());
+    let mut inventory = fs::read_to_string(installation.get_path("inventory.toml")).unwrap();
+    globs.for_each(|glob| inventory += &format!("[[node.source]]\npaths = ['{glob}']\n"));
+    fs::write(installation.get_path("inventory.toml"), inventory).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory");
+    let pod = "var/log/pods/shop_cart-7d9f_0f3c2a1e-41e9-4f0a-9d36-8a5e2c7f1b94/web";
+    let format_cri = |second| format!("2024-05-01T10:00:0{second}.1Z stdout F contained\n");
+    let docker = r#"{"log":"contained\n","stream":"stdout","time":"2024-05-01T10:00:04Z"}"#;
+    for (path, text) in [
+        (format!("{pod}/0.log.20240501-100001"), format_cri(1)),
+        (format!("{pod}/0.log"), format_cri(2)),
+        (format!("{pod}/1.log"), format_cri(3)),
+        (
+            "var/lib/docker/containers/3f9a/3f9a-json.log".into(),
+            format!("{docker}\n"),
+        ),
+    ] {
+        let path = installation.get_path("a").join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+    installation.deploy_node("a");
+    for (filter, expected_count) in [
+        ("contained", 4),
+        ("namespace:shop pod:cart-7d9f container:web", 3),
+    ] {
+        let answer = installation
+            .admin
+            .run_ndjson(&["search", filter, SEARCH_ALL[2]])
+            .unwrap();
+        assert_eq!(
+            (answer.exit_code, answer.lines.len()),
+            (0, expected_count),
+            "{filter}"
+        );
+    }
+}
