@@ -127,6 +127,10 @@ pub struct PlanOverrides {
     pub flat_fan_out: Option<bool>,
     /// Whether tuples go straight to their owner instead of through the grid.
     pub direct_shuffle: Option<bool>,
+    /// The tuples above which a pattern is broad. The sizes of its newest range and of its sample follow from that.
+    pub broad_tuple_count: Option<u64>,
+    /// The sample of a broad pattern has one in `1 << sample_bits` traces.
+    pub sample_bits: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

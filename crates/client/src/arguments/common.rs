@@ -178,6 +178,7 @@ impl CommonArguments {
                 semi_join: self.plan_semi_join,
                 flat_fan_out: self.plan_flat_fan_out,
                 direct_shuffle: self.plan_direct_shuffle,
+                ..PlanOverrides::default()
             },
         };
         Ok(Request {

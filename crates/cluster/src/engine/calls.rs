@@ -12,6 +12,7 @@ use crate::liveness::timeouts::SLOW_NODE_DURATION;
 use crate::operators::Operator;
 use crate::operators::probe::Probe;
 use crate::protocol::{Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update};
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll};
 use insitu_model::coverage::{GapReason, Round};
@@ -42,6 +43,10 @@ pub(super) struct Calls {
     pub keeps_blocks: bool,
     /// The rounds on owners that failed only for their links.
     pub unreached_round_count: u32,
+    /// The encoded request of the last round that has linked IDs on owners, and the link set that it has made.
+    pub last_link_round: Option<(Bytes, u64)>,
+    /// The query gives the nodes with matches so much work that their times say nothing about their health.
+    pub is_heavy: bool,
     pub usage: QueryUsage,
 }
 
@@ -111,6 +116,8 @@ impl Calls {
             nodes: vec![NodeRequests::default(); session.get_nodes().len()],
             keeps_blocks,
             unreached_round_count: 0,
+            last_link_round: None,
+            is_heavy: false,
             usage: QueryUsage::new(session.own_node),
         }
     }
@@ -323,7 +330,7 @@ impl Calls {
     }
 
     /// A quick count says little about a slow disk's fetch, so only a later pass takes it for a recovery.
-    fn is_known_slow(&self, node: NodeIndex) -> bool {
+    pub fn is_known_slow(&self, node: NodeIndex) -> bool {
         let state = &self.nodes[node as usize];
         let has_recovered = self.pass_count > 0 && state.is_fast();
         !has_recovered && !state.is_newly_slow && self.session.agent.peers.is_slow(node)
@@ -424,10 +431,11 @@ impl Calls {
             .iter()
             .filter(|state| state.response_times.iter().any(Option::is_some))
             .count();
-        if end.slow.len()
-            > called_count
-                .div_ceil(NODES_PER_SLOW_NODE)
-                .min(called_count / 2)
+        if self.is_heavy
+            || end.slow.len()
+                > called_count
+                    .div_ceil(NODES_PER_SLOW_NODE)
+                    .min(called_count / 2)
         {
             end.slow.clear();
         }

@@ -1,5 +1,6 @@
 //! Runs a plan's passes until one leaves no node pending.
 
+use super::broad::plan_pass_after_newest_range;
 use super::calls::Calls;
 use super::cut::{CutRule, PendingNodes};
 use super::manifest::build_refused_coverage;
@@ -32,9 +33,11 @@ pub(crate) async fn run_query(
         session.get_request(),
         &session.leaf.statement,
         session.get_nodes(),
+        session.start.parameters.started,
     );
     let context = Context::new(session, &plan, output, contact, started);
     let mut calls = Calls::new(session, contact, plan.has_revisions);
+    calls.is_heavy = plan.has_long_window;
     for &node in silent_nodes {
         calls.tree.add_ineligible_node(node);
     }
@@ -47,7 +50,8 @@ pub(crate) async fn run_query(
         calls.keeps_blocks = rule != CutRule::Complete;
         let mut pass = Pass::new(&context, &mut calls, rule);
         run_stage(&mut pass, &plan.stage).await;
-        let pending_nodes = pass.manifest.list_pending_nodes();
+        let is_narrowed = pass.manifest.is_narrowed();
+        let mut pending_nodes = pass.manifest.list_pending_nodes();
         let was_mostly_empty = pass.manifest.is_mostly_empty();
         if revision == 1 && !pending_nodes.is_empty() {
             pass.announce_slow_nodes();
@@ -57,10 +61,12 @@ pub(crate) async fn run_query(
         if pending_nodes.is_empty() {
             break;
         }
+        pending_nodes.retain(|&node| !is_narrowed || calls.is_pending(node));
         calls.finish_pass(pending_nodes);
         let last = LastRevision {
             number: revision,
             was_mostly_empty,
+            is_narrowed,
         };
         rule = wait_for_next_pass(&context, &mut calls, &last).await;
     }
@@ -71,6 +77,8 @@ pub(crate) async fn run_query(
 struct LastRevision {
     number: u32,
     was_mostly_empty: bool,
+    /// It covers only the newest range, although nodes have finished more.
+    is_narrowed: bool,
 }
 
 /// Returns once a pass would show something new about the pending nodes of the `last` one, with that pass's rule.
@@ -86,9 +94,16 @@ async fn wait_for_next_pass(
             was_mostly_empty: last.was_mostly_empty,
             ..calls.summarize_late_nodes()
         };
-        let next_time = state.get_next_pass_time(last_revision, last.number);
+        let step = context.early_revisions.lock().next_step;
+        let (next_time, rule) = match last.is_narrowed {
+            true => plan_pass_after_newest_range(step, state, last_revision, elapsed),
+            false => (
+                state.get_next_pass_time(last_revision, last.number),
+                state.choose_rule(elapsed, last.number),
+            ),
+        };
         if next_time.is_some_and(|time| time <= elapsed) {
-            return state.choose_rule(elapsed, last.number);
+            return rule;
         }
         let waiting_for = calls
             .late_nodes

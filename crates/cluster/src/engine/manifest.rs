@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 const MAX_NOTICES: usize = 20;
 
+#[derive(Clone)]
 pub(super) struct Manifest {
     session: Arc<Session>,
     nodes: Vec<NodeState>,
@@ -27,6 +28,8 @@ pub(super) struct Manifest {
     /// Later than the request's if a budget moved it.
     covered_since: Micros,
     is_count_frozen: bool,
+    /// See [`Manifest::set_min_frontier`].
+    is_narrowed: bool,
     /// `--nodes` or the user's access groups leave out logs, which is no gap.
     has_hidden_lines: bool,
     /// Those logs can have events of a step.
@@ -46,6 +49,8 @@ struct NodeState {
     snapshot_time: Option<Micros>,
     /// The start of the node's range if it has not finished, and the reason of the gap before.
     frontier: Option<(Micros, GapReason)>,
+    /// The frontier that the node has reported, which is earlier if the pass covers only the newest range.
+    reported_frontier: Option<Micros>,
     clock_offset: Option<ClockOffset>,
     ids: IdPresence,
     gaps: Vec<Gap>,
@@ -102,6 +107,7 @@ impl Manifest {
             notices: BTreeMap::new(),
             covered_since: request.window.since,
             is_count_frozen: false,
+            is_narrowed: false,
             has_hidden_lines: is_limited
                 || scopes
                     .iter()
@@ -251,6 +257,7 @@ impl Manifest {
         let state = &mut self.nodes[node as usize];
         state.snapshot_time = Some(report.store.snapshot_time);
         state.frontier = report.frontier.map(|frontier| (frontier, reason));
+        state.reported_frontier = report.frontier;
         state.clock_offset.clone_from(&report.clock_offset);
         state.ids = report.ids;
         let level = self
@@ -345,7 +352,32 @@ impl Manifest {
         self.covered_since = since;
     }
 
-    fn is_whole_window_searched(&self) -> bool {
+    /// Leaves the events before `time` of every counted node out of the pass, for `reason`. It replaces an earlier call.
+    pub fn set_min_frontier(&mut self, time: Micros, reason: GapReason) {
+        self.is_narrowed = true;
+        for state in (self.nodes.iter_mut()).filter(|state| state.snapshot_time.is_some()) {
+            let frontier = time.max(state.reported_frontier.unwrap_or(Micros::MIN));
+            state.frontier = Some((frontier, reason));
+        }
+    }
+
+    pub fn is_narrowed(&self) -> bool {
+        self.is_narrowed
+    }
+
+    /// Whether a counted node has not finished its first round.
+    pub fn has_unfinished_node(&self) -> bool {
+        (self.nodes.iter()).any(|state| state.reported_frontier.is_some())
+    }
+
+    /// The same nodes without their frontiers, for rounds that read only a sample.
+    pub fn extend_to_whole_window(&self) -> Manifest {
+        let mut manifest = self.clone();
+        (manifest.nodes.iter_mut()).for_each(|state| state.frontier = None);
+        manifest
+    }
+
+    pub fn is_whole_window_searched(&self) -> bool {
         self.covered_since == self.session.get_request().window.since
     }
 

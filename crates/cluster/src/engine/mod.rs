@@ -5,6 +5,7 @@
 //! says how long a round waits for a node. All passes share one table of `calls`, so a pass asks only for the replies
 //! that no earlier one has asked for.
 
+mod broad;
 mod budget;
 mod calls;
 mod cut;

@@ -1,5 +1,6 @@
 //! One run of a plan, which gives one revision: its state, its records and its summary.
 
+use super::broad::EarlyRevisions;
 use super::calls::Calls;
 use super::cut::CutRule;
 use super::manifest::Manifest;
@@ -42,6 +43,7 @@ pub(super) struct Context<'a> {
     first_page_divisor: usize,
     /// The fingerprints of each fetch that a later pass may use again.
     pub fetched_sets: Mutex<Vec<Vec<u64>>>,
+    pub early_revisions: Mutex<EarlyRevisions>,
 }
 
 pub(super) struct Pass<'a> {
@@ -50,6 +52,8 @@ pub(super) struct Pass<'a> {
     pub request: &'a Request,
     pub calls: &'a mut Calls,
     pub rule: CutRule,
+    /// Whatever `rule` says, a round that half of its nodes have answered waits no longer than this.
+    pub round_timeout: Option<Duration>,
     pub manifest: Manifest,
     pub summary: SummaryDraft,
     pub has_first_round: bool,
@@ -92,6 +96,7 @@ impl<'a> Context<'a> {
             last_progress: Mutex::new(started),
             first_page_divisor: count_page_divisor(session),
             fetched_sets: Mutex::default(),
+            early_revisions: Mutex::default(),
         }
     }
 
@@ -178,6 +183,7 @@ impl<'a> Pass<'a> {
             request: session.get_request(),
             calls,
             rule,
+            round_timeout: None,
             manifest: Manifest::new(session, &context.plan.scopes),
             summary: SummaryDraft::default(),
             has_first_round: false,

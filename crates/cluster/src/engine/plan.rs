@@ -15,6 +15,8 @@ pub(super) struct Plan {
     /// By node.
     pub scopes: Vec<NodeScope>,
     pub has_revisions: bool,
+    /// It is a pattern query whose window healthy nodes scan in several slices.
+    pub has_long_window: bool,
 }
 
 /// The rounds of one pass.
@@ -89,6 +91,8 @@ pub(super) struct Shuffle {
 /// What a pass has decided from its counts. `--explain` prints these.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Decision {
+    /// The other decisions are for the end of the window alone.
+    NewestRange,
     Count {
         tuple_count: u64,
         node_count: usize,
@@ -145,6 +149,7 @@ impl fmt::Display for Decision {
                 tuple_count,
                 node_count,
             } => write!(formatter, "{tuple_count} tuples on {node_count} nodes"),
+            Decision::NewestRange => write!(formatter, "the newest range first"),
             Decision::NoJoin => write!(formatter, "a required step has none, so there is no join"),
             Decision::LinkFromSource {
                 id_count,

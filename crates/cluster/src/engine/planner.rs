@@ -1,6 +1,7 @@
 //! Makes a query's plan, and its later decisions from exact tuple counts. No I/O. `journal/join-plans.md` has the
 //! measurements behind the thresholds.
 
+use super::broad::is_long_window;
 use super::plan::{NodeScope, Plan, SemiJoinPlan, Shuffle, Stage};
 use crate::leaf::{ENCODED_TUPLE_BYTES, MAX_COORDINATOR_IDS};
 use crate::operators::select_tuples::NodeTuples;
@@ -8,6 +9,7 @@ use crate::protocol::NodeIndex;
 use crate::statement::{Statement, has_revisions};
 use insitu_model::causes::{Analysis, MAX_SAMPLE_SIZE};
 use insitu_model::request::{Operation, PlanOverrides, Request, SemiJoin};
+use insitu_query::Micros;
 use insitu_query::filter::{Predicate, Target};
 use insitu_query::pattern::StepMask;
 use insitu_trust::Node;
@@ -15,7 +17,7 @@ use insitu_trust::Node;
 /// A node with this many tuples sends them with its count, which saves the flagship's source step a round.
 const MIN_INLINE_TUPLES: u64 = 2_048;
 /// Up to this many tuples, the coordinator joins them all.
-const MAX_COORDINATOR_TUPLES: u64 = 250_000;
+pub(super) const MAX_COORDINATOR_TUPLES: u64 = 250_000;
 /// Owners are added at this rate up to [`USUAL_MAX_OWNERS`], for their CPUs.
 const MIN_OWNER_TUPLES: u64 = 64_000;
 /// Each owner calls every sender, so beyond this many they are only added to bound their bytes.
@@ -39,7 +41,13 @@ const FILTER_BYTES_PER_ID: f64 = 1.2;
 /// A filter must be this much smaller than a node's other tuples, which pays if at most a fifth of them pass.
 const MIN_SAVING_FACTOR: f64 = 1.25;
 
-pub(super) fn plan_query(request: &Request, statement: &Statement, nodes: &[Node]) -> Plan {
+/// `now` is when the query has started.
+pub(super) fn plan_query(
+    request: &Request,
+    statement: &Statement,
+    nodes: &[Node],
+    now: Micros,
+) -> Plan {
     let analysis = &request.options.analysis;
     let stage = match request.operation.clone() {
         Operation::Search { .. }
@@ -100,6 +108,8 @@ pub(super) fn plan_query(request: &Request, statement: &Statement, nodes: &[Node
     Plan {
         scopes: nodes.iter().map(get_scope).collect(),
         has_revisions: has_revisions(request),
+        has_long_window: matches!(stage, Stage::MatchTraces { .. })
+            && is_long_window(request.window, now),
         stage,
     }
 }

@@ -46,7 +46,10 @@ impl Pass<'_> {
         let (previewed, mut unanswered): (Vec<_>, Vec<_>) =
             unanswered.into_iter().partition(|&node| {
                 self.calls.clear_news(node);
-                let wait = self.calls.get_wait(node, true).filter(|_| has_previews);
+                // In a long window, the nodes with matches are unfinished although they are healthy.
+                let has_preview = has_previews
+                    || (self.context.plan.has_long_window && !self.calls.is_known_slow(node));
+                let wait = self.calls.get_wait(node, true).filter(|_| has_preview);
                 wait.is_some_and(|wait| {
                     wait.has_frontier || (is_last && wait.liveness == Liveness::Responsive)
                 })
@@ -149,7 +152,7 @@ impl Pass<'_> {
     }
 
     /// Removes a node that has not answered from the rest of the pass, so that timeouts do not add up.
-    pub(super) fn remove_node(&mut self, node: NodeIndex) {
+    pub fn remove_node(&mut self, node: NodeIndex) {
         self.calls.clear_news(node);
         self.manifest.remove_node(node, self.get_gap_reason(node));
     }
@@ -289,8 +292,12 @@ impl Pass<'_> {
 
     fn is_awaited(&self, node: NodeIndex, round: RoundWait) -> bool {
         let wait = self.calls.get_wait(node, round.is_first);
+        let timeout = self.round_timeout.filter(|_| round.is_half_answered);
         self.calls.get_loss(node).is_none()
-            && wait.is_none_or(|wait| self.rule.is_awaited(wait, round))
+            && wait.is_none_or(|wait| {
+                self.rule.is_awaited(wait, round)
+                    && timeout.is_none_or(|timeout| wait.duration < timeout)
+            })
     }
 
     /// Calls those of `targets` that do not owe this reply yet, and that the round would wait for.

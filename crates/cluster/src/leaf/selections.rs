@@ -10,6 +10,7 @@ use crate::statement::Statement;
 use insitu_join::{BatchWriter, IdFilter, filter_run, get_existence_steps};
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
+use insitu_model::sample::TraceSample;
 use insitu_model::store::{StepCounts, StepScan, Tuple, TupleRun};
 use insitu_query::Micros;
 use insitu_query::extract::build_predicate;
@@ -44,12 +45,15 @@ pub(crate) struct SelectionKey {
     pub link_set: Option<u64>,
     /// `None` for all tuples.
     pub filter_hash: Option<u64>,
+    /// Only the tuples of these traces are selected, after they are linked.
+    pub sample: Option<TraceSample>,
 }
 tag_struct!(SelectionKey {
     1: since,
     2: has_other_values,
     3: link_set,
-    4: filter_hash
+    4: filter_hash,
+    5: sample
 });
 
 impl SelectionKey {
@@ -60,6 +64,7 @@ impl SelectionKey {
             has_other_values: false,
             link_set: None,
             filter_hash: None,
+            sample: None,
         }
     }
 }
@@ -91,34 +96,38 @@ impl Selection {
         (self.keyless.get()).is_some_and(|ids| ids.tuples.id_count > MAX_COORDINATOR_IDS)
     }
 
-    /// False if the filter drops every tuple that `tuple`, as the snapshot gives it, is resolved to.
-    fn may_keep(&self, fields: &IdFields, tuple: &Tuple) -> bool {
-        let Some((_, filter)) = self
-            .filter
-            .as_ref()
-            .filter(|(steps, _)| tuple.steps & steps == 0)
-        else {
-            return true;
+    /// Whether the sample and the filter keep a tuple of the trace with `fingerprint`.
+    #[inline]
+    fn is_kept(&self, steps: StepMask, fingerprint: u64) -> bool {
+        let passes_filter = |(source_steps, ids): &(StepMask, IdFilter)| {
+            (steps & source_steps != 0) | ids.contains(fingerprint)
         };
-        let Some(graph) = self
-            .graph
-            .as_ref()
-            .filter(|_| tuple.origin.rank != KEY_RANK)
-        else {
-            return filter.contains(tuple.fingerprint);
+        (self.key.sample).is_none_or(|sample| sample.contains(fingerprint))
+            && self.filter.as_ref().is_none_or(passes_filter)
+    }
+
+    fn keeps_all(&self) -> bool {
+        self.filter.is_none() && self.key.sample.is_none()
+    }
+
+    /// False if every tuple is dropped that `tuple`, as the snapshot gives it, is resolved to.
+    fn may_keep(&self, fields: &IdFields, tuple: &Tuple) -> bool {
+        let is_resolved = tuple.origin.rank == KEY_RANK || self.keeps_all();
+        let Some(graph) = self.graph.as_ref().filter(|_| !is_resolved) else {
+            return self.is_kept(tuple.steps, tuple.fingerprint);
         };
         let mut ids = vec![tuple.get_id()];
         graph.links.resolve_ids(fields, tuple.time, &mut ids);
-        ids.iter().any(|id| filter.contains(id.fingerprint))
+        (ids.iter()).any(|id| self.is_kept(tuple.steps, id.fingerprint))
     }
 
     fn apply_filter<'a>(&self, run: &'a TupleRun) -> Cow<'a, TupleRun> {
-        let Some((steps, ids)) = &self.filter else {
-            return Cow::Borrowed(run);
-        };
-        Cow::Owned(filter_run(run, |_, tuple| {
-            (tuple.steps & steps != 0) | ids.contains(tuple.fingerprint)
-        }))
+        match self.keeps_all() {
+            true => Cow::Borrowed(run),
+            false => Cow::Owned(filter_run(run, |_, tuple| {
+                self.is_kept(tuple.steps, tuple.fingerprint)
+            })),
+        }
     }
 }
 
@@ -203,11 +212,20 @@ impl Leaf {
         Ok(selection)
     }
 
+    /// What the tuples of `key` carry. A sample is only counted, so it needs no groups.
+    fn get_facts(&self, key: SelectionKey) -> Cow<'_, FactSpec> {
+        let facts = &self.statement.facts;
+        match key.sample.is_some() && !facts.needs_durations {
+            true => Cow::Owned(FactSpec::default()),
+            false => Cow::Borrowed(facts),
+        }
+    }
+
     /// The pattern's steps, and then the auxiliary step if there is one.
     fn list_scans(&self, key: SelectionKey, range: Window) -> Vec<StepScan> {
         let mut scans = self.get_step_scans(key.since, range);
-        let Statement { fields, facts, .. } = &self.statement;
-        let filter = facts.build_filter(fields, key.has_other_values);
+        let fields = &self.statement.fields;
+        let filter = (self.get_facts(key)).build_filter(fields, key.has_other_values);
         scans.extend(
             filter
                 .filter(|_| scans.len() < MAX_STEPS)
@@ -222,12 +240,11 @@ impl Leaf {
     /// Also returns an upper bound on the number of selected tuples. Their facts may take a read of the log, so
     /// those are read only for a selection that is small enough to hold.
     fn count_tuples(&self, selection: &Selection) -> (StepCounts, u64) {
-        let facts = &self.statement.facts;
+        let facts = &*self.get_facts(selection.key);
         if self.find_held_source(selection).is_some() {
             return self.scan_tuples(selection, facts);
         }
-        let (mut steps, tuple_count) = match selection.filter.is_some() || selection.graph.is_some()
-        {
+        let (mut steps, tuple_count) = match !selection.keeps_all() || selection.graph.is_some() {
             true => self.scan_tuples(selection, &FactSpec::default()),
             false => {
                 let snapshot = self.get_snapshot();
@@ -278,18 +295,22 @@ impl Leaf {
         totals.into_inner()
     }
 
-    /// A held selection that `selection` is made from, by its filter or by its links and its filter.
+    /// A held selection that `selection` is made from, by its filter or also by its links and its sample.
     fn find_held_source(&self, selection: &Selection) -> Option<Arc<Selection>> {
-        let find_source = |link_set| {
+        let find_source = |link_set, sample| {
             let key = SelectionKey {
                 link_set,
+                sample,
                 filter_hash: None,
                 ..selection.key
             };
             self.find_selection(key, selection.range)
                 .filter(|source| source.is_held())
         };
-        find_source(selection.key.link_set).or_else(|| find_source(None))
+        let SelectionKey {
+            link_set, sample, ..
+        } = selection.key;
+        find_source(link_set, sample).or_else(|| find_source(None, None))
     }
 
     /// The only way by which runs pass from the snapshot to a filter or an encoder. Held runs have all their facts,
@@ -319,11 +340,16 @@ impl Leaf {
         }
         let is_needed =
             |tuple: &Tuple| tuple.steps & steps != 0 && selection.may_keep(fields, tuple);
-        self.get_snapshot()
-            .read_fact_tuples(&selection.scans, facts, &is_needed, &|run| {
-                visit_selected(run);
-                ControlFlow::Continue(())
-            });
+        let emit = |run: &TupleRun| {
+            visit_selected(run);
+            ControlFlow::Continue(())
+        };
+        let snapshot = self.get_snapshot();
+        let is_stored = selection.key.sample >= Some(TraceSample::STORED);
+        match is_stored && selection.graph.is_none() && facts.is_empty() {
+            true => snapshot.read_sample_tuples(&selection.scans, &emit),
+            false => snapshot.read_fact_tuples(&selection.scans, facts, &is_needed, &emit),
+        }
     }
 
     /// The ranks of the selected tuples that lack the key. For a selection that is not held, it may list too many.
@@ -336,6 +362,13 @@ impl Leaf {
             None => self.get_id_presence(selection.range).primary_ranks,
         };
         ranks & !(1 << KEY_RANK)
+    }
+
+    /// Contains the content that the steps search, in any range.
+    pub fn find_log_extent(&self) -> Window {
+        let window = self.get_searched_window();
+        let extents = self.get_snapshot().list_extents(window).into_iter();
+        (extents.map(|extent| extent.window).reduce(Window::unite)).unwrap_or(window)
     }
 
     /// The first call reads the tuples.
@@ -408,7 +441,7 @@ impl Leaf {
         self.visit_runs(
             selection,
             steps,
-            &self.statement.facts,
+            &self.get_facts(selection.key),
             &|run| match steps {
                 StepMask::MAX => writer.push_run(run),
                 _ => writer.push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// Costs are in bytes that must be read from the log. The first slice takes about an eighth of a second on a cold disk.
 const FIRST_SLICE_COST: f64 = 16e6;
+/// A pattern with this many times that cost needs an early revision, so its first slice is smaller by the same factor.
+const LONG_SCAN_FACTOR: f64 = 4.0;
 /// An hour of a busy host's indexed log, even with a margin of another hour, is one slice.
 const COST_PER_INDEXED_BYTE: f64 = 1.0 / 160.0;
 /// A lookup reads a few pages of each day's directory, so a week of a busy host is one slice.
@@ -80,7 +82,12 @@ impl Slicer {
             previous_frontier: Micros::MAX,
             elapsed: Duration::ZERO,
         };
-        slicer.frontier = slicer.find_frontier(0.0, FIRST_SLICE_COST);
+        let is_long = slicer.sum_costs(Micros::MIN) > LONG_SCAN_FACTOR * FIRST_SLICE_COST;
+        let first_cost = match (slicing, index_use) {
+            (Slicing::Growing, IndexUse::Scan) if is_long => FIRST_SLICE_COST / LONG_SCAN_FACTOR,
+            _ => FIRST_SLICE_COST,
+        };
+        slicer.frontier = slicer.find_frontier(0.0, first_cost);
         slicer
     }
 

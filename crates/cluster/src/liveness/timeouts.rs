@@ -57,6 +57,8 @@ pub const MAX_HOLD_DURATION: Duration = from_millis(100);
 
 /// How long a round of an early revision waits for a responsive node.
 pub const ROUND_TIMEOUT: Duration = from_millis(300);
+/// How long a round on a sample waits for a responsive node, once half of its nodes have answered.
+pub const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Until the query is this old, its passes do not wait for slow nodes.
 pub const EARLY_REVISION_PERIOD: Duration = from_millis(700);
 /// The longest time between a late reply and the revision that includes it.

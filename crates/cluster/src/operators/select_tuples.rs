@@ -67,6 +67,8 @@ pub(crate) struct NodeTuples {
     pub keyless_ids: Option<KeylessIds>,
     /// The steps of those that lack a value for the field of `--by`.
     pub ungrouped_steps: StepMask,
+    /// Contains the node's logs in the window. Set only with `keyless_ranks`, if the tuples are many or unfinished.
+    pub extent: Option<Window>,
 }
 tag_struct!(NodeTuples {
     1: node,
@@ -77,6 +79,7 @@ tag_struct!(NodeTuples {
     6: keyless_ranks,
     7: keyless_ids,
     8: ungrouped_steps,
+    9: extent,
 });
 
 impl NodeTuples {
@@ -213,8 +216,11 @@ pub(super) fn select_tuples(
         keyless_ranks: 0,
         keyless_ids: None,
         ungrouped_steps: 0,
+        extent: None,
     };
-    if operator.key.link_set.is_none() && operator.filter.is_none() {
+    if operator.key.link_set.is_none() && operator.filter.is_none() && key.sample.is_none() {
+        let has_few_tuples = is_inline && range == Window::ALL;
+        tuples.extent = (!has_few_tuples).then(|| leaf.find_log_extent());
         tuples.keyless_ranks = leaf.find_keyless_ranks(&selection);
         if is_inline && tuples.keyless_ranks != 0 {
             let list = ListKeylessIds {

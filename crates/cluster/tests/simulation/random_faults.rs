@@ -63,6 +63,7 @@ pub fn draw_request(rng: &mut StdRng) -> Request {
         ),
         flat_fan_out: choose(rng, &[None, Some(false), Some(false)]),
         direct_shuffle: choose(rng, &[None, Some(false), Some(true)]),
+        ..PlanOverrides::default()
     };
     request
 }

@@ -146,7 +146,7 @@ fn list_requests() -> [Request; 4] {
     requests.map(with_revisions)
 }
 
-async fn run_seed(seed: u64) {
+async fn run_seed(seed: u64, broad_tuple_count: Option<u64>) {
     let mut rng = StdRng::seed_from_u64(seed);
     let node_count = if seed.is_multiple_of(32) {
         70
@@ -188,6 +188,8 @@ async fn run_seed(seed: u64) {
             request.options.timeout = SECOND;
         }
         let coordinator = rng.random_range(0..node_count);
+        request.options.plan.broad_tuple_count = broad_tuple_count;
+        request.options.plan.sample_bits = broad_tuple_count.map(|_| 0);
         async move {
             let context = format!("{request:?} on {coordinator}");
             let _guard = PrintOnPanic(&context);
@@ -209,7 +211,12 @@ async fn run_seed(seed: u64) {
 
 #[test]
 fn every_revision_is_right_for_its_coverage() {
-    run_seeds(|seed| simulate(run_seed(seed)));
+    run_seeds(|seed| simulate(run_seed(seed, None)));
+}
+
+#[test]
+fn every_revision_of_a_broad_pattern_is_right_for_its_coverage() {
+    run_seeds(|seed| simulate(run_seed(seed, Some(16))));
 }
 
 #[test]

@@ -144,6 +144,7 @@ impl PlanArguments {
             }),
             flat_fan_out: self.flat_fan_out,
             direct_shuffle: self.direct_shuffle,
+            ..PlanOverrides::default()
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::operators::link_partition::{LinkPartition, ListedIds};
 use crate::operators::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::SelectTuples;
-use crate::protocol::NodeIndex;
+use crate::protocol::{NodeIndex, encode};
 use bytes::Bytes;
 use insitu_join::links::{
     ChildSearch, LinkGraph, LinkReply, LinkRequest, ParentSearch, encode_links,
@@ -31,7 +31,7 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 /// What the link rounds of a pass have found.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Links {
     /// See [`SelectionKey::link_set`].
     pub set: Option<u64>,
@@ -45,6 +45,12 @@ pub(super) struct Links {
     pub is_from_source: bool,
     /// The largest ratio of a node's IDs to its limit, if that is above 1. No tuple is linked then.
     pub excess_factor: Option<f64>,
+}
+
+/// Whether a pair may link one of the tuples of `selections`.
+pub(super) fn has_linked_tuples(pass: &Pass<'_>, selections: &Selections) -> bool {
+    let child_ranks = pass.manifest.get_id_presence().child_ranks;
+    (selections.by_node.values()).any(|tuples| tuples.keyless_ranks & child_ranks != 0)
 }
 
 /// Replaces the selections that have tuples without the key. Each match has one of the `source_count` tuples of
@@ -242,6 +248,8 @@ async fn send_links(
     let key = selections.key;
     let link_set = foldhash::quality::FixedState::default().hash_one((key, &arguments));
     selections.links.graph = graph;
+    // A node keeps only its latest sets.
+    pass.calls.last_link_round = None;
     let select = assign_link_set(
         pass,
         selections,
@@ -327,10 +335,10 @@ async fn run_owners(
     let sources = Vec::from_iter(presences.iter().map(|entry| entry.0));
     let targets = pass.build_targets(sources.iter().map(|&node| (node, ())));
     let count = shuffle.owner_count * shuffle.pass_count;
-    let template = LinkPartition {
+    let mut template = LinkPartition {
         partition: IdPartition::ALL,
         key,
-        link_set: pass.calls.take_call_number().into(),
+        link_set: 0,
         window: get_link_window(pass, lists),
         expected_id_count: lists.iter().map(|list| list.count).sum::<u64>() / u64::from(count),
         id_senders: pass.build_senders(lists.iter().map(|list| (list.node, key))),
@@ -340,6 +348,14 @@ async fn run_owners(
                 .zip(presences.iter().map(|entry| entry.1)),
         ),
     };
+    // The pass after an estimate needs the same links.
+    let request = encode(&template);
+    if let Some((known_request, link_set)) = pass.calls.last_link_round.take()
+        && known_request == request
+    {
+        return Ok(Ok((link_set, sources)));
+    }
+    template.link_set = pass.calls.take_call_number().into();
     let all_nodes = lists
         .iter()
         .map(|list| list.node)
@@ -358,5 +374,6 @@ async fn run_owners(
             return Ok(Err(reason));
         }
     }
+    pass.calls.last_link_round = Some((request, template.link_set));
     Ok(Ok((template.link_set, sources)))
 }

@@ -3,12 +3,14 @@
 mod administration;
 mod aggregates;
 mod comparison;
+mod estimates;
 mod first_errors;
 mod incremental_fetch;
 mod line_merger;
 mod lines;
 mod links;
 mod members;
+mod newest_range;
 mod resumption;
 mod selections;
 mod templates;

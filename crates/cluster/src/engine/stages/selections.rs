@@ -1,6 +1,8 @@
 //! The count round of a pattern query, and the semi-join that reduces what the nodes have selected.
 
+use super::estimates::estimate_count;
 use super::links::{Links, link_tuples};
+use crate::engine::broad::{NodeVolume, Volume};
 use crate::engine::budget::BudgetSearch;
 use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
@@ -18,6 +20,7 @@ use insitu_model::coverage::GapReason;
 use insitu_model::request::SemiJoin;
 use insitu_query::Micros;
 use insitu_query::pattern::{MAX_STEPS, Pattern};
+use insitu_query::time::Window;
 use std::collections::BTreeMap;
 
 /// A Bloom filter from this many bytes of tuples is built on the network thread, in about the time of two thread
@@ -25,6 +28,7 @@ use std::collections::BTreeMap;
 const MAX_QUICK_BUILD_BYTES: usize = 400 << 10;
 
 /// What the nodes have selected for the join.
+#[derive(Clone)]
 pub(super) struct Selections {
     /// Without links and a filter.
     pub key: SelectionKey,
@@ -37,7 +41,11 @@ pub(super) struct Selections {
 }
 
 impl Selections {
-    fn new(key: SelectionKey, reply: Reply<Vec<NodeTuples>>, manifest: &Manifest) -> Selections {
+    pub fn new(
+        key: SelectionKey,
+        reply: Reply<Vec<NodeTuples>>,
+        manifest: &Manifest,
+    ) -> Selections {
         let mut selections = Selections {
             key,
             links: Links::default(),
@@ -107,6 +115,22 @@ impl Selections {
         self.by_node.values().map(|tuples| tuples.tuple_count).sum()
     }
 
+    /// For the tuples of the first round.
+    pub fn measure_volume(&self, pass: &Pass<'_>, pattern: &Pattern) -> Volume {
+        let measure_node = |tuples: &NodeTuples| NodeVolume {
+            tuple_count: tuples.tuple_count,
+            extent: tuples.extent,
+            frontier: pass.manifest.get_frontier(tuples.node),
+        };
+        let nodes = Vec::from_iter(self.by_node.values().map(measure_node));
+        let window = pass.request.window.intersect(Window {
+            since: pass.manifest.get_oldest_log_time(),
+            until: pass.session.start.parameters.started,
+        });
+        let source_count = choose_source_steps(&pattern.root, &self.count_steps(pattern)).1;
+        Volume::new(&pass.request.options.plan, window, &nodes, source_count)
+    }
+
     pub fn count_steps(&self, pattern: &Pattern) -> Vec<u64> {
         let count_step = |step: usize| {
             self.step_counts
@@ -118,23 +142,30 @@ impl Selections {
     }
 }
 
-/// Moves `since` until the fleet's tuples fit the budget.
-pub(super) async fn select_within_budget(pass: &mut Pass<'_>, pattern: &Pattern) -> Selections {
+/// The first round.
+pub(super) async fn count_tuples(pass: &mut Pass<'_>) -> Selections {
+    let node_count = pass.session.get_nodes().len();
+    let key = SelectionKey::new(pass.request.window.since);
+    let operator = build_operator(pass, key, &Links::default(), None, node_count);
+    let reply = pass.scan(operator).await;
+    Selections::new(key, reply, &pass.manifest)
+}
+
+/// Starts from the `counted` tuples of the first round, and moves `since` until the fleet's tuples fit the budget. If it
+/// does, the whole window gets an estimate.
+pub(super) async fn select_within_budget(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    counted: Selections,
+) -> Selections {
     let window = pass.request.window;
     let max_count = pass.session.agent.config.limits.borrow().max_join_tuples;
-    let node_count = pass.session.get_nodes().len();
-    let key = SelectionKey::new(window.since);
-    let reply = pass
-        .scan(build_operator(
-            pass,
-            key,
-            &Links::default(),
-            None,
-            node_count,
-        ))
-        .await;
-    let mut selections =
-        prepare_join(pass, pattern, Selections::new(key, reply, &pass.manifest)).await;
+    let mut selections = prepare_join(pass, pattern, counted.clone()).await;
+    let has_estimate = pass.context.early_revisions.lock().estimate.is_some();
+    if selections.count_tuples() > max_count && !has_estimate && !pass.context.is_due() {
+        let volume = counted.measure_volume(pass, pattern);
+        estimate_count(pass, pattern, &counted, &volume).await;
+    }
     let until = window.until.min(pass.session.start.parameters.started);
     let mut length = until.saturating_sub(pass.manifest.get_oldest_log_time());
     let mut search = BudgetSearch::new(max_count);
@@ -172,19 +203,24 @@ pub(super) async fn select_again(
 }
 
 async fn select_from_all(pass: &mut Pass<'_>, key: SelectionKey) -> Selections {
-    let operator = build_operator(
-        pass,
-        key,
-        &Links::default(),
-        None,
-        pass.session.get_nodes().len(),
-    );
-    let reply = pass.gather_from_all(operator).await;
+    let nodes = pass.manifest.list_live_nodes();
+    select_from_nodes(pass, key, nodes.into_iter()).await
+}
+
+/// The tuples of `key` in the ranges of the manifest, if only `nodes` have any.
+pub(super) async fn select_from_nodes(
+    pass: &mut Pass<'_>,
+    key: SelectionKey,
+    nodes: impl Iterator<Item = NodeIndex>,
+) -> Selections {
+    let node_count = pass.session.get_nodes().len();
+    let operator = build_operator(pass, key, &Links::default(), None, node_count);
+    let reply = pass.gather(operator, nodes.map(|node| (node, ()))).await;
     Selections::new(key, reply, &pass.manifest)
 }
 
 /// Adds the events that groups may need, links the tuples without the key, and reduces them by a semi-join.
-async fn prepare_join(
+pub(super) async fn prepare_join(
     pass: &mut Pass<'_>,
     pattern: &Pattern,
     mut selections: Selections,
@@ -242,7 +278,11 @@ pub(super) fn build_operator(
     )
 }
 
-async fn reduce_by_semi_join(pass: &mut Pass<'_>, pattern: &Pattern, selections: &mut Selections) {
+pub(super) async fn reduce_by_semi_join(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    selections: &mut Selections,
+) {
     let (source_steps, source_count) =
         choose_source_steps(&pattern.root, &selections.count_steps(pattern));
     if source_count == 0 {

@@ -1,9 +1,11 @@
 //! A pattern query: its join, and the pages of its winners.
 
 use super::aggregates::emit_rows;
+use super::estimates::add_estimate;
 use super::first_errors::group_by_timelines;
+use super::newest_range::join_counted;
 use super::resumption::skip_preceding_matches;
-use super::selections::{Selections, select_again, select_within_budget};
+use super::selections::{Selections, count_tuples, select_again};
 use super::timelines::{build_matcher, emit_winners};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
@@ -20,7 +22,7 @@ use insitu_join::JoinResult;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_query::Micros;
-use insitu_query::pattern::StepMask;
+use insitu_query::pattern::{Pattern, StepMask};
 use tokio::time::Instant;
 
 /// The winners that all owners together return from one join. An export joins again for each such page.
@@ -31,6 +33,7 @@ const WINNERS_PER_JOIN: u64 = 200_000;
 pub(super) struct JoinPage {
     pub result: JoinResult,
     pub min_match_time: Option<Micros>,
+    pub has_failed_partition: bool,
 }
 
 /// The first page of a pattern's matches, and what further pages and the fetch need.
@@ -64,13 +67,8 @@ impl JoinPage {
 /// Also sets the counts of the summary. `None` if the query has no pattern.
 pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
     let pattern = pass.session.leaf.statement.get_pattern()?;
-    let mut selections = select_within_budget(pass, pattern).await;
-    let mut page = join_tuples(pass, &mut selections, Micros::MAX).await;
-    // A node that has left the manifest takes its pairs with it.
-    while !(selections.links.sources.iter()).all(|&node| pass.manifest.is_counted(node)) {
-        selections = select_again(pass, pattern, selections.key.since).await;
-        page = join_tuples(pass, &mut selections, Micros::MAX).await;
-    }
+    let counted = count_tuples(pass).await;
+    let (selections, page) = join_counted(pass, pattern, counted).await;
     // The count and each match's certainty stand for the manifest at this point, whatever the fetch loses.
     let matcher = build_matcher(pass, selections.key.since, None);
     pass.manifest.freeze_count();
@@ -79,11 +77,34 @@ pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
     pass.summary.step_counts = selections.count_steps(pattern);
     pass.summary.count = page.result.get_count(!matcher.has_gaps);
     pass.summary.first_seen = page.result.first_match_time;
+    add_estimate(pass);
     Some(Joined {
         selections,
         page,
         matcher,
     })
+}
+
+/// The first page of the matches of `selections`, which are selected again if their links have changed meanwhile.
+pub(super) async fn join_selections(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    mut selections: Selections,
+) -> (Selections, JoinPage) {
+    loop {
+        let page = join_tuples(pass, &mut selections, Micros::MAX).await;
+        // A node that has left the manifest takes its pairs with it.
+        if (selections.links.sources.iter()).all(|&node| pass.manifest.is_counted(node)) {
+            return (selections, page);
+        }
+        selections = select_again(pass, pattern, selections.key.since).await;
+    }
+}
+
+/// The number of matches of `selections`, or `None` if a partition has failed.
+pub(super) async fn count_matches(pass: &mut Pass<'_>, selections: &mut Selections) -> Option<u64> {
+    let page = join_tuples(pass, selections, Micros::MIN).await;
+    (!page.has_failed_partition).then(|| page.result.match_counts.iter().sum())
 }
 
 pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&AggregateSpec>) {
@@ -177,6 +198,7 @@ async fn join_tuples(
                 page.add_partition(result, bounds.limit);
             }
             Err(reason) => {
+                page.has_failed_partition = true;
                 pass.manifest
                     .add_gaps(selections.by_node.keys().copied(), reason, Round::Join);
                 pass.truncate_for(reason);

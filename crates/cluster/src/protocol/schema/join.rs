@@ -5,6 +5,7 @@ use insitu_join::links::{Link, LinkReply, LinkRequest, Member};
 use insitu_join::{
     ClockOffset, Clocks, JoinResult, Match, OffsetPeriod, TraceEvent, Verdict, Winner,
 };
+use insitu_model::sample::TraceSample;
 use insitu_query::ids::Id;
 
 tag_struct!(TraceEvent {
@@ -26,6 +27,7 @@ tag_struct!(Clocks {
     1: skew,
     2: offsets
 });
+tag_struct!(TraceSample { 1: bits });
 tag_struct!(Winner {
     1: match_time,
     2: fingerprint,

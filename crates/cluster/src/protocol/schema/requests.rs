@@ -55,7 +55,9 @@ tag_struct!(PlanOverrides {
     1: owner_count,
     2: semi_join,
     3: flat_fan_out,
-    4: direct_shuffle
+    4: direct_shuffle,
+    5: broad_tuple_count,
+    6: sample_bits
 });
 tag_enum!(SemiJoin {
     1: Off,

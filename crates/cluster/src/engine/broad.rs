@@ -1,0 +1,290 @@
+//! Plans the early revisions of a pattern that is broad or has a long window. No I/O. `journal/broad-patterns.md` has
+//! the measurements behind the thresholds.
+//!
+//! The first revision covers only the newest range, the second adds an estimate from a sample, and then the whole
+//! window is joined.
+
+use super::cut::{CutRule, PendingNodes};
+use insitu_model::record::Estimate;
+use insitu_model::request::PlanOverrides;
+use insitu_model::sample::TraceSample;
+use insitu_query::Micros;
+use insitu_query::time::{HOUR, SECOND, Window};
+use std::time::Duration;
+
+/// A node scans about two full-size hours as one slice, so only a longer window has previews on a healthy fleet.
+const LONG_WINDOW_LENGTH: Micros = 3 * HOUR;
+/// A join of more tuples takes several times as long as a revision for the newest range.
+const BROAD_TUPLE_COUNT: u64 = 1_000_000;
+/// The following are multiples of that count. A smaller source step reduces the others by a semi-join.
+const MIN_SOURCE_FACTOR: f64 = 0.25;
+/// One node takes as long to filter its tuples as the join of a broad pattern takes.
+const MAX_NODE_FACTOR: f64 = 10.0;
+/// The tuples of the newest range come with their counts.
+const NEWEST_FACTOR: f64 = 1.0 / 16.0;
+/// Below this, the exact count takes little longer than an estimate.
+const MIN_ESTIMATED_FACTOR: f64 = 8.0;
+const MAX_SAMPLE_FACTOR: f64 = 2.0;
+/// A shorter range would cut most timelines, and would be within the clock skew.
+const MIN_NEWEST_LENGTH: Micros = SECOND;
+/// A range without enough matches grows by this, and one with this many times the intended tuples shrinks.
+const RANGE_FACTOR: f64 = 8.0;
+const MAX_RANGE_ATTEMPTS: u32 = 5;
+/// A join of unfinished ranges is repeated, so it waits for the scans until the query is this many times as old.
+const SCAN_WAIT_FACTOR: u32 = 4;
+
+/// What the passes of a pattern query have shown so far.
+#[derive(Clone, Copy, Default)]
+pub(super) struct EarlyRevisions {
+    pub next_step: EarlyStep,
+    /// The start of the newest range, once a revision has covered it.
+    pub frontier: Option<Micros>,
+    pub estimate: Option<Estimate>,
+    /// The counted nodes that gave no sample.
+    pub unsampled_node_count: usize,
+}
+
+/// What the next pass covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum EarlyStep {
+    /// The newest range, if the pattern turns out to be broad.
+    #[default]
+    NewestRange,
+    /// The same range again, with an estimate.
+    Estimate,
+    WholeWindow,
+}
+
+/// What the first round has shown of one node that has tuples.
+pub(super) struct NodeVolume {
+    pub tuple_count: u64,
+    /// Contains its logs in the window. `None` if it has few tuples.
+    pub extent: Option<Window>,
+    /// It has counted only the tuples from this time on.
+    pub frontier: Option<Micros>,
+}
+
+/// The size of a pattern's join, if each node's tuples are spread evenly over its logs.
+pub(super) struct Volume {
+    broad_count: f64,
+    /// Expected in the whole window.
+    tuple_count: f64,
+    source_count: f64,
+    max_node_count: f64,
+    tuples_per_micro: f64,
+    /// Contains the logs of the nodes with many tuples.
+    extent: Option<Window>,
+    /// The median of the nodes that are still scanning.
+    frontier: Option<Micros>,
+}
+
+/// Searches for a range at the end of the window that has few tuples, and enough matches.
+pub(super) struct RangeSearch {
+    /// No range starts before this.
+    min_frontier: Micros,
+    end: Micros,
+    length: f64,
+    /// The longest length that had too few matches.
+    short_length: f64,
+    intended_count: f64,
+    /// A range with more tuples saves too little.
+    max_count: f64,
+    attempt_count: u32,
+}
+
+/// `now` is when the query has started.
+pub(super) fn is_long_window(window: Window, now: Micros) -> bool {
+    window.until.min(now).saturating_sub(window.since) > LONG_WINDOW_LENGTH
+}
+
+/// The age of the query at which the pass after a revision of the newest range starts, and its rule. That revision
+/// has ended at `last_revision`, and the query is `elapsed` old.
+pub(super) fn plan_pass_after_newest_range(
+    next_step: EarlyStep,
+    pending: PendingNodes,
+    last_revision: Duration,
+    elapsed: Duration,
+) -> (Option<Duration>, CutRule) {
+    let rule = CutRule::Responsive { query_age: elapsed };
+    match next_step {
+        EarlyStep::Estimate => (Some(last_revision), CutRule::Prompt),
+        _ if pending.has_working_fast_node => (Some(last_revision * SCAN_WAIT_FACTOR), rule),
+        _ => (Some(last_revision), rule),
+    }
+}
+
+impl Volume {
+    /// Each match has one of `source_count` of the tuples of `nodes`. `window` has ended.
+    pub fn new(
+        overrides: &PlanOverrides,
+        window: Window,
+        nodes: &[NodeVolume],
+        source_count: u64,
+    ) -> Volume {
+        let mut volume = Volume {
+            broad_count: overrides.broad_tuple_count.unwrap_or(BROAD_TUPLE_COUNT) as f64,
+            tuple_count: 0.0,
+            source_count: 0.0,
+            max_node_count: 0.0,
+            tuples_per_micro: 0.0,
+            extent: None,
+            frontier: None,
+        };
+        let has_extents = nodes.iter().any(|node| node.extent.is_some());
+        for node in nodes {
+            let mut count = node.tuple_count as f64;
+            let extent = (node.extent.map(|extent| extent.intersect(window)))
+                .or((!has_extents).then_some(window));
+            if let Some(extent) = extent.filter(|extent| extent.since < extent.until) {
+                let since = extent.since.max(node.frontier.unwrap_or(Micros::MIN));
+                let rate = count / (extent.until as f64 - since as f64).max(1.0);
+                count = rate * (extent.until as f64 - extent.since as f64);
+                volume.tuples_per_micro += rate;
+                volume.extent = Some(volume.extent.map_or(extent, |all| all.unite(extent)));
+            }
+            volume.tuple_count += count;
+            volume.max_node_count = volume.max_node_count.max(count);
+        }
+        let counted: u64 = nodes.iter().map(|node| node.tuple_count).sum();
+        volume.source_count = source_count as f64 * volume.tuple_count / counted.max(1) as f64;
+        let mut frontiers = Vec::from_iter(nodes.iter().filter_map(|node| node.frontier));
+        frontiers.sort_unstable();
+        volume.frontier = frontiers.get(frontiers.len() / 2).copied();
+        volume
+    }
+
+    pub fn is_broad(&self) -> bool {
+        (self.tuple_count > self.broad_count
+            && self.source_count > MIN_SOURCE_FACTOR * self.broad_count)
+            || self.max_node_count > MAX_NODE_FACTOR * self.broad_count
+    }
+
+    pub fn is_worth_estimating(&self) -> bool {
+        self.tuple_count > MIN_ESTIMATED_FACTOR * self.broad_count
+            && self.source_count > self.broad_count
+    }
+
+    /// The sample, and the number of tuples that it is expected to have.
+    pub fn plan_sample(&self, overrides: &PlanOverrides) -> (TraceSample, u64) {
+        let excess = self.tuple_count / (MAX_SAMPLE_FACTOR * self.broad_count);
+        let usual_bits = (excess.log2().ceil() as u8).max(TraceSample::STORED.bits);
+        let bits = (overrides.sample_bits.unwrap_or(usual_bits)).min(TraceSample::MAX_BITS);
+        (TraceSample { bits }, self.tuple_count as u64 >> bits)
+    }
+
+    /// `None` if the pass should cover all that the nodes have counted. `is_long` is from [`is_long_window`].
+    pub fn start_range_search(&self, is_long: bool) -> Option<RangeSearch> {
+        let extent = self.extent?;
+        let intended_count = NEWEST_FACTOR * self.broad_count;
+        let search = RangeSearch {
+            min_frontier: self.frontier.unwrap_or(Micros::MIN).max(extent.since + 1),
+            end: extent.until,
+            length: (intended_count / self.tuples_per_micro).max(MIN_NEWEST_LENGTH as f64),
+            short_length: 0.0,
+            intended_count,
+            max_count: self.tuple_count / RANGE_FACTOR,
+            attempt_count: 1,
+        };
+        let saves_time = match self.frontier {
+            Some(_) => is_long || self.is_broad(),
+            None => self.is_broad() && search.get_frontier() > search.min_frontier,
+        };
+        saves_time.then_some(search)
+    }
+}
+
+impl RangeSearch {
+    /// The start of the range to try.
+    pub fn get_frontier(&self) -> Micros {
+        (self.end.saturating_sub(self.length as Micros)).max(self.min_frontier)
+    }
+
+    /// Returns whether the range, which has `tuple_count` tuples, was replaced by a shorter one.
+    pub fn shrink_range(&mut self, tuple_count: u64) -> bool {
+        let length = self.end as f64 - self.get_frontier() as f64;
+        let excess = tuple_count as f64 / self.intended_count;
+        let is_too_long = excess > RANGE_FACTOR && length > MIN_NEWEST_LENGTH as f64;
+        is_too_long && self.try_length(self.short_length + (length - self.short_length) / excess)
+    }
+
+    /// Returns whether the range, whose `tuple_count` tuples have too few matches, was replaced by a longer one.
+    pub fn grow_range(&mut self, tuple_count: u64) -> bool {
+        let next_count = tuple_count as f64 * RANGE_FACTOR;
+        self.short_length = self.length;
+        self.intended_count = self.intended_count.max(next_count);
+        // After a burst has ended, the logs may have no tuple for long.
+        let factor = match tuple_count {
+            0 => RANGE_FACTOR * RANGE_FACTOR,
+            _ => RANGE_FACTOR,
+        };
+        self.get_frontier() > self.min_frontier
+            && next_count <= self.max_count
+            && self.try_length(self.length * factor)
+    }
+
+    fn try_length(&mut self, length: f64) -> bool {
+        let has_attempt = self.attempt_count < MAX_RANGE_ATTEMPTS;
+        if has_attempt {
+            self.attempt_count += 1;
+            self.length = length.max(MIN_NEWEST_LENGTH as f64);
+        }
+        has_attempt
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_query::time::DAY;
+
+    /// 100 equal nodes whose logs fill a window of `length`, of which they have counted the last `counted_length`.
+    fn measure_volume(counts: (u64, u64), length: Micros, counted_length: Micros) -> Volume {
+        let window = Window {
+            since: 0,
+            until: length,
+        };
+        let build_node = |_| NodeVolume {
+            tuple_count: counts.0 / 100,
+            extent: Some(window),
+            frontier: (counted_length < length).then_some(length - counted_length),
+        };
+        let nodes = Vec::from_iter((0..100).map(build_node));
+        Volume::new(&PlanOverrides::default(), window, &nodes, counts.1)
+    }
+
+    #[test]
+    fn narrow_pattern_and_semi_join_have_no_early_range() {
+        for counts in [(130_000, 20_000), (90_000_000, 20_000)] {
+            let volume = measure_volume(counts, HOUR, HOUR);
+            assert!(volume.start_range_search(false).is_none() && !volume.is_worth_estimating());
+        }
+    }
+
+    #[test]
+    fn long_window_is_extrapolated_from_its_newest_slice() {
+        let flagship = measure_volume((60_000, 10_000), DAY, HOUR / 2);
+        let search = flagship.start_range_search(true).unwrap();
+        assert_eq!(search.get_frontier(), DAY - HOUR / 2);
+        assert!(!flagship.is_worth_estimating());
+        let everything = measure_volume((300_000_000, 300_000_000), DAY, HOUR / 2);
+        let search = everything.start_range_search(true).unwrap();
+        assert_eq!(search.get_frontier(), DAY - SECOND);
+        let (sample, tuple_count) = everything.plan_sample(&PlanOverrides::default());
+        assert_eq!((sample.bits, tuple_count), (13, 14_400_000_000 >> 13));
+    }
+
+    #[test]
+    fn range_finds_a_burst_that_has_ended() {
+        let volume = measure_volume((90_000_000, 90_000_000), HOUR, HOUR);
+        // All tuples lie in the first half of the hour.
+        let count_tuples = |frontier: Micros| (HOUR / 2 - frontier).max(0) as u64 / 20;
+        let mut search = volume.start_range_search(false).unwrap();
+        let count = loop {
+            let count = count_tuples(search.get_frontier());
+            if !search.shrink_range(count) && (count > 0 || !search.grow_range(count)) {
+                break count;
+            }
+        };
+        assert!((1..45_000_000).contains(&count), "{count}");
+    }
+}

@@ -1,0 +1,104 @@
+//! Estimates a pattern's count in the whole window from a sample of the traces.
+
+use super::links::{Links, has_linked_tuples, link_tuples};
+use super::selections::{Selections, build_operator, reduce_by_semi_join};
+use super::traces::count_matches;
+use crate::engine::broad::Volume;
+use crate::engine::cut::CutRule;
+use crate::engine::pass::Pass;
+use crate::engine::planner::MAX_COORDINATOR_TUPLES;
+use crate::leaf::SelectionKey;
+use crate::liveness::timeouts::SAMPLE_TIMEOUT;
+use insitu_join::choose_source_steps;
+use insitu_model::record::Estimate;
+use insitu_query::pattern::Pattern;
+
+/// Records the estimate for this pass and the later ones. `counted` has the tuples of the first round, and `volume` is
+/// theirs. The manifest of `pass` stays as it is, so a node that gives no sample keeps its range.
+pub(super) async fn estimate_count(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    counted: &Selections,
+    volume: &Volume,
+) {
+    let context = pass.context;
+    let rule = match pass.rule {
+        CutRule::Complete => CutRule::Complete,
+        _ => CutRule::Responsive {
+            query_age: 2 * SAMPLE_TIMEOUT,
+        },
+    };
+    let is_scanning = pass.manifest.has_unfinished_node();
+    let live_count = pass.manifest.list_live_nodes().len();
+    let mut sample_pass = Pass::new(context, pass.calls, rule);
+    sample_pass.manifest = pass.manifest.extend_to_whole_window();
+    sample_pass.has_first_round = true;
+    sample_pass.round_timeout = (rule != CutRule::Complete).then_some(SAMPLE_TIMEOUT);
+    let estimate = count_sample(&mut sample_pass, pattern, counted, volume, is_scanning).await;
+    let mut early_revisions = context.early_revisions.lock();
+    early_revisions.estimate = estimate;
+    early_revisions.unsampled_node_count =
+        live_count - sample_pass.manifest.list_live_nodes().len();
+}
+
+/// `is_scanning` says that `counted` lacks some node's older tuples.
+async fn count_sample(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    counted: &Selections,
+    volume: &Volume,
+    is_scanning: bool,
+) -> Option<Estimate> {
+    // A tuple without the key is in the sample if its trace is, so all such tuples are linked first.
+    let links = match has_linked_tuples(pass, counted) {
+        true if is_scanning => return None,
+        true => link_all_tuples(pass, pattern, counted.clone()).await?,
+        false => Links::default(),
+    };
+    let (sample, expected_count) = volume.plan_sample(&pass.request.options.plan);
+    let key = SelectionKey {
+        sample: Some(sample),
+        ..counted.key
+    };
+    let mut operator = build_operator(pass, key, &links, None, counted.by_node.len());
+    if expected_count > MAX_COORDINATOR_TUPLES {
+        operator.max_inline_tuples = 0;
+    }
+    let mut nodes = pass.manifest.list_live_nodes();
+    nodes.retain(|node| is_scanning || counted.by_node.contains_key(node));
+    let arguments = nodes.into_iter().map(|node| (node, ()));
+    let reply = pass.gather(operator, arguments).await;
+    let mut selections = Selections::new(key, reply, &pass.manifest);
+    selections.links = links;
+    reduce_by_semi_join(pass, pattern, &mut selections).await;
+    sample.estimate_count(count_matches(pass, &mut selections).await?)
+}
+
+/// `None` if a node has too many IDs to link.
+async fn link_all_tuples(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    mut selections: Selections,
+) -> Option<Links> {
+    selections.retain_counted(&pass.manifest);
+    let (source_steps, source_count) =
+        choose_source_steps(&pattern.root, &selections.count_steps(pattern));
+    link_tuples(pass, &mut selections, source_steps, source_count).await;
+    Some(selections.links).filter(|links| links.excess_factor.is_none())
+}
+
+/// Adds the estimate to the summary of `pass`, if it says more than the count does.
+pub(super) fn add_estimate(pass: &mut Pass<'_>) {
+    let early_revisions = *pass.context.early_revisions.lock();
+    let total = pass.summary.count.total;
+    let estimate = early_revisions.estimate.filter(|estimate| {
+        !pass.manifest.is_count_covered()
+            && (total < estimate.low || !pass.manifest.is_whole_window_searched())
+    });
+    pass.summary.count.estimate = estimate;
+    if let (Some(_), count @ 1..) = (estimate, early_revisions.unsampled_node_count) {
+        let notice =
+            format!("the estimate lacks the logs of {count} nodes that sent no sample in time");
+        pass.summary.notices.push(notice);
+    }
+}
