@@ -29,7 +29,7 @@ const MAX_SAMPLE_FACTOR: f64 = 2.0;
 const MIN_NEWEST_LENGTH: Micros = SECOND;
 /// A range without enough matches grows by this, and one with this many times the intended tuples shrinks.
 const RANGE_FACTOR: f64 = 8.0;
-const MAX_RANGE_ATTEMPTS: u32 = 5;
+const MAX_RANGE_ATTEMPTS: u32 = 7;
 /// A join of unfinished ranges is repeated, so it waits for the scans until the query is this many times as old.
 const SCAN_WAIT_FACTOR: u32 = 4;
 
@@ -86,6 +86,8 @@ pub(super) struct RangeSearch {
     length: f64,
     /// The longest length that had too few matches.
     short_length: f64,
+    /// The shortest length that had too many tuples.
+    long_length: f64,
     intended_count: f64,
     /// A range with more tuples saves too little.
     max_count: f64,
@@ -181,6 +183,10 @@ impl Volume {
             end: extent.until,
             length: (intended_count / self.tuples_per_micro).max(MIN_NEWEST_LENGTH as f64),
             short_length: 0.0,
+            long_length: match self.frontier {
+                Some(_) => f64::INFINITY,
+                None => extent.until as f64 - extent.since as f64,
+            },
             intended_count,
             max_count: self.tuple_count / RANGE_FACTOR,
             attempt_count: 1,
@@ -203,8 +209,18 @@ impl RangeSearch {
     pub fn shrink_range(&mut self, tuple_count: u64) -> bool {
         let length = self.end as f64 - self.get_frontier() as f64;
         let excess = tuple_count as f64 / self.intended_count;
-        let is_too_long = excess > RANGE_FACTOR && length > MIN_NEWEST_LENGTH as f64;
-        is_too_long && self.try_length(self.short_length + (length - self.short_length) / excess)
+        let next_length = match self.short_length > 0.0 {
+            true => self.short_length.midpoint(length),
+            false => length / excess,
+        };
+        // Once a shorter range has had too few matches, a further round is worth it only for a much larger join.
+        let is_too_long = excess > RANGE_FACTOR
+            && length > MIN_NEWEST_LENGTH as f64
+            && (self.short_length == 0.0 || tuple_count as f64 > self.max_count);
+        if is_too_long {
+            self.long_length = length;
+        }
+        is_too_long && self.try_length(next_length)
     }
 
     /// Returns whether the range, whose `tuple_count` tuples have too few matches, was replaced by a longer one.
@@ -219,7 +235,7 @@ impl RangeSearch {
         };
         self.get_frontier() > self.min_frontier
             && next_count <= self.max_count
-            && self.try_length(self.length * factor)
+            && self.try_length((self.length * factor).min(self.length.midpoint(self.long_length)))
     }
 
     fn try_length(&mut self, length: f64) -> bool {
@@ -285,6 +301,6 @@ mod tests {
                 break count;
             }
         };
-        assert!((1..45_000_000).contains(&count), "{count}");
+        assert!((1..11_000_000).contains(&count), "{count}");
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const NODE_COUNT: usize = 6;
-const BROAD_TUPLE_COUNT: u64 = 1_600;
+const BROAD_TUPLE_COUNT: u64 = 1_000;
 const PATTERNS: [&str; 4] = [
     "{ok}",
     "{ok} then {retry}",
@@ -202,6 +202,8 @@ fn interrupted_join_ends_with_the_newest_range_and_the_estimate() {
             summary_count += usize::from(matches!(record, Record::Summary(_)));
         }
         (0..NODE_COUNT).for_each(|node| fleet.slow_down_scans(node, Duration::from_secs(20)));
+        sleep(Duration::from_secs(1)).await;
+        (0..NODE_COUNT).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(2)));
         let last = read_answer(response).await.unwrap();
         check_answer(&fleet, &request, &last);
         assert_eq!(
