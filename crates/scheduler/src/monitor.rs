@@ -1,6 +1,7 @@
 //! A thread at normal priority that does for runners what they cannot do while they are blocked, wait for a core, or
 //! are in a loop that reports nothing.
 
+use crate::os_thread::ThreadState;
 use crate::queue::{Queue, Status};
 use crate::runner::{Runner, SLICE_DURATION};
 use crate::scheduler::Queues;
@@ -56,23 +57,29 @@ fn sample_runners(queue: &Mutex<Queue>, runners: &[(Arc<Runner>, Status)]) {
     for (runner, status) in runners {
         // The queue always advances, since a blocked runner loses its slot.
         let is_queued = *status == Status::Queued;
-        let is_blocked = !is_queued && !runner.worker.check_progress();
-        if !is_blocked && !runner.is_waiting() {
+        let state = match is_queued {
+            true => ThreadState::Running,
+            false => runner.worker.sample_state(),
+        };
+        if state == ThreadState::WaitingForDisk {
+            runner.work.add_disk_wait(SAMPLE_INTERVAL);
+        }
+        if state == ThreadState::Running && !runner.is_waiting() {
             runner.work.progress.fetch_add(1, Relaxed);
         }
         if !is_queued {
-            samples.push((runner, runner.worker.take_cpu_time(), is_blocked));
+            samples.push((runner, runner.worker.take_cpu_time(), state));
         }
     }
     if let Some(mut queue) = queue.try_lock_for(LOCK_TIMEOUT) {
-        for (runner, cpu_time, is_blocked) in samples {
-            update_runner(&mut queue, runner, cpu_time, is_blocked);
+        for (runner, cpu_time, state) in samples {
+            update_runner(&mut queue, runner, cpu_time, state);
         }
     }
 }
 
 /// `cpu_time` is what `runner` has used and not charged itself.
-fn update_runner(queue: &mut Queue, runner: &Arc<Runner>, cpu_time: Duration, is_blocked: bool) {
+fn update_runner(queue: &mut Queue, runner: &Arc<Runner>, cpu_time: Duration, state: ThreadState) {
     queue.charge_work(&runner.work, cpu_time);
     let Some(entry) = queue.find_entry(runner) else {
         return;
@@ -83,7 +90,8 @@ fn update_runner(queue: &mut Queue, runner: &Arc<Runner>, cpu_time: Duration, is
     entry.slice_cpu_time += cpu_time;
     match entry.status {
         Status::Queued => {}
-        _ if is_blocked => queue.set_status(runner, Status::Blocked),
+        _ if state == ThreadState::WaitingForDisk => queue.add_disk_wait(runner, SAMPLE_INTERVAL),
+        _ if state == ThreadState::Blocked => queue.set_status(runner, Status::Blocked),
         Status::Slotted if entry.slice_cpu_time > 2 * SLICE_DURATION => {
             queue.preempt_runner(runner)
         }

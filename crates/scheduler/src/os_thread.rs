@@ -10,6 +10,16 @@ const THREAD_CLOCK_FLAGS: i32 = 4 | 2;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct OsThread(Pid);
 
+/// What a thread has done since its last sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ThreadState {
+    /// It has run, or waits for a core.
+    Running,
+    /// It has been in an uninterruptible sleep.
+    WaitingForDisk,
+    Blocked,
+}
+
 impl OsThread {
     pub fn get_current() -> OsThread {
         OsThread(rustix::thread::gettid())
@@ -21,12 +31,17 @@ impl OsThread {
         clock_gettime(clock).map_or(Duration::ZERO, Duration::from)
     }
 
-    /// Whether the thread is running or waits for a core.
-    pub fn is_runnable(self) -> bool {
+    fn read_state(self) -> ThreadState {
         let path = format!("/proc/self/task/{}/stat", self.0.as_raw_pid());
         let stat = std::fs::read_to_string(path).unwrap_or_default();
-        stat.rsplit_once(") ")
-            .is_some_and(|(_, fields)| fields.starts_with('R'))
+        match stat
+            .rsplit_once(") ")
+            .and_then(|(_, fields)| fields.chars().next())
+        {
+            Some('R') => ThreadState::Running,
+            Some('D') => ThreadState::WaitingForDisk,
+            _ => ThreadState::Blocked,
+        }
     }
 
     pub fn read_nice(self) -> i32 {
@@ -57,8 +72,15 @@ impl ThreadWatch {
 
     /// Whether the thread has run since the last call, or waits for a core.
     pub fn check_progress(&mut self) -> bool {
+        self.sample_state() == ThreadState::Running
+    }
+
+    pub(crate) fn sample_state(&mut self) -> ThreadState {
         let cpu_time = self.thread.read_cpu_time();
-        std::mem::replace(&mut self.cpu_time, cpu_time) < cpu_time || self.thread.is_runnable()
+        match std::mem::replace(&mut self.cpu_time, cpu_time) < cpu_time {
+            true => ThreadState::Running,
+            false => self.thread.read_state(),
+        }
     }
 
     /// Whether the thread has a higher nice value than the calling thread.

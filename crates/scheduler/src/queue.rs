@@ -7,12 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+/// A read that takes longer may hang, and no longer holds up its user's other runners.
+const MAX_COUNTED_DISK_WAIT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Status {
     /// Runs without a slot until its slice expires.
     Starting,
-    /// Waits for the disk or for another thread.
+    /// Waits for another thread, or in a way that the monitor cannot tell from that.
     Blocked,
+    /// With the time that it has waited in this slice.
+    WaitingForDisk(Duration),
     Queued,
     Slotted,
     /// Has lost its slot in a slice that took too long, and still runs.
@@ -85,6 +90,15 @@ impl Queue {
         self.grant_slots();
     }
 
+    /// Passes on the slot of `runner`, which has waited for the disk for another `duration`.
+    pub fn add_disk_wait(&mut self, runner: &Arc<Runner>, duration: Duration) {
+        let earlier_duration = match self.find_entry(runner).map(|entry| entry.status) {
+            Some(Status::WaitingForDisk(duration)) => duration,
+            _ => Duration::ZERO,
+        };
+        self.set_status(runner, Status::WaitingForDisk(earlier_duration + duration));
+    }
+
     /// Demotes `work` if `cpu_time` exhausts a budget of the normal priority.
     pub fn charge_work(&mut self, work: &Work, cpu_time: Duration) {
         self.budget.charge_work(work, cpu_time, Instant::now());
@@ -100,8 +114,10 @@ impl Queue {
 
     /// The slots that no runner holds or may soon queue for.
     pub fn count_idle_slots(&self) -> usize {
-        let active_count = self.entries.len() - self.count_entries(Status::Blocked);
-        self.slot_count.saturating_sub(active_count)
+        let is_active =
+            |entry: &&Entry| !matches!(entry.status, Status::Blocked | Status::WaitingForDisk(_));
+        self.slot_count
+            .saturating_sub(self.entries.iter().filter(is_active).count())
     }
 
     /// Takes the slot of `runner` if a lighter user is queued. At most twice `slot_count` threads then run.
@@ -123,11 +139,23 @@ impl Queue {
         }
     }
 
+    /// Whether the user of `work` has as many slow reads as there are slots. More would fill the disk's queue, in
+    /// which users are not served fairly.
+    fn has_max_disk_waits(&self, work: &Work) -> bool {
+        let is_counted = |entry: &&Entry| {
+            matches!(entry.status, Status::WaitingForDisk(duration) if duration < MAX_COUNTED_DISK_WAIT)
+                && entry.runner.work.user == work.user
+        };
+        self.entries.iter().filter(is_counted).count() >= self.slot_count
+    }
+
     /// The index and the rank of the queued entry that gets the next slot.
     fn find_first_queued(&self) -> Option<(usize, (u64, Duration))> {
         let entries = self.entries.iter().enumerate();
         entries
-            .filter(|(_, entry)| entry.status == Status::Queued)
+            .filter(|(_, entry)| {
+                entry.status == Status::Queued && !self.has_max_disk_waits(&entry.runner.work)
+            })
             .map(|(index, entry)| (index, self.get_rank(&entry.runner.work)))
             .min_by_key(|(_, rank)| *rank)
     }
@@ -139,5 +167,37 @@ impl Queue {
             self.entries[index].status = Status::Slotted;
             self.entries[index].runner.slot_granted.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::threads::Threads;
+
+    #[test]
+    fn slow_read_holds_up_only_its_own_user_and_not_for_long() {
+        let threads = Arc::new(Threads::new(0).unwrap());
+        let mut queue = Queue::new(Priority::Normal, 1);
+        let [reader, same_user, other_user] = ["a", "a", "b"].map(|user| {
+            let worker = threads.take_worker(Priority::Normal).unwrap();
+            let runner = Runner::new(Arc::new(Work::for_user(user)), worker);
+            queue.add_runner(runner.clone(), Status::Starting);
+            runner
+        });
+        queue.add_disk_wait(&reader, MAX_COUNTED_DISK_WAIT / 2);
+        queue.set_status(&same_user, Status::Queued);
+        queue.set_status(&other_user, Status::Queued);
+        assert_eq!(
+            queue.find_entry(&other_user).unwrap().status,
+            Status::Slotted
+        );
+        queue.remove_runner(&other_user);
+        assert_eq!(queue.find_entry(&same_user).unwrap().status, Status::Queued);
+        queue.add_disk_wait(&reader, MAX_COUNTED_DISK_WAIT / 2);
+        assert_eq!(
+            queue.find_entry(&same_user).unwrap().status,
+            Status::Slotted
+        );
     }
 }

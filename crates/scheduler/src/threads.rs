@@ -1,6 +1,6 @@
 //! Two pools of threads, one for each priority. They start threads on demand, so a job never queues here.
 
-use crate::os_thread::{OsThread, ThreadWatch};
+use crate::os_thread::{OsThread, ThreadState, ThreadWatch};
 use crate::work::Priority;
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -39,10 +39,9 @@ pub(crate) struct Threads {
 }
 
 impl Worker {
-    /// See [`ThreadWatch::check_progress`].
-    pub fn check_progress(&self) -> bool {
+    pub fn sample_state(&self) -> ThreadState {
         let watch = self.watch.get();
-        watch.is_none_or(|watch| watch.lock().check_progress())
+        watch.map_or(ThreadState::Running, |watch| watch.lock().sample_state())
     }
 
     fn get_os_thread(&self) -> Option<OsThread> {

@@ -6,6 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+/// A work is slow after this much time in reads that each took over 10 ms.
+const SLOW_DISK_WAIT: Duration = Duration::from_millis(30);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// The process's own nice value.
@@ -27,7 +30,9 @@ pub struct Work {
     pub log_read_causes: Mutex<BTreeMap<String, u64>>,
     pub(crate) user: String,
     cpu_nanos: AtomicU64,
+    disk_wait_nanos: AtomicU64,
     is_demoted: AtomicBool,
+    is_slow: AtomicBool,
     /// The number of queries that wait for this work. It gets one more user's share for each of the first two.
     pub waiter_count: AtomicU64,
 }
@@ -51,6 +56,25 @@ impl Work {
     /// Gives the work the low priority for good. Its running threads follow at the end of their slices.
     pub fn demote(&self) {
         self.is_demoted.store(true, Relaxed);
+    }
+
+    /// Records that the work has to wait for a slow disk or for the index. Waiting for a core does not count.
+    pub fn mark_slow(&self) {
+        self.is_slow.store(true, Relaxed);
+    }
+
+    /// See [`Work::mark_slow`].
+    pub fn is_slow(&self) -> bool {
+        self.is_slow.load(Relaxed)
+    }
+
+    pub(crate) fn add_disk_wait(&self, duration: Duration) {
+        let earlier_nanos = self
+            .disk_wait_nanos
+            .fetch_add(duration.as_nanos() as u64, Relaxed);
+        if Duration::from_nanos(earlier_nanos) + duration >= SLOW_DISK_WAIT {
+            self.mark_slow();
+        }
     }
 
     pub fn get_priority(&self) -> Priority {

@@ -250,7 +250,6 @@ impl Callee<'_> {
             return None;
         }
         self.contact.renew();
-        session.agent.peers.add_slow_nodes(&call.slow_nodes);
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {
             return Some(

@@ -154,7 +154,7 @@ async fn start_session(
 ) -> Result<Attachment, Refusal> {
     let request = &verified.query.request;
     let limits = agent.config.limits.borrow().clone();
-    let is_stalled = |node| !agent.peers.is_eligible(node) || silent_nodes.contains(&node);
+    let is_stalled = |node| !agent.peers.is_responsive(node) || silent_nodes.contains(&node);
     // A resumed query was admitted by its first coordinator, and the user has a part of its result.
     let user_share = match is_administrative(&request.operation) || verified.query.resume.is_some()
     {

@@ -10,6 +10,7 @@ use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
 use crate::protocol::NodeIndex;
 use insitu_model::coverage::GapReason;
+use insitu_model::store::Work;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -47,6 +48,7 @@ struct Table {
 
 struct Entry {
     session: Weak<Session>,
+    work: Arc<Work>,
     user: String,
     coordinator: NodeIndex,
     attachment_count: usize,
@@ -192,6 +194,7 @@ impl Sessions {
         let is_crowded = table.entries.len() >= session_limit;
         let entry = Entry {
             session: Arc::downgrade(session),
+            work: session.leaf.work.clone(),
             user: session.user.clone(),
             coordinator: session.start.parameters.coordinator,
             attachment_count: 1,
@@ -290,8 +293,9 @@ impl Drop for Activity {
 
 impl Entry {
     fn is_active(&self) -> bool {
-        self.attachment_count > 0
-            && (self.activity_count > 0 || self.last_activity.elapsed() < ACTIVITY_TIMEOUT)
+        // A query that waits for this node's disk or index says nothing of the fleet's load.
+        let is_working = self.activity_count > 0 && !self.work.is_slow();
+        self.attachment_count > 0 && (is_working || self.last_activity.elapsed() < ACTIVITY_TIMEOUT)
     }
 
     fn attach(&mut self) -> Option<Attachment> {

@@ -8,7 +8,6 @@ use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::fanout::{Tree, Updates};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::SLOW_NODE_DURATION;
 use crate::operators::Operator;
 use crate::operators::probe::Probe;
 use crate::protocol::{Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update};
@@ -31,12 +30,10 @@ pub(super) struct Calls {
     /// By number.
     calls: BTreeMap<u32, OpenCall>,
     call_count: u32,
-    /// The finished passes.
-    pass_count: u32,
     /// The pending nodes of the last revision.
     pub late_nodes: Vec<NodeIndex>,
-    /// The next call carries these.
-    unannounced_slow_nodes: Vec<NodeIndex>,
+    /// Of the nodes that were reported as slow.
+    slow_count: usize,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
     nodes: Vec<NodeRequests>,
     /// Whether a later pass may follow.
@@ -45,8 +42,6 @@ pub(super) struct Calls {
     pub unreached_round_count: u32,
     /// The encoded request of the last round that has linked IDs on owners, and the link set that it has made.
     pub last_link_round: Option<(Bytes, u64)>,
-    /// The query gives the nodes with matches so much work that their times say nothing about their health.
-    pub is_heavy: bool,
     pub usage: QueryUsage,
 }
 
@@ -67,10 +62,9 @@ struct NodeRequests {
     outstanding: Vec<Request>,
     /// It has answered or advanced since [`Calls::clear_news`].
     has_news: bool,
-    /// This query has announced it as slow, and still shows its replies as promptly as a fast node's.
-    is_newly_slow: bool,
-    /// By [`Round`], the time that its first reply took.
-    response_times: [Option<Duration>; 3],
+    has_answered: bool,
+    /// See [`Update::slow`].
+    is_slow: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -109,15 +103,13 @@ impl Calls {
             tree: Tree::new_root(session.clone(), is_flat),
             calls: BTreeMap::new(),
             call_count: 0,
-            pass_count: 0,
             late_nodes: Vec::new(),
-            unannounced_slow_nodes: Vec::new(),
+            slow_count: 0,
             updates: SelectAll::new(),
             nodes: vec![NodeRequests::default(); session.get_nodes().len()],
             keeps_blocks,
             unreached_round_count: 0,
             last_link_round: None,
-            is_heavy: false,
             usage: QueryUsage::new(session.own_node),
         }
     }
@@ -155,7 +147,6 @@ impl Calls {
             targets,
             is_regional: false,
             delegation: None,
-            slow_nodes: std::mem::take(&mut self.unannounced_slow_nodes),
         };
         let updates = self.tree.call(call.clone(), &self.contact);
         self.updates
@@ -180,7 +171,6 @@ impl Calls {
             targets: vec![Target::new(self.session.own_node)],
             is_regional: false,
             delegation: None,
-            slow_nodes: Vec::new(),
         };
         self.tree.call_owner(candidates, call, &self.contact)
     }
@@ -233,7 +223,6 @@ impl Calls {
     /// Drops the replies that the pass did not use.
     pub fn finish_pass(&mut self, pending_nodes: Vec<NodeIndex>) {
         self.late_nodes = pending_nodes;
-        self.pass_count += 1;
         for open in self.calls.values_mut() {
             if !std::mem::take(&mut open.is_used) {
                 open.blocks.clear();
@@ -257,6 +246,11 @@ impl Calls {
                 self.tree.add_ineligible_node(node);
             }
         }
+        for &node in &update.slow {
+            let was_slow = std::mem::replace(&mut self.nodes[node as usize].is_slow, true);
+            self.slow_count += usize::from(!was_slow);
+            self.tree.add_ineligible_node(node);
+        }
         for &node in &update.advanced {
             let state = &mut self.nodes[node as usize];
             state.has_news = true;
@@ -264,14 +258,12 @@ impl Calls {
         }
         for node in update.list_finished_nodes() {
             let state = &mut self.nodes[node as usize];
-            let due = state.find_request(number)?.due;
+            state.find_request(number)?;
             state
                 .outstanding
                 .retain(|request| request.call_number != number);
             state.has_news |= !open.is_preview();
-            if open.is_reusable() {
-                state.response_times[open.round as usize].get_or_insert(due.elapsed());
-            }
+            state.has_answered |= open.is_reusable();
             open.outstanding_count -= 1;
         }
         // A node that has nothing to show in a preview is still working.
@@ -325,15 +317,15 @@ impl Calls {
             liveness: requests.iter().map(|request| request.liveness).max()?,
             duration: oldest.map_or(Duration::ZERO, |request| request.due.elapsed()),
             has_frontier: requests.iter().any(|request| request.has_frontier),
-            is_known_slow: self.is_known_slow(node),
+            is_slow: self.is_slow(node),
         })
     }
 
-    /// A quick count says little about a slow disk's fetch, so only a later pass takes it for a recovery.
-    pub fn is_known_slow(&self, node: NodeIndex) -> bool {
-        let state = &self.nodes[node as usize];
-        let has_recovered = self.pass_count > 0 && state.is_fast();
-        !has_recovered && !state.is_newly_slow && self.session.agent.peers.is_slow(node)
+    /// Whether `node` is one of few that were reported as slow.
+    pub fn is_slow(&self, node: NodeIndex) -> bool {
+        let node_count = self.nodes.len();
+        self.nodes[node as usize].is_slow
+            && self.slow_count <= node_count.div_ceil(NODES_PER_SLOW_NODE).min(node_count / 2)
     }
 
     /// Whether `node` owes a reply, and the query still waits for it.
@@ -353,7 +345,7 @@ impl Calls {
         let mut state = PendingNodes::default();
         for &node in &self.late_nodes {
             let is_pending = self.is_pending(node);
-            let is_slow = self.is_known_slow(node);
+            let is_slow = self.is_slow(node);
             let has_news = self.nodes[node as usize].has_news;
             state.has_pending_node |= is_pending;
             state.has_pending_slow_node |= is_pending && is_slow;
@@ -372,90 +364,26 @@ impl Calls {
         self.nodes[node as usize].has_news = false;
     }
 
-    /// Whether `node` has done better in this query than the agents remember. Only a fetch shows that of a slow disk.
-    fn has_recovered(&self, node: NodeIndex) -> bool {
-        let state = &self.nodes[node as usize];
-        let peers = &self.session.agent.peers;
-        let has_answered = state.loss.is_none() && state.response_times.iter().any(Option::is_some);
-        let has_fetched = state.response_times[Round::Fetch as usize].is_some();
-        (has_answered && peers.is_stalled(node))
-            || (has_fetched
-                && state.is_fast()
-                && node != self.session.own_node
-                && peers.is_slow(node))
-    }
-
-    /// Returns whether this query has found a slow node that this agent did not know of. The next call then names all
-    /// slow nodes, since the end of a query that waits for them comes too late for other coordinators.
-    pub fn record_slow_nodes(&mut self) -> bool {
-        let peers = &self.session.agent.peers;
-        let mut slow_nodes = self.build_end().slow;
-        // One that has answered may only have had a slow relay. A silent node costs a query only `SILENCE_TIMEOUT`.
-        slow_nodes.retain(|&node| self.is_pending(node) && !self.is_silent(node));
-        let mut has_new_node = false;
-        for &node in slow_nodes.iter().filter(|&&node| !peers.is_slow(node)) {
-            self.nodes[node as usize].is_newly_slow = true;
-            has_new_node = true;
-        }
-        if has_new_node {
-            peers.add_slow_nodes(&slow_nodes);
-            self.unannounced_slow_nodes = slow_nodes;
-        }
-        has_new_node
-    }
-
     fn build_end(&self) -> End {
         let mut end = End::default();
         for (node, state) in (0..).zip(&self.nodes) {
             let wait = self.get_wait(node, true);
-            let response_time: Duration = state.response_times.iter().flatten().sum();
-            let unanswered_time = state
-                .outstanding
-                .first()
-                .map(|request| request.due.elapsed());
             if state.loss == Some(GapReason::Stalled)
                 || wait.is_some_and(|wait| wait.liveness == Liveness::Stalled)
             {
                 end.stalled.push(node);
-            } else if response_time + unanswered_time.unwrap_or_default() > SLOW_NODE_DURATION
-                // The time was that of a search for a route.
-                && !self.tree.has_detour(node)
+            } else if state.loss.is_none()
+                && state.has_answered
+                && self.session.agent.peers.is_stalled(node)
             {
-                end.slow.push(node);
-            } else if self.has_recovered(node) {
                 end.recovered.push(node);
             }
-        }
-        let called_count = self
-            .nodes
-            .iter()
-            .filter(|state| state.response_times.iter().any(Option::is_some))
-            .count();
-        if self.is_heavy
-            || end.slow.len()
-                > called_count
-                    .div_ceil(NODES_PER_SLOW_NODE)
-                    .min(called_count / 2)
-        {
-            end.slow.clear();
         }
         end
     }
 }
 
 impl NodeRequests {
-    /// Whether the node has answered, and each round in its share of [`SLOW_NODE_DURATION`].
-    fn is_fast(&self) -> bool {
-        let max_time = SLOW_NODE_DURATION / self.response_times.len() as u32;
-        let slowest = self.response_times.iter().flatten().max();
-        self.loss.is_none()
-            && slowest.is_some_and(|&time| time <= max_time)
-            && self
-                .outstanding
-                .iter()
-                .all(|request| request.due.elapsed() <= max_time)
-    }
-
     fn find_request(&mut self, call_number: u32) -> Option<&mut Request> {
         self.outstanding
             .iter_mut()

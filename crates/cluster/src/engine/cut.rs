@@ -33,20 +33,22 @@ pub(super) struct NodeWait {
     pub duration: Duration,
     /// It has announced that its first round will take long.
     pub has_frontier: bool,
-    /// It was slow in a recent query.
-    pub is_known_slow: bool,
+    /// It is one of few that wait for a slow disk or for their index, or that are behind a slow link.
+    pub is_slow: bool,
 }
 
 /// The state of the round that waits.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct RoundWait {
     pub is_first: bool,
     pub is_half_answered: bool,
     /// A node that the last revision lacked has answered all its requests, and a cut would cost little coverage.
     pub is_delaying_late_node: bool,
+    /// Such a node is not slow, whatever a cut would cost.
+    pub is_delaying_fast_node: bool,
 }
 
-/// What has happened to the pending nodes of the last revision. A *fast* node is one that is not known to be slow.
+/// What has happened to the pending nodes of the last revision. A *fast* node is one that is not slow.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct PendingNodes {
     /// The query still waits for one.
@@ -90,8 +92,8 @@ impl PendingNodes {
     /// The rule of a pass that starts when its query is `elapsed` old. A fast node that was late must not wait for the
     /// later rounds of a slow one.
     pub fn choose_rule(self, elapsed: Duration, revision_count: u32) -> CutRule {
-        if elapsed < EARLY_REVISION_PERIOD
-            || (self.has_finished_fast_node && self.has_pending_slow_node)
+        if self.has_finished_fast_node
+            && (elapsed < EARLY_REVISION_PERIOD || self.has_pending_slow_node)
         {
             CutRule::Prompt
         } else if self.has_pending_node
@@ -108,7 +110,7 @@ impl CutRule {
     /// The share of the nodes that have answered never ends a wait by itself: the few nodes with matches have the most
     /// work. But a later round that most nodes have not answered would give a revision without content.
     pub fn is_awaited(self, node: NodeWait, round: RoundWait) -> bool {
-        let timeout = if node.is_known_slow {
+        let timeout = if node.is_slow {
             SUSPECT_TIMEOUT
         } else {
             ROUND_TIMEOUT
@@ -117,15 +119,14 @@ impl CutRule {
             CutRule::Complete => node.liveness != Liveness::Stalled,
             _ if node.liveness != Liveness::Responsive => false,
             _ if round.is_first => !node.has_frontier && node.duration < timeout,
+            _ if node.is_slow && round.is_delaying_fast_node => node.duration < timeout,
             CutRule::Responsive { query_age } => {
                 // A later round of a node with a frontier may repeat its scan.
                 let allowance = query_age / if node.has_frontier { 1 } else { 2 };
                 node.duration < allowance.max(timeout)
                     || !(round.is_half_answered && round.is_delaying_late_node)
             }
-            CutRule::Prompt => {
-                node.duration < timeout || !(round.is_half_answered || node.is_known_slow)
-            }
+            CutRule::Prompt => node.duration < timeout || !(round.is_half_answered || node.is_slow),
         }
     }
 }
@@ -149,7 +150,7 @@ mod tests {
                 RoundWait {
                     is_first,
                     is_half_answered,
-                    is_delaying_late_node: false,
+                    ..RoundWait::default()
                 },
             )
         })

@@ -37,7 +37,6 @@ pub(crate) async fn run_query(
     );
     let context = Context::new(session, &plan, output, contact, started);
     let mut calls = Calls::new(session, contact, plan.has_revisions);
-    calls.is_heavy = plan.has_long_window;
     for &node in silent_nodes {
         calls.tree.add_ineligible_node(node);
     }
@@ -53,9 +52,6 @@ pub(crate) async fn run_query(
         let is_narrowed = pass.manifest.is_narrowed();
         let mut pending_nodes = pass.manifest.list_pending_nodes();
         let was_mostly_empty = pass.manifest.is_mostly_empty();
-        if revision == 1 && !pending_nodes.is_empty() {
-            pass.announce_slow_nodes();
-        }
         let summary = Record::Summary(Box::new(pass.into_summary(revision)));
         context.send(ToClient::Records(vec![summary])).await;
         if pending_nodes.is_empty() {

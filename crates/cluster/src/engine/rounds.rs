@@ -48,7 +48,7 @@ impl Pass<'_> {
                 self.calls.clear_news(node);
                 // In a long window, the nodes with matches are unfinished although they are healthy.
                 let has_preview = has_previews
-                    || (self.context.plan.has_long_window && !self.calls.is_known_slow(node));
+                    || (self.context.plan.has_long_window && !self.calls.is_slow(node));
                 let wait = self.calls.get_wait(node, true).filter(|_| has_preview);
                 wait.is_some_and(|wait| {
                     wait.has_frontier || (is_last && wait.liveness == Liveness::Responsive)
@@ -202,7 +202,10 @@ impl Pass<'_> {
         let get_round_wait = |pass: &Self, unanswered_count: usize| RoundWait {
             is_first,
             is_half_answered: 2 * unanswered_count <= target_count,
-            is_delaying_late_node: pass.has_finished_late_node()
+            is_delaying_fast_node: pass
+                .list_finished_late_nodes()
+                .any(|node| !pass.calls.is_slow(node)),
+            is_delaying_late_node: pass.list_finished_late_nodes().next().is_some()
                 && (request.round == Round::Fetch
                     || NODES_PER_CUT_NODE * unanswered_count <= pass.session.get_nodes().len()),
         };
@@ -282,9 +285,9 @@ impl Pass<'_> {
             .filter(move |&node| self.is_awaited(node, round))
     }
 
-    /// Whether this pass or the next can show all data of a node that the last revision lacked.
-    fn has_finished_late_node(&self) -> bool {
-        self.calls.late_nodes.iter().any(|&node| {
+    /// The nodes that the last revision lacked, and all of whose data this pass or the next can show.
+    fn list_finished_late_nodes(&self) -> impl Iterator<Item = NodeIndex> {
+        self.calls.late_nodes.iter().copied().filter(|&node| {
             !self.calls.is_pending(node)
                 && (self.manifest.is_live(node) || self.calls.has_news(node))
         })
@@ -346,13 +349,6 @@ impl Pass<'_> {
                     .manifest
                     .add_first_report(node, report, self.get_unfinished_reason()),
             }
-        }
-    }
-
-    /// Tells the other agents of newly found slow nodes, with a probe.
-    pub(super) fn announce_slow_nodes(&mut self) {
-        if self.calls.record_slow_nodes() {
-            self.probe_idle_nodes();
         }
     }
 

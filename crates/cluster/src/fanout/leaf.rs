@@ -181,8 +181,10 @@ impl Leaf {
             },
             is_confirmed,
         })?;
-        if self.detector.get_liveness() == Liveness::Stalled {
-            peers.add_stalled_node(self.node);
+        match self.detector.get_liveness() {
+            Liveness::Responsive => {}
+            Liveness::Silent => peers.check_round_trip(self.node),
+            Liveness::Stalled => peers.add_stalled_node(self.node),
         }
         Some(Update::from_liveness(self.node, liveness))
     }

@@ -140,6 +140,7 @@ impl Exchange {
         let reports = update.block.iter().flat_map(|block| &block.reports);
         let mut named = changed
             .chain(&update.advanced)
+            .chain(&update.slow)
             .chain(reports.map(|report| &report.0));
         if !named.all(|node| self.outstanding.binary_search(node).is_ok()) {
             return Err(GapReason::Failed);

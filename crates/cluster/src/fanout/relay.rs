@@ -40,7 +40,7 @@ struct Relay {
     merger: Box<dyn Merger>,
     kind: RelayKind,
     started: Instant,
-    /// The unfinished targets that are responsive and have not announced a long scan.
+    /// The unfinished targets that are responsive, are not slow, and have not announced a long scan.
     awaited: BTreeSet<NodeIndex>,
     held: Update,
     held_bytes: usize,
@@ -102,7 +102,7 @@ impl Relay {
         }
         for node in update
             .list_finished_nodes()
-            .chain(update.advanced.iter().copied())
+            .chain(update.advanced.iter().chain(&update.slow).copied())
         {
             self.awaited.remove(&node);
         }
@@ -111,6 +111,7 @@ impl Relay {
         self.held.services.extend(update.services);
         self.held.liveness.extend(update.liveness);
         self.held.advanced.extend(update.advanced);
+        self.held.slow.extend(update.slow);
         self.held.usage.add(update.usage);
         if let Some(block) = update.block {
             self.add_block(block);

@@ -69,7 +69,12 @@ impl HedgedRole {
             }
             match self.race.receive_signal().await {
                 (_, Some(Signal::Silence(_))) => {}
-                (index, Some(Signal::Heartbeat)) => _ = self.race.end_later_attempts(index),
+                (index, Some(Signal::Heartbeat)) => {
+                    self.race.end_later_attempts(index);
+                    for route in self.race.end_unanswered_attempts().into_iter().flatten() {
+                        self.tree.add_ineligible_node(route.node);
+                    }
+                }
                 (index, Some(Signal::Message(Ok(update)))) => {
                     return Some(self.accept_update(index, update));
                 }

@@ -7,8 +7,8 @@ use super::routes::{Detour, Search, list_first_routes, search_route};
 use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::{DISTANT_ROUND_TRIP, MIN_POLL_PERIOD};
-use crate::protocol::{Call, NodeIndex, RouteFailure, Target};
+use crate::liveness::timeouts::{MIN_POLL_PERIOD, SLOW_LINK_DELAY};
+use crate::protocol::{Call, NodeIndex, RouteFailure, Target, Update};
 use crate::runtime::to_micros;
 use futures::StreamExt;
 use futures::stream::{self, SelectAll};
@@ -159,6 +159,9 @@ impl Tree {
             let call = call.with_targets(vec![target]);
             match node == own_node {
                 true => self.host.clone().run_locally(call, contact.clone()),
+                false if self.has_slow_link(node) => stream::iter([Update::from_slow(node)])
+                    .chain(call_leaf(self, call, contact, None))
+                    .boxed(),
                 false => call_leaf(self, call, contact, None),
             }
         };
@@ -242,32 +245,29 @@ impl Tree {
             .unwrap_or_default()
     }
 
-    /// Whether most peers of this node's region are far away, as in a fleet that spans data centres without labels.
-    fn has_distant_peers(&self) -> bool {
-        let own_node = self.host.get_own_node();
+    /// Whether `node` is a peer whose round trip is much longer than those of three quarters of its region's peers. So a
+    /// node whose own link is slow blames no peer, and neither does a fleet that spans data centres without labels.
+    pub(super) fn has_slow_link(&self, node: NodeIndex) -> bool {
         let peers = self.host.get_peers();
-        let mut nodes = peers.list_responsive_peers();
-        nodes.retain(|&node| {
-            (node as usize) < self.topology.get_node_count()
-                && self.topology.share_region(own_node, node)
+        let Some(excess) = peers.get_round_trip(node).checked_sub(SLOW_LINK_DELAY) else {
+            return false;
+        };
+        let mut others = peers.list_responsive_peers();
+        others.retain(|&other| {
+            other != node
+                && (other as usize) < self.topology.get_node_count()
+                && self.topology.share_region(node, other)
         });
-        let distant = nodes
+        let faster = others
             .iter()
-            .filter(|&&node| peers.get_round_trip(node) >= DISTANT_ROUND_TRIP);
-        2 * distant.count() > nodes.len()
+            .filter(|&&other| peers.get_round_trip(other) <= excess);
+        4 * faster.count() > 3 * others.len()
     }
 
     fn is_eligible(&self, node: NodeIndex) -> bool {
-        let peers = self.host.get_peers();
-        // Among distant peers, a node is slow for its distance, and its replacement would be a further long hop away.
-        let is_only_distant = || {
-            peers.is_slow(node)
-                && !peers.is_suspect(node)
-                && !peers.is_stalled(node)
-                && self.has_distant_peers()
-        };
         self.host.get_nodes()[node as usize].retired.is_none()
-            && (peers.is_eligible(node) || is_only_distant())
+            && self.host.get_peers().is_responsive(node)
+            && !self.has_slow_link(node)
             && !self.has_detour(node)
             && !self.ineligible_nodes.lock().contains(&node)
     }

@@ -114,6 +114,7 @@ struct RunningCall {
     /// The frames that do not leave before the block.
     frames: Vec<Frame>,
     has_early_frames: bool,
+    has_reported_slowness: bool,
     reservations: Vec<Reservation>,
     store_watch: StoreWatch,
     ticker: Ticker,
@@ -171,6 +172,7 @@ fn start_call(
         notifications,
         frames: Vec::new(),
         has_early_frames,
+        has_reported_slowness: false,
         reservations: Vec::new(),
         store_watch: session.agent.store_calls.watch(session.leaf.work.clone()),
         ticker: Ticker::new(MIN_POLL_PERIOD),
@@ -188,6 +190,13 @@ impl RunningCall {
     async fn receive_event(&mut self) -> Option<LocalEvent> {
         loop {
             let result = self.result.as_mut()?;
+            if self.session.leaf.work.is_slow()
+                && !std::mem::replace(&mut self.has_reported_slowness, true)
+            {
+                return Some(LocalEvent::Update(Box::new(Update::from_slow(
+                    self.session.own_node,
+                ))));
+            }
             let update = tokio::select! {
                 biased;
                 Some(notification) = self.notifications.recv() => match notification {

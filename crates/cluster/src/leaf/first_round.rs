@@ -1,6 +1,6 @@
 //! Runs a query's first scan in slices, newest first. Hedges share it, and a preview returns what it has finished.
 
-use super::slicer::{IndexUse, Slicer, Slicing};
+use super::slicer::{IndexUse, Slicer, Slicing, lacks_index};
 use super::{Leaf, NodeCall};
 use crate::agent::admission::Rank;
 use crate::operators::{Operator, Reply, ReplyMerger};
@@ -185,6 +185,9 @@ impl<O: Operator> Scan<O> {
         let window = self.operator.get_window(leaf);
         let slicer = self.slicer.get_or_insert_with(|| {
             let extents = leaf.get_snapshot().list_extents(window);
+            if !leaf.statement.has_regex() && lacks_index(&extents) {
+                leaf.work.mark_slow();
+            }
             let past = Window {
                 since: Micros::MIN,
                 until: leaf.start.parameters.started,

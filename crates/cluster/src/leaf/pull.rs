@@ -73,7 +73,6 @@ impl NodeCall {
             targets: senders.targets,
             is_regional: false,
             delegation: None,
-            slow_nodes: Vec::new(),
         };
         debug_assert!(
             is_pulled(&call.task),

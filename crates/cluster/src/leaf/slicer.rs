@@ -56,6 +56,13 @@ pub(super) struct Slicer {
     elapsed: Duration,
 }
 
+/// Whether more of `extents` has no index than the first slice takes.
+pub(super) fn lacks_index(extents: &[Extent]) -> bool {
+    let unindexed = extents.iter().filter(|extent| !extent.is_indexed);
+    let byte_count: u64 = unindexed.map(|extent| extent.byte_count).sum();
+    byte_count as f64 > FIRST_SLICE_COST * MAX_LAST_SLICE_FACTOR
+}
+
 impl Slicer {
     pub fn new(
         slicing: Slicing,

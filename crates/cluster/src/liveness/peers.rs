@@ -2,24 +2,23 @@
 //!
 //! A *suspect* is a grid peer that has left a poll or a ping unanswered. That may be the link's fault, so it is
 //! called on other routes. It gets no role, and is pinged until it answers. A *stalled* node was silent on every route,
-//! and a call waits for it only briefly. A *slow* node answered a recent query much later than the others. It gets no
-//! role, and a first revision does not wait for it.
+//! and a call waits for it only briefly.
 
-use super::timeouts::{MAX_ROUND_TRIP, MAX_STALL_CREDIT, SLOW_NODE_EXPIRY};
+use super::timeouts::{MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD};
 use crate::config::Metrics;
 use crate::protocol::{End, NodeIndex};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+
+/// A pause of either node lengthens one ping, and a slow link all of them.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 
 pub(crate) struct Peers {
     states: Mutex<BTreeMap<NodeIndex, PeerState>>,
-    /// When each node was last reported as slow, or as stalled if it is not a peer.
-    slow_nodes: Mutex<BTreeMap<NodeIndex, Instant>>,
     stalled_nodes: Mutex<BTreeSet<NodeIndex>>,
     metrics: Arc<Metrics>,
 }
@@ -29,16 +28,21 @@ struct PeerState {
     /// Zero unless the peer is a suspect.
     silence: Duration,
     /// Of the latest pings.
-    round_trip: Option<Duration>,
+    round_trips: VecDeque<Duration>,
     /// Makes the peer's ping task ping now.
     wakeup: Arc<Notify>,
+}
+
+impl PeerState {
+    fn get_round_trip(&self) -> Duration {
+        self.round_trips.iter().min().copied().unwrap_or_default()
+    }
 }
 
 impl Peers {
     pub fn new(metrics: Arc<Metrics>) -> Peers {
         Peers {
             states: Mutex::default(),
-            slow_nodes: Mutex::default(),
             stalled_nodes: Mutex::default(),
             metrics,
         }
@@ -79,36 +83,37 @@ impl Peers {
             self.add_silence(node, stall_timeout + MAX_STALL_CREDIT);
             self.add_stalled_node(node);
         }
-        let states = self.states.lock();
-        let mut slow_nodes = self.slow_nodes.lock();
-        // Only a ping can clear a suspect, so a stalled node that is not a peer counts as slow.
-        let remote_stalled = end.stalled.iter().filter(|node| !states.contains_key(node));
-        slow_nodes.extend(
-            remote_stalled
-                .chain(&end.slow)
-                .map(|&node| (node, Instant::now())),
-        );
         for node in &end.recovered {
-            slow_nodes.remove(node);
             self.stalled_nodes.lock().remove(node);
         }
     }
 
-    /// A `sample` can at most double the estimate, since one pause of either node would otherwise delay all hedges.
+    /// A `sample` that is much longer than the estimate is checked by another ping at once.
     pub fn add_round_trip(&self, node: NodeIndex, sample: Duration) {
         if let Some(state) = self.states.lock().get_mut(&node) {
-            let max_round_trip = state.round_trip.map_or(MAX_ROUND_TRIP, |known| {
-                MAX_ROUND_TRIP.min(2 * known + Duration::from_millis(10))
-            });
-            state.round_trip = Some(sample.min(max_round_trip));
+            let sample = sample.min(MAX_ROUND_TRIP);
+            state.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+            state.round_trips.push_front(sample);
+            if sample > 2 * (state.get_round_trip() + MIN_POLL_PERIOD) {
+                state.wakeup.notify_one();
+            }
+        }
+    }
+
+    /// Has the round trip to `node` measured now, if it is a peer.
+    pub fn check_round_trip(&self, node: NodeIndex) {
+        if let Some(state) = self.states.lock().get(&node) {
+            state.wakeup.notify_one();
         }
     }
 
     /// Zero unless `node` is a peer that has answered a ping.
     pub fn get_round_trip(&self, node: NodeIndex) -> Duration {
         let states = self.states.lock();
-        let round_trip = states.get(&node).and_then(|state| state.round_trip);
-        round_trip.unwrap_or_default()
+        states
+            .get(&node)
+            .map(PeerState::get_round_trip)
+            .unwrap_or_default()
     }
 
     /// Records that `node` has been silent for at least `silence`, if it is a peer.
@@ -166,9 +171,7 @@ impl Peers {
     /// Call when `node` has been heard from.
     pub fn request_ping(&self, node: NodeIndex) {
         self.clear_suspect(node);
-        if let Some(state) = self.states.lock().get(&node) {
-            state.wakeup.notify_one();
-        }
+        self.check_round_trip(node);
     }
 
     /// How long `node` is known to have been silent. Zero unless it is a suspect.
@@ -183,21 +186,9 @@ impl Peers {
         !self.get_silence(node).is_zero()
     }
 
-    pub fn add_slow_nodes(&self, nodes: &[NodeIndex]) {
-        let entries = nodes.iter().map(|&node| (node, Instant::now()));
-        self.slow_nodes.lock().extend(entries);
-    }
-
-    pub fn is_slow(&self, node: NodeIndex) -> bool {
-        let slow_nodes = self.slow_nodes.lock();
-        slow_nodes
-            .get(&node)
-            .is_some_and(|time| time.elapsed() < SLOW_NODE_EXPIRY)
-    }
-
-    /// Whether `node` may become a relay, a forwarder or an owner.
-    pub fn is_eligible(&self, node: NodeIndex) -> bool {
-        !self.is_suspect(node) && !self.is_slow(node)
+    /// Whether `node` is neither a suspect nor stalled.
+    pub fn is_responsive(&self, node: NodeIndex) -> bool {
+        !self.is_suspect(node) && !self.is_stalled(node)
     }
 
     fn update_metrics(&self, states: &BTreeMap<NodeIndex, PeerState>) {

@@ -88,6 +88,16 @@ impl<Key, Message> Race<Key, Message> {
             .collect()
     }
 
+    /// Ends the attempts before the last that have never shown a sign of life. They are behind a slow link or on a busy
+    /// host, and would slow every round down.
+    pub fn end_unanswered_attempts(&mut self) -> Vec<Key> {
+        let last_index = self.attempts.len().saturating_sub(1);
+        let ended = self
+            .attempts
+            .extract_if(..last_index, |attempt| attempt.active_time.is_zero());
+        ended.map(|attempt| attempt.key).collect()
+    }
+
     /// Ends all attempts but the one at `index`, which has delivered a result. So no result arrives twice.
     pub fn end_other_attempts(&mut self, index: usize) -> Vec<Key> {
         let winner = self.attempts.remove(index);

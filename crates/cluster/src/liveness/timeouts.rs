@@ -46,8 +46,8 @@ pub const REFUSAL_TIMEOUT: Duration = from_millis(400);
 pub const ROUTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between two searches that check all peers as forwarders to one node, without success.
 pub const WIDE_SEARCH_PERIOD: Duration = Duration::from_secs(10);
-/// A peer with this round trip is in another data centre.
-pub const DISTANT_ROUND_TRIP: Duration = from_millis(30);
+/// A link is slow if its round trip exceeds that of most others by this.
+pub const SLOW_LINK_DELAY: Duration = from_millis(30);
 /// After this long, the usual route is tried again.
 pub const DETOUR_EXPIRY: Duration = Duration::from_secs(60);
 
@@ -59,7 +59,7 @@ pub const MAX_HOLD_DURATION: Duration = from_millis(100);
 pub const ROUND_TIMEOUT: Duration = from_millis(300);
 /// How long a round on a sample waits for a responsive node, once half of its nodes have answered.
 pub const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Until the query is this old, its passes do not wait for slow nodes.
+/// Until the query is this old, the pass for a late node is as prompt as the first.
 pub const EARLY_REVISION_PERIOD: Duration = from_millis(700);
 /// The longest time between a late reply and the revision that includes it.
 pub const MAX_REVISION_DELAY: Duration = Duration::from_secs(10);
@@ -67,7 +67,3 @@ pub const MAX_REVISION_DELAY: Duration = Duration::from_secs(10);
 pub const LATE_ROUND_TIMEOUT: Duration = from_millis(500);
 /// Once a query has waited this long for a silent node or for its owners, it probes the other nodes, and repeats that.
 pub const PROBE_PERIOD: Duration = from_millis(120);
-
-/// A node is slow if its first replies of a query's rounds took this long together, and those of most nodes did not.
-pub const SLOW_NODE_DURATION: Duration = from_millis(250);
-pub const SLOW_NODE_EXPIRY: Duration = Duration::from_secs(30);

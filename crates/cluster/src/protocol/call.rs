@@ -21,8 +21,6 @@ pub(crate) struct Call {
     pub targets: Vec<Target>,
     /// The callee is the gateway of its region, and may use relays itself.
     pub is_regional: bool,
-    /// The nodes that the coordinator has found slow in this query so far.
-    pub slow_nodes: Vec<NodeIndex>,
     pub delegation: Option<Delegation>,
 }
 tag_struct!(Call {
@@ -31,8 +29,7 @@ tag_struct!(Call {
     3: task,
     4: targets,
     5: is_regional,
-    6: slow_nodes,
-    7: delegation
+    6: delegation
 });
 
 /// What lets a callee make calls that its targets' tokens do not cover. `agent::access` has the rules.
@@ -115,6 +112,8 @@ pub(crate) struct Update {
     /// From a relay: what the targets that may not be complete last reported.
     pub services: Vec<(NodeIndex, Vec<String>)>,
     pub usage: Usage,
+    /// The targets that wait for a slow disk or for their index, or that are behind a slow link.
+    pub slow: Vec<NodeIndex>,
 }
 tag_struct!(Update {
     1: block,
@@ -124,6 +123,7 @@ tag_struct!(Update {
     5: advanced,
     6: services,
     7: usage,
+    8: slow,
 });
 
 #[derive(Clone, Copy)]
@@ -227,7 +227,6 @@ impl Call {
             task: self.task.clone(),
             targets,
             is_regional: false,
-            slow_nodes: self.slow_nodes.clone(),
             delegation: self.delegation.clone(),
         }
     }
@@ -251,6 +250,13 @@ impl Update {
     pub fn from_liveness(node: NodeIndex, liveness: Liveness) -> Update {
         Update {
             liveness: vec![(node, liveness)],
+            ..Update::default()
+        }
+    }
+
+    pub fn from_slow(node: NodeIndex) -> Update {
+        Update {
+            slow: vec![node],
             ..Update::default()
         }
     }

@@ -282,15 +282,12 @@ tag_enum!(ToCallee {
 pub(crate) struct End {
     /// The nodes that reached the stall timeout.
     pub stalled: Vec<NodeIndex>,
-    /// The nodes that answered much later than the others.
-    pub slow: Vec<NodeIndex>,
-    /// The nodes that were slow in an earlier query, and not in this one.
+    /// The nodes that stalled in an earlier query, and answered in this one.
     pub recovered: Vec<NodeIndex>,
 }
 tag_struct!(End {
     1: stalled,
-    2: slow,
-    3: recovered
+    2: recovered
 });
 
 pub(crate) enum ToCaller {

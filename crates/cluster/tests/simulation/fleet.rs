@@ -249,6 +249,21 @@ impl Fleet {
         *self.get_process(index).store_latency.lock() = duration;
     }
 
+    /// Like [`Fleet::slow_down_scans`], for a cause that the node can tell.
+    pub fn slow_down_disk(&self, index: usize, duration: Duration) {
+        self.slow_down_scans(index, duration);
+        self.get_process(index).has_slow_disk.store(true, Relaxed);
+    }
+
+    /// Gives the node `byte_count` of logs without an index, each slice of which takes `slice_duration`.
+    pub fn remove_index(&self, index: usize, byte_count: usize, slice_duration: Duration) {
+        self.slow_down_scans(index, slice_duration);
+        self.nodes[index]
+            .logs
+            .unindexed_bytes
+            .store(byte_count, Relaxed);
+    }
+
     /// Starts or ends `fault` on the node at `index`.
     pub fn set_fault(&self, index: usize, fault: Fault, is_active: bool) {
         let process = self.get_process(index);

@@ -14,7 +14,6 @@ use insitu_query::time::SECOND;
 use rand::rngs::StdRng;
 use rand::seq::index;
 use rand::{RngExt, SeedableRng};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -30,13 +29,9 @@ enum Sickness {
 
 fn make_sick(fleet: &Fleet, node: usize, sickness: Sickness) {
     match sickness {
-        Sickness::SlowDisk => fleet.slow_down_scans(node, Duration::from_millis(1_500)),
+        Sickness::SlowDisk => fleet.slow_down_disk(node, Duration::from_millis(1_500)),
         Sickness::Unindexed => {
-            fleet.slow_down_scans(node, Duration::from_millis(150));
-            fleet.nodes[node]
-                .logs
-                .unindexed_bytes
-                .store(600 << 20, Relaxed);
+            fleet.remove_index(node, 600 << 20, Duration::from_millis(150));
         }
         Sickness::LossyLink => {
             _ = fleet
@@ -288,38 +283,73 @@ fn silent_node_or_disk_is_pending_until_the_stall_timeout() {
 }
 
 #[test]
-fn known_slow_node_is_not_awaited_until_it_has_recovered() {
+fn no_query_waits_for_a_slow_disk_until_it_has_recovered() {
     simulate(async {
         let fleet = Fleet::start(3, 70, 100).await;
         let request = &list_requests()[0];
-        let get_first_time = async |coordinator| {
+        make_sick(&fleet, 43, Sickness::SlowDisk);
+        for coordinator in [0, 21] {
             let revisions = run_with_revisions(&fleet, coordinator, request).await;
             assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
-            sleep(Duration::from_millis(20)).await;
-            (revisions[0].elapsed.as_millis(), revisions.len())
-        };
-        make_sick(&fleet, 43, Sickness::SlowDisk);
-        assert!(matches!(get_first_time(0).await, (300..400, _)));
-        assert!(matches!(get_first_time(21).await, (..100, _)));
-        fleet.slow_down_scans(43, Duration::from_millis(40));
-        get_first_time(21).await;
-        assert!(matches!(get_first_time(5).await, (_, 1)));
+            let useful_time = get_useful_time(&revisions, &[43]);
+            assert!(useful_time < Duration::from_millis(100), "{useful_time:?}");
+        }
+        fleet.slow_down_disk(43, Duration::from_millis(30));
+        assert_eq!(run_with_revisions(&fleet, 5, request).await.len(), 1);
     });
 }
 
 #[test]
-fn other_coordinators_know_a_slow_node_before_the_query_ends() {
+fn node_behind_a_slow_link_is_not_awaited_in_any_role() {
+    // A relay, a leaf of the coordinator, and a leaf of that relay.
+    for node in [3, 8, 67] {
+        simulate(async {
+            let fleet = Fleet::start(3, 70, 100).await;
+            let request = &list_requests()[0];
+            make_sick(&fleet, node, Sickness::LossyLink);
+            for max_time_ms in [150, 100, 100] {
+                let revisions = run_with_revisions(&fleet, 0, request).await;
+                assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
+                let useful_time = get_useful_time(&revisions, &[node]);
+                assert!(
+                    useful_time < Duration::from_millis(max_time_ms),
+                    "node {node}: {useful_time:?}"
+                );
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn node_that_waits_for_a_core_is_awaited_by_every_query() {
     simulate(async {
         let fleet = Fleet::start(3, 70, 100).await;
         let request = &list_requests()[0];
-        make_sick(&fleet, 43, Sickness::SlowDisk);
-        let second_query = async {
-            sleep(Duration::from_millis(500)).await;
-            run_with_revisions(&fleet, 21, request).await
-        };
-        let (_, revisions) = join(run_with_revisions(&fleet, 0, request), second_query).await;
-        let useful_time = get_useful_time(&revisions, &[43]);
-        assert!(useful_time < Duration::from_millis(100), "{useful_time:?}");
+        fleet.slow_down_scans(43, Duration::from_millis(200));
+        for coordinator in [0, 21, 0] {
+            assert_eq!(
+                run_with_revisions(&fleet, coordinator, request).await.len(),
+                1
+            );
+        }
+    });
+}
+
+#[test]
+fn slow_coordinator_admits_queries_that_wait_for_it() {
+    simulate(async {
+        let fleet = &Fleet::start(6, 6, 50).await;
+        let request = &list_requests()[0];
+        fleet.slow_down_disk(0, Duration::from_secs(20));
+        let client = &fleet.create_client("alice", [0]);
+        let answers = join_all((0..100).map(async |index| {
+            sleep(Duration::from_millis(100 * index)).await;
+            read_answer(client.run(request.clone())).await.unwrap()
+        }));
+        for answer in answers.await {
+            assert_eq!(list_incomplete_nodes(&answer), [0]);
+        }
     });
 }
 
@@ -387,11 +417,7 @@ fn timeout_and_interrupt_keep_each_finished_range() {
         simulate(async {
             let fleet = Fleet::start(4, 6, 600).await;
             for node in 0..6 {
-                fleet.slow_down_scans(node, Duration::from_millis(400));
-                fleet.nodes[node]
-                    .logs
-                    .unindexed_bytes
-                    .store(50 << 30, Relaxed);
+                fleet.remove_index(node, 50 << 30, Duration::from_millis(400));
             }
             let mut response = fleet.create_client("alice", [0]).run(request.clone());
             if is_interrupted {
@@ -420,11 +446,7 @@ fn long_scan_has_few_revisions_with_growing_ranges() {
         simulate(async {
             let fleet = Fleet::start(5, 4, 600).await;
             for node in 0..4 {
-                fleet.slow_down_scans(node, Duration::from_millis(200));
-                fleet.nodes[node]
-                    .logs
-                    .unindexed_bytes
-                    .store(5 << 30, Relaxed);
+                fleet.remove_index(node, 5 << 30, Duration::from_millis(200));
             }
             let revisions = run_with_revisions(&fleet, 0, request).await;
             let starts = Vec::from_iter(
@@ -531,9 +553,6 @@ async fn measure_incident(seed: u64, query_count: u64) -> Vec<(Duration, usize, 
             .iter()
             .for_each(|&node| fleet.set_fault(node, Fault::Pause, is_paused))
     };
-    // A ping and one query tell the fleet about the lasting sicknesses.
-    sleep(Duration::from_secs(3)).await;
-    run_with_revisions(fleet, 0, request).await;
     let pause = async {
         set_paused(true);
         sleep(Duration::from_secs(10)).await;

@@ -19,6 +19,8 @@ use tokio_util::sync::CancellationToken;
 pub const START_TIME: Micros = 1_800_000_000 * SECOND;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(10);
+/// The time that the scheduler takes to notice a slow disk.
+const SLOW_DISK_DELAY: Duration = Duration::from_millis(40);
 
 /// Blocks the futures that pass through it while it is closed.
 #[derive(Default)]
@@ -49,6 +51,8 @@ pub struct Process {
     pub killed: CancellationToken,
     /// How long each store call takes.
     pub store_latency: Mutex<Duration>,
+    /// Whether the disk causes `store_latency`, and not the processor.
+    pub has_slow_disk: AtomicBool,
     /// While set, new tasks are discarded.
     pub discards_tasks: AtomicBool,
     epoch: Instant,
@@ -62,6 +66,7 @@ impl Process {
             scheduler: Arc::default(),
             disk: Arc::default(),
             killed: CancellationToken::new(),
+            has_slow_disk: AtomicBool::new(false),
             store_latency: Mutex::new(Duration::from_millis(2)),
             discards_tasks: AtomicBool::new(false),
             epoch,
@@ -95,6 +100,9 @@ impl Runtime for Process {
 
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
         let (disk, mut latency) = (self.disk.clone(), *self.store_latency.lock());
+        let slow_latency = latency
+            .checked_sub(SLOW_DISK_DELAY)
+            .filter(|_| self.has_slow_disk.load(Relaxed));
         self.spawn(Box::pin(async move {
             while let JobKind::Store(work) = &kind
                 && !latency.is_zero()
@@ -103,6 +111,9 @@ impl Runtime for Process {
                 disk.run(sleep(latency.min(PROGRESS_PERIOD))).await;
                 work.progress.fetch_add(1, Relaxed);
                 latency = latency.saturating_sub(PROGRESS_PERIOD);
+                if Some(latency) <= slow_latency {
+                    work.mark_slow();
+                }
             }
             job();
         }));

@@ -116,6 +116,7 @@ impl Control {
             state.pass_count
         };
         self.woken.notify_one();
+        work.mark_slow();
         self.work.waiter_count.fetch_add(1, Relaxed);
         while let Some(next_count) = self.wait_for_pass(pass_count, work) {
             pass_count = next_count;

@@ -64,7 +64,6 @@ async fn join_early_range(
         return None;
     }
     let volume = counted.measure_volume(pass, pattern);
-    pass.calls.is_heavy |= volume.is_broad();
     let mut next_step = EarlyStep::WholeWindow;
     let mut joined = None;
     if pass.rule == CutRule::Complete {
