@@ -265,7 +265,7 @@ impl Indexer {
 
     fn merge(&mut self, layout: &Layout, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
         let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
-        if let Some(bytes) = compaction::rebuild(&self.shared, layout, inputs, &self.control.work)
+        if let Some(bytes) = compaction::rebuild(&self.shared, layout, inputs, &self.jobs.profiles, &self.control.work)
             && bytes.len() as u64 <= self.disk.get_merge_quota()
         {
             return self.disk.add_segment(&bytes, &replaced_ids);

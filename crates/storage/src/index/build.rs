@@ -5,6 +5,7 @@ mod collect;
 mod generalize;
 mod mappings;
 mod padded;
+mod profile;
 mod shapes;
 mod short_key;
 mod tokens;
@@ -26,6 +27,7 @@ use foldhash::HashMap;
 use generalize::Mapping;
 use insitu_logfiles::ReadError;
 use mappings::apply_mappings;
+pub use profile::Profiles;
 use shapes::Shapes;
 use std::sync::Arc;
 
@@ -55,8 +57,10 @@ struct DictionaryIds {
     shapes: Vec<u32>,
 }
 
-pub struct SegmentBuilder {
+pub struct SegmentBuilder<'a> {
     fingerprint_seed: u64,
+    profiles: &'a Profiles,
+    stream_id: u64,
     collector: Collector,
     context: StreamContext,
     blocks: Vec<Block>,
@@ -64,11 +68,19 @@ pub struct SegmentBuilder {
     max_log_bytes: u64,
 }
 
-impl SegmentBuilder {
-    pub fn new(fingerprint_seed: u64, max_log_bytes: u64) -> SegmentBuilder {
-        let collector = Collector::new(fingerprint_seed);
+impl SegmentBuilder<'_> {
+    /// The builder uses and updates the profile of `stream_id`, which should be the stream with most of its content.
+    pub fn new(
+        fingerprint_seed: u64,
+        max_log_bytes: u64,
+        profiles: &Profiles,
+        stream_id: u64,
+    ) -> SegmentBuilder<'_> {
+        let collector = Collector::new(fingerprint_seed, profiles.get_profile(stream_id));
         SegmentBuilder {
             fingerprint_seed,
+            profiles,
+            stream_id,
             collector,
             context: StreamContext::default(),
             blocks: Vec::new(),
@@ -226,6 +238,11 @@ impl SegmentBuilder {
         );
         self.collector.count_values();
         let shapes = Shapes::assign(&self.collector, &budget);
+        let is_full = self.collector.get_memory_size() >= MAX_MEMORY_BYTES;
+        let profile = &self.collector.profile;
+        if let Some(next) = profile.learn(&self.collector, &shapes.plans, log_bytes, is_full) {
+            self.profiles.set_profile(self.stream_id, next);
+        }
         let mut mappings: Vec<Option<&Mapping>> = vec![None; self.collector.values.len()];
         for (&id, mapping) in shapes
             .plans

@@ -1,8 +1,9 @@
 //! Chooses the segments and trace directories to merge, so that a query visits few of them and each byte is
 //! rewritten few times.
 
+use super::job::get_stream_id;
 use crate::content::EventStream;
-use crate::index::build::{SegmentBuilder, Stop};
+use crate::index::build::{Profiles, SegmentBuilder, Stop};
 use crate::index::trace_directory::group_by_directory;
 use crate::layout::{Layout, SegmentUse};
 use crate::store::Shared;
@@ -216,6 +217,7 @@ pub fn rebuild(
     shared: &Shared,
     layout: &Layout,
     inputs: &[&SegmentUse],
+    profiles: &Profiles,
     work: &Arc<Work>,
 ) -> Option<Vec<u8>> {
     let mut extents: Vec<_> = inputs.iter().flat_map(|used| &used.extents).collect();
@@ -227,7 +229,9 @@ pub fn rebuild(
         return None;
     }
     extents.sort_by_key(|(file_index, extent)| (*file_index, extent.chunk.start.offset));
-    let mut builder = SegmentBuilder::new(shared.fingerprint_seed, u64::MAX);
+    let (largest_index, _) = extents.iter().max_by_key(|(_, extent)| extent.chunk.get_length())?;
+    let stream_id = get_stream_id(&layout.files[*largest_index]);
+    let mut builder = SegmentBuilder::new(shared.fingerprint_seed, u64::MAX, profiles, stream_id);
     for run in extents.chunk_by(|left, right| {
         left.0 == right.0 && left.1.chunk.end.offset == right.1.chunk.start.offset
     }) {

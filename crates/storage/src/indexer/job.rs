@@ -21,6 +21,8 @@ const MIN_DEMANDED_BYTES: u64 = 1 << 20;
 #[derive(Clone)]
 pub struct Job {
     pub content: Content,
+    /// See [`get_stream_id`].
+    pub stream_id: u64,
     pub head: Head,
     pub start: Cursor,
     pub end: Option<u64>,
@@ -99,6 +101,7 @@ pub fn list_jobs(file: &LogFile, now: Micros, initial_lengths: &HashMap<u64, u64
             && now.abs_diff(generation.modified) < LIVE_TIME as u64;
         jobs.push(Job {
             content: content.clone(),
+            stream_id: get_stream_id(file),
             head: file.head,
             start,
             end,
@@ -110,4 +113,9 @@ pub fn list_jobs(file: &LogFile, now: Micros, initial_lengths: &HashMap<u64, u64
         });
     }
     jobs
+}
+
+/// Equal for the files of one stream, in every listing.
+pub fn get_stream_id(file: &LogFile) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(file.get_stream_path().as_bytes())
 }

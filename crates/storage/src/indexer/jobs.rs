@@ -7,7 +7,7 @@ use super::job::{Job, MAX_LIVE_BYTES, list_jobs};
 use crate::boundary::{find_cursor, guess_cursor};
 use crate::config::IndexConfig;
 use crate::content::{Cursor, EventStream};
-use crate::index::build::{SegmentBuilder, Stop};
+use crate::index::build::{Profiles, SegmentBuilder, Stop};
 use crate::layout::{Layout, Part};
 use crate::pool::Cost;
 use crate::store::Shared;
@@ -66,6 +66,7 @@ struct Failure {
 }
 
 pub struct Jobs {
+    pub profiles: Profiles,
     max_thread_count: usize,
     max_slice_bytes: u64,
     /// Below the maximum while builds fill their memory before the end of their slices.
@@ -99,6 +100,7 @@ impl Jobs {
             .min(config.max_bytes);
         let max_slice_bytes = limit.clamp(MIN_SLICE_BYTES, SLICE_BYTES);
         Jobs {
+            profiles: Profiles::default(),
             max_thread_count,
             max_slice_bytes,
             slice_bytes: max_slice_bytes,
@@ -458,7 +460,8 @@ impl Jobs {
     }
 
     fn build_slice(&self, slice: &Slice, shared: &Shared, work: &Arc<Work>) -> Output {
-        let mut builder = SegmentBuilder::new(shared.fingerprint_seed, slice.max_log_bytes);
+        let largest_job = slice.jobs.iter().max_by_key(|job| job.length);
+        let mut builder = SegmentBuilder::new(shared.fingerprint_seed, slice.max_log_bytes, &self.profiles, largest_job.map_or(0, |job| job.stream_id));
         let mut output = Output::default();
         for Job {
             content,

@@ -8,6 +8,7 @@ mod plan;
 mod values;
 
 use super::padded::Padded;
+use super::profile::Profile;
 use super::short_key::ShortCache;
 use super::tokens::Tokens;
 use super::variables::MAX_TOKENIZED_EVENT_BYTES;
@@ -27,6 +28,7 @@ use layout::{Action, LayoutCache};
 use plan::PlanCache;
 pub use plan::{NO_PATTERN, Pattern};
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use values::Effect;
 pub use values::{MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix};
 
@@ -44,6 +46,7 @@ pub struct Row {
 
 pub struct Collector {
     fingerprint_seed: u64,
+    pub profile: Arc<Profile>,
     pub fields: Vec<Field>,
     field_indexes: HashTable<usize>,
     pub values: Vec<Value>,
@@ -75,9 +78,10 @@ fn hash_text(text: &[u8], tag: u8) -> u64 {
 }
 
 impl Collector {
-    pub fn new(fingerprint_seed: u64) -> Collector {
+    pub fn new(fingerprint_seed: u64, profile: Arc<Profile>) -> Collector {
         let mut collector = Collector {
             fingerprint_seed,
+            profile,
             fields: Vec::new(),
             field_indexes: HashTable::new(),
             values: Vec::new(),

@@ -11,7 +11,7 @@ use super::tokens::{Token, Tokens};
 use crate::index::addresses::find_addresses;
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER};
-use crate::index::words::{Variables, get_alphabet};
+use crate::index::words::{Variables, get_alphabet, get_word_key};
 use foldhash::{HashMap, HashMapExt, HashSet};
 use insitu_formats::scan::find_digit;
 use insitu_query::words::is_standalone;
@@ -34,7 +34,7 @@ pub enum Detail {
 
 impl Detail {
     /// A word is a variable if its [`Word::count`] is below this.
-    fn get_min_word_count(self) -> u32 {
+    pub fn get_min_word_count(self) -> u32 {
         match self {
             Detail::Exact | Detail::Choice | Detail::Masked => 1,
             Detail::Frequent(min_count) => min_count,
@@ -332,6 +332,23 @@ impl FieldPlan {
                 .sum(),
         );
         (self.mappings, self.words) = (mappings, Some(words));
+    }
+
+    /// The directory keys of the words without a digit that at least `min_count` of the field's rows have.
+    pub fn list_frequent_words(&self, collector: &Collector, min_count: u32) -> HashSet<u32> {
+        let get_value = |&id: &u32| &collector.values[id as usize];
+        let values = Vec::from_iter(self.value_ids.iter().map(get_value));
+        let mut words = FieldWords::new(&values);
+        words.count_rows(&values);
+        let mut keys = HashSet::default();
+        for (index, value) in values.iter().enumerate() {
+            let is_frequent = |word: &&Word| word.count >= min_count.max(1);
+            for word in words.get_words(index).iter().filter(is_frequent) {
+                let word = &value.text[word.get_range()];
+                keys.insert(get_word_key(word, get_alphabet(word)));
+            }
+        }
+        keys
     }
 
     /// Completes the mappings, once the detail is final.

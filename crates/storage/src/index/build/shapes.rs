@@ -43,7 +43,9 @@ impl Shapes {
                 plan.try_masked_choices(collector, budget.template_bytes, &mut free_column_bytes)
             };
             let first_detail = plan.get_first_detail(collector, max_count);
-            if first_detail > plan.detail && try_masked_choices(plan) {
+            let is_varied =
+                first_detail > plan.detail || collector.fields[plan.index].vocabulary.is_some();
+            if is_varied && try_masked_choices(plan) {
                 continue;
             }
             plan.apply(collector, first_detail);

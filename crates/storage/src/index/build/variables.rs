@@ -3,12 +3,13 @@
 //! ASCII text is classified 64 bytes at a time into bit masks, so that no word takes a loop over its bytes.
 
 use super::padded::{PADDING_BYTES, Padded};
+use super::profile::Vocabulary;
 use super::tokens::{Token, Tokens};
 use crate::index::addresses::find_addresses;
 use crate::index::dictionary::PLACEHOLDER;
 use crate::index::words::{
     ADDRESS_CLASS, Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, SPAN_ID_BYTES,
-    SPAN_IDS, Variables, fold_short_word, get_alphabet, get_short_word_key, is_hex_id, visit_words,
+    SPAN_IDS, Variables, fold_short_word, get_alphabet, get_short_word_key, get_word_key, is_hex_id, visit_words,
 };
 use insitu_formats::Event;
 use insitu_formats::scan::{compact_uuid, is_lowercase_hex, match_range};
@@ -182,7 +183,7 @@ impl<'a> VariableCollector<'a> {
             }
             letters |= get_alphabet(chunk) & LETTERS;
         }
-        self.add_selected_words::<true>(text, letters, |_| {});
+        self.add_selected_words::<true>(text, Some(letters), |_| false, |_| {});
     }
 
     /// Adds the words of `text` that have a digit. If there are any, returns `text` with a placeholder for
@@ -193,15 +194,37 @@ impl<'a> VariableCollector<'a> {
         text: Padded<'_>,
         buffer: &'b mut Vec<u8>,
     ) -> Option<&'b [u8]> {
+        self.mask_words::<false>(text, |_| false, buffer)
+    }
+
+    /// Like [`Self::mask_digits`], and also for the ASCII words that `vocabulary` lacks.
+    #[inline(never)]
+    pub fn mask_rare_words<'b>(
+        &mut self,
+        text: Padded<'_>,
+        vocabulary: &mut Vocabulary,
+        buffer: &'b mut Vec<u8>,
+    ) -> Option<&'b [u8]> {
+        self.mask_words::<true>(text, #[inline(always)] |key| vocabulary.count_word(key), buffer)
+    }
+
+    #[inline(always)]
+    fn mask_words<'b, const IS_ALL: bool>(
+        &mut self,
+        text: Padded<'_>,
+        is_constant: impl FnMut(u32) -> bool,
+        buffer: &'b mut Vec<u8>,
+    ) -> Option<&'b [u8]> {
         let text_length = text.get_text().len();
         if buffer.len() < text_length + PADDING_BYTES {
             buffer.resize(text_length + PADDING_BYTES, 0);
         }
         let output = buffer.as_mut_slice();
         let (mut copied_length, mut masked_length) = (0, 0);
-        self.add_selected_words::<false>(
+        self.add_selected_words::<IS_ALL>(
             text,
-            0,
+            None,
+            is_constant,
             #[inline(always)]
             |word| {
                 masked_length = copy_range(text, copied_length..word.start, output, masked_length);
@@ -214,13 +237,15 @@ impl<'a> VariableCollector<'a> {
         Some(&output[..masked_length])
     }
 
-    /// Adds all words if `IS_ALL`, and else those with a digit, and visits their ranges in order. If `IS_ALL`,
-    /// `letters` is a superset of the ASCII letters of `text`.
+    /// Adds the words with a digit and, if `IS_ALL`, the others unless `is_constant` accepts their key, and visits their
+    /// ranges in order. `letters` is a superset of the ASCII letters of `text`. Without it, the words are being masked,
+    /// and those without a digit are constant from the first window that is not ASCII on.
     #[inline(always)]
     fn add_selected_words<const IS_ALL: bool>(
         &mut self,
         text: Padded<'_>,
-        letters: Alphabet,
+        letters: Option<Alphabet>,
+        mut is_constant: impl FnMut(u32) -> bool,
         mut visit: impl FnMut(Range<usize>),
     ) {
         let (bytes, mut position) = (text.get_text(), 0);
@@ -247,7 +272,14 @@ impl<'a> VariableCollector<'a> {
                 starts &= !bits;
                 let range = position + start as usize..position + end as usize;
                 let classes = [window.digits & bits != 0, window.letters & bits != 0];
-                self.add_ascii_word(text, range.clone(), classes, IS_ALL.then_some(letters));
+                if IS_ALL
+                    && letters.is_none()
+                    && !classes[0]
+                    && is_constant(get_letters_key(text, range.clone()))
+                {
+                    continue;
+                }
+                self.add_ascii_word(text, range.clone(), classes, letters);
                 visit(range.clone());
                 if range.len() == UUID_HEAD_BYTES && starts_with_uuid(&bytes[range.start..]) {
                     for word in UUID_TAIL_WORDS {
@@ -265,7 +297,7 @@ impl<'a> VariableCollector<'a> {
         }
         if position < bytes.len() {
             visit_words(&bytes[position..], |range, alphabet| {
-                if alphabet & DIGITS != 0 || IS_ALL {
+                if alphabet & DIGITS != 0 || letters.is_some() {
                     let range = position + range.start..position + range.end;
                     self.add_word(&bytes[range.clone()], alphabet);
                     visit(range);
@@ -347,6 +379,17 @@ impl<'a> VariableCollector<'a> {
                 }
             }
         }
+    }
+}
+
+/// The directory key of the word of ASCII letters at `range` of `text`.
+#[inline(always)]
+fn get_letters_key(text: Padded<'_>, range: Range<usize>) -> u32 {
+    match range.len() {
+        length @ ..SHORT_WORD_BYTES => {
+            get_short_word_key(fold_short_word(text.load_exact(range.start, length as isize)))
+        }
+        _ => get_word_key(&text.get_text()[range], LETTERS),
     }
 }
 

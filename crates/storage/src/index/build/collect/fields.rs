@@ -2,6 +2,7 @@
 
 use super::opaque::OpaqueSummary;
 use super::{Collector, hash_text};
+use crate::index::build::profile::Vocabulary;
 use crate::index::dictionary::{FieldKey, Kind};
 use hashbrown::HashTable;
 
@@ -22,6 +23,12 @@ pub struct Field {
     pub(super) template_bytes: usize,
     /// Some value with digits did not become a [`Kind::Exact`] value.
     pub has_overflowed: bool,
+    /// The values hardly repeat, so a long one has a template of only its start.
+    pub has_short_templates: bool,
+    /// See [`crate::index::build::profile::FieldProfile::has_only_words`].
+    pub has_only_words: bool,
+    /// Set if earlier builds found the values too varied to keep their rare words.
+    pub vocabulary: Option<Box<Vocabulary>>,
     /// The union of the bits of the field's numbers.
     pub number_bits: u64,
     /// Some of those numbers are addresses.
@@ -103,13 +110,17 @@ impl Collector {
         self.template_bytes += key.name.len() + size_of::<Field>();
         let [text_id, number_id] =
             [Kind::Text, Kind::Number].map(|kind| self.create_value(index, kind, Box::default()));
+        let profile = self.profile.fields.get(&key);
         self.fields.push(Field {
             key,
             is_opaque,
             exact_count: 0,
             row_count: 0,
             template_bytes: 0,
-            has_overflowed: false,
+            has_overflowed: profile.is_some_and(|profile| profile.has_overflowed),
+            has_short_templates: profile.is_some_and(|profile| profile.has_short_templates),
+            has_only_words: profile.is_some_and(|profile| profile.has_only_words),
+            vocabulary: profile.and_then(|profile| profile.create_vocabulary()),
             number_bits: 0,
             has_addresses: false,
             value_ids: HashTable::new(),

@@ -127,6 +127,7 @@ impl Collector {
                 }
                 (Action::AddValue, variability, Some(value))
                     if value.kind == Kind::Masked
+                        && self.fields[value.field].vocabulary.is_none()
                         && (variability == Variability::Constant || value.only_text.is_none()) =>
                 {
                     find_word_slots(logged.value, step.field as usize, event)

@@ -44,9 +44,7 @@ impl Field {
     }
 
     fn get_max_template_bytes(&self) -> usize {
-        let is_varied = self.template_bytes > SAMPLE_BYTES
-            && self.value_ids.len() > self.row_count as usize / 2;
-        if is_varied {
+        if self.has_short_templates {
             SHORT_TEMPLATE_BYTES
         } else {
             MAX_TEMPLATE_BYTES
@@ -113,7 +111,10 @@ impl Collector {
     }
 
     fn insert_value(&mut self, field: usize, kind: Kind, text: &[u8]) -> u32 {
-        self.fields[field].template_bytes += text.len();
+        let own = &mut self.fields[field];
+        own.template_bytes += text.len();
+        own.has_short_templates |=
+            own.template_bytes > SAMPLE_BYTES && own.value_ids.len() > own.row_count as usize / 2;
         let id = self.create_value(field, kind, text.into());
         let get_hash = |&id: &u32| {
             hash_text(
@@ -177,7 +178,7 @@ impl Collector {
     fn add_uncached_value(&mut self, index: usize, padded: Padded<'_>, event: &Event<'_>) -> u32 {
         let (field, text) = (&self.fields[index], padded.get_text());
         let (number_count, token_count) = (self.numbers.len(), self.tokens.added_count);
-        let value_id = if field.key.occurrence == MAX_OCCURRENCE {
+        let value_id = if field.key.occurrence == MAX_OCCURRENCE || field.has_only_words {
             self.add_text(index, field.text_id, padded, event)
         } else if text.len() > SHORT_TEMPLATE_BYTES && text.len() > field.get_max_template_bytes() {
             self.add_long_value(index, padded, event)
@@ -202,7 +203,9 @@ impl Collector {
         }
         // What becomes of a word as long as an ID depends on the event.
         if let Some(key) = ShortKey::new(padded, index as u32)
-            && self.tokens.added_count <= token_count + 1
+            // A vocabulary has to count each variable word.
+            && self.tokens.added_count
+                <= token_count + usize::from(self.fields[index].vocabulary.is_none())
             && (text.len() < 16 || !self.values[value_id as usize].variables.may_have_hex_id())
         {
             let effect = Effect {
@@ -294,7 +297,7 @@ impl Collector {
         id
     }
 
-    /// Adds the value that has a placeholder for each word of `text` with a digit. Its kind is the first of
+    /// Adds the value that has a placeholder for each word of `text` with a digit or outside the field's vocabulary. Its kind is the first of
     /// `kinds` if there is no such word, and else the second. Returns its ID and whether it is new.
     #[inline(never)]
     fn add_template(
@@ -306,7 +309,10 @@ impl Collector {
     ) -> (u32, bool) {
         let mut buffer = std::mem::take(&mut self.masked_text);
         let mut collector = VariableCollector::new(&mut self.tokens, index, event);
-        let masked = collector.mask_digits(text, &mut buffer);
+        let masked = match &mut self.fields[index].vocabulary {
+            None => collector.mask_digits(text, &mut buffer),
+            Some(vocabulary) => collector.mask_rare_words(text, vocabulary, &mut buffer),
+        };
         let variables = collector.variables;
         let (kind, template) = (
             kinds[usize::from(masked.is_some())],
