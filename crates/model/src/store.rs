@@ -153,6 +153,11 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         None
     }
 
+    /// Like [`Snapshot::wait_for_index`], for a call that selects events by their IDs. Those are indexed several times as fast.
+    fn wait_for_ids(&self, _window: Window) -> Option<Arc<dyn Snapshot>> {
+        None
+    }
+
     /// What the calls so far could not cover within `window`.
     fn get_report(&self, window: Window) -> SnapshotReport;
 }

@@ -10,6 +10,7 @@ mod disk;
 mod job;
 mod jobs;
 mod recheck;
+mod upgrade;
 
 pub use control::Control;
 
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
+use upgrade::{Upgrader, is_outline};
 
 /// A build holds up to about 30 MB, and an agent may use 256 MB.
 const MAX_THREAD_COUNT: usize = 6;
@@ -60,6 +62,7 @@ impl IndexerHandle {
         let indexer = Indexer {
             control: control.clone(),
             jobs: Jobs::new(&config, scheduler.get_slot_count().min(MAX_THREAD_COUNT)),
+            upgrader: Upgrader::default(),
             rechecker: Rechecker::open(&config.directory),
             disk: Disk::open(shared.clone(), config),
             shared,
@@ -116,6 +119,7 @@ struct Indexer {
     control: Arc<Control>,
     disk: Disk,
     jobs: Jobs,
+    upgrader: Upgrader,
     rechecker: Rechecker,
     /// By segment ID.
     unused_since: HashMap<u64, Instant>,
@@ -166,7 +170,7 @@ impl Indexer {
             .take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY)
         {
             None if self.write_error.is_some() => interval,
-            previous_error => self.try_next_job(&layout, &uses, interval, previous_error.is_some()),
+            previous_error => self.try_next_job(&layout, uses, interval, previous_error.is_some()),
         };
         let mut report = self.control.report.lock();
         (report.skipped, report.notices) = self.jobs.get_skipped();
@@ -186,11 +190,11 @@ impl Indexer {
     fn try_next_job(
         &mut self,
         layout: &Layout,
-        uses: &[SegmentUse],
+        uses: Vec<SegmentUse>,
         interval: Duration,
         is_retry: bool,
     ) -> Duration {
-        let mut run_job = || {
+        let run_job = || {
             self.disk.check_free_space(0)?;
             if is_retry {
                 self.disk.check_writable()?;
@@ -211,10 +215,12 @@ impl Indexer {
     fn run_next_job(
         &mut self,
         layout: &Layout,
-        uses: &[SegmentUse],
+        uses: Vec<SegmentUse>,
         interval: Duration,
     ) -> Result<Duration, WriteError> {
-        let has_backlog = self.jobs.has_backlog();
+        let (outlines, uses): (Vec<_>, Vec<_>) = uses.into_iter().partition(is_outline);
+        let outlines = self.upgrader.list_pending(&outlines);
+        let has_backlog = self.jobs.has_backlog() || !outlines.is_empty();
         self.is_backfilling |= has_backlog;
         let phase = match (has_backlog, self.is_backfilling) {
             (true, _) => compaction::Phase::Backfill,
@@ -222,9 +228,15 @@ impl Indexer {
             (false, false) => compaction::Phase::Live,
         };
         // Counting this as lag makes `status --wait-indexed` return only when queries are at full speed.
-        self.control.report.lock().pending_bytes = u64::from(self.is_backfilling);
-        if let Some(compaction) =
-            compaction::choose_compaction(uses, phase, self.disk.get_merge_quota())
+        let outline_bytes: u64 = outlines
+            .iter()
+            .copied()
+            .map(compaction::get_log_bytes)
+            .sum();
+        self.control.report.lock().pending_bytes = u64::from(self.is_backfilling) + outline_bytes;
+        if !self.jobs.has_demand()
+            && let Some(compaction) =
+                compaction::choose_compaction(&uses, phase, self.disk.get_merge_quota())
         {
             self.compact(layout, compaction)?;
             return Ok(Duration::ZERO);
@@ -233,9 +245,29 @@ impl Indexer {
             self.is_backfilling = false;
             self.control.report.lock().pending_bytes = 0;
         }
-        let delay = self
-            .jobs
-            .run(&self.shared, &self.control.work, &mut self.disk)?;
+        let work = &self.control.work;
+        let takes_backlog = self.jobs.takes_backlog();
+        let mut delay = (self.jobs).run(
+            &self.shared,
+            work,
+            &mut self.disk,
+            takes_backlog && outlines.is_empty(),
+        )?;
+        if !outlines.is_empty() {
+            if takes_backlog && !self.jobs.has_burst() {
+                let profiles = &self.jobs.profiles;
+                let log_bytes = (self.upgrader).run_step(
+                    &self.shared,
+                    layout,
+                    &outlines,
+                    profiles,
+                    work,
+                    &mut self.disk,
+                )?;
+                self.jobs.consume_rate_limit(log_bytes);
+            }
+            delay = delay.min(self.jobs.get_backlog_delay());
+        }
         Ok(if has_backlog {
             delay.min(INTERVAL)
         } else if self.jobs.has_burst() {
@@ -265,8 +297,13 @@ impl Indexer {
 
     fn merge(&mut self, layout: &Layout, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
         let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
-        if let Some(bytes) = compaction::rebuild(&self.shared, layout, inputs, &self.jobs.profiles, &self.control.work)
-            && bytes.len() as u64 <= self.disk.get_merge_quota()
+        if let Some(bytes) = compaction::rebuild(
+            &self.shared,
+            layout,
+            inputs,
+            &self.jobs.profiles,
+            &self.control.work,
+        ) && bytes.len() as u64 <= self.disk.get_merge_quota()
         {
             return self.disk.add_segment(&bytes, &replaced_ids);
         }

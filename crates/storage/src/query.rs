@@ -206,7 +206,11 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn wait_for_index(&self, window: Window) -> Option<Arc<dyn Snapshot>> {
-        Some(Arc::new(self.wait_for_indexer(window)?))
+        Some(Arc::new(self.wait_for_indexer(window, true)?))
+    }
+
+    fn wait_for_ids(&self, window: Window) -> Option<Arc<dyn Snapshot>> {
+        Some(Arc::new(self.wait_for_indexer(window, false)?))
     }
 
     fn get_report(&self, window: Window) -> SnapshotReport {

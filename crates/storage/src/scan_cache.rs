@@ -30,6 +30,8 @@ pub struct Head {
     pub is_date_assumed: bool,
     /// The timestamps have no year.
     pub is_year_assumed: bool,
+    /// Some of the first events have a trace ID or a request ID.
+    pub has_ids: bool,
     /// The first lines could belong to the last frame of the previous generation.
     pub could_continue: bool,
     /// Growth of the file changes none of this.
@@ -63,6 +65,7 @@ impl Head {
         let has_assumed_start = state.is_date_assumed();
         let (mut parser, mut times) = (content.create_parser(state), Vec::new());
         let mut event_count = 0;
+        let mut has_ids = false;
         let is_inside_first_line = bytes.len() == HEAD_BYTES && !bytes.contains(&b'\n');
         parse_events(
             &mut parser,
@@ -72,6 +75,7 @@ impl Head {
             |LocatedEvent { event, .. }| {
                 times.extend((event.time_source == TimeSource::Own).then_some(event.time));
                 event_count += 1;
+                has_ids |= event.trace_id.is_some();
             },
         );
         // A few times of day among other lines do not date those lines.
@@ -84,6 +88,7 @@ impl Head {
             start_times: StartTimes::new(times),
             is_date_assumed: has_assumed_start && first_time.is_some(),
             is_year_assumed: parser.get_state().is_year_assumed(),
+            has_ids,
             could_continue: content.format.measure_continuation(None, bytes) > 0
                 || is_inside_first_line,
             is_final: bytes.len() == max_length,

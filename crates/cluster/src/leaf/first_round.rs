@@ -199,7 +199,9 @@ impl<O: Operator> Scan<O> {
                 leaf.request.window.intersect(past),
             )
         });
-        leaf.wait_for_index(window.intersect(slicer.get_range()));
+        leaf.wait_for_index(|snapshot| {
+            snapshot.wait_for_index(window.intersect(slicer.get_range()))
+        });
         let reply = (self.read)(&self.operator, leaf, slicer.get_range())?;
         leaf.check_cancellation()?;
         if self.slicing == Slicing::Growing {

@@ -89,6 +89,11 @@ impl SegmentBuilder<'_> {
         }
     }
 
+    /// Makes the segment an outline. See [`Extent::is_outline`].
+    pub fn start_outline(&mut self) {
+        self.collector.start_outline();
+    }
+
     pub fn get_log_bytes(&self) -> u64 {
         self.extents
             .iter()
@@ -181,6 +186,7 @@ impl SegmentBuilder<'_> {
             checksum,
             blocks: first_block as u32..self.blocks.len() as u32,
             head,
+            is_outline: self.collector.outline.is_some(),
         });
         result
     }
@@ -240,7 +246,9 @@ impl SegmentBuilder<'_> {
         let shapes = Shapes::assign(&self.collector, &budget);
         let is_full = self.collector.get_memory_size() >= MAX_MEMORY_BYTES;
         let profile = &self.collector.profile;
-        if let Some(next) = profile.learn(&self.collector, &shapes.plans, log_bytes, is_full) {
+        if self.collector.outline.is_none()
+            && let Some(next) = profile.learn(&self.collector, &shapes.plans, log_bytes, is_full)
+        {
             self.profiles.set_profile(self.stream_id, next);
         }
         let mut mappings: Vec<Option<&Mapping>> = vec![None; self.collector.values.len()];
@@ -262,11 +270,18 @@ impl SegmentBuilder<'_> {
         for mapping in mappings.iter().flatten() {
             has_columns[mapping.field] |= mapping.kind == Kind::Number;
         }
-        let (mut words, dropped_lengths) = tokens.finish(
+        let (mut words, mut dropped_lengths) = tokens.finish(
             &has_columns,
             budget.get_word_bytes(writer.get_size(), traces.len()),
             budget.address_bytes,
         );
+        if self.collector.outline.is_some() {
+            // A service's name may have its event's span ID.
+            let span_classes: u64 = SPAN_ID_CLASSES.iter().map(|class| 1 << class).sum();
+            dropped_lengths
+                .iter_mut()
+                .for_each(|lengths| *lengths |= span_classes);
+        }
         for (value, &template_id) in self.collector.values.iter().zip(&ids.templates) {
             if let Some(template_id) = template_id {
                 let has_dropped_words = writer.dictionary.variables[template_id as usize]

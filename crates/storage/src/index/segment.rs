@@ -42,6 +42,8 @@ pub struct Extent {
     pub checksum: u32,
     pub blocks: Range<u32>,
     pub head: Head,
+    /// The segment has only its events' positions, times, levels, services and IDs, and a full one will replace it.
+    pub is_outline: bool,
 }
 
 impl Extent {

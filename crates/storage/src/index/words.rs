@@ -160,6 +160,13 @@ pub struct WordSet {
 }
 
 impl WordSet {
+    /// All words and addresses, except those with a letter that is not ASCII and folds to `i`.
+    pub const ANY: WordSet = WordSet {
+        lengths: u64::MAX,
+        alphabet: DIGITS | LETTERS | NON_ASCII | ADDRESS,
+        has_word_without_digit: true,
+    };
+
     #[inline]
     pub fn insert(&mut self, word: &[u8], alphabet: Alphabet) {
         self.lengths |= 1 << get_length_class(word, alphabet);

@@ -36,7 +36,7 @@ pub enum Phase {
     AfterBackfill,
 }
 
-fn get_log_bytes(used: &SegmentUse) -> u64 {
+pub fn get_log_bytes(used: &SegmentUse) -> u64 {
     used.extents
         .iter()
         .map(|(_, extent)| extent.chunk.get_length())
@@ -229,7 +229,9 @@ pub fn rebuild(
         return None;
     }
     extents.sort_by_key(|(file_index, extent)| (*file_index, extent.chunk.start.offset));
-    let (largest_index, _) = extents.iter().max_by_key(|(_, extent)| extent.chunk.get_length())?;
+    let (largest_index, _) = extents
+        .iter()
+        .max_by_key(|(_, extent)| extent.chunk.get_length())?;
     let stream_id = get_stream_id(&layout.files[*largest_index]);
     let mut builder = SegmentBuilder::new(shared.fingerprint_seed, u64::MAX, profiles, stream_id);
     for run in extents.chunk_by(|left, right| {

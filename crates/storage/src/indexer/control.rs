@@ -1,6 +1,7 @@
 //! What the indexer shares with queries: its wakeup, its report, and the content that they wait for.
 
 use foldhash::{HashMap, HashSet};
+use insitu_formats::Micros;
 use insitu_scheduler::{Work, start_wait};
 use parking_lot::{Condvar, Mutex};
 use std::sync::Arc;
@@ -21,7 +22,7 @@ pub struct Report {
     /// The generations that it will not index for now.
     pub skipped: HashSet<u64>,
     pub is_paused: bool,
-    /// The size of the files that it still has to merge or to make seekable after a backfill.
+    /// The log bytes that have only an outline, and one more until the merges after a backfill are done.
     pub pending_bytes: u64,
     pub cache_bytes: u64,
     pub notices: Vec<String>,
@@ -31,6 +32,8 @@ pub struct Report {
 pub struct Demand {
     /// By generation ID, the length in the query's snapshot, or `u64::MAX` if that is unknown.
     pub lengths: HashMap<u64, u64>,
+    /// Of earlier events, the query needs only the IDs.
+    pub values_since: Micros,
     /// The indexer has done what it can.
     pub is_closed: AtomicBool,
 }
@@ -98,16 +101,19 @@ impl Control {
         state.is_woken = false;
     }
 
-    /// Has the indexer build the content of `lengths` for `work`. Calls `is_satisfied` after each of its passes, and
+    /// Has the indexer build the content of `lengths` for `work`, with the values of the events from `values_since` on.
+    /// Calls `is_satisfied` after each of its passes, and
     /// returns when that holds, or when the indexer can do no more.
     pub fn wait_for_content(
         &self,
         lengths: HashMap<u64, u64>,
+        values_since: Micros,
         work: &Work,
         mut is_satisfied: impl FnMut() -> bool,
     ) {
         let demand = Arc::new(Demand {
             lengths,
+            values_since,
             is_closed: AtomicBool::new(false),
         });
         let mut pass_count = {

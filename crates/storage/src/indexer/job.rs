@@ -7,7 +7,7 @@ use crate::layout::{LogFile, Part};
 use crate::scan_cache::Head;
 use foldhash::HashMap;
 use insitu_formats::Micros;
-use insitu_query::time::SECOND;
+use insitu_query::time::{HOUR, MINUTE, SECOND};
 use std::sync::Arc;
 
 /// A range of a file that was written this recently is not backlog, unless it starts more than `MAX_LIVE_BYTES` before
@@ -16,6 +16,11 @@ const LIVE_TIME: Micros = 60 * SECOND;
 pub const MAX_LIVE_BYTES: u64 = 8 << 20;
 /// A query scans a shorter rest of a growing file itself.
 const MIN_DEMANDED_BYTES: u64 = 1 << 20;
+
+/// While queries wait, events this recent get a full index in any case, since later queries probably search them.
+const RECENT_TIME: Micros = HOUR;
+/// So do ranges that start at most this long before the events whose values are needed, since they may reach those.
+const OUTLINE_MARGIN: Micros = 5 * MINUTE;
 
 /// An unindexed range.
 #[derive(Clone)]
@@ -34,9 +39,17 @@ pub struct Job {
     pub is_live: bool,
     /// A query waits for the range.
     pub is_demanded: bool,
+    /// If the range starts before this time, it gets only an outline for now.
+    pub outline_until: Micros,
 }
 
 impl Job {
+    /// See [`crate::index::segment::Extent::is_outline`]. An archive that needs a decoder's memory gets none, since its
+    /// upgrade would read it from its start for each segment.
+    pub fn is_outline(&self) -> bool {
+        self.time < self.outline_until && !self.content.generation.needs_decoder_memory()
+    }
+
     pub fn is_rate_limited(&self) -> bool {
         !self.is_live && !self.is_demanded
     }
@@ -51,13 +64,21 @@ impl Job {
     }
 
     /// Ends the job at the shortest length that a demand has, since a snapshot cannot use an extent past its end.
-    pub fn apply_demands(&mut self, demands: &[Arc<Demand>]) {
+    pub fn apply_demands(&mut self, demands: &[Arc<Demand>], now: Micros) {
         let generation = &self.content.generation;
         let demands = demands.iter().filter(|demand| self.is_in_demand(demand));
+        let values_since = (demands.clone().map(|demand| demand.values_since))
+            .fold(now - RECENT_TIME, Micros::min);
         let Some(length) = demands.map(|demand| demand.lengths[&generation.id]).min() else {
             return;
         };
         self.is_demanded = true;
+        // Patterns match only events with IDs, and a search of an outline is faster than a full build.
+        self.outline_until = match self.head.has_ids {
+            true => values_since.saturating_sub(OUTLINE_MARGIN),
+            false if self.length > MAX_LIVE_BYTES => Micros::MAX,
+            false => Micros::MIN,
+        };
         if !generation.is_compressed && length < self.start.offset + self.length {
             self.end = Some(length);
             self.stop = Stop::BeforeLastFrame;
@@ -110,6 +131,7 @@ pub fn list_jobs(file: &LogFile, now: Micros, initial_lengths: &HashMap<u64, u64
             time,
             is_live,
             is_demanded: false,
+            outline_until: Micros::MIN,
         });
     }
     jobs

@@ -21,7 +21,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// The log bytes of one build, which bound its memory and the time between passes.
-const SLICE_BYTES: u64 = 32 << 20;
+pub const SLICE_BYTES: u64 = 32 << 20;
+/// An outline has the log bytes of this many slices.
+const OUTLINE_SLICE_COUNT: u64 = 3;
 const MIN_SLICE_BYTES: u64 = 1 << 20;
 /// A long plain range is indexed from its end, in steps of this many slices, which 1, 2, 3 or 6 threads
 /// finish together.
@@ -163,7 +165,7 @@ impl Jobs {
         self.jobs = jobs;
         self.jobs
             .iter_mut()
-            .for_each(|job| job.apply_demands(demands));
+            .for_each(|job| job.apply_demands(demands, layout.time));
         self.jobs.sort_by_key(|job| {
             std::cmp::Reverse((
                 job.is_demanded,
@@ -204,6 +206,20 @@ impl Jobs {
         self.jobs.iter().any(|job| !job.is_live)
     }
 
+    pub fn has_demand(&self) -> bool {
+        self.jobs.first().is_some_and(|job| job.is_demanded)
+    }
+
+    /// Whether backlog may be indexed now.
+    pub fn takes_backlog(&self) -> bool {
+        !self.has_demand() && Instant::now() >= self.resume_time
+    }
+
+    /// The time until the rate limit allows backlog.
+    pub fn get_backlog_delay(&self) -> Duration {
+        self.resume_time.saturating_duration_since(Instant::now())
+    }
+
     /// Whether a live file had grown by more than one run is sure to index.
     pub fn has_burst(&self) -> bool {
         let live_jobs = self.jobs.iter().filter(|job| job.is_live);
@@ -242,15 +258,16 @@ impl Jobs {
         )
     }
 
-    /// Builds and writes up to one segment per thread, and returns the time until the backlog may go on.
+    /// Builds and writes up to one segment per thread, and returns the time until the backlog may go on. Without
+    /// `takes_backlog`, it indexes only live files and what queries wait for.
     pub fn run(
         &mut self,
         shared: &Shared,
         work: &Arc<Work>,
         disk: &mut Disk,
+        takes_backlog: bool,
     ) -> Result<Duration, WriteError> {
-        let has_demand = self.jobs.first().is_some_and(|job| job.is_demanded);
-        let takes_backlog = !has_demand && Instant::now() >= self.resume_time;
+        let has_demand = self.has_demand();
         if let Some(generation) = self.unseekable.pop_if(|_| takes_backlog) {
             self.checkpointed
                 .insert(generation.id, generation.file_size);
@@ -322,7 +339,7 @@ impl Jobs {
                 previous_end = None;
             }
         }
-        let delay = self.resume_time.saturating_duration_since(Instant::now());
+        let delay = self.get_backlog_delay();
         Ok(if has_burst_progress || has_demand {
             Duration::ZERO
         } else if has_progress || !takes_backlog && self.has_backlog() {
@@ -332,7 +349,7 @@ impl Jobs {
         })
     }
 
-    fn consume_rate_limit(&mut self, log_bytes: u64) {
+    pub fn consume_rate_limit(&mut self, log_bytes: u64) {
         if let Some(rate) = self.bytes_per_second {
             let earliest = Instant::now()
                 .checked_sub(Duration::from_secs(1))
@@ -381,6 +398,7 @@ impl Jobs {
                 !slice.is_speculative
                     && slice.jobs[0].is_live == job.is_live
                     && slice.jobs[0].is_demanded == job.is_demanded
+                    && slice.jobs[0].is_outline() == job.is_outline()
                     && slice.jobs.iter().map(|job| job.length).sum::<u64>() + job.length
                         <= self.slice_bytes
             };
@@ -451,17 +469,29 @@ impl Jobs {
             });
             rest.advance_to(next_start);
         }
+        let max_log_bytes = match rest.is_outline() {
+            true => OUTLINE_SLICE_COUNT * self.max_slice_bytes,
+            false => self.slice_bytes,
+        };
         slices.push(Slice {
             jobs: vec![rest],
             is_speculative: !slices.is_empty(),
-            max_log_bytes: self.slice_bytes,
+            max_log_bytes,
         });
         slices
     }
 
     fn build_slice(&self, slice: &Slice, shared: &Shared, work: &Arc<Work>) -> Output {
         let largest_job = slice.jobs.iter().max_by_key(|job| job.length);
-        let mut builder = SegmentBuilder::new(shared.fingerprint_seed, slice.max_log_bytes, &self.profiles, largest_job.map_or(0, |job| job.stream_id));
+        let mut builder = SegmentBuilder::new(
+            shared.fingerprint_seed,
+            slice.max_log_bytes,
+            &self.profiles,
+            largest_job.map_or(0, |job| job.stream_id),
+        );
+        if slice.jobs[0].is_outline() {
+            builder.start_outline();
+        }
         let mut output = Output::default();
         for Job {
             content,

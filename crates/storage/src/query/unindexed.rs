@@ -101,8 +101,12 @@ impl NodeSnapshot {
         (byte_count >= min_bytes).then(|| tasks.iter().map(|task| task.file).collect())
     }
 
-    /// See [`insitu_model::store::Snapshot::wait_for_index`].
-    pub(super) fn wait_for_indexer(&self, window: Window) -> Option<NodeSnapshot> {
+    /// See [`insitu_model::store::Snapshot::wait_for_index`]. Without `needs_values`, an outline is enough.
+    pub(super) fn wait_for_indexer(
+        &self,
+        window: Window,
+        needs_values: bool,
+    ) -> Option<NodeSnapshot> {
         let get_length = |file: &&LogFile| {
             let generation = &file.content.generation;
             (generation.id, generation.length.unwrap_or(u64::MAX))
@@ -121,7 +125,12 @@ impl NodeSnapshot {
                 .is_none()
         };
         let control = self.shared.indexer.as_ref()?;
-        control.wait_for_content(lengths, &self.work, is_satisfied);
+        let values_since = if needs_values {
+            window.since
+        } else {
+            Micros::MAX
+        };
+        control.wait_for_content(lengths, values_since, &self.work, is_satisfied);
         if let Some(files) = snapshot.list_shared_files(window, MIN_SHARED_BYTES) {
             files
                 .iter()

@@ -2,9 +2,11 @@
 
 use crate::random::{LogGenerator, QueryGenerator, visit_events};
 use crate::support::*;
+use insitu_model::store::LogStore;
 use insitu_query::filter::SourceFields;
 use insitu_query::syntax::parse_filter;
-use insitu_storage::IndexConfig;
+use insitu_query::time::Window;
+use insitu_storage::{IndexConfig, open_store};
 use rand::prelude::*;
 use std::fs;
 use std::io::Read;
@@ -96,6 +98,56 @@ fn check_seeds(create_files: fn(u64) -> Vec<(String, Vec<u8>)>) {
 #[test]
 fn random_logs_give_one_answer() {
     check_seeds(create_random_files);
+}
+
+#[test]
+fn outlines_and_their_upgrades_give_one_answer() {
+    let check_seed = |seed| {
+        let root = tempfile::tempdir().unwrap();
+        let logs = root.path().join("logs");
+        fs::create_dir(&logs).unwrap();
+        let files = create_random_files(seed);
+        for (name, content) in &files {
+            let extension = if seed % 2 == 0 { "" } else { ".gz" };
+            write_log(&logs.join(format!("{name}{extension}")), content);
+        }
+        // A query waits only for much content, and the oldest file is indexed last.
+        let padding = format!("2020-01-01T00:00:00Z padding\n{}\n", " ".repeat(40 << 10));
+        fs::write(logs.join("padding.log"), padding.repeat(1 << 10)).unwrap();
+        let padding_file = fs::File::open(logs.join("padding.log")).unwrap();
+        padding_file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        let mut generator = QueryGenerator::new(seed, files.iter().map(|(_, content)| content));
+        let queries = Vec::from_iter((0..8).map(|_| generator.create_query()));
+        let scanning = open_scanning(&logs);
+        let answers = Vec::from_iter(queries.iter().map(|query| run_query(&*scanning, query)));
+        let check_answers = |store: &dyn LogStore| {
+            for (query, expected) in queries.iter().zip(&answers) {
+                let case = format!("seed {seed}, {:?} by {:?}", query.filters, query.field);
+                assert_same_answer(&run_query(store, query), expected, &case);
+            }
+        };
+        let mut config = create_index_config(&root.path().join("index"));
+        config.backfill_bytes_per_second = Some(1);
+        let store = open_store(create_config(&logs, Some(config.clone()))).unwrap();
+        let snapshot = store.open_snapshot(Default::default());
+        snapshot.wait_for_ids(Window::ALL).unwrap();
+        check_answers(&*store);
+        assert!(count_matches(&*store, "absentword").1 > 32 << 20);
+        drop((snapshot, store));
+        config.backfill_bytes_per_second = None;
+        let store = open_indexed(&logs, config);
+        check_answers(&*store);
+        assert!(count_matches(&*store, "absentword").1 < 4 << 20);
+    };
+    std::thread::scope(|scope| {
+        for first_seed in 0..4 {
+            scope.spawn(move || {
+                (first_seed..get_seed_count(4))
+                    .step_by(4)
+                    .for_each(check_seed)
+            });
+        }
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod fields;
 mod further_ids;
 mod layout;
 mod opaque;
+mod outline;
 mod plan;
 mod values;
 
@@ -21,10 +22,11 @@ use foldhash::fast::FixedState;
 use further_ids::FurtherIds;
 use hashbrown::HashTable;
 use insitu_formats::scan::{mask_any, search_each};
-use insitu_formats::{Event, Micros, fingerprint_trace_id};
+use insitu_formats::{Event, Micros, Role, fingerprint_trace_id};
 use insitu_query::filter::has_closed_values;
 use insitu_query::ids::IdKinds;
 use layout::{Action, LayoutCache};
+use outline::OutlineFields;
 use plan::PlanCache;
 pub use plan::{NO_PATTERN, Pattern};
 use std::hash::BuildHasher;
@@ -47,6 +49,8 @@ pub struct Row {
 pub struct Collector {
     fingerprint_seed: u64,
     pub profile: Arc<Profile>,
+    /// Set if only an outline is collected.
+    pub outline: Option<OutlineFields>,
     pub fields: Vec<Field>,
     field_indexes: HashTable<usize>,
     pub values: Vec<Value>,
@@ -82,6 +86,7 @@ impl Collector {
         let mut collector = Collector {
             fingerprint_seed,
             profile,
+            outline: None,
             fields: Vec::new(),
             field_indexes: HashTable::new(),
             values: Vec::new(),
@@ -214,19 +219,6 @@ impl Collector {
         context: &mut StreamContext,
     ) {
         let event = located.event;
-        let (has_time_field, pattern) = match event
-            .skeleton
-            .and_then(|skeleton| context.plans.find(skeleton))
-        {
-            Some(plan) => {
-                self.follow_plan(plan, event, located.buffer, &mut context.scratch);
-                (plan.has_time_field, plan.pattern)
-            }
-            None => (self.add_values(event, located.buffer, context), NO_PATTERN),
-        };
-        if event.raw.len() > MAX_TOKENIZED_EVENT_BYTES {
-            context.scratch = Vec::new();
-        }
         let mut values = event
             .fields
             .iter()
@@ -242,6 +234,29 @@ impl Collector {
         } else {
             values.all(is_in_raw)
         };
+        let (has_time_field, pattern) = if let Some(fields) = self.outline {
+            self.add_outline_values(
+                fields,
+                event,
+                is_borrowed,
+                located.buffer,
+                &mut context.scratch,
+            );
+            let is_time = |field: &insitu_formats::Field<'_>| field.role == Role::Time;
+            (event.fields.iter().any(is_time), NO_PATTERN)
+        } else if let Some(plan) = event
+            .skeleton
+            .and_then(|skeleton| context.plans.find(skeleton))
+        {
+            self.follow_plan(plan, event, located.buffer, &mut context.scratch);
+            (plan.has_time_field, plan.pattern)
+        } else {
+            (self.add_values(event, located.buffer, context), NO_PATTERN)
+        };
+        if event.raw.len() > MAX_TOKENIZED_EVENT_BYTES {
+            context.scratch = Vec::new();
+        }
+        let is_full = self.outline.is_none();
         let fingerprint = event
             .trace_id
             .and_then(|id| fingerprint_trace_id(self.fingerprint_seed, id));
@@ -255,13 +270,16 @@ impl Collector {
             ),
             (
                 Attributes::HAS_INDEXED_SPAN_ID,
-                self.tokens.add_span_id(0, event.span_id),
+                is_full && self.tokens.add_span_id(0, event.span_id),
             ),
             (
                 Attributes::HAS_INDEXED_PARENT_SPAN_ID,
-                self.tokens.add_span_id(1, event.parent_span_id),
+                is_full && self.tokens.add_span_id(1, event.parent_span_id),
             ),
-            (Attributes::HAS_CLOSED_VALUES, has_closed_values(event)),
+            (
+                Attributes::HAS_CLOSED_VALUES,
+                is_full && has_closed_values(event),
+            ),
             (Attributes::HAS_TIME_FIELD, has_time_field),
             (
                 Attributes::IS_VERBATIM,

@@ -42,12 +42,15 @@ impl Detail {
         }
     }
 
-    pub fn reduce(self) -> Detail {
+    /// The next lower detail of a field with `row_count` rows.
+    pub fn reduce(self, row_count: u32) -> Detail {
         match self {
             Detail::Exact => Detail::Choice,
             Detail::Choice => Detail::Masked,
             Detail::Masked => Detail::Frequent(3),
-            Detail::Frequent(min_count @ ..200) => Detail::Frequent(min_count * 5),
+            Detail::Frequent(min_count) if min_count < 200.max(row_count / 32) => {
+                Detail::Frequent(min_count * 5)
+            }
             Detail::Frequent(_) => Detail::Words,
             Detail::Words | Detail::Anonymous => Detail::Anonymous,
         }
@@ -205,7 +208,7 @@ impl FieldPlan {
         };
         let is_too_varied = !self.has_choices && values.filter(is_masked).nth(max_count).is_some();
         if is_too_varied {
-            Detail::Masked.reduce()
+            Detail::Masked.reduce(self.row_count)
         } else {
             self.detail
         }
@@ -218,7 +221,7 @@ impl FieldPlan {
     /// Maps the field's values with `detail`.
     pub fn apply(&mut self, collector: &Collector, detail: Detail) {
         let detail = if detail == Detail::Choice && !self.allows_choice_column() {
-            detail.reduce()
+            detail.reduce(self.row_count)
         } else {
             detail
         };

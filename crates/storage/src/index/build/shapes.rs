@@ -53,7 +53,7 @@ impl Shapes {
                 || plan.template_bytes as u64 > budget.template_bytes)
                 && !try_masked_choices(plan)
             {
-                plan.apply(collector, plan.detail.reduce());
+                plan.apply(collector, plan.detail.reduce(plan.row_count));
             }
         }
         let mut shapes = Shapes {
@@ -217,7 +217,7 @@ impl Shapes {
                     &mut self.free_column_bytes,
                 )
             {
-                plan.apply(collector, plan.detail.reduce());
+                plan.apply(collector, plan.detail.reduce(plan.row_count));
             }
         }
         !candidates.is_empty()

@@ -9,7 +9,8 @@ use crate::index::addresses::find_addresses;
 use crate::index::dictionary::PLACEHOLDER;
 use crate::index::words::{
     ADDRESS_CLASS, Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, SPAN_ID_BYTES,
-    SPAN_IDS, Variables, fold_short_word, get_alphabet, get_short_word_key, get_word_key, is_hex_id, visit_words,
+    SPAN_IDS, Variables, fold_short_word, get_alphabet, get_short_word_key, get_word_key,
+    is_hex_id, visit_words,
 };
 use insitu_formats::Event;
 use insitu_formats::scan::{compact_uuid, is_lowercase_hex, match_range};
@@ -205,7 +206,12 @@ impl<'a> VariableCollector<'a> {
         vocabulary: &mut Vocabulary,
         buffer: &'b mut Vec<u8>,
     ) -> Option<&'b [u8]> {
-        self.mask_words::<true>(text, #[inline(always)] |key| vocabulary.count_word(key), buffer)
+        self.mask_words::<true>(
+            text,
+            #[inline(always)]
+            |key| vocabulary.count_word(key),
+            buffer,
+        )
     }
 
     #[inline(always)]
@@ -386,9 +392,9 @@ impl<'a> VariableCollector<'a> {
 #[inline(always)]
 fn get_letters_key(text: Padded<'_>, range: Range<usize>) -> u32 {
     match range.len() {
-        length @ ..SHORT_WORD_BYTES => {
-            get_short_word_key(fold_short_word(text.load_exact(range.start, length as isize)))
-        }
+        length @ ..SHORT_WORD_BYTES => get_short_word_key(fold_short_word(
+            text.load_exact(range.start, length as isize),
+        )),
         _ => get_word_key(&text.get_text()[range], LETTERS),
     }
 }

@@ -55,12 +55,12 @@ impl FieldPlan {
                 plan.template_count <= max_count && plan.template_bytes as u64 <= max_template_bytes
             };
             let is_accepted = detail == Detail::Masked && fits(self)
-                || detail.reduce() == Detail::Words
+                || detail.reduce(row_count) == Detail::Words
                 || self.count_single_rows(collector) <= row_count as usize / SINGLE_ROW_DIVISOR;
             if is_accepted && !fits(self) {
                 self.map_values(collector, detail, MIN_TEMPLATE_ROWS, false);
             }
-            detail = detail.reduce();
+            detail = detail.reduce(row_count);
             if is_accepted && fits(self) {
                 *free_column_bytes =
                     free_column_bytes.saturating_sub(get_column_bytes(self.template_count));
