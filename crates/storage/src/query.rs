@@ -14,6 +14,7 @@ mod line_page;
 mod lines;
 mod locate;
 mod lookup;
+mod number_ranges;
 mod output;
 mod pairs;
 mod plan;

@@ -4,7 +4,7 @@ use crate::duration::parse_nanoseconds;
 use crate::number::{Number, parse_numbers};
 use ipnet::IpNet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 
 pub(crate) type Interval<T> = (Bound<T>, Bound<T>);
 
@@ -47,6 +47,14 @@ impl Subnet {
 
     pub fn is_ipv4(&self) -> bool {
         matches!(self.0, IpNet::V4(_))
+    }
+
+    /// The addresses of an IPv4 network, as integers.
+    pub fn get_ipv4_range(&self) -> Option<Range<u64>> {
+        let IpNet::V4(network) = self.0 else {
+            return None;
+        };
+        Some(network.network().to_bits().into()..u64::from(network.broadcast().to_bits()) + 1)
     }
 
     /// The text that every matching IPv4 address starts with.

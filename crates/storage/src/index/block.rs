@@ -23,6 +23,7 @@ use std::ops::Range;
 /// In the order of the file, which keeps the columns of each kind of query adjacent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
+    /// The list of the numeric columns, which precede it.
     Numbers,
     Starts,
     Shapes,

@@ -7,6 +7,7 @@ use std::net::Ipv4Addr;
 pub struct Decimal(pub u64);
 
 pub const FORMAT_BITS: u32 = 5;
+pub const FORMAT_COUNT: usize = 1 << FORMAT_BITS;
 const NEGATIVE: u64 = 1 << 4;
 /// The format of an address, whose bits are the mantissa. No number has this many decimals.
 const ADDRESS_FORMAT: u64 = NEGATIVE - 1;
@@ -29,6 +30,21 @@ impl Decimal {
     #[inline]
     pub fn get_mantissa(self) -> u64 {
         self.0 >> FORMAT_BITS
+    }
+
+    /// The sign and the number of decimals, or that it is an address. It is below [`FORMAT_COUNT`].
+    #[inline]
+    pub fn get_format(self) -> usize {
+        self.0 as usize % FORMAT_COUNT
+    }
+
+    /// The number of decimals of a number.
+    pub fn get_scale(self) -> u32 {
+        (self.0 % NEGATIVE) as u32
+    }
+
+    pub fn is_negative(self) -> bool {
+        self.0 & NEGATIVE != 0
     }
 
     /// The value of a non-negative integer, and at least 2^59 for any other number.

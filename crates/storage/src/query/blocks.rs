@@ -10,7 +10,7 @@ use super::select::{Demand, Sink};
 use super::task::BlockTask;
 use super::verdicts::VerdictTable;
 use super::verify::Verifier;
-use crate::index::block::{Block, BlockReader, Column, Rows};
+use crate::index::block::{Block, BlockReader, Column, NumberColumns, Rows};
 use crate::index::codec::Result;
 use crate::index::stored_rows::decode_stored_rows;
 use insitu_query::pattern::StepMask;
@@ -230,6 +230,7 @@ impl BlockView<'_> {
     ) -> Result<()> {
         let task = self.task;
         self.reader.rows.clear();
+        self.reader.numbers.clear();
         self.column_hits.clear();
         matches.clear();
         verifier.clear();
@@ -267,25 +268,27 @@ impl BlockView<'_> {
 
     /// Decodes no other column of a block in which no number or choice has a hit.
     fn find_column_hits(&mut self) -> Result<()> {
-        let (plan, work) = (self.plan, &*self.snapshot.work);
-        let (tests, decider) = (plan.get_column_tests(), &plan.decider);
+        let tests = self.plan.get_column_tests();
+        let decider = &self.plan.decider;
         if !self.task.stored.is_empty() {
             self.load_columns(&[])?;
             self.column_hits
                 .test_rows(tests, decider, &self.reader.rows);
             return Ok(());
         }
-        self.column_hits
-            .columns
-            .load(&plan.segment.reader, work, self.block, |template| {
-                tests.has_test(template)
-            })?;
-        if self.column_hits.test_columns(tests, decider) {
+        self.load_numbers(|template| tests.has_test(template))?;
+        if (self.column_hits).test_columns(tests, decider, &self.reader.numbers) {
             self.load_columns(&[])?;
-            self.column_hits
-                .assign_to_rows(tests, decider, &self.reader.rows.shapes)?;
+            (self.column_hits).assign_to_rows(tests, decider, &self.reader)?;
         }
         Ok(())
+    }
+
+    /// Loads the numeric columns whose templates pass `is_needed`. The block's rows must not be stored ones.
+    pub fn load_numbers(&mut self, is_needed: impl Fn(u32) -> bool) -> Result<&NumberColumns> {
+        let reader = &self.plan.segment.reader;
+        (self.reader.numbers).load(reader, &self.snapshot.work, self.block, is_needed)?;
+        Ok(&self.reader.numbers)
     }
 
     fn list_candidate_columns(&self, goal: &Goal<'_>, output: &Output<'_>) -> Vec<Column> {

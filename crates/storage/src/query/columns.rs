@@ -1,13 +1,13 @@
 //! Tests predicates on whole columns of numbers and choices, so that only the rows with a *hit* cost more.
 
 use super::decide::{Decider, PredicateMask, get_candidate_bit, get_hit_bit};
+use super::number_ranges::NumberRanges;
 use super::predicates::Outcome;
-use crate::index::block::{NumberColumns, Rows};
+use crate::index::block::{BlockReader, NumberColumns, Rows};
 use crate::index::codec::{Result, ensure};
 use crate::index::decimal::{Decimal, DecimalText};
 use crate::index::dictionary::Kind;
-use insitu_query::filter::Test;
-use insitu_query::number::Number;
+use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -22,6 +22,9 @@ const CHUNK_VALUES: usize = 64;
 struct ColumnTest {
     template: u32,
     predicates: Vec<usize>,
+    /// For a column of numbers: the ranges of each predicate, and their union.
+    ranges: Vec<NumberRanges>,
+    union: Option<NumberRanges>,
     /// By value: the complement of its hits, or 0 until they are known.
     cache: Box<[AtomicU64]>,
 }
@@ -32,7 +35,6 @@ pub struct ColumnTests(Vec<ColumnTest>);
 /// The hits of one block at a time.
 #[derive(Default)]
 pub struct ColumnHits {
-    pub columns: NumberColumns,
     /// The index in its column and the hits of each value that has any, and the range of those for each test.
     values: Vec<(u32, PredicateMask)>,
     ranges: Vec<Range<usize>>,
@@ -72,6 +74,20 @@ impl ColumnTest {
                 .map_or(0, |cell| cell.load(Ordering::Relaxed))
         };
         let mut count = 0;
+        if let Some(union) = &self.union {
+            let hit = get_hit_bit(self.predicates[0]);
+            for (index, &value) in (0..).zip(column) {
+                found[count] = (index, hit);
+                count += usize::from(union.contains(value));
+            }
+            for position in 0..if union.is_exact { 0 } else { std::mem::take(&mut count) } {
+                let index = found[position].0;
+                let hits = self.get_hits(decider, column[index as usize]);
+                found[count] = (index, hits);
+                count += usize::from(hits != 0);
+            }
+            return count;
+        }
         for (start, chunk) in (0..).step_by(CHUNK_VALUES).zip(column.chunks(CHUNK_VALUES)) {
             if chunk
                 .iter()
@@ -97,22 +113,16 @@ impl ColumnTest {
         if kind == Kind::MaskedChoice {
             return self.compute_masked_hits(decider, value);
         }
-        let is_number = kind == Kind::Number;
-        let passes = |test: &Test| match test {
-            Test::Compare(compare) if is_number && !value.is_address() => {
-                compare.matches_number(Number::Float(value.to_f64()))
+        let passes = |&(position, &index): &(usize, &usize)| {
+            let test = &decider.predicates.infos[index].predicate.test;
+            let mut buffer = DecimalText::default();
+            match self.ranges.get(position) {
+                Some(ranges) if ranges.is_exact || !ranges.contains(value) => ranges.contains(value),
+                _ => test.matches(decider.constants.get_text(self.template, value, &mut buffer)),
             }
-            _ => test.matches(decider.constants.get_text(
-                self.template,
-                value,
-                &mut DecimalText::default(),
-            )),
         };
-        let passed = self
-            .predicates
-            .iter()
-            .filter(|&&index| passes(&decider.predicates.infos[index].predicate.test));
-        passed.fold(0, |hits, &index| hits | get_hit_bit(index))
+        let passed = self.predicates.iter().enumerate().filter(passes);
+        passed.fold(0, |hits, (_, &index)| hits | get_hit_bit(index))
     }
 
     fn compute_masked_hits(&self, decider: &Decider<'_>, value: Decimal) -> PredicateMask {
@@ -145,6 +155,7 @@ impl ColumnTests {
                     row_counts[template as usize].saturating_add(shape.row_count);
             }
         }
+        let number_ranges = vec![OnceCell::new(); decider.predicates.infos.len()];
         let create_test = |(template, row_count): (usize, u64)| {
             let is_open = |&index: &usize| {
                 row_count > 0
@@ -167,8 +178,16 @@ impl ColumnTests {
                     _ => (row_count / ROWS_PER_CACHED_VALUE).min(MAX_CACHED_VALUES),
                 };
                 let cache = (0..cache_length).map(|_| AtomicU64::new(0)).collect();
+                let is_number = dictionary.templates[template].kind == Kind::Number;
+                let get_ranges = |&index: &usize| {
+                    let test = &decider.predicates.infos[index].predicate.test;
+                    (number_ranges[index].get_or_init(|| NumberRanges::new(test))).clone()
+                };
+                let ranges = Vec::from_iter(predicates.iter().filter(|_| is_number).map(get_ranges));
                 ColumnTest {
                     template: template as u32,
+                    union: ranges.iter().cloned().reduce(NumberRanges::unite),
+                    ranges,
                     predicates,
                     cache,
                 }
@@ -208,10 +227,10 @@ impl ColumnHits {
     }
 
     /// Tests the loaded columns, and returns whether any value has a hit.
-    pub fn test_columns(&mut self, tests: &ColumnTests, decider: &Decider<'_>) -> bool {
+    pub fn test_columns(&mut self, tests: &ColumnTests, decider: &Decider<'_>, columns: &NumberColumns) -> bool {
         let mut count = 0;
         for test in &tests.0 {
-            let (column, start) = (self.columns.get_column(test.template), count);
+            let (column, start) = (columns.get_column(test.template), count);
             // It only grows, so that it is zeroed only once.
             self.values
                 .resize(self.values.len().max(start + column.len()), (0, 0));
@@ -221,13 +240,14 @@ impl ColumnHits {
         count > 0
     }
 
-    /// Gives the hits of [`Self::test_columns`] to their rows, which have `shapes`.
+    /// Gives the hits of [`Self::test_columns`] to the rows of `reader`, which has their shapes.
     pub fn assign_to_rows(
         &mut self,
         tests: &ColumnTests,
         decider: &Decider<'_>,
-        shapes: &[u32],
+        reader: &BlockReader,
     ) -> Result<()> {
+        let shapes = &reader.rows.shapes;
         self.masks.resize(shapes.len(), 0);
         for (test, range) in tests
             .0
@@ -241,7 +261,7 @@ impl ColumnHits {
                 &mut self.column_rows,
             );
             ensure(
-                column_rows.len() == self.columns.get_column(test.template).len(),
+                column_rows.len() == reader.numbers.get_column(test.template).len(),
                 "number column",
             )?;
             self.rows

@@ -15,7 +15,7 @@ pub struct BlockReader {
     /// What the last load read, and where each column is in it.
     bytes: Vec<u8>,
     payloads: Vec<(Column, Range<usize>)>,
-    numbers: NumberColumns,
+    pub numbers: NumberColumns,
 }
 
 impl BlockReader {
@@ -79,7 +79,11 @@ impl BlockReader {
                 Column::Traces => decode_ids(decoder, row_count, &mut rows.traces)?,
                 Column::Requests if range.is_empty() => {}
                 Column::Requests => decode_ids(decoder, row_count, &mut rows.requests)?,
-                Column::Numbers => self.numbers.decode_rows(decoder, shapes, rows)?,
+                Column::Numbers => {
+                    self.numbers.clear();
+                    self.numbers.load(reader, work, block, |_| true)?;
+                    self.numbers.move_to_rows(shapes, rows)?
+                }
             }
         }
         Ok(())

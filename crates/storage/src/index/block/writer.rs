@@ -1,8 +1,8 @@
 //! Encodes the columns of a block. The functions that decode them describe their formats.
 
+use super::numbers::NumberWriter;
 use super::{Block, Column, IdColumn, Rows};
 use crate::index::codec::{Result, write_column, write_signed};
-use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::Shape;
 use crate::index::section::SectionWriter;
 use insitu_formats::Micros;
@@ -14,8 +14,7 @@ use std::io::Write;
 pub struct BlockWriter {
     values: Vec<i64>,
     bytes: Vec<u8>,
-    /// By number template.
-    number_columns: Vec<Vec<Decimal>>,
+    numbers: NumberWriter,
 }
 
 impl BlockWriter {
@@ -29,6 +28,7 @@ impl BlockWriter {
         shapes: &[Shape],
         encoded: &[(Column, &[u8])],
     ) -> Result<Block> {
+        let number_list = self.numbers.write_columns(writer, rows, shapes)?;
         let mut block = Block {
             position: writer.position,
             ..block.clone()
@@ -39,7 +39,7 @@ impl BlockWriter {
                 _ if let Some((_, bytes)) = encoded.iter().find(|(known, _)| *known == column) => {
                     self.bytes.extend_from_slice(bytes)
                 }
-                Column::Numbers => self.encode_numbers(rows, shapes),
+                Column::Numbers => self.bytes.extend_from_slice(&number_list),
                 Column::Starts => self.encode_starts(rows, shapes),
                 Column::Shapes => self.write_values(rows.shapes.iter().map(|&shape| shape.into())),
                 Column::Times => self.encode_times(&rows.times),
@@ -103,35 +103,5 @@ impl BlockWriter {
             seen_count += i64::from(code == 1);
             code
         }));
-    }
-
-    /// Each number template has a column of mantissas and one of formats.
-    fn encode_numbers(&mut self, rows: &Rows, shapes: &[Shape]) {
-        let mut columns = std::mem::take(&mut self.number_columns);
-        for (template, &number) in rows
-            .list_number_templates(shapes)
-            .into_iter()
-            .zip(&rows.numbers)
-        {
-            if columns.len() <= template as usize {
-                columns.resize(template as usize + 1, Vec::new());
-            }
-            columns[template as usize].push(number);
-        }
-        for (template, column) in columns
-            .iter_mut()
-            .enumerate()
-            .filter(|(_, column)| !column.is_empty())
-        {
-            write_varint(&mut self.bytes, template as u64);
-            write_varint(&mut self.bytes, column.len() as u64);
-            self.write_values(column.iter().map(|number| (number.0 >> FORMAT_BITS) as i64));
-            self.write_values(
-                column
-                    .drain(..)
-                    .map(|number| (number.0 % (1 << FORMAT_BITS)) as i64),
-            );
-        }
-        self.number_columns = columns;
     }
 }
