@@ -6,6 +6,7 @@
 mod buckets;
 mod distinct;
 mod elements;
+mod omission;
 mod ranking;
 mod rows;
 mod sketch;
@@ -13,13 +14,13 @@ mod values;
 
 pub use buckets::UtcOffset;
 pub use distinct::{DistinctCount, DistinctSketch, MAX_EXACT_DISTINCT};
-pub use elements::pack_elements;
+pub use elements::{is_packed, pack_elements};
 pub use ranking::SortOrder;
 pub use rows::Row;
 pub use sketch::{PERCENTILE_ERROR, Sketch, ValueSummary};
 pub use values::ValueKinds;
 
-use elements::{expand_elements, is_packed, unpack_elements};
+use elements::{expand_elements, unpack_elements};
 use foldhash::fast::FixedState;
 use insitu_query::Micros;
 use insitu_query::number::Number;
@@ -51,6 +52,8 @@ pub struct AggregateSpec {
     pub distinct: Option<String>,
     /// Unless it is empty, only the groups whose hash is in one of these ascending, inclusive ranges are kept.
     pub hash_ranges: Vec<(u64, u64)>,
+    /// A node may leave out the groups that are much smaller than its `top`. See [`Aggregate::record_omission`].
+    pub omits_small_groups: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -67,6 +70,8 @@ enum Summand<'a> {
     Number(Option<f64>),
     /// A logged value that may have several numbers.
     Text(&'a [u8]),
+    /// The numbers of all matches.
+    Sketch(&'a Sketch),
 }
 
 /// One group in one time bucket.
@@ -75,6 +80,8 @@ pub struct Cell {
     pub count: u64,
     pub sketch: Option<Box<Sketch>>,
     pub distinct: Option<Box<DistinctSketch>>,
+    /// The part of [`Aggregate::count_error`] that does not apply to this cell.
+    pub excluded_error: u64,
 }
 
 impl Cell {
@@ -133,6 +140,18 @@ impl Aggregate {
         self.add_matches(spec, time, key, count, summand);
     }
 
+    /// Like [`Aggregate::add`], with the numbers of all `count` events. No value of `key` is an array.
+    pub fn add_sketch(
+        &mut self,
+        spec: &AggregateSpec,
+        time: Micros,
+        key: &[Option<&[u8]>],
+        count: u64,
+        sketch: &Sketch,
+    ) {
+        self.add_matches(spec, time, key, count, Summand::Sketch(sketch));
+    }
+
     #[inline]
     fn add_matches(
         &mut self,
@@ -150,12 +169,13 @@ impl Aggregate {
             Some((value, key)) if spec.distinct.is_some() => (*value, key),
             _ => (None, key),
         };
-        let (number, text) = match summand {
-            Summand::Number(number) => (number, None),
-            Summand::Text(text) => (None, Some(text)),
+        let (number, text, sketch) = match summand {
+            Summand::Number(number) => (number, None, None),
+            Summand::Text(text) => (None, Some(text), None),
+            Summand::Sketch(sketch) => (None, None, Some(sketch)),
         };
         let mut kinds = self.value_kinds;
-        kinds.has_numbers |= number.is_some();
+        kinds.has_numbers |= number.is_some() || sketch.is_some();
         if key
             .iter()
             .chain([&text])
@@ -169,7 +189,7 @@ impl Aggregate {
                     (bucket, &group),
                     distinct,
                     count,
-                    numbers.into_iter().chain(number),
+                    (numbers.into_iter().chain(number), sketch),
                 );
             }
             self.count_error += count * u64::from(expansion.is_truncated);
@@ -179,10 +199,16 @@ impl Aggregate {
                 (bucket, key),
                 distinct,
                 count,
-                kinds.parse_values(spec, text),
+                (kinds.parse_values(spec, text), None),
             );
         } else {
-            self.add_to_cell(spec, (bucket, key), distinct, count, number.into_iter());
+            self.add_to_cell(
+                spec,
+                (bucket, key),
+                distinct,
+                count,
+                (number.into_iter(), sketch),
+            );
         }
         self.value_kinds = kinds;
         // Every event has the field `node` once, so that name counts the events.
@@ -198,7 +224,7 @@ impl Aggregate {
         (bucket, key): (Micros, &[Option<&[u8]>]),
         distinct: Option<&[u8]>,
         count: u64,
-        numbers: impl Iterator<Item = f64>,
+        (numbers, sketch): (impl Iterator<Item = f64>, Option<&Sketch>),
     ) {
         let mut buffer = std::mem::take(&mut self.key_buffer);
         buffer.extend(bucket.to_le_bytes());
@@ -215,6 +241,9 @@ impl Aggregate {
             self.update_cell(&buffer, count, |cell| {
                 for number in numbers.filter(|number| number.is_finite()) {
                     cell.sketch.get_or_insert_default().add(number, count);
+                }
+                if let Some(sketch) = sketch {
+                    cell.sketch.get_or_insert_default().merge(sketch);
                 }
                 if distinct.is_some() {
                     let sketch = cell.distinct.get_or_insert_default();
@@ -234,6 +263,7 @@ impl Aggregate {
         }
         for (key, cell) in &other.cells {
             self.update_cell(key, cell.count, |merged| {
+                merged.excluded_error = merged.excluded_error.saturating_add(cell.excluded_error);
                 if let Some(sketch) = &cell.sketch {
                     merged.sketch.get_or_insert_default().merge(sketch);
                 }

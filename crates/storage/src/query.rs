@@ -7,6 +7,7 @@ mod columns;
 mod constants;
 mod decide;
 mod duplicates;
+mod equal_projections;
 mod equal_shapes;
 mod far_future;
 mod groups;
@@ -28,6 +29,7 @@ mod sample;
 mod scan;
 mod search;
 mod select;
+mod shape_counts;
 mod sinks;
 mod spanning;
 mod stored;
@@ -35,6 +37,7 @@ mod tail;
 mod task;
 mod traces;
 mod unindexed;
+mod value_counts;
 mod verdicts;
 mod verify;
 
@@ -63,6 +66,7 @@ use sinks::{AggregateSink, CountSink, TupleSink};
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use value_counts::ValueCounts;
 
 pub struct NodeSnapshot {
     shared: Arc<Shared>,
@@ -172,13 +176,26 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
-        let extracts = &self.get_fields().extracts;
-        let sink = AggregateSink::new(spec, extracts);
-        self.select_matches(
-            &Selection::from_filter(filter, window, Projection::from_aggregate(spec, extracts)),
-            &sink,
-        );
-        sink.into_aggregate()
+        let aggregate_with = |value_counts: Option<&ValueCounts>| {
+            let projection = Projection {
+                value_counts,
+                ..Projection::from_aggregate(spec, &self.get_fields().extracts)
+            };
+            let sink = AggregateSink::new(spec, projection.clone());
+            self.select_matches(&Selection::from_filter(filter, window, projection), &sink);
+            sink.into_aggregate()
+        };
+        let value_counts = ValueCounts::new(spec);
+        let mut aggregate = aggregate_with(value_counts.as_ref());
+        match value_counts {
+            // The selected groups need exact counts, for which the others must not take memory.
+            Some(counts) if counts.is_capped() && !spec.hash_ranges.is_empty() => {
+                return aggregate_with(None);
+            }
+            Some(counts) => counts.add_to_aggregate(&mut aggregate, spec),
+            None => {}
+        }
+        aggregate
     }
 
     fn count_templates(&self, filter: &Filter, window: Window) -> Templates {

@@ -14,8 +14,13 @@ use insitu_trust::{Inventory, Node};
 pub(crate) struct AggregateLines {
     /// See [`AggregateSpec::hash_ranges`].
     pub hash_ranges: Vec<(u64, u64)>,
+    /// See [`AggregateSpec::omits_small_groups`].
+    pub omits_small_groups: bool,
 }
-tag_struct!(AggregateLines { 1: hash_ranges });
+tag_struct!(AggregateLines {
+    1: hash_ranges,
+    2: omits_small_groups
+});
 
 #[derive(Default)]
 pub(crate) struct Groups {
@@ -60,6 +65,7 @@ fn aggregate_lines(
         .ok_or(GapReason::Failed)?;
     let spec = &AggregateSpec {
         hash_ranges: operator.hash_ranges.clone(),
+        omits_small_groups: operator.omits_small_groups,
         ..spec.clone()
     };
     let window = narrow_window(leaf.request.window, range);

@@ -114,6 +114,30 @@ fn the_top_groups_of_many_are_exact() {
 }
 
 #[test]
+fn a_top_value_counts_its_events_on_a_node_where_it_is_rare() {
+    let _machine = reserve_machine();
+    let logs = tempfile::tempdir().unwrap();
+    for (node, frequent_user, rare_user) in [("a", 1, 2), ("b", 2, 1)] {
+        let events = (0..40_000).map(|index| {
+            let user = match index {
+                777 => rare_user,
+                _ if index % 40 == 0 => frequent_user,
+                _ if index % 20 == 0 && node == "a" => 3,
+                _ => 100 + index / 2,
+            };
+            (index / 1_000, json!({"user": user}))
+        });
+        write_log(logs.path(), node, "api", events);
+    }
+    let cluster = start_cluster(logs.path());
+    let list_top = |column| list_cells(&cluster.client, "--by=user --top=2", column);
+    assert_eq!(list_top("/group/user"), json!(["1", "2"]));
+    assert_eq!(list_top("/count"), json!([1_001, 1_001]));
+    let counts = list_cells(&cluster.client, "--by=user --top=1", "/count");
+    assert_eq!(counts, json!([1_001]));
+}
+
+#[test]
 fn a_line_shows_its_message_first_or_the_requested_fields() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();

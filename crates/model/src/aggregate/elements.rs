@@ -26,8 +26,9 @@ pub fn pack_elements<'a>(elements: impl Iterator<Item = &'a [u8]>) -> Option<Arc
     Some(packed.into())
 }
 
+/// Whether `value` is the elements of an array, from [`pack_elements`].
 #[inline]
-pub(super) fn is_packed(value: &[u8]) -> bool {
+pub fn is_packed(value: &[u8]) -> bool {
     value.starts_with(ARRAY_MARKER)
 }
 

@@ -34,7 +34,7 @@ pub(super) struct Group<'a> {
     cells: Vec<(Micros, &'a Cell)>,
 }
 
-fn split_values(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+pub(super) fn split_values(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
     std::iter::from_fn(move || {
         let (length, rest) = key.split_first_chunk()?;
         let length = Some(u16::from_le_bytes(*length)).filter(|length| *length != ABSENT_LENGTH);

@@ -10,6 +10,8 @@ const BIN_RATIO: f64 = (1.0 + PERCENTILE_ERROR) / (1.0 - PERCENTILE_ERROR);
 const UNIT_BIN: f64 = 16_384.0;
 /// Sums are integers of this many units per 1, so that they do not depend on the order of addition.
 const SUM_SCALE: i128 = 1_000_000_000;
+/// With more bins in their range, values are cheaper to insert one by one than to count.
+const MAX_COUNTERS_PER_VALUE: usize = 16;
 
 /// A histogram with logarithmic bins, as in DDSketch. It holds at least one value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,14 +49,62 @@ impl Default for Sketch {
     }
 }
 
+#[inline(always)]
+fn find_bin(value: f64) -> i16 {
+    let magnitude = ((value.abs().ln() / BIN_RATIO.ln()).ceil() + UNIT_BIN).max(0.0) as i16;
+    if value < 0.0 { -magnitude } else { magnitude }
+}
+
+/// `value` in units of 1 / [`SUM_SCALE`].
+#[inline(always)]
+fn scale_value(value: f64) -> i128 {
+    let fraction = i128::from((value.fract() * SUM_SCALE as f64).round() as i64);
+    // The conversion to 128 bits is a call, and so is the saturating multiplication.
+    match value.abs() < i64::MAX as f64 {
+        true => i128::from(value as i64) * SUM_SCALE + fraction,
+        false => (value as i128).saturating_mul(SUM_SCALE),
+    }
+}
+
+/// Sets all but the bins of `sketch` from `values`, and returns the bin of each.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn summarize_values(values: &[f64], sketch: &mut Sketch) -> Vec<i16> {
+    let mut bins = vec![0; values.len()];
+    for (bin, &value) in bins.iter_mut().zip(values) {
+        *bin = find_bin(value);
+    }
+    for &value in values {
+        sketch.scaled_sum = sketch.scaled_sum.saturating_add(scale_value(value));
+        sketch.has_fraction |= value.fract() != 0.0;
+        sketch.min = sketch.min.min(value);
+        sketch.max = sketch.max.max(value);
+    }
+    bins
+}
+
 impl Sketch {
+    /// The same as [`Sketch::add`] of each of `values`, which are finite. `None` if there are none.
+    pub fn from_values(values: &[f64]) -> Option<Sketch> {
+        let mut sketch = Sketch::default();
+        let bins = summarize_values(values, &mut sketch);
+        let (&first, &last) = bins.iter().min().zip(bins.iter().max())?;
+        let range_length = usize::from(last.abs_diff(first)) + 1;
+        if range_length > MAX_COUNTERS_PER_VALUE * bins.len() {
+            bins.into_iter().for_each(|bin| sketch.add_to_bin(bin, 1));
+            return Some(sketch);
+        }
+        let mut counts = vec![0; range_length];
+        for bin in bins {
+            counts[usize::from(bin.abs_diff(first))] += 1;
+        }
+        let bins = (first..=last).zip(counts).filter(|&(_, count)| count > 0);
+        sketch.bins = bins.collect();
+        Some(sketch)
+    }
+
     pub fn add(&mut self, value: f64, count: u64) {
-        let magnitude = ((value.abs().ln() / BIN_RATIO.ln()).ceil() + UNIT_BIN).max(0.0) as i16;
-        self.add_to_bin(if value < 0.0 { -magnitude } else { magnitude }, count);
-        let fraction = i128::from((value.fract() * SUM_SCALE as f64).round() as i64);
-        let scaled = (value as i128)
-            .saturating_mul(SUM_SCALE)
-            .saturating_add(fraction);
+        self.add_to_bin(find_bin(value), count);
+        let scaled = scale_value(value);
         self.scaled_sum = self
             .scaled_sum
             .saturating_add(scaled.saturating_mul(count.into()));

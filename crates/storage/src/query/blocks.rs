@@ -10,8 +10,9 @@ use super::select::{Demand, Sink};
 use super::task::BlockTask;
 use super::verdicts::VerdictTable;
 use super::verify::Verifier;
-use crate::index::block::{Block, BlockReader, Column, NumberColumns, Rows};
+use crate::index::block::{Block, BlockReader, Column, Rows};
 use crate::index::codec::Result;
+use crate::index::decimal::Decimal;
 use crate::index::stored_rows::decode_stored_rows;
 use insitu_query::pattern::StepMask;
 use std::ops::ControlFlow;
@@ -240,12 +241,14 @@ impl BlockView<'_> {
         if task.may_match_without_hits || !self.column_hits.rows.is_empty() {
             self.load_columns(&self.list_candidate_columns(&goal, output))?;
             match goal {
-                Goal::VaryingGroups => select_rows(
-                    &self.get_rows().shapes,
-                    matches,
-                    |shape| output.is_varying[shape],
-                    |_| 1,
-                ),
+                Goal::VaryingGroups => {
+                    let (steps, indexes) =
+                        (&self.table.visited_steps, &self.plan.projections.indexes);
+                    let is_selected = |shape: usize| {
+                        (steps[shape] != 0) & output.is_varying[indexes[shape] as usize]
+                    };
+                    select_rows(&self.get_rows().shapes, matches, is_selected, |_| 1)
+                }
                 _ => self.select_candidates(matches),
             }
             if task.unknown_count > task.prefiltered_count {
@@ -285,10 +288,14 @@ impl BlockView<'_> {
     }
 
     /// Loads the numeric columns whose templates pass `is_needed`. The block's rows must not be stored ones.
-    pub fn load_numbers(&mut self, is_needed: impl Fn(u32) -> bool) -> Result<&NumberColumns> {
+    pub fn load_numbers(&mut self, is_needed: impl Fn(u32) -> bool) -> Result<()> {
         let reader = &self.plan.segment.reader;
-        (self.reader.numbers).load(reader, &self.snapshot.work, self.block, is_needed)?;
-        Ok(&self.reader.numbers)
+        (self.reader.numbers).load(reader, &self.snapshot.work, self.block, is_needed)
+    }
+
+    /// The values in a column that [`Self::load_numbers`] has loaded.
+    pub fn get_number_column(&self, template: u32) -> &[Decimal] {
+        self.reader.numbers.get_column(template)
     }
 
     fn list_candidate_columns(&self, goal: &Goal<'_>, output: &Output<'_>) -> Vec<Column> {

@@ -80,7 +80,11 @@ impl ColumnTest {
                 found[count] = (index, hit);
                 count += usize::from(union.contains(value));
             }
-            for position in 0..if union.is_exact { 0 } else { std::mem::take(&mut count) } {
+            for position in 0..if union.is_exact {
+                0
+            } else {
+                std::mem::take(&mut count)
+            } {
                 let index = found[position].0;
                 let hits = self.get_hits(decider, column[index as usize]);
                 found[count] = (index, hits);
@@ -117,8 +121,14 @@ impl ColumnTest {
             let test = &decider.predicates.infos[index].predicate.test;
             let mut buffer = DecimalText::default();
             match self.ranges.get(position) {
-                Some(ranges) if ranges.is_exact || !ranges.contains(value) => ranges.contains(value),
-                _ => test.matches(decider.constants.get_text(self.template, value, &mut buffer)),
+                Some(ranges) if ranges.is_exact || !ranges.contains(value) => {
+                    ranges.contains(value)
+                }
+                _ => test.matches(
+                    decider
+                        .constants
+                        .get_text(self.template, value, &mut buffer),
+                ),
             }
         };
         let passed = self.predicates.iter().enumerate().filter(passes);
@@ -183,7 +193,8 @@ impl ColumnTests {
                     let test = &decider.predicates.infos[index].predicate.test;
                     (number_ranges[index].get_or_init(|| NumberRanges::new(test))).clone()
                 };
-                let ranges = Vec::from_iter(predicates.iter().filter(|_| is_number).map(get_ranges));
+                let ranges =
+                    Vec::from_iter(predicates.iter().filter(|_| is_number).map(get_ranges));
                 ColumnTest {
                     template: template as u32,
                     union: ranges.iter().cloned().reduce(NumberRanges::unite),
@@ -227,7 +238,12 @@ impl ColumnHits {
     }
 
     /// Tests the loaded columns, and returns whether any value has a hit.
-    pub fn test_columns(&mut self, tests: &ColumnTests, decider: &Decider<'_>, columns: &NumberColumns) -> bool {
+    pub fn test_columns(
+        &mut self,
+        tests: &ColumnTests,
+        decider: &Decider<'_>,
+        columns: &NumberColumns,
+    ) -> bool {
         let mut count = 0;
         for test in &tests.0 {
             let (column, start) = (columns.get_column(test.template), count);

@@ -2,21 +2,24 @@
 
 use super::blocks::RowMatch;
 use super::projector::Projector;
-use super::select::Batch;
+use super::select::{Batch, Projection};
+use super::value_counts::ValueCounts;
 use crate::index::block::Rows;
 use crate::index::decimal::Decimal;
 use foldhash::HashMap;
 use insitu_formats::{Micros, Resolution};
-use insitu_model::aggregate::AggregateSpec;
+use insitu_model::aggregate::{AggregateSpec, Sketch};
 use insitu_model::store::Tuple;
 use insitu_query::time::Window;
 
 /// Rows with more projected numbers hardly repeat.
 const MAX_GROUP_NUMBERS: usize = 2;
 const MAX_HASHED_GROUPS: usize = 1 << 15;
-/// A class with one column has a counter for each integer or choice below this, while counters last.
-const CLASS_COUNTERS: usize = 1 << 12;
+/// A class with one column has a counter for each choice, or for each integer below this, while counters last.
+const INTEGER_COUNTERS: usize = 1 << 10;
 const MAX_COUNTERS: usize = 1 << 16;
+/// The number of samples, or of uncounted numbers, after which they are flushed.
+const MAX_BUFFER_LENGTH: usize = 1 << 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct GroupKey {
@@ -31,33 +34,49 @@ struct Counters {
     length: usize,
     /// The column whose value selects a counter. A class of constants has one counter.
     column: usize,
+    /// The column of its samples, or 0.
+    sample_column: usize,
+    /// Its numbers without a counter go to the value counts.
+    has_counted_numbers: bool,
 }
 
 /// The groups of one time bucket.
 pub struct Groups<'a> {
     spec: &'a AggregateSpec,
+    value_counts: Option<&'a ValueCounts>,
     bucket: Window,
     /// The oldest time in the bucket so far, which all its groups report.
     min_time: Micros,
     /// By class.
     class_counters: Vec<Counters>,
     counts: Vec<u64>,
-    /// The class and the index within it of each counter that is not 0.
-    used_counters: Vec<(usize, usize)>,
-    hashed_counts: HashMap<GroupKey, u64>,
+    /// Each group whose counter is not 0, with the index of that.
+    used_counters: Vec<(GroupKey, usize)>,
+    /// The counters of the other groups, and those that such groups have left.
+    hashed_counters: HashMap<GroupKey, usize>,
+    free_counters: Vec<usize>,
+    /// The counter and the summed number of each row of a class with a sample column.
+    samples: Vec<(usize, Decimal)>,
+    /// For `value_counts`.
+    numbers: Vec<Decimal>,
 }
 
 impl<'a> Groups<'a> {
-    pub fn new(spec: &'a AggregateSpec) -> Groups<'a> {
-        Groups {
-            spec,
+    /// `None` unless `projection` is for an aggregate.
+    pub fn new(projection: &Projection<'a>) -> Option<Groups<'a>> {
+        Some(Groups {
+            spec: projection.aggregate?,
+            value_counts: projection.value_counts,
             bucket: Window { since: 0, until: 0 },
             min_time: Micros::MAX,
             class_counters: Vec::new(),
             counts: Vec::new(),
             used_counters: Vec::new(),
-            hashed_counts: HashMap::default(),
-        }
+            hashed_counters: HashMap::default(),
+            free_counters: Vec::new(),
+            samples: Vec::new(),
+            numbers: Vec::new(),
+        })
     }
 
     /// Whether the times of events in `window` change neither their bucket nor the oldest time.
@@ -115,49 +134,77 @@ impl<'a> Groups<'a> {
         projector: &Projector<'_>,
         batch: &mut Batch,
     ) {
-        loop {
-            // This loop has the common case, a counter that is in use, and keeps its state in registers.
-            let (class_counters, counts) =
-                (self.class_counters.as_slice(), self.counts.as_mut_slice());
-            let exception = matches.iter().enumerate().find_map(|(position, found)| {
-                let row = found.row as usize;
-                let class = projector.get_class(shapes[row]);
-                let Counters {
-                    start,
-                    length,
-                    column,
-                } = class_counters[class];
-                let index = projector.get_number(column, row).to_index();
-                if index >= length || counts[start + index] == 0 {
-                    return Some((position, row, class, index));
-                }
-                counts[start + index] += 1;
-                None
-            });
-            let Some((position, row, class, index)) = exception else {
-                return;
+        while let Some(position) = self.add_common_rows(shapes, matches, projector) {
+            let row = matches[position].row as usize;
+            let class = projector.get_class(shapes[row]);
+            let counters = self.class_counters[class];
+            let index = projector.get_number(counters.column, row).to_index();
+            let counter = match index < counters.length {
+                true => Some(self.increase_counter(class, index, 1)),
+                false => self.add_hashed_row(class, row, projector, batch),
             };
-            if index < self.class_counters[class].length {
-                self.increase_counter(class, index, 1);
-            } else {
-                self.add_hashed_row(class, row, projector, batch);
+            if let (Some(counter), column @ 1..) = (counter, counters.sample_column) {
+                (self.samples).push((counter, projector.get_number(column, row)));
             }
             matches = &matches[position + 1..];
         }
+        if self.numbers.len() >= MAX_BUFFER_LENGTH {
+            self.flush_numbers(batch);
+        }
+        if self.samples.len() >= MAX_BUFFER_LENGTH
+            || self.hashed_counters.len() >= MAX_HASHED_GROUPS
+        {
+            self.flush(projector, batch);
+        }
+    }
+
+    /// Adds `matches` up to the first that needs a counter which is not in use, and returns its position.
+    #[inline(never)]
+    fn add_common_rows(
+        &mut self,
+        shapes: &[u32],
+        matches: &[RowMatch],
+        projector: &Projector<'_>,
+    ) -> Option<usize> {
+        let (class_counters, counts) = (self.class_counters.as_slice(), self.counts.as_mut_slice());
+        matches.iter().position(|found| {
+            let row = found.row as usize;
+            let counters = &class_counters[projector.get_class(shapes[row])];
+            let number = projector.get_number(counters.column, row);
+            if number.to_index() >= counters.length {
+                if counters.has_counted_numbers {
+                    self.numbers.push(number);
+                }
+                return !counters.has_counted_numbers;
+            }
+            let counter = counters.start + number.to_index();
+            if counts[counter] == 0 {
+                return true;
+            }
+            counts[counter] += 1;
+            if counters.sample_column != 0 {
+                (self.samples).push((counter, projector.get_number(counters.sample_column, row)));
+            }
+            false
+        })
     }
 
     fn add_counters(&mut self, projector: &Projector<'_>) {
         for class in &projector.classes[self.class_counters.len()..] {
             let start = self.counts.len();
+            let choice_count = (class.columns.first())
+                .and_then(|&column| Some(projector.get_choices(column)?.get_count()));
             let length = match class.columns.len() {
                 0 => 1,
-                1 if start < MAX_COUNTERS => CLASS_COUNTERS,
+                1 if start < MAX_COUNTERS => choice_count.unwrap_or(INTEGER_COUNTERS),
                 _ => 0,
             };
             self.class_counters.push(Counters {
                 start,
                 length,
                 column: class.columns.first().map_or(0, |&column| column),
+                sample_column: class.sample_column.unwrap_or(0),
+                has_counted_numbers: self.value_counts.is_some() && choice_count.is_none(),
             });
             self.counts.resize(start + length, 0);
         }
@@ -173,57 +220,118 @@ impl<'a> Groups<'a> {
         self.min_time = self.min_time.min(time);
     }
 
+    /// Returns the counter.
     #[inline]
-    fn increase_counter(&mut self, class: usize, index: usize, count: u64) {
-        let counter = &mut self.counts[self.class_counters[class].start + index];
-        if *counter == 0 {
-            self.used_counters.push((class, index));
+    fn increase_counter(&mut self, class: usize, index: usize, count: u64) -> usize {
+        let counter = self.class_counters[class].start + index;
+        if self.counts[counter] == 0 {
+            let numbers = [Decimal::from_integer(index as u64), Decimal::default()];
+            (self.used_counters).push((GroupKey { class, numbers }, counter));
         }
-        *counter += count;
+        self.counts[counter] += count;
+        counter
     }
 
+    /// Returns the row's counter, or `None` if the row is a group of its own.
     fn add_hashed_row(
         &mut self,
         class: usize,
         row: usize,
         projector: &Projector<'_>,
         batch: &mut Batch,
-    ) {
+    ) -> Option<usize> {
+        let numbers = projector.list_numbers(class, row);
         if projector.classes[class].columns.len() > MAX_GROUP_NUMBERS {
-            projector.add_values(class, projector.list_numbers(class, row), &mut batch.values);
-            return add_group(self.min_time, 1, batch);
+            projector.add_values(class, numbers, &mut batch.values);
+            if let Some(column) = projector.classes[class].sample_column {
+                add_sketch(&[projector.get_number(column, row)], batch);
+            }
+            add_group(self.min_time, 1, batch);
+            return None;
         }
         let mut key = GroupKey {
             class,
             numbers: Default::default(),
         };
-        key.numbers
-            .iter_mut()
-            .zip(projector.list_numbers(class, row))
-            .for_each(|(slot, number)| *slot = number);
-        *self.hashed_counts.entry(key).or_default() += 1;
-        if self.hashed_counts.len() >= MAX_HASHED_GROUPS {
-            self.flush(projector, batch);
+        (key.numbers.iter_mut().zip(numbers)).for_each(|(slot, number)| *slot = number);
+        let counter = *self.hashed_counters.entry(key).or_insert_with(|| {
+            let counter = self.free_counters.pop().unwrap_or_else(|| {
+                self.counts.push(0);
+                self.counts.len() - 1
+            });
+            self.used_counters.push((key, counter));
+            counter
+        });
+        self.counts[counter] += 1;
+        Some(counter)
+    }
+
+    fn flush_numbers(&mut self, batch: &mut Batch) {
+        if let Some(value_counts) = self.value_counts.filter(|_| !self.numbers.is_empty()) {
+            value_counts.add_numbers(&self.numbers, self.min_time);
+            batch.has_counted_matches = true;
+            self.numbers.clear();
         }
     }
 
-    /// Moves the groups to `batch`.
+    /// Moves the groups to `batch`, or to the value counts.
     pub fn flush(&mut self, projector: &Projector<'_>, batch: &mut Batch) {
-        for (class, index) in self.used_counters.drain(..) {
-            let count = std::mem::take(&mut self.counts[self.class_counters[class].start + index]);
-            projector.add_values(
-                class,
-                std::iter::once(Decimal::from_integer(index as u64)),
-                &mut batch.values,
-            );
+        self.flush_numbers(batch);
+        let samples = self.sort_samples();
+        let (mut sample_start, mut texts) = (0, Vec::new());
+        for (GroupKey { class, numbers }, counter) in self.used_counters.drain(..) {
+            let mut count = std::mem::take(&mut self.counts[counter]);
+            let counters = &self.class_counters[class];
+            if self.value_counts.is_some()
+                && let Some(choices) = projector.get_choices(counters.column)
+            {
+                let text = choices.get(numbers[0].to_index()).unwrap_or_default();
+                if ValueCounts::accepts_text(text) {
+                    texts.push((text, count));
+                    continue;
+                }
+            }
+            if counters.sample_column != 0 {
+                let range = std::mem::replace(&mut sample_start, count as usize)..count as usize;
+                count = range.len() as u64;
+                add_sketch(&samples[range], batch);
+            }
+            projector.add_values(class, numbers.into_iter(), &mut batch.values);
             add_group(self.min_time, count, batch);
+        }
+        if let Some(value_counts) = self.value_counts.filter(|_| !texts.is_empty()) {
+            value_counts.add_texts(&texts, self.min_time);
+            batch.has_counted_matches = true;
         }
         // Taking the table keeps the cost of a flush proportional to its groups.
-        for (key, count) in std::mem::take(&mut self.hashed_counts) {
-            projector.add_values(key.class, key.numbers.into_iter(), &mut batch.values);
-            add_group(self.min_time, count, batch);
-        }
+        (self.free_counters).extend(std::mem::take(&mut self.hashed_counters).into_values());
     }
+
+    /// Removes the samples, and returns them in the order of `used_counters`. Each counter with samples then has
+    /// their end.
+    fn sort_samples(&mut self) -> Vec<Decimal> {
+        let mut start = 0;
+        for &(key, counter) in &self.used_counters {
+            if self.class_counters[key.class].sample_column != 0 {
+                start += std::mem::replace(&mut self.counts[counter], start);
+            }
+        }
+        let mut sorted = vec![Decimal::default(); self.samples.len()];
+        for (counter, number) in self.samples.drain(..) {
+            sorted[self.counts[counter] as usize] = number;
+            self.counts[counter] += 1;
+        }
+        sorted
+    }
+}
+
+/// Gives the next group of `batch` the sketch of `samples`. An address is no number.
+fn add_sketch(samples: &[Decimal], batch: &mut Batch) {
+    let numbers = samples.iter().filter(|sample| !sample.is_address());
+    let mut values = Vec::with_capacity(samples.len());
+    values.extend(numbers.map(|number| number.to_f64()));
+    batch.sketches.resize(batch.tuples.len(), None);
+    batch.sketches.push(Sketch::from_values(&values));
 }
 
 fn add_group(time: Micros, count: u64, batch: &mut Batch) {

@@ -45,7 +45,8 @@ impl NumberRanges {
             _ => match (integer, zero.get_scale()) {
                 (Some(integer), 0) => select_value(integer),
                 // The first word of a whole value is its integer part.
-                (Some(integer), scale) if matches!(test, Test::Equals(equals) if equals.as_exact().is_some()) => {
+                (Some(integer), scale) if matches!(test, Test::Equals(equals) if equals.as_exact().is_some()) =>
+                {
                     let scale_bound = |bound: u64| bound.saturating_mul(10u64.pow(scale));
                     let range = select_value(integer);
                     scale_bound(range.start)..scale_bound(range.end)

@@ -2,9 +2,10 @@
 
 use super::blocks::{BlockView, RowMatch};
 use super::groups::Groups;
-use super::plan::{SegmentPlan, TaskPosting};
+use super::plan::SegmentPlan;
 use super::projector::Projector;
 use super::select::{Batch, Selection};
+use super::shape_counts::TaskPosting;
 use super::task::BlockTask;
 use super::verify::Verifier;
 use crate::index::block::Rows;
@@ -20,7 +21,7 @@ pub struct Output<'a> {
     projector: Option<Projector<'a>>,
     /// Only for an aggregate.
     groups: Option<Groups<'a>>,
-    /// By shape: it matches in the current block, and its values differ between rows.
+    /// By projection: it has occurred in a posting, and its values differ between rows.
     pub is_varying: Vec<bool>,
     pub batch: Batch,
 }
@@ -30,10 +31,9 @@ impl<'a> Output<'a> {
         let projection = &plan.decider.predicates.selection.projection;
         Output {
             plan,
-            projector: (!projection.is_empty())
-                .then(|| Projector::new(&plan.decider, file.get_fields())),
-            groups: projection.aggregate.map(Groups::new),
-            is_varying: Vec::new(),
+            projector: (!projection.is_empty()).then(|| Projector::new(plan, file.get_fields())),
+            groups: Groups::new(projection),
+            is_varying: vec![false; plan.projections.first_shapes.len()],
             batch: Batch::default(),
         }
     }
@@ -83,15 +83,12 @@ impl<'a> Output<'a> {
         let Some(projector) = &mut self.projector else {
             return true;
         };
-        self.is_varying.clear();
-        self.is_varying
-            .resize(self.plan.decider.get_shapes().len(), false);
         let mut has_varying = false;
         for &TaskPosting { shape, .. } in &self.plan.postings[task.postings.clone()] {
             let is_varying = projector
                 .find_class(shape)
-                .is_none_or(|class| !projector.classes[class].columns.is_empty());
-            self.is_varying[shape as usize] = is_varying;
+                .is_none_or(|class| projector.classes[class].has_columns());
+            self.is_varying[self.plan.projections.indexes[shape as usize] as usize] = is_varying;
             has_varying |= is_varying;
         }
         has_varying
@@ -104,7 +101,8 @@ impl<'a> Output<'a> {
             return;
         };
         let postings = self.plan.postings[task.postings.clone()].iter();
-        for posting in postings.filter(|posting| !self.is_varying[posting.shape as usize]) {
+        let get_index = |shape: u32| self.plan.projections.indexes[shape as usize] as usize;
+        for posting in postings.filter(|posting| !self.is_varying[get_index(posting.shape)]) {
             let (class, time) = (projector.get_class(posting.shape), task.window.until - 1);
             groups.add_constant(
                 class,
@@ -125,7 +123,7 @@ impl<'a> Output<'a> {
     /// Adds `matches`, which the index projects, and those that `verifier` has parsed, in file order.
     pub fn add_matches(
         &mut self,
-        view: &BlockView<'_>,
+        view: &mut BlockView<'_>,
         matches: &[RowMatch],
         verifier: &mut Verifier,
     ) -> Result<()> {

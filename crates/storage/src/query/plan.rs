@@ -5,30 +5,34 @@ use super::candidates::find_candidates;
 use super::columns::ColumnTests;
 use super::constants::Constants;
 use super::decide::Decider;
+use super::equal_projections::Projections;
 use super::predicates::{Predicates, is_target};
 use super::pruning::SegmentWords;
 use super::scan::get_task_bytes;
 use super::select::{Demand, Sink};
+use super::shape_counts::TaskPosting;
 use super::stored::StoredEntries;
 use super::task::BlockTask;
 use super::verdicts::{FoundBlocks, VerdictTables, run_probes};
 use crate::index::block::Block;
 use crate::index::codec::Result;
-use crate::index::postings::{StoredList, read_postings};
+use crate::index::postings::StoredList;
 use crate::index::segment::Segment;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
-use insitu_model::store::Work;
 use insitu_query::Micros;
 use insitu_query::ids::IdKinds;
 use insitu_query::time::Window;
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 const STORED_KEY_COST: Cost = 4;
 const STORED_ROW_COST: Cost = 12;
 const COLUMN_ROW_COST: Cost = 5;
+/// Each read of a block's columns.
+const COLUMN_READ_COST: Cost = 1_500;
+/// Decoding a row's number or choice, and adding it to a group.
+const PROJECTED_VALUE_COST: Cost = 8;
 const LOG_ROW_COST: Cost = 100;
 const MAX_GROUPS_PER_SEGMENT: Cost = 256;
 
@@ -59,18 +63,12 @@ impl TaskGroup {
     }
 }
 
-/// The rows of one shape in one block.
-pub struct TaskPosting {
-    task: u32,
-    pub shape: u32,
-    pub row_count: u32,
-}
-
 pub struct SegmentPlan<'a> {
     pub segment: &'a Segment,
     pub decider: Decider<'a>,
     pub blocks: Arc<Vec<Block>>,
     pub tables: VerdictTables,
+    pub projections: Projections,
     column_tests: OnceLock<ColumnTests>,
     pub tasks: Vec<BlockTask<'a>>,
     /// By task and step.
@@ -79,7 +77,7 @@ pub struct SegmentPlan<'a> {
     pub postings: Vec<TaskPosting>,
     pub stored: StoredList<StoredEntries>,
     /// The oldest match is before this time.
-    first_match_bound: Micros,
+    pub first_match_bound: Micros,
     /// Newest first.
     pub groups: Vec<TaskGroup>,
 }
@@ -119,6 +117,7 @@ impl<'a> SegmentPlan<'a> {
             ),
             blocks: Arc::default(),
             tables: VerdictTables::default(),
+            projections: Projections::default(),
             column_tests: OnceLock::new(),
             tasks: Vec::new(),
             counts: Vec::new(),
@@ -133,6 +132,7 @@ impl<'a> SegmentPlan<'a> {
         if plan.tasks.is_empty() {
             return Ok(None);
         }
+        plan.projections = Projections::find(&plan.decider);
         let mut task_indexes = vec![u32::MAX; plan.blocks.len()];
         for (index, task) in plan.tasks.iter().enumerate() {
             task_indexes[task.block] = index as u32;
@@ -250,76 +250,6 @@ impl<'a> SegmentPlan<'a> {
         Ok(())
     }
 
-    /// Reads the postings of the shapes that may match, and adds them to the tasks, whose indexes by block
-    /// are `task_indexes`. Returns the stored lists of the shapes that do occur.
-    fn add_postings(&mut self, task_indexes: &[u32], work: &Work) -> Result<BTreeSet<u32>> {
-        let (table, selection) = (
-            self.decider.table.clone(),
-            self.decider.predicates.selection,
-        );
-        let (shapes, step_count) = (&table.dictionary.shapes, selection.steps.len());
-        let used_tables = self
-            .tables
-            .iter()
-            .filter(|table| !table.visited_steps.is_empty());
-        let may_match = |&id: &usize| {
-            used_tables
-                .clone()
-                .any(|table| table.verdicts[id].get_possible() != 0)
-        };
-        let mut shape_ids: Vec<usize> = (self.decider.candidates.shapes.iter())
-            .map(|&id| id as usize)
-            .filter(may_match)
-            .collect();
-        shape_ids.sort_unstable_by_key(|&id| {
-            (table.lists.postings[id].start, table.lists.postings[id].end)
-        });
-        let sections: Vec<_> = shape_ids
-            .iter()
-            .map(|&id| table.lists.postings[id])
-            .collect();
-        let mut list_ids = BTreeSet::new();
-        self.counts = vec![0; self.tasks.len() * step_count];
-        self.segment
-            .reader
-            .read_sections(&sections, work, |index, bytes| {
-                let (shape, mut occurs) = (shape_ids[index], false);
-                read_postings(bytes, self.blocks.len(), |block, row_count| {
-                    let Some(task) = self.tasks.get_mut(task_indexes[block] as usize) else {
-                        return;
-                    };
-                    let Some(steps) = task.add_rows(&self.tables[task.table], shape, row_count)
-                    else {
-                        return;
-                    };
-                    occurs = true;
-                    task.needs_columns |= shapes[shape].stored_list.is_none();
-                    let counts =
-                        &mut self.counts[task_indexes[block] as usize * step_count..][..step_count];
-                    for (step, count) in counts.iter_mut().enumerate() {
-                        *count += u64::from(row_count) * u64::from(steps >> step & 1);
-                    }
-                    if selection.projection.aggregate.is_some() {
-                        self.postings.push(TaskPosting {
-                            task: task_indexes[block],
-                            shape: shape as u32,
-                            row_count,
-                        });
-                    }
-                })?;
-                list_ids.extend(shapes[shape].stored_list.filter(|_| occurs));
-                Ok(())
-            })?;
-        for (index, range) in group_by_task(&mut self.postings, |posting| posting.task) {
-            let task = &mut self.tasks[index];
-            task.postings = range;
-            if task.is_counted(&self.blocks[task.block]) {
-                self.first_match_bound = self.first_match_bound.min(task.window.until);
-            }
-        }
-        Ok(list_ids)
-    }
-
     pub fn get_column_tests(&self) -> &ColumnTests {
         self.column_tests
             .get_or_init(|| ColumnTests::new(&self.decider))
@@ -347,7 +277,14 @@ impl<'a> SegmentPlan<'a> {
             return 0;
         }
         let row_cost = match task.stored.is_empty() {
-            true => Cost::from(block.row_count) * COLUMN_ROW_COST,
+            true => {
+                let value_count =
+                    self.decider.predicates.selection.projection.targets.len() as Cost;
+                let read_count = 1 + 2 * Cost::from(task.needs_numbers || value_count > 0);
+                Cost::from(block.row_count) * COLUMN_ROW_COST
+                    + Cost::from(task.row_count) * value_count * PROJECTED_VALUE_COST
+                    + read_count * COLUMN_READ_COST
+            }
             false if self.has_tuple_keys(task) => Cost::from(task.row_count) * STORED_KEY_COST,
             false => Cost::from(task.row_count) * STORED_ROW_COST,
         };

@@ -2,14 +2,16 @@
 
 use super::blocks::{BlockView, RowMatch};
 use super::decide::{Decider, get_presence};
+use super::equal_projections::Projections;
+use super::plan::SegmentPlan;
 use super::predicates::{is_aggregated, is_target};
 use super::select::{Value, join_field_names};
-use crate::index::block::NumberColumns;
+use crate::index::choices::Choices;
 use crate::index::codec::Result;
 use crate::index::decimal::{Decimal, DecimalText};
 use crate::index::dictionary::{FieldKey, Kind, Shape, Template};
 use foldhash::HashMap;
-use insitu_model::aggregate::pack_elements;
+use insitu_model::aggregate::{GroupBy, is_packed, pack_elements};
 use insitu_query::filter::{SourceFields, Target};
 use std::sync::Arc;
 
@@ -30,19 +32,28 @@ pub struct Class {
     values: Vec<Projected>,
     /// For each value from a column, the index of that in [`Projector::templates`] plus 1.
     pub columns: Vec<usize>,
+    /// The same for the numbers that an aggregate sums, if its groups take them as samples. Their value is then absent.
+    pub sample_column: Option<usize>,
+}
+
+impl Class {
+    /// Whether its rows differ in their values.
+    pub fn has_columns(&self) -> bool {
+        !self.columns.is_empty() || self.sample_column.is_some()
+    }
 }
 
 /// Serves the blocks of one file in one segment.
 pub struct Projector<'a> {
     decider: &'a Decider<'a>,
     source: &'a SourceFields,
-    /// By shape.
+    projections: &'a Projections,
+    /// By projection.
     class_ids: Vec<u32>,
     pub classes: Vec<Class>,
     class_ids_by_values: HashMap<Vec<Projected>, u32>,
     /// Those whose columns a class needs.
     templates: Vec<u32>,
-    columns: NumberColumns,
     /// Of the current block: `row_count` zeros, and as many numbers for each of `templates`. A row without a value
     /// has an arbitrary one.
     numbers: Vec<Decimal>,
@@ -50,15 +61,15 @@ pub struct Projector<'a> {
 }
 
 impl<'a> Projector<'a> {
-    pub fn new(decider: &'a Decider<'a>, source: &'a SourceFields) -> Projector<'a> {
+    pub fn new(plan: &'a SegmentPlan<'a>, source: &'a SourceFields) -> Projector<'a> {
         Projector {
-            decider,
+            decider: &plan.decider,
             source,
-            class_ids: vec![UNRESOLVED; decider.get_shapes().len()],
+            projections: &plan.projections,
+            class_ids: vec![UNRESOLVED; plan.projections.first_shapes.len()],
             classes: Vec::new(),
             class_ids_by_values: HashMap::default(),
             templates: Vec::new(),
-            columns: NumberColumns::default(),
             numbers: Vec::new(),
             row_count: 0,
         }
@@ -67,7 +78,7 @@ impl<'a> Projector<'a> {
     /// `None` if a value of `shape` must be read from the log.
     #[inline]
     pub fn find_class(&mut self, shape: u32) -> Option<usize> {
-        let id = self.class_ids[shape as usize];
+        let id = self.get_class(shape) as u32;
         if id < NEEDS_LOG {
             Some(id as usize)
         } else {
@@ -78,7 +89,7 @@ impl<'a> Projector<'a> {
     /// Whether [`Self::find_class`] has found a class for each of `shapes`.
     pub fn has_classes(&self, shapes: impl Iterator<Item = u32>) -> bool {
         shapes
-            .map(|shape| self.class_ids[shape as usize])
+            .map(|shape| self.get_class(shape) as u32)
             .max()
             .is_none_or(|id| id < NEEDS_LOG)
     }
@@ -86,40 +97,67 @@ impl<'a> Projector<'a> {
     /// For a shape that [`Self::find_class`] has found a class for.
     #[inline]
     pub fn get_class(&self, shape: u32) -> usize {
-        self.class_ids[shape as usize] as usize
+        self.class_ids[self.projections.indexes[shape as usize] as usize] as usize
     }
 
     #[cold]
     fn resolve_class(&mut self, shape: u32) -> Option<usize> {
-        if std::mem::replace(&mut self.class_ids[shape as usize], NEEDS_LOG) == NEEDS_LOG {
+        let index = self.projections.indexes[shape as usize] as usize;
+        if std::mem::replace(&mut self.class_ids[index], NEEDS_LOG) == NEEDS_LOG {
             return None;
         }
         let values = self.project_shape(&self.decider.get_shapes()[shape as usize])?;
-        let id = *self
-            .class_ids_by_values
-            .entry(values)
-            .or_insert_with_key(|values| {
-                let mut columns = Vec::new();
-                for value in values {
-                    if let Projected::Column(template) = value {
-                        self.templates
-                            .extend((!self.templates.contains(template)).then_some(template));
-                        columns.extend(
-                            self.templates
-                                .iter()
-                                .position(|known| known == template)
-                                .map(|index| index + 1),
-                        );
-                    }
-                }
-                self.classes.push(Class {
-                    values: values.clone(),
-                    columns,
-                });
-                self.classes.len() as u32 - 1
-            });
-        self.class_ids[shape as usize] = id;
-        Some(id as usize)
+        let known_id = self.class_ids_by_values.get(&values).copied();
+        self.class_ids[index] = known_id.unwrap_or_else(|| {
+            let id = self.classes.len() as u32;
+            let class = self.create_class(values.clone());
+            self.classes.push(class);
+            self.class_ids_by_values.insert(values, id);
+            id
+        });
+        Some(self.class_ids[index] as usize)
+    }
+
+    fn create_class(&mut self, mut values: Vec<Projected>) -> Class {
+        let spec = self.decider.predicates.selection.projection.aggregate;
+        let templates = &self.decider.table.dictionary.templates;
+        let is_array =
+            |value: &Projected| matches!(value, Projected::Constant(Some(text)) if is_packed(text));
+        let sample_column = match values.first() {
+            Some(&Projected::Column(template))
+                if spec
+                    .is_some_and(|spec| spec.value.is_some() && spec.by != GroupBy::FieldName)
+                    && templates[template as usize].kind == Kind::Number
+                    && !values.iter().any(is_array) =>
+            {
+                values[0] = Projected::Constant(None);
+                Some(self.add_column(template))
+            }
+            _ => None,
+        };
+        let get_column = |value: &Projected| match value {
+            Projected::Column(template) => Some(self.add_column(*template)),
+            Projected::Constant(_) => None,
+        };
+        Class {
+            columns: values.iter().filter_map(get_column).collect(),
+            sample_column,
+            values,
+        }
+    }
+
+    fn add_column(&mut self, template: u32) -> usize {
+        let index = self.templates.iter().position(|&known| known == template);
+        1 + index.unwrap_or_else(|| {
+            self.templates.push(template);
+            self.templates.len() - 1
+        })
+    }
+
+    /// `None` unless `column` is one of choices.
+    #[inline]
+    pub fn get_choices(&self, column: usize) -> Option<&'a Choices> {
+        (self.decider.constants).get_choices(self.templates[column.checked_sub(1)?])
     }
 
     fn project_shape(&self, shape: &Shape) -> Option<Vec<Projected>> {
@@ -198,7 +236,7 @@ impl<'a> Projector<'a> {
     }
 
     /// Loads the numbers that `matches` need, whose shapes have classes.
-    pub fn load_numbers(&mut self, view: &BlockView<'_>, matches: &[RowMatch]) -> Result<()> {
+    pub fn load_numbers(&mut self, view: &mut BlockView<'_>, matches: &[RowMatch]) -> Result<()> {
         let rows = view.get_rows();
         self.row_count = rows.shapes.len();
         self.numbers.resize(
@@ -207,23 +245,16 @@ impl<'a> Projector<'a> {
         );
         self.numbers[..self.row_count].fill(Decimal::default());
         let has_column = |found: &RowMatch| {
-            !self.classes[self.get_class(rows.shapes[found.row as usize])]
-                .columns
-                .is_empty()
+            self.classes[self.get_class(rows.shapes[found.row as usize])].has_columns()
         };
         if self.templates.is_empty() || !matches.iter().any(has_column) {
             return Ok(());
         }
         let is_stored = !view.task.stored.is_empty();
         if !is_stored {
-            let is_needed = |template| self.templates.contains(&template);
-            self.columns.load(
-                &view.plan.segment.reader,
-                &view.snapshot.work,
-                view.block,
-                is_needed,
-            )?;
+            view.load_numbers(|template| self.templates.contains(&template))?;
         }
+        let rows = view.get_rows();
         for (&template, numbers) in self
             .templates
             .iter()
@@ -239,7 +270,7 @@ impl<'a> Projector<'a> {
             } else {
                 let has_value = self.decider.get_column_shapes(template);
                 spread_column(
-                    self.columns.get_column(template),
+                    view.get_number_column(template),
                     has_value,
                     &rows.shapes,
                     numbers,
@@ -287,6 +318,9 @@ impl<'a> Projector<'a> {
 
 /// Gives `values` to the rows whose shapes have one, without a branch that depends on a row.
 fn spread_column(values: &[Decimal], has_value: &[bool], shapes: &[u32], numbers: &mut [Decimal]) {
+    if values.len() == numbers.len() {
+        return numbers.copy_from_slice(values);
+    }
     let (Some(last_index), mut index) = (values.len().checked_sub(1), 0) else {
         return;
     };

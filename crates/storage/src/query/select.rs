@@ -8,13 +8,14 @@ use super::pruning::may_have_matches;
 use super::scan::ScanTask;
 use super::sinks::DiscardingSink;
 use super::tail::TailFilter;
+use super::value_counts::ValueCounts;
 use crate::content::{LocatedEvent, Locator};
 use crate::index::codec::IndexError;
 use crate::index::dictionary::Attributes;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
-use insitu_model::aggregate::{AggregateSpec, GroupBy, pack_elements};
+use insitu_model::aggregate::{AggregateSpec, GroupBy, Sketch, pack_elements};
 use insitu_model::facts::FactSpec;
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{StepScan, Tuple};
@@ -54,6 +55,8 @@ pub struct Projection<'a> {
     pub targets: Vec<Target>,
     /// If set, matches with equal values in one time bucket may be combined, and their order is free.
     pub aggregate: Option<&'a AggregateSpec>,
+    /// If set, it takes the values of the aggregate's one field, but for those that it does not accept.
+    pub value_counts: Option<&'a ValueCounts>,
     /// Their names are among those of an event's fields.
     pub extracts: Extracts,
     /// If set, a match has one value: its facts, which include that of the target.
@@ -89,6 +92,10 @@ pub struct Batch {
     pub weights: Vec<u64>,
     /// The projection's values, match by match.
     pub values: Vec<Value>,
+    /// By tuple: the numbers that an aggregate sums for it, in place of its value. The tuples past its end have none.
+    pub sketches: Vec<Option<Sketch>>,
+    /// Further matches have gone to the projection's value counts.
+    pub has_counted_matches: bool,
 }
 
 pub trait Sink: Sync {
@@ -313,7 +320,7 @@ pub fn join_field_names<'a>(
 impl Batch {
     /// Hands the matches to `sink`, and empties the batch.
     pub fn flush(&mut self, file: &LogFile, sink: &dyn Sink) -> ControlFlow<()> {
-        let flow = if self.tuples.is_empty() {
+        let flow = if self.tuples.is_empty() && !self.has_counted_matches {
             ControlFlow::Continue(())
         } else {
             file.has_matches.store(true, Ordering::Relaxed);
@@ -323,6 +330,7 @@ impl Batch {
         self.locators.clear();
         self.weights.clear();
         self.values.clear();
+        self.sketches.clear();
         flow
     }
 }

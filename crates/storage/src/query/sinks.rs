@@ -2,12 +2,12 @@
 
 use super::search::FoundEvent;
 use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
+use super::value_counts::ValueCounts;
 use crate::layout::LogFile;
 use crate::pool::{Cost, TASK_COST};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun, Work};
 use insitu_query::Micros;
-use insitu_query::extract::Extracts;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
@@ -307,10 +307,10 @@ pub struct AggregateSink<'a> {
 }
 
 impl<'a> AggregateSink<'a> {
-    pub fn new(spec: &'a AggregateSpec, extracts: &Extracts) -> AggregateSink<'a> {
+    pub fn new(spec: &'a AggregateSpec, projection: Projection<'a>) -> AggregateSink<'a> {
         AggregateSink {
             spec,
-            projection: Projection::from_aggregate(spec, extracts),
+            projection,
             idle_aggregates: Mutex::default(),
             total: Mutex::default(),
         }
@@ -331,6 +331,7 @@ impl Sink for AggregateSink<'_> {
         let mut aggregate = self.idle_aggregates.lock().pop().unwrap_or_default();
         let width = self.projection.get_width();
         let mut key = Vec::new();
+        let (mut counted_texts, mut counted_time) = (Vec::new(), Micros::MAX);
         for (index, tuple) in batch.tuples.iter().enumerate() {
             let mut values = batch.values[index * width..][..width]
                 .iter()
@@ -347,8 +348,20 @@ impl Sink for AggregateSink<'_> {
             } else {
                 key.clear();
                 key.extend(values);
-                aggregate.add_logged(self.spec, tuple.time, &key, count, value);
+                if let Some(sketch) = batch.sketches.get(index).and_then(Option::as_ref) {
+                    aggregate.add_sketch(self.spec, tuple.time, &key, count, sketch);
+                } else if let (Some(_), &[Some(text)]) = (self.projection.value_counts, &key[..])
+                    && ValueCounts::accepts_text(text)
+                {
+                    counted_texts.push((text, count));
+                    counted_time = counted_time.min(tuple.time);
+                } else {
+                    aggregate.add_logged(self.spec, tuple.time, &key, count, value);
+                }
             }
+        }
+        if let Some(value_counts) = self.projection.value_counts {
+            value_counts.add_texts(&counted_texts, counted_time);
         }
         if aggregate.get_size_bytes() > MAX_THREAD_AGGREGATE_BYTES {
             self.total.lock().merge(aggregate);
@@ -370,6 +383,6 @@ impl Sink for AggregateSink<'_> {
 
     /// Each task adds its own groups to the aggregate.
     fn get_task_cost(&self) -> Cost {
-        16 * TASK_COST
+        6 * TASK_COST
     }
 }

@@ -6,6 +6,7 @@ use insitu_model::links::TupleOrigin;
 use insitu_model::record::ContentFields;
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::{LineSearch, LogStore, Snapshot, StepCounts, StepScan, Work};
+use insitu_query::filter::Filter;
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::{SECOND, Window};
 use insitu_storage::{IndexConfig, SourceConfig, SourcePaths, StoreConfig, open_store};
@@ -322,7 +323,13 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
             by: GroupBy::FieldName,
             ..AggregateSpec::default()
         },
+        AggregateSpec {
+            by: GroupBy::Fields(vec![query.field.clone()]),
+            value: Some("item_count".into()),
+            ..AggregateSpec::default()
+        },
     ];
+    assert_top_values_equal_groups(&*snapshot, (filter, *window), &query.field);
     let aggregates = specs
         .iter()
         .map(|spec| snapshot.aggregate(filter, *window, spec));
@@ -343,6 +350,23 @@ pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
             .map(|gap| format!("{:?} {:?}", gap.reason, gap.window))
             .collect(),
     }
+}
+
+/// The top values of one field are counted in another way than other groups.
+fn assert_top_values_equal_groups(
+    snapshot: &dyn Snapshot,
+    (filter, window): (&Filter, Window),
+    field: &str,
+) {
+    let [groups, top_values] = [None, Some(3)].map(|top| {
+        let spec = AggregateSpec {
+            by: GroupBy::Fields(vec![field.to_owned()]),
+            top,
+            ..AggregateSpec::default()
+        };
+        snapshot.aggregate(filter, window, &spec)
+    });
+    assert!(groups.is_capped() || groups == top_values, "{field}");
 }
 
 #[track_caller]

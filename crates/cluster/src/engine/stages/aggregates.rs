@@ -12,6 +12,7 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     let groups = pass
         .scan(AggregateLines {
             hash_ranges: Vec::new(),
+            omits_small_groups: true,
         })
         .await
         .output;
@@ -19,6 +20,9 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     pass.summary.first_seen = groups.aggregate.get_first_time();
     let mut aggregate = groups.aggregate;
     (pass.summary.notices).extend(aggregate.value_kinds.describe_unit(spec));
+    if aggregate.is_capped() {
+        aggregate.prove_top_groups(spec);
+    }
     // An early revision does not wait for further scans.
     if aggregate.is_capped()
         && (spec.top.is_some() || spec.distinct.is_some())

@@ -36,6 +36,11 @@ pub(super) async fn find_top_groups(
     {
         return bounded.map(|(aggregate, _)| aggregate);
     }
+    if capped.has_omissions()
+        && let Some(aggregate) = aggregate_ranges(pass, Vec::new()).await
+    {
+        return Some(aggregate);
+    }
     if let Some(aggregate) = aggregate_in_parts(pass, spec).await {
         return Some(aggregate);
     }
@@ -52,7 +57,10 @@ async fn aggregate_ranges(pass: &mut Pass<'_>, hash_ranges: Vec<(u64, u64)>) -> 
         return None;
     }
     let groups = pass
-        .gather_from_all(AggregateLines { hash_ranges })
+        .gather_from_all(AggregateLines {
+            hash_ranges,
+            omits_small_groups: false,
+        })
         .await
         .output;
     Some(groups.aggregate).filter(|aggregate| !aggregate.is_capped())

@@ -83,7 +83,8 @@ tag_struct!(AggregateSpec {
     5: top,
     6: sort,
     7: distinct,
-    8: hash_ranges
+    8: hash_ranges,
+    9: omits_small_groups
 });
 tag_enum!(SortOrder {
     1: Count,
@@ -110,7 +111,8 @@ tag_enum!(GroupBy {
 tag_struct!(Cell {
     1: count,
     2: sketch,
-    3: distinct
+    3: distinct,
+    4: excluded_error
 });
 tag_struct!(Aggregate {
     1: cells,

@@ -56,7 +56,8 @@ impl NumberColumns {
         if self.columns.is_empty() {
             self.read_list(reader, work, block)?;
         }
-        let is_missing = |column: &ListedColumn| column.values.is_empty() && is_needed(column.template);
+        let is_missing =
+            |column: &ListedColumn| column.values.is_empty() && is_needed(column.template);
         let missing = self.columns.iter().filter(|column| is_missing(column));
         self.sections.clear();
         self.sections.extend(missing.map(|column| column.section));
@@ -110,7 +111,9 @@ impl NumberColumns {
     #[inline]
     pub fn get_column(&self, template: u32) -> &[Decimal] {
         let index = self.find_index(template);
-        index.map_or(&[], |index| &self.values[self.columns[index].values.clone()])
+        index.map_or(&[], |index| {
+            &self.values[self.columns[index].values.clone()]
+        })
     }
 
     /// Moves the numbers of all columns, which are loaded, to `rows`, which has its shapes.

@@ -178,10 +178,6 @@ impl<'a> Decoder<'a> {
         })
     }
 
-    pub fn skip_column(&mut self, count: usize) -> Result<()> {
-        list_group_lengths(count).try_for_each(|length| self.read_group(length).map(drop))
-    }
-
     /// Decodes the low 32 bits of the next group, which has `length` values. The rest of `values` becomes 0.
     #[inline(always)]
     pub fn read_narrow_group(
@@ -281,11 +277,10 @@ mod tests {
             let values: Vec<i64> = (0..length).map(generate_value).collect();
             let (mut bytes, mut decoded) = (Vec::new(), Vec::new());
             write_column(&mut bytes, &values);
-            let (mut reading, mut skipping) = (Decoder(&bytes), Decoder(&bytes));
+            let mut reading = Decoder(&bytes);
             reading
                 .read_column(length, &mut decoded, |value| value)
                 .unwrap();
-            skipping.skip_column(length).unwrap();
             assert_eq!(decoded, values, "width {width}, length {length}");
             let (mut narrowing, mut summing, mut narrow) =
                 (Decoder(&bytes), Decoder(&bytes), [1; GROUP_LENGTH]);
@@ -301,10 +296,7 @@ mod tests {
                 let expected_sum = group[..count].iter().copied().fold(0, i64::wrapping_add);
                 assert_eq!(summing.sum_group(group.len(), count).unwrap(), expected_sum);
             }
-            assert!(
-                reading.0.is_empty() && skipping.0.is_empty(),
-                "width {width}, length {length}"
-            );
+            assert!(reading.0.is_empty(), "width {width}, length {length}");
         }
     }
 

@@ -11,8 +11,18 @@ pub const MIN_CONSTANT_ROWS: u32 = 16;
 /// Its position is a variable if this many values share the template that masks it, or if this many rows have that
 /// template anyway.
 const MIN_VARIANT_COUNT: u32 = 6;
+/// The shortest word of a UUID.
+const MIN_HEX_ID_LENGTH: usize = 4;
+const MIN_ID_LENGTH: usize = 8;
 
-/// Replaces the mapping of each of `values` that has a rare word with `mask_rare_words` of its index, if that joins it
+/// Other words stay constants, since a search for a variable reads the log.
+fn may_be_id(word: &[u8]) -> bool {
+    let has_inner_capital = word[1..].iter().any(u8::is_ascii_uppercase);
+    word.len() >= MIN_HEX_ID_LENGTH && word.iter().all(u8::is_ascii_hexdigit)
+        || word.len() >= MIN_ID_LENGTH && has_inner_capital
+}
+
+/// Replaces the mapping of each of `values` whose rare words may be IDs with `mask_rare_words` of its index, if that joins it
 /// with others. Call it after [`FieldWords::count_rows`].
 pub fn join_variants(
     values: &[&Value],
@@ -20,12 +30,15 @@ pub fn join_variants(
     mappings: &mut [Mapping],
     mask_rare_words: impl Fn(usize) -> Mapping,
 ) {
-    let has_rare_word = |&index: &usize| {
+    let has_rare_ids = |&index: &usize| {
         let rare_counts = mappings[index].min_word_count..MIN_CONSTANT_ROWS;
-        let mut value_words = words.get_words(index).iter();
-        value_words.any(|word| rare_counts.contains(&word.count))
+        let value_words = words.get_words(index).iter();
+        let mut rare_words = (value_words.filter(|word| rare_counts.contains(&word.count)))
+            .map(|word| &values[index].text[word.get_range()])
+            .peekable();
+        rare_words.peek().is_some() && rare_words.all(may_be_id)
     };
-    let indexes = (0..values.len()).filter(has_rare_word);
+    let indexes = (0..values.len()).filter(has_rare_ids);
     let candidates = Vec::from_iter(indexes.map(|index| (index, mask_rare_words(index))));
     if candidates.is_empty() {
         return;

@@ -1,0 +1,124 @@
+//! Reads the postings of a plan's candidate shapes, and gives their row counts to its tasks.
+
+use super::plan::{SegmentPlan, group_by_task};
+use crate::index::codec::Result;
+use crate::index::postings::read_postings;
+use foldhash::HashMap;
+use insitu_model::store::Work;
+use std::collections::BTreeSet;
+
+/// Bounds the memory of the sums. The shapes of further kinds are added one by one.
+const MAX_SUM_COUNT: usize = 1 << 18;
+
+/// The rows in one block of `shape` and of the shapes that have its verdict and its projection.
+pub struct TaskPosting {
+    task: u32,
+    pub shape: u32,
+    pub row_count: u32,
+}
+
+impl SegmentPlan<'_> {
+    /// `task_indexes` has the index of each block's task. Returns the stored lists of the shapes that occur in a task.
+    pub(super) fn add_postings(
+        &mut self,
+        task_indexes: &[u32],
+        work: &Work,
+    ) -> Result<BTreeSet<u32>> {
+        let table = self.decider.table.clone();
+        let (shapes, task_count) = (&table.dictionary.shapes, self.tasks.len());
+        let shape_ids = self.list_possible_shapes();
+        let sections = Vec::from_iter(shape_ids.iter().map(|&id| table.lists.postings[id]));
+        let mut list_ids = Vec::new();
+        self.counts = vec![0; task_count * self.decider.predicates.selection.steps.len()];
+        // A segment has thousands of shapes but few kinds, so a task takes the sum of each kind. A last sum is for the
+        // blocks without a task.
+        let mut sums: Vec<(usize, Vec<u32>)> = Vec::new();
+        let mut sum_indexes = HashMap::default();
+        let segment = self.segment;
+        segment
+            .reader
+            .read_sections(&sections, work, |index, bytes| {
+                let shape = shape_ids[index];
+                let kind = (
+                    self.tables.first_shapes[shape],
+                    self.projections.indexes.get(shape).copied(),
+                    shapes[shape].stored_list.is_some(),
+                );
+                let sum_index = *sum_indexes.entry(kind).or_insert_with(|| {
+                    ((sums.len() + 1) * task_count <= MAX_SUM_COUNT).then(|| {
+                        sums.push((shape, vec![0; task_count + 1]));
+                        sums.len() - 1
+                    })
+                });
+                let mut occurs = false;
+                let mut get_task = |block: usize| {
+                    let task = task_count.min(task_indexes[block] as usize);
+                    occurs |= task < task_count;
+                    task
+                };
+                match sum_index.map(|index| sums[index].1.as_mut_slice()) {
+                    Some(sums) => read_postings(bytes, task_indexes.len(), |block, row_count| {
+                        let sum = &mut sums[get_task(block)];
+                        *sum = sum.saturating_add(row_count);
+                    })?,
+                    None => read_postings(bytes, task_indexes.len(), |block, row_count| {
+                        self.add_task_rows(get_task(block), shape, row_count)
+                    })?,
+                }
+                list_ids.extend(shapes[shape].stored_list.filter(|_| occurs));
+                Ok(())
+            })?;
+        for task in 0..task_count {
+            for (shape, sums) in sums.iter().filter(|(_, sums)| sums[task] > 0) {
+                self.add_task_rows(task, *shape, sums[task]);
+            }
+        }
+        for (index, range) in group_by_task(&mut self.postings, |posting| posting.task) {
+            let task = &mut self.tasks[index];
+            task.postings = range;
+            if task.is_counted(&self.blocks[task.block]) {
+                self.first_match_bound = self.first_match_bound.min(task.window.until);
+            }
+        }
+        Ok(BTreeSet::from_iter(list_ids))
+    }
+
+    /// The shapes that may match in some task, in the order of their postings.
+    fn list_possible_shapes(&self) -> Vec<usize> {
+        let used_tables = (self.tables.iter()).filter(|table| !table.visited_steps.is_empty());
+        let used_tables = Vec::from_iter(used_tables);
+        let may_match =
+            |&id: &usize| (used_tables.iter()).any(|table| table.verdicts[id].get_possible() != 0);
+        let candidates = self.decider.candidates.shapes.iter().map(|&id| id as usize);
+        let postings = &self.decider.table.lists.postings;
+        let create_key = |id: usize| u64::from(postings[id].start) << u32::BITS | id as u64;
+        let mut keys = Vec::from_iter(candidates.filter(may_match).map(create_key));
+        keys.sort_unstable();
+        keys.into_iter().map(|key| key as u32 as usize).collect()
+    }
+
+    /// Does nothing if `index` is that of no task.
+    #[inline]
+    fn add_task_rows(&mut self, index: usize, shape: usize, row_count: u32) {
+        let Some(task) = self.tasks.get_mut(index) else {
+            return;
+        };
+        let Some(steps) = task.add_rows(&self.tables[task.table], shape, row_count) else {
+            return;
+        };
+        task.needs_columns |= self.decider.get_shapes()[shape].stored_list.is_none();
+        let selection = self.decider.predicates.selection;
+        let step_count = selection.steps.len();
+        let counts = &mut self.counts[index * step_count..][..step_count];
+        for (step, count) in counts.iter_mut().enumerate() {
+            *count += u64::from(row_count) * u64::from(steps >> step & 1);
+        }
+        if selection.projection.aggregate.is_some() {
+            self.postings.push(TaskPosting {
+                task: index as u32,
+                shape: shape as u32,
+                row_count,
+            });
+        }
+    }
+}
