@@ -42,6 +42,8 @@ pub(super) struct Calls {
     pub unreached_round_count: u32,
     /// The encoded request of the last round that has linked IDs on owners, and the link set that it has made.
     pub last_link_round: Option<(Bytes, u64)>,
+    /// In a long window the few nodes with matches wait for their disks, although they are healthy.
+    pub ignores_slow_nodes: bool,
     pub usage: QueryUsage,
 }
 
@@ -110,6 +112,7 @@ impl Calls {
             keeps_blocks,
             unreached_round_count: 0,
             last_link_round: None,
+            ignores_slow_nodes: false,
             usage: QueryUsage::new(session.own_node),
         }
     }
@@ -325,6 +328,7 @@ impl Calls {
     pub fn is_slow(&self, node: NodeIndex) -> bool {
         let node_count = self.nodes.len();
         self.nodes[node as usize].is_slow
+            && !self.ignores_slow_nodes
             && self.slow_count <= node_count.div_ceil(NODES_PER_SLOW_NODE).min(node_count / 2)
     }
 

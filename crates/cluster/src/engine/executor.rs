@@ -37,6 +37,7 @@ pub(crate) async fn run_query(
     );
     let context = Context::new(session, &plan, output, contact, started);
     let mut calls = Calls::new(session, contact, plan.has_revisions);
+    calls.ignores_slow_nodes = plan.has_long_window;
     for &node in silent_nodes {
         calls.tree.add_ineligible_node(node);
     }

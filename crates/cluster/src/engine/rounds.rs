@@ -47,8 +47,7 @@ impl Pass<'_> {
             unanswered.into_iter().partition(|&node| {
                 self.calls.clear_news(node);
                 // In a long window, the nodes with matches are unfinished although they are healthy.
-                let has_preview = has_previews
-                    || (self.context.plan.has_long_window && !self.calls.is_slow(node));
+                let has_preview = has_previews || self.context.plan.has_long_window;
                 let wait = self.calls.get_wait(node, true).filter(|_| has_preview);
                 wait.is_some_and(|wait| {
                     wait.has_frontier || (is_last && wait.liveness == Liveness::Responsive)
