@@ -150,6 +150,7 @@ impl Indexer {
         self.disk.close_deleted_segments();
         self.disk.yield_space();
         self.shared.index.release_expired_tables();
+        self.shared.tail_cache.remove_expired();
         let layout = Layout::create(&self.shared, None, &self.control.work);
         self.disk.update_cache(&layout.listing);
         let interval =

@@ -34,6 +34,7 @@ mod sinks;
 mod spanning;
 mod stored;
 mod tail;
+mod tail_rows;
 mod task;
 mod traces;
 mod unindexed;

@@ -3,6 +3,7 @@
 
 use crate::content::{Content, Cursor, LocatedEvent, Locator, TimeRange};
 use crate::index::build::has_only_simple_escapes;
+use fixedbitset::FixedBitSet;
 use insitu_formats::{Level, fingerprint_trace_id};
 use insitu_logfiles::{ContentMark, Generation};
 use insitu_query::ids::IdKinds;
@@ -11,10 +12,15 @@ use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-/// The rows of all files together, at 64 bytes each.
-const MAX_ROW_COUNT: usize = 1 << 17;
+/// The rows of all files together, at 64 bytes each. It holds the tail at which queries wait for the indexer, with lines
+/// of 128 bytes.
+const MAX_ROW_COUNT: usize = 1 << 18;
 /// A piece is parsed again after this time, which bounds how long an edit in place stays unseen.
-const MAX_PIECE_AGE: Duration = Duration::from_secs(10);
+const MAX_PIECE_AGE: Duration = Duration::from_secs(60);
+/// A piece that the index covers serves the later rounds of queries with older snapshots until it has this age.
+const MAX_INDEXED_PIECE_AGE: Duration = Duration::from_secs(3);
+/// The searches whose hits a piece keeps.
+const MAX_SEARCH_COUNT: usize = 16;
 /// Events with further classes end a piece's recording.
 const MAX_CLASS_COUNT: usize = 64;
 
@@ -48,15 +54,23 @@ pub struct TailPiece {
     pub events: TailRows,
     pub start_offset: u64,
     pub end: Cursor,
-    pub mark: ContentMark,
-    pub created: Instant,
+    mark: ContentMark,
+    created: Instant,
+    searches: Mutex<Vec<Search>>,
+}
+
+/// The rows of a piece in which a search has a hit.
+struct Search {
+    is_regex: bool,
+    pattern: Box<[u8]>,
+    hits: Arc<FixedBitSet>,
 }
 
 struct Tail {
-    /// The listing in which the last piece's mark was last found.
+    /// The listing in which the pieces' marks were last found.
     checked: Weak<Generation>,
     format_digest: u64,
-    /// Each starts where the previous one ends.
+    /// By ascending end. Those of concurrent queries may overlap.
     pieces: Vec<Arc<TailPiece>>,
 }
 
@@ -103,6 +117,41 @@ impl TailRows {
     }
 }
 
+impl TailPiece {
+    pub fn new(events: TailRows, start_offset: u64, end: Cursor, mark: ContentMark) -> TailPiece {
+        TailPiece {
+            events,
+            start_offset,
+            end,
+            mark,
+            created: Instant::now(),
+            searches: Mutex::default(),
+        }
+    }
+
+    /// The rows with a hit of `pattern`, from an earlier query or else from `find_hits`.
+    pub fn get_hits(
+        &self,
+        (is_regex, pattern): (bool, &[u8]),
+        find_hits: impl FnOnce() -> Option<FixedBitSet>,
+    ) -> Option<Arc<FixedBitSet>> {
+        let is_same = |search: &&Search| search.is_regex == is_regex && *search.pattern == *pattern;
+        if let Some(search) = self.searches.lock().iter().find(is_same) {
+            return Some(search.hits.clone());
+        }
+        let hits = Arc::new(find_hits()?);
+        let mut searches = self.searches.lock();
+        searches.truncate(MAX_SEARCH_COUNT - 1);
+        let search = Search {
+            is_regex,
+            pattern: pattern.into(),
+            hits: hits.clone(),
+        };
+        searches.insert(0, search);
+        Some(hits)
+    }
+}
+
 impl Tail {
     fn count_rows(&self) -> usize {
         self.pieces
@@ -118,6 +167,15 @@ impl Tails {
         self.row_count -= tail.count_rows();
         Some(tail)
     }
+
+    fn evict(&mut self, now: Instant) {
+        while let Some((&id, oldest)) = self.by_generation.peek_lru()
+            && (self.row_count > MAX_ROW_COUNT
+                || (oldest.pieces.last()).is_none_or(|piece| now - piece.created >= MAX_PIECE_AGE))
+        {
+            self.remove(id);
+        }
+    }
 }
 
 impl Default for TailCache {
@@ -130,7 +188,8 @@ impl Default for TailCache {
 }
 
 impl TailCache {
-    /// Consecutive pieces, of which the first contains the frame boundary `start`, and all end inside `content`.
+    /// Pieces that end inside `content`. The first contains the frame boundary `start`, and each other the end of the
+    /// previous one.
     pub fn get_pieces(&self, content: &Content, start: u64) -> Vec<Arc<TailPiece>> {
         let generation = &content.generation;
         let listing = Arc::downgrade(generation);
@@ -141,42 +200,51 @@ impl TailCache {
             return Vec::new();
         };
         let is_checked = tail.checked.ptr_eq(&listing);
-        let pieces = tail
-            .pieces
-            .iter()
-            .skip_while(|piece| piece.end.offset <= start);
-        let is_usable = |piece: &&Arc<TailPiece>| {
-            Some(piece.end.offset) < generation.length && piece.created.elapsed() < MAX_PIECE_AGE
-        };
-        let pieces = Vec::from_iter(pieces.take_while(is_usable).cloned());
+        let is_inside = |piece: &&Arc<TailPiece>| Some(piece.end.offset) < generation.length;
+        let mut pieces = Vec::from_iter(tail.pieces.iter().take_while(is_inside).cloned());
         drop(tails);
-        let Some(last) = pieces.last().filter(|_| pieces[0].start_offset <= start) else {
-            return Vec::new();
-        };
-        if !is_checked && !generation.has_mark(&last.mark) {
+        if !is_checked && (pieces.last()).is_some_and(|last| !generation.has_mark(&last.mark)) {
             self.0.lock().remove(generation.id);
             return Vec::new();
         }
+        let now = Instant::now();
+        let mut position = start;
+        pieces.retain(|piece| {
+            let is_next = (piece.start_offset..piece.end.offset).contains(&position)
+                && now - piece.created < MAX_PIECE_AGE;
+            position = if is_next { piece.end.offset } else { position };
+            is_next
+        });
         pieces
     }
 
-    /// Makes `pieces`, which are consecutive and were found in or parsed from `content`, the tail of its generation.
-    pub fn set_pieces(&self, content: &Content, pieces: Vec<Arc<TailPiece>>) {
+    /// Adds `piece`, which was parsed from `content` after [`Self::get_pieces`]. The index covers the content before
+    /// `indexed_end`.
+    pub fn add_piece(&self, content: &Content, piece: Arc<TailPiece>, indexed_end: u64) {
+        let format_digest = content.format.get_digest();
+        let now = piece.created;
+        let mut tails = self.0.lock();
+        let previous = tails.remove(content.generation.id);
+        let previous = previous.filter(|tail| tail.format_digest == format_digest);
+        let mut pieces = previous.map_or(Vec::new(), |tail| tail.pieces);
+        pieces.retain(|other| match other.end.offset <= indexed_end {
+            true => now - other.created < MAX_INDEXED_PIECE_AGE,
+            false => now - other.created < MAX_PIECE_AGE,
+        });
+        let index = pieces.partition_point(|other| other.end.offset < piece.end.offset);
+        pieces.insert(index, piece);
         let tail = Tail {
             checked: Arc::downgrade(&content.generation),
-            format_digest: content.format.get_digest(),
+            format_digest,
             pieces,
         };
-        let mut tails = self.0.lock();
-        tails.remove(content.generation.id);
         tails.row_count += tail.count_rows();
         tails.by_generation.put(content.generation.id, tail);
-        while let Some((&id, oldest)) = tails.by_generation.peek_lru()
-            && (tails.row_count > MAX_ROW_COUNT
-                || (oldest.pieces.last())
-                    .is_none_or(|piece| piece.created.elapsed() >= MAX_PIECE_AGE))
-        {
-            tails.remove(id);
-        }
+        tails.evict(now);
+    }
+
+    /// Frees the tails that no query has extended lately.
+    pub fn remove_expired(&self) {
+        self.0.lock().evict(Instant::now());
     }
 }

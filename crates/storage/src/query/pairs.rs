@@ -94,7 +94,7 @@ impl NodeSnapshot {
     }
 
     /// What is known of the events of `task`, or of a range that contains it.
-    fn find_times(&self, task: &ScanTask<'_>) -> Option<TimeRange> {
+    pub(super) fn find_times(&self, task: &ScanTask<'_>) -> Option<TimeRange> {
         task.times.or_else(|| {
             let ranges = self.scanned_ranges.lock();
             let range = ranges.iter().find(|range| {

@@ -92,6 +92,7 @@ impl NodeSnapshot {
             task.times.is_none()
                 && !file.content.generation.is_compressed
                 && task.get_length() > 2 * MIN_PIECE_BYTES
+                && !self.is_live_tail(task)
         };
         if let Some(rest) = tasks.pop_if(is_long) {
             let mut start = rest.start.clone();

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A query scans fewer unindexed bytes itself, which its CPU time at normal priority allows.
-const MIN_SHARED_BYTES: u64 = 32 << 20;
+pub const MIN_SHARED_BYTES: u64 = 32 << 20;
 /// A query that waits does so until less is left. It would scan that rest in each round, and so would all that waited with it.
 const MAX_REMAINING_BYTES: u64 = 2 << 20;
 /// If all unindexed content before the window is smaller, it is read, and nothing is assumed.
