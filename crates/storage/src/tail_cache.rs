@@ -188,6 +188,10 @@ impl Default for TailCache {
 }
 
 impl TailCache {
+    pub fn has_tail(&self, content: &Content) -> bool {
+        (self.0.lock().by_generation).contains(&content.generation.id)
+    }
+
     /// Pieces that end inside `content`. The first contains the frame boundary `start`, and each other the end of the
     /// previous one.
     pub fn get_pieces(&self, content: &Content, start: u64) -> Vec<Arc<TailPiece>> {

@@ -61,15 +61,23 @@ pub fn encode_details(
     write_fixed_column(output, numbers.map(|number| number.0));
 }
 
+/// The number of keys that start at `bytes`.
+pub fn count_keys(bytes: &[u8], block: &Block) -> Result<usize> {
+    read_row_count(&mut Decoder(bytes), block)
+}
+
+#[inline(always)]
+fn read_row_count(decoder: &mut Decoder<'_>, block: &Block) -> Result<usize> {
+    let count = decoder.read_varint()? as usize;
+    let max_count = block.row_count.min(block.length) as usize;
+    ensure(count <= max_count, "stored row count").map(|()| count)
+}
+
 /// The keys that start at `bytes`, in file order.
 #[inline(always)]
 pub fn decode_keys(bytes: &[u8], block: &Block) -> Result<impl ExactSizeIterator<Item = RowKey>> {
     let (mut decoder, min_time) = (Decoder(bytes), block.times.min);
-    let count = decoder.read_varint()? as usize;
-    ensure(
-        count <= block.row_count.min(block.length) as usize,
-        "stored row count",
-    )?;
+    let count = read_row_count(&mut decoder, block)?;
     let (ranks, shapes) = (
         decoder.read_fixed_column(count)?,
         decoder.read_fixed_column(count)?,

@@ -137,7 +137,9 @@ impl<'a> SegmentPlan<'a> {
         for (index, task) in plan.tasks.iter().enumerate() {
             task_indexes[task.block] = index as u32;
         }
-        if !plan.add_sampled_rows(&task_indexes, work)? {
+        if !plan.add_sampled_rows(&task_indexes, work)?
+            && !plan.add_stored_keys(&task_indexes, sink, work)?
+        {
             let list_ids = plan.add_postings(&task_indexes, work)?;
             sink.expect_matches(plan.counts.iter().sum());
             plan.apply_demand(sink);

@@ -105,6 +105,11 @@ pub trait Sink: Sync {
     /// Announces, before any is read, that the matches of all steps add up to at least `count` more.
     fn expect_matches(&self, _count: u64) {}
 
+    /// The number of further matches after which the sink probably needs only [`Demand::Counts`].
+    fn get_match_capacity(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Takes the number of matches of each step in place of the matches, after [`Demand::Counts`].
     fn add_counts(&self, _counts: &[u64]) {}
 

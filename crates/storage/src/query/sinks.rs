@@ -97,6 +97,10 @@ impl Sink for CountSink<'_> {
         })
     }
 
+    fn get_match_capacity(&self) -> u64 {
+        (self.max_tuple_count).saturating_sub(self.accepted_count.load(Ordering::Relaxed))
+    }
+
     fn expect_matches(&self, count: u64) {
         self.expected_count.fetch_add(count, Ordering::Relaxed);
     }

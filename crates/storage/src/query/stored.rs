@@ -1,15 +1,19 @@
 //! Reads the stored lists of a plan, and turns their keys straight into tuples where that is enough.
 
 use super::plan::{SegmentPlan, group_by_task};
-use super::select::Batch;
+use super::select::{Batch, Demand, Sink};
 use super::task::BlockTask;
 use crate::index::codec::{Result, ensure};
 use crate::index::postings::{StoredList, read_stored_list};
 use crate::index::section::Section;
-use crate::index::stored_rows::{RowKey, decode_keys};
+use crate::index::stored_rows::{RowKey, count_keys, decode_keys};
 use insitu_model::store::{Tuple, Work};
+use insitu_query::time::Window;
 use std::collections::BTreeSet;
 use std::ops::Range;
+
+/// A batch that grows by doubling copies its tuples, and touches twice their pages.
+const MAX_RESERVED_TUPLES: usize = 8 << 10;
 
 /// The keys or the details of a plan's stored lists.
 #[derive(Default)]
@@ -36,6 +40,63 @@ fn sum_sizes(sections: &[Section]) -> u64 {
 }
 
 impl SegmentPlan<'_> {
+    /// Gives each task the keys of its stored rows, and reads no postings. Returns false, and changes nothing, unless
+    /// those keys have all that `sink` needs. `task_indexes` has the index of each block's task.
+    pub(super) fn add_stored_keys(
+        &mut self,
+        task_indexes: &[u32],
+        sink: &dyn Sink,
+        work: &Work,
+    ) -> Result<bool> {
+        let Some(list_ids) = self.find_sufficient_lists(sink) else {
+            return Ok(false);
+        };
+        let lists = &self.decider.table.lists.stored;
+        let sections = Vec::from_iter(list_ids.iter().map(|&id| lists[id as usize].keys));
+        let column_sizes =
+            (self.tasks.iter()).flat_map(|task| self.blocks[task.block].column_sizes);
+        if column_sizes.map(u64::from).sum::<u64>() <= sum_sizes(&sections) {
+            return Ok(false);
+        }
+        let mut keys = self.read_entries(&sections, task_indexes, work)?;
+        for (index, range) in group_by_task(&mut keys.positions, |entry| entry.0) {
+            let task = &mut self.tasks[index];
+            for entry in keys.list_entries(range.clone()) {
+                let row_count = count_keys(entry, &self.blocks[task.block])?;
+                task.row_count = task.row_count.saturating_add(row_count as u32);
+            }
+            task.stored = range;
+            task.lacks_postings = true;
+            task.needs_rows = true;
+        }
+        self.stored.keys = keys;
+        Ok(true)
+    }
+
+    /// The stored lists with all matches, if every shape is decided and `sink` takes their tuples.
+    fn find_sufficient_lists(&self, sink: &dyn Sink) -> Option<BTreeSet<u32>> {
+        let is_decided = |task: &BlockTask<'_>| {
+            !self.tables[task.table].has_unknown && self.needs_only_keys(task)
+        };
+        if sink.get_demand(Window::ALL) != Demand::Matches || !self.tasks.iter().all(is_decided) {
+            return None;
+        }
+        let mut list_ids = BTreeSet::new();
+        let mut capacity = sink.get_match_capacity();
+        for id in self.decider.candidates.shapes.iter().map(|&id| id as usize) {
+            let mut used_steps = self
+                .tables
+                .iter()
+                .filter_map(|table| table.visited_steps.get(id));
+            if used_steps.any(|&steps| steps != 0) {
+                let shape = &self.decider.get_shapes()[id];
+                list_ids.insert(shape.stored_list?);
+                capacity = capacity.checked_sub(shape.row_count)?;
+            }
+        }
+        Some(list_ids)
+    }
+
     /// Reads the stored lists `list_ids`, if that is less than the columns of the blocks that could use them.
     /// `task_indexes` has the index of each block's task.
     pub(super) fn add_stored_rows(
@@ -137,10 +198,15 @@ impl SegmentPlan<'_> {
     /// Whether the keys of its stored rows give all that is needed of `task`.
     #[inline]
     pub fn has_tuple_keys(&self, task: &BlockTask<'_>) -> bool {
-        let (selection, block) = (self.decider.predicates.selection, &self.blocks[task.block]);
-        !task.stored.is_empty()
-            && task.unknown_count == 0
-            && !selection.needs_locators
+        !task.stored.is_empty() && task.unknown_count == 0 && self.needs_only_keys(task)
+    }
+
+    /// Whether a match in the block of `task` needs nothing but its key.
+    #[inline]
+    fn needs_only_keys(&self, task: &BlockTask<'_>) -> bool {
+        let selection = self.decider.predicates.selection;
+        let block = &self.blocks[task.block];
+        !selection.needs_locators
             && selection.projection.is_empty()
             && selection.has_only_indexed_ids(block.times.ids)
             && block.start.offset >= task.file.visible_start
@@ -156,6 +222,11 @@ impl SegmentPlan<'_> {
         let first_index = batch.tuples.len();
         if first_index == 0 {
             batch.start_offset = self.blocks[task.block].start.offset;
+            let later_tasks = &self.tasks[self.tasks.element_offset(task).unwrap_or(0)..];
+            let file_tasks =
+                (later_tasks.iter()).take_while(|later| std::ptr::eq(later.file, task.file));
+            let row_count: usize = file_tasks.map(|later| later.row_count as usize).sum();
+            batch.tuples.reserve(row_count.min(MAX_RESERVED_TUPLES));
         }
         if task.stored.len() == 1 {
             let result = self.visit_stored_tuples(task, |_, tuple| batch.tuples.push(tuple));

@@ -23,14 +23,14 @@ pub enum TailFilter<'a> {
 }
 
 impl NodeSnapshot {
-    /// Whether `task` is the end of a growing file, and so short that a query does not wait for the indexer.
+    /// Whether `task` is the end of a file that grows or did lately, and so short that a query does not wait for the indexer.
     pub(super) fn is_live_tail(&self, task: &ScanTask<'_>) -> bool {
         let file = task.file;
         let content = &file.content;
         self.shared.indexer.is_some()
             && task.times.is_none()
             && task.end.is_none()
-            && !content.is_settled
+            && (!content.is_settled || self.shared.tail_cache.has_tail(content))
             && !content.generation.is_compressed
             && content.continuation.is_none()
             && file.head.first_time.is_some()

@@ -31,6 +31,8 @@ pub struct BlockTask<'a> {
     pub log_row_count: u32,
     /// The predicates that are unknown for a prefiltered row.
     pub prefiltered_predicates: PredicateMask,
+    /// `row_count` is only an upper bound, since the plan read no postings.
+    pub lacks_postings: bool,
     /// The sink needed more than the postings when the plan was made.
     pub needs_rows: bool,
     /// Some row that may match is in no stored list.
@@ -72,6 +74,7 @@ impl<'a> BlockTask<'a> {
             prefiltered_count: 0,
             log_row_count: 0,
             prefiltered_predicates: 0,
+            lacks_postings: false,
             needs_rows: false,
             needs_columns: false,
             needs_numbers: false,
@@ -125,6 +128,6 @@ impl<'a> BlockTask<'a> {
 
     /// Whether the postings give the number of matches of each step.
     pub fn is_counted(&self, block: &Block) -> bool {
-        self.unknown_count == 0 && self.is_contained(block)
+        self.unknown_count == 0 && !self.lacks_postings && self.is_contained(block)
     }
 }

@@ -4,6 +4,7 @@ use crate::indexer::create_content;
 use crate::random::{LogGenerator, QueryGenerator};
 use crate::support::*;
 use insitu_model::store::LogStore;
+use insitu_query::time::Window;
 use insitu_storage::{IndexConfig, open_store};
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -73,4 +74,28 @@ fn a_later_query_reads_only_new_bytes_and_sees_an_edit() {
     let mut file = OpenOptions::new().write(true).open(&path).unwrap();
     file.write_all(edited.as_bytes()).unwrap();
     assert_eq!(count_matches(&*store, "level>=error").0, 1);
+}
+
+#[test]
+fn a_long_tail_is_parsed_and_searched_once_by_overlapping_queries() {
+    let logs = tempfile::tempdir().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = logs.path().join("app.log");
+    let store = open_live(logs.path(), directory.path(), true);
+    let mut line_count = 0;
+    let mut snapshots = Vec::new();
+    while fs::metadata(&path).map_or(0, |file| file.len()) < 20 << 20 {
+        append(&path, &create_content(line_count..line_count + 10_000));
+        line_count += 10_000;
+        snapshots.push((store.open_snapshot(Arc::default()), line_count));
+    }
+    // The older snapshots end inside the pieces that the newer ones have recorded.
+    for (snapshot, line_count) in snapshots.iter().rev().step_by(3) {
+        let (count, _) = find_lines(&**snapshot, "retrying", Window::ALL, 0);
+        assert_eq!(count, line_count / 50);
+    }
+    assert_eq!(count_matches(&*store, "overheated").0, 0);
+    let (count, log_bytes) = count_matches(&*store, "overheated");
+    assert_eq!(count, 0);
+    assert!(log_bytes < 1 << 20, "{log_bytes} bytes were read again");
 }
