@@ -80,6 +80,11 @@ impl<'a> BatchWriter<'a> {
         }
     }
 
+    /// The number of all partitions, and those that it encodes.
+    pub(crate) fn get_partitions(&self) -> (usize, Range<usize>) {
+        (self.partition_count, self.partitions.clone())
+    }
+
     pub fn push_run(&self, run: &TupleRun) {
         let run = self.select_tuples(run);
         let tuple_count = run.tuples.len();

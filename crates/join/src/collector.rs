@@ -37,6 +37,8 @@ pub struct JoinResult {
     /// Newest first.
     pub winners: Vec<Winner>,
     pub aggregate: Aggregate,
+    /// See [`crate::presence::ExpandedSets`].
+    pub inexact_times: Option<Window>,
     /// The fingerprints and times of the matches that `aggregate` lacks, since only a timeline shows their first error.
     pub ungrouped: Vec<(u64, Micros)>,
 }
@@ -60,6 +62,8 @@ impl JoinResult {
     pub fn merge(&mut self, other: JoinResult, limit: usize) {
         self.add_counts(other.match_counts, other.first_match_time);
         self.undecided_count += other.undecided_count;
+        let inexact_times = self.inexact_times.into_iter().chain(other.inexact_times);
+        self.inexact_times = inexact_times.reduce(Window::unite);
         self.aggregate.merge(other.aggregate);
         self.ungrouped.extend(other.ungrouped);
         self.ungrouped.truncate(MAX_UNGROUPED_MATCHES);

@@ -8,6 +8,8 @@
 //!    `column_search`, `small_search` or `large_search`, which all test the pairs that `constraints` lists.
 //! 4. [`find_match`] marks the events of one match in a fetched timeline, with the same evaluator.
 //!
+//! [`presence`] replaces most batches of a broad step that only has to exist.
+//!
 //! [`links`] finds the traces of events without a key before step 1, and their lines before step 4.
 
 mod batch;
@@ -22,7 +24,9 @@ mod id_filter;
 mod large_search;
 pub mod links;
 mod owner;
+pub mod presence;
 mod small_search;
+mod sorted_list;
 mod steps;
 mod trace_facts;
 mod trace_table;
@@ -34,7 +38,8 @@ pub use evaluator::{Match, MatchContext, Verdict, find_match, find_match_with_du
 pub use id_filter::IdFilter;
 pub use owner::{JoinRequest, count_useful_threads, join_batches, join_passes, read_fingerprints};
 pub use steps::{
-    choose_source_steps, could_match, get_existence_steps, get_negated_window, get_step_scans,
+    choose_source_steps, could_match, get_existence_steps, get_negated_window, get_positive_steps,
+    get_step_scans, is_union,
 };
 pub use trace_facts::measure_duration;
 

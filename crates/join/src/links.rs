@@ -21,7 +21,6 @@ mod members;
 mod node;
 mod packing;
 mod parents;
-mod sorted_list;
 mod time_set;
 
 pub use children::ChildSearch;

@@ -65,8 +65,17 @@ pub fn get_existence_steps(expression: &Expression) -> StepMask {
     }
 }
 
+/// Whether every trace with an event of any step matches.
+pub fn is_union(expression: &Expression) -> bool {
+    match expression {
+        Expression::Sequence(_) => get_existence_steps(expression) != 0,
+        Expression::Or(left, right) => is_union(left) && is_union(right),
+        Expression::And(..) | Expression::AndNot(..) | Expression::MinDuration(_) => false,
+    }
+}
+
 /// The steps that are not negated.
-pub(crate) fn get_positive_steps(pattern: &Pattern) -> StepMask {
+pub fn get_positive_steps(pattern: &Pattern) -> StepMask {
     let steps = pattern.steps.iter().enumerate();
     steps
         .filter(|(_, step)| !step.is_negated)

@@ -15,6 +15,7 @@ mod owners;
 mod pass;
 mod plan;
 mod planner;
+mod presence;
 mod rounds;
 mod stages;
 mod usage;

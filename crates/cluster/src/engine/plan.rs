@@ -117,6 +117,8 @@ pub(super) enum Decision {
     },
     /// `None` makes the coordinator the only owner.
     Join(Option<Shuffle>),
+    /// The senders of that join send most tuples of some steps without their times.
+    PresenceSets,
 }
 
 impl Stage {
@@ -150,6 +152,9 @@ impl fmt::Display for Decision {
                 node_count,
             } => write!(formatter, "{tuple_count} tuples on {node_count} nodes"),
             Decision::NewestRange => write!(formatter, "the newest range first"),
+            Decision::PresenceSets => {
+                write!(formatter, "steps that only have to exist travel as sets")
+            }
             Decision::NoJoin => write!(formatter, "a required step has none, so there is no join"),
             Decision::LinkFromSource {
                 id_count,

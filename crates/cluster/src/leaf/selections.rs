@@ -4,10 +4,12 @@ use super::link_memory::HeldIds;
 use super::links::{HeldGraph, MAX_COORDINATOR_IDS};
 use super::{Leaf, narrow_window};
 use crate::agent::admission::Reservation;
+use crate::operators::read_partition::Presence;
 use crate::operators::select_tuples::SemiJoinFilter;
 use crate::protocol::{Frame, FrameKind, tag_struct};
 use crate::statement::Statement;
-use insitu_join::{BatchWriter, IdFilter, filter_run, get_existence_steps};
+use insitu_join::presence::{PresenceSpec, PresenceWriter};
+use insitu_join::{BatchWriter, IdFilter, filter_run, get_existence_steps, get_positive_steps};
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
 use insitu_model::sample::TraceSample;
@@ -413,40 +415,55 @@ impl Leaf {
     /// The selected tuples that have one of `steps`, for a single owner.
     pub fn encode_steps(&self, selection: &Selection, steps: StepMask) -> Vec<Frame> {
         let batches = Mutex::new(Vec::new());
-        self.encode_tuples(selection, 1, 0..1, steps, |_, batch| {
+        self.encode_tuples(selection, (1, 0..1), steps, None, |_, batch| {
             batches.lock().push(batch)
         });
         batches.into_inner()
     }
 
-    /// Emits the batches of `partitions`, with the selected tuples that have one of `steps`.
+    /// Emits the batches of `partitions`, with the selected tuples that have one of `steps`. Those that `presence`
+    /// names go into sets.
     pub fn encode_tuples(
         &self,
         selection: &Selection,
-        partition_count: u32,
-        partitions: Range<u32>,
+        (partition_count, partitions): (u32, Range<u32>),
         steps: StepMask,
+        presence: Option<Presence>,
         emit: impl Fn(u32, Frame) + Sync,
     ) {
         let pattern = self.statement.get_pattern();
         let existence_steps = pattern.map_or(0, |pattern| get_existence_steps(&pattern.root));
-        let emit = |partition, bytes: Vec<u8>| {
-            emit(
-                partition as u32,
-                Frame::new(self.node, FrameKind::Binary, bytes),
-            )
+        let emit_frame = |partition: usize, kind, bytes: Vec<u8>| {
+            emit(partition as u32, Frame::new(self.node, kind, bytes))
         };
+        let emit_batch = |partition, bytes| emit_frame(partition, FrameKind::Binary, bytes);
         let partitions = partitions.start as usize..partitions.end as usize;
-        let writer = BatchWriter::new(partition_count as usize, partitions, existence_steps, &emit);
-        self.visit_runs(
-            selection,
-            steps,
-            &self.get_facts(selection.key),
-            &|run| match steps {
-                StepMask::MAX => writer.push_run(run),
-                _ => writer.push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
-            },
+        let writer = BatchWriter::new(
+            partition_count as usize,
+            partitions,
+            existence_steps,
+            &emit_batch,
         );
-        writer.finish();
+        let facts = self.get_facts(selection.key);
+        let visit_selected = |push_run: &(dyn Fn(&TupleRun) + Sync)| {
+            self.visit_runs(selection, steps, &facts, &|run| match steps {
+                StepMask::MAX => push_run(run),
+                _ => push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
+            })
+        };
+        let Some(presence) = presence.filter(|_| facts.is_empty()) else {
+            visit_selected(&|run| writer.push_run(run));
+            return writer.finish();
+        };
+        let spec = PresenceSpec {
+            steps: presence.steps & existence_steps,
+            positive_steps: pattern.map_or(0, get_positive_steps),
+            since: selection.key.since,
+            settled_until: presence.settled_until,
+            aggregate: self.request.operation.get_aggregate(),
+        };
+        let writer = PresenceWriter::new(spec, writer, selection.tuple_count);
+        visit_selected(&|run| writer.push_run(run));
+        writer.finish(|partition, bytes| emit_frame(partition, FrameKind::PresenceSet, bytes));
     }
 }

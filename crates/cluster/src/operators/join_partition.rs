@@ -1,16 +1,18 @@
 //! Makes the target the owner of a hash partition: it pulls that partition's tuples, and joins them.
 
-use super::read_partition::ReadPartition;
+use super::read_partition::{ReadPartition, is_presence_set};
 use super::{Operator, Reply};
 use crate::agent::session::Session;
 use crate::leaf::{NodeCall, OwnerOutput, Senders};
-use crate::protocol::{Block, Frame, tag_struct};
+use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use crate::runtime::{JobKind, run_blocking};
 use crate::timelines::Matcher;
+use insitu_join::presence::expand_sets;
 use insitu_join::{JoinRequest, JoinResult, count_useful_threads, join_passes};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
+use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -68,7 +70,12 @@ impl Operator for JoinPartition {
             .await?;
         let (reply, mut output) = call.pull(self.partition, self.senders).await;
         if output.lost.is_empty() {
-            output.result = Some(join_batches(session, self.join, reply.frames).await?);
+            let (batches, inexact_times) =
+                expand_presence_sets(session, self.partition, reply.frames).await?;
+            output.result = Some(JoinResult {
+                inexact_times,
+                ..join_batches(session, self.join, batches).await?
+            });
         }
         Ok(call.build_block(output))
     }
@@ -77,6 +84,27 @@ impl Operator for JoinPartition {
     fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
         reply.output = other;
     }
+}
+
+/// Replaces the presence sets among `frames` with batches. Also returns [`JoinResult::inexact_times`].
+async fn expand_presence_sets(
+    session: &Session,
+    partition: ReadPartition,
+    mut frames: Vec<Frame>,
+) -> Result<(Vec<Frame>, Option<Window>), GapReason> {
+    let sets = Vec::from_iter(frames.extract_if(.., |frame| is_presence_set(frame)));
+    if sets.is_empty() {
+        return Ok((frames, None));
+    }
+    let expand = move || {
+        let sets = sets.iter().map(|set| &set.bytes[..]);
+        expand_sets(sets, partition.index as usize, partition.count as usize)
+    };
+    let expanded = run_blocking(&*session.agent.runtime, JobKind::Compute, expand).await?;
+    let expanded = expanded.map_err(|_| GapReason::Failed)?;
+    let build_frame = |bytes| Frame::new(session.own_node, FrameKind::Binary, bytes);
+    frames.extend(expanded.batches.into_iter().map(build_frame));
+    Ok((frames, expanded.inexact_times))
 }
 
 pub(crate) fn get_join_memory(encoded_bytes: u64) -> u64 {

@@ -2,12 +2,15 @@
 
 use super::{Operator, Reply};
 use crate::agent::admission::Reservation;
+use crate::fanout::RelayKind;
 use crate::leaf::{ENCODED_TUPLE_BYTES, Leaf, NodeCall, SelectionKey};
-use crate::protocol::{Block, Frame, tag_struct};
+use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use crate::runtime::run_until;
 use insitu_join::MAX_PARTITIONS;
+use insitu_join::presence::unite_sets;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
@@ -28,11 +31,24 @@ pub(crate) struct ReadPartition {
     pub index: u32,
     pub count: u32,
     pub count_per_pass: u32,
+    pub presence: Option<Presence>,
 }
 tag_struct!(ReadPartition {
     1: index,
     2: count,
-    3: count_per_pass
+    3: count_per_pass,
+    4: presence
+});
+
+/// The fields of [`insitu_join::presence::PresenceSpec`] that a node does not know.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Presence {
+    pub steps: StepMask,
+    pub settled_until: Micros,
+}
+tag_struct!(Presence {
+    1: steps,
+    2: settled_until
 });
 
 #[derive(Clone, Copy)]
@@ -104,6 +120,26 @@ impl Operator for ReadPartition {
     }
 
     fn merge(&self, _: &mut Reply<()>, (): (), _: &[Node]) {}
+
+    /// Unites the presence sets, since the nodes of a relay share traces.
+    fn reduce_on_relay(&mut self, reply: &mut Reply<()>, _: RelayKind) {
+        let sets = Vec::from_iter(reply.frames.extract_if(.., |frame| is_presence_set(frame)));
+        let Some(node) = sets.first().map(|set| set.header.node) else {
+            return;
+        };
+        match unite_sets(sets.iter().map(|set| &set.bytes[..])) {
+            Ok(united) => {
+                let build_frame = |bytes| Frame::new(node, FrameKind::PresenceSet, bytes);
+                reply.frames.extend(united.into_iter().map(build_frame));
+            }
+            // The owner fails on them.
+            Err(_) => reply.frames.extend(sets),
+        }
+    }
+}
+
+pub(super) fn is_presence_set(frame: &Frame) -> bool {
+    frame.header.kind == FrameKind::PresenceSet
 }
 
 impl ReadPartition {
@@ -174,9 +210,9 @@ impl ReadPartition {
             let selection = leaf.get_selection(key, range)?;
             leaf.encode_tuples(
                 &selection,
-                self.count,
-                indexes,
+                (self.count, indexes),
                 StepMask::MAX,
+                self.presence,
                 |index, batch| {
                     let full_burst = burst.lock().add_batch(index, batch);
                     full_burst.into_iter().for_each(send);

@@ -38,11 +38,14 @@ pub(crate) enum FrameKind {
     CompressedText {
         text_bytes: u32,
     },
+    /// One of [`insitu_join::presence`]'s sets, which a relay may unite with others.
+    PresenceSet,
 }
 tag_enum!(FrameKind {
     1: Binary,
     2: Text,
-    3: CompressedText { 1: text_bytes }
+    3: CompressedText { 1: text_bytes },
+    4: PresenceSet
 });
 
 impl Frame {
@@ -98,7 +101,9 @@ impl Frame {
     /// Whether the frame should be sent by itself instead of inside a message.
     pub fn is_separate(&self) -> bool {
         match self.header.kind {
-            FrameKind::Binary => self.bytes.len() >= MIN_SEPARATE_FRAME_BYTES,
+            FrameKind::Binary | FrameKind::PresenceSet => {
+                self.bytes.len() >= MIN_SEPARATE_FRAME_BYTES
+            }
             FrameKind::Text => self.bytes.len() >= MIN_COMPRESSED_TEXT_BYTES,
             FrameKind::CompressedText { .. } => true,
         }

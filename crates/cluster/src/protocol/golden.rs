@@ -8,6 +8,7 @@ use super::{FromClient, Hello, Ping, Pong, Query, ToCallee, ToCaller, ToClient};
 use crate::operators::{Operator, describe_operators};
 use bytes::Bytes;
 use insitu_join::links::{Link, encode_ids, encode_links};
+use insitu_join::presence::{PresenceSpec, PresenceWriter};
 use insitu_join::{BatchWriter, IdFilter};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::facts::{ErrorSpans, EventFacts};
@@ -127,12 +128,38 @@ fn packed_formats_match_their_golden_samples() {
         ("IDs", encode_ids(&ids)),
         ("links", encode_links(vec![link], &ids)),
         ("tuple batch", encode_tuples(&FINGERPRINTS)),
+        ("presence set", encode_presence_set(&FINGERPRINTS)),
         ("event facts", postcard::to_vec(&facts).unwrap()),
         ("line content", encode(&content).into()),
         ("aggregate cells", encode(&aggregate.cells).into()),
     ];
     let lines = samples.map(|(name, bytes)| format!("{name}: {:x}", Bytes::from(bytes)));
     check_golden_file("packed.txt", &lines.into());
+}
+
+fn encode_presence_set(fingerprints: &[u64]) -> Vec<u8> {
+    let spec = PresenceSpec {
+        steps: 1,
+        positive_steps: 0,
+        since: 0,
+        settled_until: 0,
+        aggregate: None,
+    };
+    let writer = PresenceWriter::new(spec, BatchWriter::new(1, 0..1, 0, &|_, _| {}), 0);
+    let build_tuple = |&fingerprint: &u64| Tuple {
+        fingerprint,
+        time: 1_800_000_000_000_000,
+        steps: 1,
+        resolution: Resolution::Microsecond,
+        origin: TupleOrigin::default(),
+    };
+    writer.push_run(&TupleRun {
+        tuples: fingerprints.iter().map(build_tuple).collect(),
+        ..TupleRun::default()
+    });
+    let sets = Mutex::new(Vec::new());
+    writer.finish(|_, set| sets.lock().extend(set));
+    sets.into_inner()
 }
 
 fn encode_tuples(fingerprints: &[u64]) -> Vec<u8> {

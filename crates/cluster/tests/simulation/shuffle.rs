@@ -3,9 +3,13 @@
 use crate::fleet::*;
 use crate::store::Event;
 use insitu_cluster::Limits;
-use insitu_model::coverage::GapReason;
+use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Status;
+use insitu_model::request::{Request, SemiJoin};
+use insitu_query::Micros;
 use insitu_query::time::SECOND;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use std::sync::atomic::Ordering::Relaxed;
 
 const FLEET_SIZE: u32 = 3;
@@ -32,10 +36,17 @@ async fn start_fleet() -> Fleet {
     .await
 }
 
+/// With this many winners, every tuple keeps its time, and none waits for a presence set.
+fn build_streamed_request() -> Request {
+    let mut request = build_traces_request("{ok}");
+    request.options.limit = Some(200);
+    request
+}
+
 #[test]
 fn streamed_tuples_reach_their_owner_once() {
     simulate(async {
-        let (fleet, request) = (start_fleet().await, build_traces_request("{ok}"));
+        let (fleet, request) = (start_fleet().await, build_streamed_request());
         // Each query has another assignment of partitions to nodes.
         for coordinator in (0..FLEET_SIZE as usize).cycle().take(6) {
             let summary = fleet.run_query(coordinator, &request).await.summary;
@@ -52,11 +63,75 @@ fn sender_that_fails_after_some_batches_contributes_none() {
     simulate(async {
         let fleet = start_fleet().await;
         fleet.nodes[1].logs.panics_in_last_run.store(true, Relaxed);
-        let answer = fleet.run_query(0, &build_traces_request("{ok}")).await;
+        let answer = fleet.run_query(0, &build_streamed_request()).await;
         assert_eq!(answer.list_losses(), [(1, GapReason::Failed)]);
         assert_eq!(
             answer.summary.count.total,
             u64::from((FLEET_SIZE - 1) * TRACES_PER_NODE)
         );
+    });
+}
+
+/// 70 nodes, so that sets pass relays. Each trace has 6 events within `trace_length`, and one in 50 also an error.
+async fn start_wide_fleet(trace_length: Micros) -> Fleet {
+    let mut rng = StdRng::seed_from_u64(2);
+    let mut events = vec![Vec::new(); 70];
+    for trace in 0..20_000 {
+        let start = rng.random_range(WINDOW.since - 30 * SECOND..WINDOW.until - trace_length);
+        let words = ["ok"; 6]
+            .into_iter()
+            .chain((trace % 50 == 0).then_some("error"));
+        for word in words {
+            let time = start + rng.random_range(0..trace_length);
+            events[rng.random_range(0..70)].push(Event { time, trace, word });
+        }
+    }
+    (events.iter_mut()).for_each(|events| events.sort_by_key(|event| event.time));
+    Fleet::new(2, events, Limits::default())
+        .start_agents()
+        .await
+}
+
+/// Checks the answer on 4 owners against that of the coordinator alone. Returns its plan, and the bytes of its join.
+async fn check_join(fleet: &Fleet, pattern: &str, limit: u64) -> (String, u64) {
+    let mut request = build_traces_request(pattern);
+    request.options.limit = Some(limit);
+    request.options.explain = true;
+    request.options.plan.semi_join = Some(SemiJoin::Off);
+    let expected = fleet.run_query(0, &request).await;
+    request.options.plan.owner_count = Some(4);
+    let answer = fleet.run_query(0, &request).await;
+    assert_eq!(answer.records, expected.records, "{pattern}");
+    assert_eq!(
+        (answer.summary.count, answer.summary.first_seen),
+        (expected.summary.count, expected.summary.first_seen),
+    );
+    let plan = answer.summary.plan.unwrap();
+    let join = plan.rounds.iter().find(|round| round.round == Round::Join);
+    (plan.description, join.unwrap().stats.network_bytes)
+}
+
+#[test]
+fn step_that_only_has_to_exist_travels_as_sets() {
+    simulate(async {
+        let fleet = start_wide_fleet(SECOND).await;
+        let (plan, all_bytes) = check_join(&fleet, "{ok}", 200).await;
+        assert!(!plan.contains("sets"), "{plan}");
+        for pattern in ["{ok}", "{ok} or {error}", "{error} and not {ok}"] {
+            let (plan, bytes) = check_join(&fleet, pattern, 10).await;
+            assert!(
+                plan.contains("sets") && bytes * 100 < all_bytes * 75,
+                "{plan}: {bytes} of {all_bytes}"
+            );
+        }
+    });
+}
+
+#[test]
+fn join_is_repeated_if_the_first_match_needs_a_time_that_a_set_lacks() {
+    simulate(async {
+        let fleet = start_wide_fleet(3_000 * SECOND).await;
+        let (plan, _) = check_join(&fleet, "{ok}", 10).await;
+        assert!(!plan.contains("sets"), "{plan}");
     });
 }

@@ -6,13 +6,13 @@
 //! link    = parent  (since - the section's  [length - the section's, in zigzag form])?
 //! ```
 //!
-//! `fingerprints` and `children` are [sorted lists](super::sorted_list). A parent has 8 bytes.
+//! `fingerprints` and `children` are [sorted lists](crate::sorted_list). A parent has 8 bytes.
 //! Integers in brackets are LEB128. Most links of a broad join hold throughout its window, and so share their times:
 //! their section has 0 offset bytes. Otherwise most have about the median length, which is twice the margin.
 
 use super::Link;
-use super::sorted_list::{read_sorted_list, write_sorted_list};
 use crate::DecodeError;
+use crate::sorted_list::{read_sorted_list, write_sorted_list};
 use insitu_model::varint::{read_varint, write_varint};
 use insitu_query::ids::{Id, Rank};
 use insitu_query::time::Window;

@@ -4,6 +4,7 @@ mod clock_offsets;
 mod encodings;
 mod exhaustive;
 mod large_traces;
+mod presence;
 mod trace_facts;
 
 use insitu_join::{Clocks, Match, MatchContext, TraceEvent, find_match};

@@ -11,14 +11,16 @@ use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::plan_shuffle;
+use crate::engine::presence::{PresenceCase, choose_presence_steps};
 use crate::leaf::ENCODED_TUPLE_BYTES;
 use crate::operators::join_partition::{
     Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory, join_batches,
 };
-use crate::operators::read_partition::{ReadPartition, SelectedTuples};
+use crate::operators::read_partition::{Presence, ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
 use crate::timelines::Matcher;
 use insitu_join::JoinResult;
+use insitu_join::presence::has_exact_times;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_query::Micros;
@@ -103,7 +105,7 @@ pub(super) async fn join_selections(
 
 /// The number of matches of `selections`, or `None` if a partition has failed.
 pub(super) async fn count_matches(pass: &mut Pass<'_>, selections: &mut Selections) -> Option<u64> {
-    let page = join_tuples(pass, selections, Micros::MIN).await;
+    let page = join_page(pass, selections, Micros::MIN, Some(0)).await;
     (!page.has_failed_partition).then(|| page.result.match_counts.iter().sum())
 }
 
@@ -148,6 +150,24 @@ async fn join_tuples(
     selections: &mut Selections,
     max_match_time: Micros,
 ) -> JoinPage {
+    // A comparison and an export need the times of all matches, and a later page those of older ones.
+    let options = &pass.request.options;
+    let winner_count =
+        (options.limit).filter(|_| options.analysis.is_none() && max_match_time == Micros::MAX);
+    let page = join_page(pass, selections, max_match_time, winner_count).await;
+    match has_exact_times(&page.result, winner_count.unwrap_or(0) as usize) {
+        true => page,
+        false => join_page(pass, selections, max_match_time, None).await,
+    }
+}
+
+/// `winner_count` is [`PresenceCase::winner_count`].
+async fn join_page(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    max_match_time: Micros,
+    winner_count: Option<u64>,
+) -> JoinPage {
     let (results, bounds) = loop {
         selections.retain_counted(&pass.manifest);
         if selections.by_node.is_empty() {
@@ -159,7 +179,7 @@ async fn join_tuples(
         let shuffle = plan_shuffle(&pass.request.options.plan, &tuple_counts, node_count);
         pass.summary
             .decisions
-            .retain(|decision| !matches!(decision, Decision::Join(_)));
+            .retain(|decision| !matches!(decision, Decision::Join(_) | Decision::PresenceSets));
         pass.summary.decisions.push(Decision::Join(shuffle));
         let partition_count = shuffle.map_or(1, |shuffle| shuffle.owner_count * shuffle.pass_count);
         let max_limit =
@@ -184,7 +204,10 @@ async fn join_tuples(
                 bounds,
             );
         };
-        if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle).await {
+        let presence_steps = plan_presence(pass, selections, shuffle, winner_count);
+        (pass.summary.decisions).extend((presence_steps != 0).then_some(Decision::PresenceSets));
+        if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle, presence_steps).await
+        {
             break (results, bounds);
         }
     };
@@ -206,6 +229,45 @@ async fn join_tuples(
         }
     }
     page
+}
+
+/// The steps that travel as presence sets.
+fn plan_presence(
+    pass: &Pass<'_>,
+    selections: &Selections,
+    shuffle: Shuffle,
+    winner_count: Option<u64>,
+) -> StepMask {
+    let statement = &pass.session.leaf.statement;
+    let Some(pattern) = statement
+        .get_pattern()
+        .filter(|_| statement.facts.is_empty())
+    else {
+        return 0;
+    };
+    let until = (pass.request.window.until).min(pass.session.start.parameters.started);
+    let length = until.saturating_sub(
+        selections
+            .key
+            .since
+            .max(pass.manifest.get_oldest_log_time()),
+    );
+    let step = pass
+        .request
+        .operation
+        .get_aggregate()
+        .and_then(|spec| spec.step);
+    let estimate = pass.context.early_revisions.lock().estimate;
+    let case = PresenceCase {
+        shuffle,
+        tuple_count: selections.count_tuples(),
+        sender_count: selections.by_node.len() as u64,
+        bucket_count: step.map_or(1, |step| (length / step.max(1)).unsigned_abs()),
+        winner_count,
+        estimated_match_count: (estimate.filter(|_| !pass.manifest.is_narrowed()))
+            .map(|estimate| estimate.low),
+    };
+    choose_presence_steps(pattern, &case)
 }
 
 fn build_join(pass: &Pass<'_>, selections: &Selections, bounds: PageBounds) -> Join {
@@ -252,6 +314,7 @@ async fn join_on_owners(
     selections: &Selections,
     bounds: PageBounds,
     shuffle: Shuffle,
+    presence_steps: StepMask,
 ) -> Result<Vec<Result<JoinResult, GapReason>>, ManifestChanged> {
     let senders = pass.build_senders(selections.by_node.values().map(|tuples| {
         let selected = SelectedTuples {
@@ -267,6 +330,10 @@ async fn join_on_owners(
             index,
             count,
             count_per_pass: shuffle.owner_count,
+            presence: (presence_steps != 0).then_some(Presence {
+                steps: presence_steps,
+                settled_until: join.matcher.settled_until,
+            }),
         },
         senders: senders.clone(),
         expected_bytes: selections.count_tuples() * ENCODED_TUPLE_BYTES / u64::from(count),

@@ -40,6 +40,7 @@ tag_struct!(JoinResult {
     4: winners,
     5: aggregate,
     6: ungrouped,
+    7: inexact_times,
 });
 tag_enum!(Verdict {
     1: Possible,

@@ -11,7 +11,7 @@
 use insitu_model::varint::{read_varint, write_varint};
 
 /// Appends `values`, which ascend and may repeat.
-pub(super) fn write_sorted_list(bytes: &mut Vec<u8>, values: &[u64]) {
+pub(crate) fn write_sorted_list(bytes: &mut Vec<u8>, values: &[u64]) {
     write_varint(bytes, values.len() as u64);
     let (Some(&first), Some(&last)) = (values.first(), values.last()) else {
         return;
@@ -20,53 +20,73 @@ pub(super) fn write_sorted_list(bytes: &mut Vec<u8>, values: &[u64]) {
     let remainder_bits = ((last - first) / values.len() as u64).max(1).ilog2();
     write_varint(bytes, first);
     write_varint(bytes, remainder_bits.into());
+    bytes.reserve(values.len() * (remainder_bits as usize + 3) / 8);
     let mut buffer = 0u128;
     let mut bit_count = 0;
     let mut write_bits = |value: u64, length: u32| {
         buffer |= u128::from(value) << bit_count;
         bit_count += length;
-        while bit_count >= 8 {
-            bytes.push(buffer as u8);
-            buffer >>= 8;
-            bit_count -= 8;
+        if bit_count >= u64::BITS {
+            bytes.extend((buffer as u64).to_le_bytes());
+            buffer >>= u64::BITS;
+            bit_count -= u64::BITS;
         }
     };
     for pair in values.windows(2) {
         let gap = pair[1] - pair[0];
-        (0..gap >> remainder_bits).for_each(|_| write_bits(1, 1));
-        write_bits((gap & ((1 << remainder_bits) - 1)) << 1, remainder_bits + 1);
+        let mut quotient = gap >> remainder_bits;
+        while quotient >= u64::BITS.into() {
+            write_bits(u64::MAX, u64::BITS);
+            quotient -= u64::from(u64::BITS);
+        }
+        write_bits((1 << quotient) - 1, quotient as u32 + 1);
+        write_bits(gap & ((1 << remainder_bits) - 1), remainder_bits);
     }
-    write_bits(0, 7);
+    bytes.extend(&buffer.to_le_bytes()[..bit_count.div_ceil(8) as usize]);
+}
+
+/// The 64 bits of `bytes` from bit `position` on, with zeros past their end.
+#[inline]
+fn peek_bits(bytes: &[u8], position: usize) -> u64 {
+    let rest = bytes.get(position / 8..).unwrap_or_default();
+    let word = rest.first_chunk().copied().unwrap_or_else(|| {
+        let mut word = [0; size_of::<u128>()];
+        word[..rest.len()].copy_from_slice(rest);
+        word
+    });
+    (u128::from_le_bytes(word) >> (position % 8)) as u64
 }
 
 /// The inverse of [`write_sorted_list`]. `None` if `bytes` are malformed.
-pub(super) fn read_sorted_list(bytes: &mut &[u8]) -> Option<Vec<u64>> {
+pub(crate) fn read_sorted_list(bytes: &mut &[u8]) -> Option<Vec<u64>> {
     let count = read_varint(bytes)?;
     if count == 0 {
         return Some(Vec::new());
     }
     let mut value = read_varint(bytes)?;
     let remainder_bits = read_varint(bytes).filter(|&bits| bits < 64)? as u32;
-    let mut buffer = 0u128;
-    let mut bit_count = 0;
-    let mut read_bits = |length: u32| {
-        while bit_count < length {
-            buffer |= u128::from(*bytes.split_off_first()?) << bit_count;
-            bit_count += 8;
-        }
-        let bits = (buffer & ((1 << length) - 1)) as u64;
-        buffer >>= length;
-        bit_count -= length;
-        Some(bits)
-    };
-    let mut values = vec![value];
+    if count - 1 > bytes.len() as u64 * 8 / u64::from(remainder_bits + 1) {
+        return None;
+    }
+    let mut values = Vec::with_capacity(count as usize);
+    values.push(value);
+    let mut position = 0;
     for _ in 1..count {
-        while read_bits(1)? == 1 {
-            value = value.checked_add(1 << remainder_bits)?;
+        let mut quotient = 0;
+        loop {
+            let one_count = peek_bits(bytes, position).trailing_ones();
+            quotient += u64::from(one_count);
+            position += one_count as usize;
+            if one_count < u64::BITS {
+                break;
+            }
         }
-        value = value.checked_add(read_bits(remainder_bits)?)?;
+        let remainder = peek_bits(bytes, position + 1) & ((1 << remainder_bits) - 1);
+        position += remainder_bits as usize + 1;
+        value = value.checked_add(quotient.checked_mul(1 << remainder_bits)? | remainder)?;
         values.push(value);
     }
+    bytes.split_off(..position.div_ceil(8))?;
     Some(values)
 }
 
