@@ -8,8 +8,10 @@ use insitu_model::request::Request;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
-/// A batch ends at this many events, or as soon as no further record has arrived.
-const BATCH_EVENT_COUNT: usize = 1_024;
+/// A batch ends at this many records, or as soon as no further one has arrived.
+const BATCH_RECORD_COUNT: usize = 1_024;
+/// It also ends once its traces have this many events, which are enough to render on several threads.
+const BATCH_EVENT_COUNT: usize = 16_384;
 
 /// Why a query ends without a summary.
 pub enum Stop {
@@ -80,15 +82,11 @@ impl Runner<'_> {
                     }
                     Some(Ok(Some(mut record))) => {
                         shared_lines.mark_record(&mut record);
-                        event_count += if let Record::Trace(trace) = &record {
-                            trace.events.len()
-                        } else {
-                            1
-                        };
+                        event_count += record.as_trace().map_or(0, |trace| trace.events.len());
                         batch.extend(map_record(record));
                     }
                 }
-                next = (event_count < BATCH_EVENT_COUNT)
+                next = (batch.len() < BATCH_RECORD_COUNT && event_count < BATCH_EVENT_COUNT)
                     .then(|| response.next_record().now_or_never())
                     .flatten();
             };

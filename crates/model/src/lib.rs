@@ -18,6 +18,7 @@ pub mod problems;
 pub mod record;
 pub mod request;
 pub mod sample;
+pub mod shares;
 pub mod store;
 pub mod timeline;
 pub mod varint;

@@ -5,7 +5,7 @@ use crate::agent::session::{Refusal, Session, VerifiedQuery};
 use crate::agent::sessions::Attachment;
 use crate::agent::{Agent, find_node};
 use crate::client::synchronize_inventory;
-use crate::engine::{build_refusal, run_query};
+use crate::engine::{Output, build_refusal, run_query};
 use crate::liveness::Contact;
 use crate::liveness::timeouts::MAX_STALL_CREDIT;
 use crate::membership::InventoryVersion;
@@ -41,7 +41,7 @@ pub(crate) async fn serve_client(
     secret: Bytes,
     mut wire: Wire,
 ) {
-    let (sender, receiver) = mpsc::channel(1);
+    let (output, receiver) = Output::create_queue();
     let interrupt = CancellationToken::new();
     let (verified, secret) = match verify_query(agent, user, &signed_query, &secret) {
         Ok(verified) => verified,
@@ -77,7 +77,7 @@ pub(crate) async fn serve_client(
     let contact = Arc::new(Contact::new());
     let admit_and_run = async {
         // It is dropped with this future, which ends the messages.
-        let sender = sender;
+        let output = output;
         let started = Instant::now();
         let refusal = match start_session(
             agent,
@@ -93,7 +93,7 @@ pub(crate) async fn serve_client(
             Ok(attachment) => {
                 return run_query(
                     &attachment.session,
-                    &sender,
+                    &output,
                     &contact,
                     started,
                     &silent_nodes,
@@ -109,7 +109,7 @@ pub(crate) async fn serve_client(
             }
             _ => ToClient::Error(refusal.cause),
         };
-        sender.send(Outgoing::Message(message)).await.ok();
+        output.send(message).await;
     };
     let write_timeout = to_duration(request.options.timeout).max(MIN_WRITE_TIMEOUT);
     let polled = Notify::new();
@@ -270,9 +270,10 @@ async fn write_messages(
             Outgoing::Message(message) => {
                 is_sent(timeout(write_timeout, writer.send(&message)).await)?
             }
-            Outgoing::Frames(frames) => {
+            Outgoing::Lines { group, frames } => {
+                let announce = |header| ToClient::Frame { header, group };
                 for frame in Frame::pack(frames, writer.is_loopback()) {
-                    is_sent(timeout(write_timeout, frame.send(writer, ToClient::Frame)).await)?;
+                    is_sent(timeout(write_timeout, frame.send(writer, announce)).await)?;
                 }
             }
         }

@@ -3,7 +3,7 @@
 use super::ClientState;
 use crate::liveness::{Signal, watch};
 use crate::protocol::{Frame, FromClient, Hello, Losses, ToClient, Wire, WireError};
-use crate::timelines::TimelinePage;
+use crate::timelines::{PageLines, ReceivedLines, TimelinePage};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use insitu_model::record::{Progress, Record};
@@ -21,7 +21,7 @@ pub(super) enum Event {
     /// A part of a large message, or a frame.
     Part,
     Records(Vec<Record>),
-    Timelines(Box<TimelinePage>, Vec<Frame>),
+    Timelines(Box<TimelinePage>, PageLines),
     /// The coordinator does not accept the query.
     Rejected(String),
     /// The same, because its release is too old.
@@ -37,8 +37,7 @@ struct Connection {
     poll_due: Arc<Notify>,
     interrupt: CancellationToken,
     is_interrupt_sent: bool,
-    /// The lines of the next page of timelines.
-    frames: Vec<Frame>,
+    lines: ReceivedLines,
 }
 
 /// Connects to the client's coordinator at `coordinator_index`, and sends `hello`.
@@ -64,7 +63,7 @@ pub(super) fn start_attempt(
                 poll_due: poll_due.clone(),
                 interrupt,
                 is_interrupt_sent: false,
-                frames: Vec::new(),
+                lines: ReceivedLines::default(),
             };
             let events = stream::unfold(connection, async |mut connection| {
                 let event = connection.receive_event().await;
@@ -105,16 +104,15 @@ impl Connection {
             }
             ToClient::Records(records) => return Ok(Some(Event::Records(records))),
             ToClient::Timelines(page) => {
-                return Ok(Some(Event::Timelines(
-                    page,
-                    std::mem::take(&mut self.frames),
-                )));
+                let lines = self.lines.take_lines(&page)?;
+                return Ok(Some(Event::Timelines(page, lines)));
             }
             ToClient::Error(cause) => return Ok(Some(Event::Rejected(cause))),
             ToClient::Outdated(cause) => return Ok(Some(Event::Outdated(cause))),
-            ToClient::Frame(header) => self
-                .frames
-                .push(Frame::receive(header, &mut self.wire.reader).await?),
+            ToClient::Frame { header, group } => {
+                let frame = Frame::receive(header, &mut self.wire.reader).await?;
+                self.lines.add_frame(group, frame)?;
+            }
             ToClient::Inventory(signed) => inventory
                 .ok_or(WireError::Malformed)?
                 .store

@@ -162,9 +162,9 @@ impl Failover {
                 };
                 return Ok(self.deliver_records(index, accept));
             }
-            Event::Timelines(page, frames) => {
+            Event::Timelines(page, lines) => {
                 let runtime = &*self.client.runtime;
-                match build_traces(runtime, &self.request, statement.clone(), *page, frames).await {
+                match build_traces(runtime, &self.request, statement.clone(), *page, lines).await {
                     Ok(traces) => {
                         let accept =
                             |delivery: &mut Delivery, request: &Request, held: &mut Held| {

@@ -38,6 +38,8 @@ pub(super) struct Calls {
     nodes: Vec<NodeRequests>,
     /// Whether a later pass may follow.
     pub keeps_blocks: bool,
+    /// Some call has started before the round that takes its blocks.
+    pub has_early_calls: bool,
     /// The rounds on owners that failed only for their links.
     pub unreached_round_count: u32,
     /// The encoded request of the last round that has linked IDs on owners, and the link set that it has made.
@@ -110,6 +112,7 @@ impl Calls {
             updates: SelectAll::new(),
             nodes: vec![NodeRequests::default(); session.get_nodes().len()],
             keeps_blocks,
+            has_early_calls: false,
             unreached_round_count: 0,
             last_link_round: None,
             ignores_slow_nodes: false,
@@ -223,6 +226,14 @@ impl Calls {
         })
     }
 
+    /// Drops the replies that were kept only for the rounds of early calls.
+    pub fn end_early_calls(&mut self) {
+        if std::mem::take(&mut self.has_early_calls) && !self.keeps_blocks {
+            self.calls.values_mut().for_each(|open| open.blocks.clear());
+            self.calls.retain(|_, open| open.outstanding_count > 0);
+        }
+    }
+
     /// Drops the replies that the pass did not use.
     pub fn finish_pass(&mut self, pending_nodes: Vec<NodeIndex>) {
         self.late_nodes = pending_nodes;
@@ -282,7 +293,7 @@ impl Calls {
         if let Some(block) = update
             .block
             .as_ref()
-            .filter(|_| self.keeps_blocks && open.is_reusable())
+            .filter(|_| (self.keeps_blocks || self.has_early_calls) && open.is_reusable())
             && let Some(reservation) = budget.try_reserve(block.get_size_bytes() as u64)
         {
             open.blocks.push((block.clone(), reservation));

@@ -4,6 +4,7 @@ use super::broad::plan_pass_after_newest_range;
 use super::calls::Calls;
 use super::cut::{CutRule, PendingNodes};
 use super::manifest::build_refused_coverage;
+use super::output::Output;
 use super::pass::{Context, Pass};
 use super::planner::plan_query;
 use super::stages::run_stage;
@@ -11,12 +12,11 @@ use crate::agent::Agent;
 use crate::agent::session::Session;
 use crate::liveness::Contact;
 use crate::liveness::timeouts::MAX_POLL_PERIOD;
-use crate::protocol::{NodeIndex, Outgoing, ToClient};
+use crate::protocol::{NodeIndex, ToClient};
 use insitu_model::coverage::Round;
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
 use std::sync::Arc;
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 /// Sends the revisions of the query of `session` to `output`. Dropping the future ends the query on every node.
@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 /// `contact` follows the client, which has found the `silent_nodes` silent.
 pub(crate) async fn run_query(
     session: &Arc<Session>,
-    output: &mpsc::Sender<Outgoing>,
+    output: &Output,
     contact: &Arc<Contact>,
     started: Instant,
     silent_nodes: &[NodeIndex],
@@ -68,7 +68,7 @@ pub(crate) async fn run_query(
         rule = wait_for_next_pass(&context, &mut calls, &last).await;
     }
     // The summary leaves before the end of the query is sent to the other nodes.
-    output.reserve().await.ok();
+    output.wait_until_empty().await;
 }
 
 struct LastRevision {

@@ -11,6 +11,7 @@ mod calls;
 mod cut;
 mod executor;
 mod manifest;
+mod output;
 mod owners;
 mod pass;
 mod plan;
@@ -21,3 +22,4 @@ mod stages;
 mod usage;
 
 pub(crate) use executor::{build_refusal, run_query};
+pub(crate) use output::Output;

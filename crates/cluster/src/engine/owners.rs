@@ -15,6 +15,7 @@ use std::pin::pin;
 use tokio::time::{Instant, sleep};
 
 /// After this many rounds whose owners did not reach a sender that the coordinator does reach, it owns all partitions.
+/// If it then fails twice to pull from a sender, that one is lost.
 const MAX_UNREACHED_ROUNDS: u32 = 2;
 
 /// The manifest has changed during a round on owners, so its results do not all stand for the same ranges, or an owner
@@ -106,6 +107,14 @@ impl Pass<'_> {
 
     /// An owner's broken link says nothing about `nodes`, so they leave the pass only if they miss a probe too.
     async fn check_unreached_senders(&mut self, nodes: Vec<NodeIndex>) {
+        // A node that has moved answers probes on the link to its old agent, and no pull on a new link.
+        if self.calls.unreached_round_count > MAX_UNREACHED_ROUNDS {
+            for node in nodes {
+                self.calls.add_loss(node, GapReason::Unreachable);
+                self.remove_node(node);
+            }
+            return;
+        }
         self.gather(Probe, nodes.iter().map(|&node| (node, ())))
             .await;
         if nodes.iter().all(|&node| self.manifest.is_live(node)) {

@@ -4,12 +4,13 @@ use super::broad::EarlyRevisions;
 use super::calls::Calls;
 use super::cut::CutRule;
 use super::manifest::Manifest;
+use super::output::Output;
 use super::plan::{Decision, Plan};
 use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::liveness::Contact;
 use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
-use crate::protocol::{BASE_LEVEL, Cursor, Frame, Losses, NodeIndex, Outgoing, ToClient};
+use crate::protocol::{BASE_LEVEL, Cursor, Frame, Losses, NodeIndex, ToClient};
 use crate::runtime::{run_until, to_duration};
 use crate::timelines::TimelinePage;
 use insitu_model::coverage::{GapReason, Round};
@@ -19,7 +20,6 @@ use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -34,7 +34,7 @@ pub(super) struct Context<'a> {
     pub session: &'a Arc<Session>,
     pub plan: &'a Plan,
     pub started: Instant,
-    output: &'a mpsc::Sender<Outgoing>,
+    pub output: &'a Output,
     contact: &'a Contact,
     interrupt: CancellationToken,
     /// An export has none, since each node's stall timeout bounds its time without progress.
@@ -78,7 +78,7 @@ impl<'a> Context<'a> {
     pub fn new(
         session: &'a Arc<Session>,
         plan: &'a Plan,
-        output: &'a mpsc::Sender<Outgoing>,
+        output: &'a Output,
         contact: &'a Contact,
         started: Instant,
     ) -> Self {
@@ -125,13 +125,13 @@ impl<'a> Context<'a> {
 
     /// Waits while the client is behind.
     pub async fn send(&self, message: ToClient) {
-        self.output.send(Outgoing::Message(message)).await.ok();
+        self.output.send(message).await;
     }
 
     /// Returns once everything before has been written to the client's channel.
     pub async fn flush(&self) {
         self.send(ToClient::Heartbeat).await;
-        self.output.reserve().await.ok();
+        self.output.wait_until_empty().await;
     }
 
     /// Tells the client which of `node_count` nodes the query waits for, unless it has done so lately.
@@ -159,9 +159,7 @@ impl<'a> Context<'a> {
                 .map(get_name)
                 .collect(),
         };
-        self.output
-            .try_send(Outgoing::Message(ToClient::Progress(progress)))
-            .ok();
+        self.output.try_send(ToClient::Progress(progress));
     }
 }
 
@@ -282,12 +280,11 @@ impl<'a> Pass<'a> {
     pub async fn emit_timelines(&mut self, page: TimelinePage, frames: Vec<Frame>) {
         self.announce_losses().await;
         self.summary.returned_count += page.max_count.min(page.winners.len() as u64);
+        let may_repeat = self.calls.keeps_blocks;
         self.context
             .output
-            .send(Outgoing::Frames(frames))
-            .await
-            .ok();
-        self.context.send(ToClient::Timelines(Box::new(page))).await;
+            .send_page(page, frames, may_repeat)
+            .await;
     }
 
     /// A client that resumes on another coordinator must know which nodes its records lack.

@@ -16,6 +16,10 @@ use insitu_trust::Node;
 
 /// A node with this many tuples sends them with its count, which saves the flagship's source step a round.
 const MIN_INLINE_TUPLES: u64 = 2_048;
+/// A smaller fleet has the same source step on fewer nodes, which may then send up to this many each.
+const MAX_INLINE_SOURCE_TUPLES: u64 = 8_192;
+/// Bounds the tuples that all nodes then send to their relays, which drop most of them if a step is broad.
+const MAX_OFFERED_TUPLES: u64 = 750_000;
 /// Up to this many tuples, the coordinator joins them all.
 pub(super) const MAX_COORDINATOR_TUPLES: u64 = 250_000;
 /// Owners are added at this rate up to [`USUAL_MAX_OWNERS`], for their CPUs.
@@ -173,7 +177,10 @@ pub(super) fn plan_inline_tuples(
     {
         return (0, 0);
     }
-    let node_limit = MIN_INLINE_TUPLES.max(MAX_COORDINATOR_TUPLES / node_count.max(1) as u64);
+    let get_share = |tuple_count: u64| tuple_count / node_count.max(1) as u64;
+    let node_limit = get_share(MAX_OFFERED_TUPLES)
+        .clamp(MIN_INLINE_TUPLES, MAX_INLINE_SOURCE_TUPLES)
+        .max(get_share(MAX_COORDINATOR_TUPLES));
     (
         node_limit,
         node_limit.max(MAX_COORDINATOR_TUPLES / u64::from(relay_count)),

@@ -130,6 +130,32 @@ impl Pass<'_> {
         (merger.reply, nodes)
     }
 
+    /// Sends the call of a later [`Pass::gather`] now, so that it runs beside other rounds. Its replies are kept until
+    /// [`super::calls::Calls::end_early_calls`].
+    pub fn start_early<O: Operator>(
+        &mut self,
+        operator: &O,
+        arguments: Vec<(NodeIndex, O::Argument)>,
+    ) {
+        let request = RoundRequest {
+            round: O::ROUND,
+            mode: CallMode::Later,
+            task: self.encode_task(operator),
+        };
+        let targets = self.build_targets(arguments).into_iter();
+        let mut targets = targets.map(|target| (target.node, target)).collect();
+        self.calls
+            .take_answered(request.mode, &request.task, &mut targets);
+        self.calls.has_early_calls = true;
+        let round_wait = RoundWait {
+            is_first: false,
+            is_half_answered: false,
+            is_delaying_fast_node: false,
+            is_delaying_late_node: false,
+        };
+        self.request_replies(&request, targets.values(), round_wait, &mut BTreeMap::new());
+    }
+
     pub(super) fn encode_task(&self, operator: &impl Operator) -> Task {
         encode_task(operator, self.manifest.get_feature_level())
     }
@@ -335,6 +361,7 @@ impl Pass<'_> {
     }
 
     fn accept_block(&mut self, request: &RoundRequest, block: Block, merger: &mut dyn Merger) {
+        self.context.output.offer_lines(&block.frames);
         if merger.add_reply(&block.output, block.frames).is_err() {
             for node in block.nodes {
                 self.manifest.remove_node(node, GapReason::Version);

@@ -1,6 +1,7 @@
 //! The bulk of a reply, such as tuples and lines, which relays and the coordinator forward without decoding it.
 
-use super::wire::{COMPRESSION_LEVEL, MAX_MESSAGE_BYTES};
+use super::compression::{compress, decompress};
+use super::wire::MAX_MESSAGE_BYTES;
 use super::{NodeIndex, Value, WireError, WireReader, WireWriter, tag_enum, tag_struct};
 use bytes::{Bytes, BytesMut};
 
@@ -85,8 +86,15 @@ impl Frame {
         let kind = FrameKind::CompressedText {
             text_bytes: self.bytes.len() as u32,
         };
-        let bytes = zstd::bulk::compress(&self.bytes, COMPRESSION_LEVEL);
-        Frame::new(self.header.node, kind, bytes.expect("the level is valid"))
+        Frame::new(self.header.node, kind, compress(&self.bytes))
+    }
+
+    /// The length without compression.
+    pub fn get_text_bytes(&self) -> usize {
+        match self.header.kind {
+            FrameKind::CompressedText { text_bytes } => text_bytes as usize,
+            _ => self.bytes.len(),
+        }
     }
 
     pub fn into_decompressed(self) -> Result<Bytes, WireError> {
@@ -94,8 +102,7 @@ impl Frame {
             return Ok(self.bytes);
         };
         let capacity = MAX_MESSAGE_BYTES.min(text_bytes as usize);
-        let text = zstd::bulk::decompress(&self.bytes, capacity);
-        text.map(Bytes::from).map_err(|_| WireError::Malformed)
+        decompress(&self.bytes, capacity).map(Bytes::from)
     }
 
     /// Whether the frame should be sent by itself instead of inside a message.
@@ -113,7 +120,7 @@ impl Frame {
     pub async fn send<Message: Value + Sync>(
         self,
         writer: &mut WireWriter,
-        announce: fn(FrameHeader) -> Message,
+        announce: impl FnOnce(FrameHeader) -> Message,
     ) -> Result<(), WireError> {
         writer.send(&announce(self.header)).await?;
         writer.send_frame(self.bytes).await

@@ -2,6 +2,7 @@
 
 mod call;
 pub(crate) mod codec;
+mod compression;
 mod features;
 mod frames;
 #[cfg(test)]
@@ -161,8 +162,11 @@ pub(crate) enum ToClient {
     Progress(Progress),
     /// The nodes that are lost so far. It precedes the records that lack them.
     Lost(Losses),
-    /// The next frame holds lines of the [`ToClient::Timelines`] that follows.
-    Frame(FrameHeader),
+    /// The next frame holds lines, which a later [`ToClient::Timelines`] refers to by the number of their `group`.
+    Frame {
+        header: FrameHeader,
+        group: u32,
+    },
     /// The client builds these traces' records from the lines.
     Timelines(Box<TimelinePage>),
     Records(Vec<Record>),
@@ -180,7 +184,10 @@ tag_enum!(ToClient {
     1: Heartbeat,
     2: Progress(value),
     3: Lost(value),
-    4: Frame(value),
+    4: Frame {
+        1: header,
+        2: group
+    },
     5: Timelines(value),
     6: Records(value),
     7: Error(value),
@@ -194,7 +201,10 @@ tag_enum!(ToClient {
 pub(crate) enum Outgoing {
     Message(ToClient),
     /// Each is sent after a [`ToClient::Frame`].
-    Frames(Vec<Frame>),
+    Lines {
+        group: u32,
+        frames: Vec<Frame>,
+    },
 }
 
 pub(crate) enum FromClient {

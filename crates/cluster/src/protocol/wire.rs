@@ -4,6 +4,7 @@
 //! does not hold up the other channels of its connection. Between machines, each chunk is compressed.
 
 use super::codec::{Value, append_value, decode};
+use super::compression::{compress, decompress};
 use bytes::Bytes;
 use insitu_model::coverage::GapReason;
 use insitu_transport::{Channel, MAX_PAYLOAD_BYTES, Receiver, Sender, TransportError};
@@ -14,7 +15,6 @@ const USUAL_MESSAGE_BYTES: usize = 256;
 const COMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 /// A shorter message is one or two log lines or a list of hashes, and would shrink by less than its header.
 const MIN_COMPRESSED_BYTES: usize = 1_200;
-pub(super) const COMPRESSION_LEVEL: i32 = 1;
 pub(super) const MAX_MESSAGE_BYTES: usize = 128 << 20;
 /// What the transport adds to a message: its frame header, and a TLS record's header and tag.
 const FRAME_OVERHEAD_BYTES: u64 = 32;
@@ -77,10 +77,9 @@ impl PartialMessage {
 
     fn append_chunk(&mut self, chunk: &[u8]) -> Result<(), WireError> {
         if self.is_compressed {
-            self.bytes.extend(
-                zstd::bulk::decompress(chunk, COMPRESSED_CHUNK_BYTES)
-                    .map_err(|_| WireError::Malformed)?,
-            );
+            let missing_length = self.full_length - self.bytes.len();
+            let max_length = missing_length.min(COMPRESSED_CHUNK_BYTES);
+            self.bytes.extend(decompress(chunk, max_length)?);
         } else {
             self.bytes.extend_from_slice(chunk);
         }
@@ -136,9 +135,7 @@ impl WireWriter {
         while !bytes.is_empty() {
             let mut chunk = bytes.split_to(bytes.len().min(chunk_length));
             if is_compressed {
-                chunk = zstd::bulk::compress(&chunk, COMPRESSION_LEVEL)
-                    .expect("the level is valid")
-                    .into();
+                chunk = compress(&chunk).into();
             }
             self.send_frame(chunk).await?;
         }

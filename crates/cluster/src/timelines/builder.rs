@@ -1,8 +1,7 @@
 //! Turns the lines of a page's winners into their records, on the client.
 
-use super::lines::{TraceLine, decode_lines};
-use super::{TimelinePage, TraceSize, get_trace_event};
-use crate::protocol::{Cursor, Frame, NodeIndex, WireError};
+use super::{PageLines, TimelinePage, TraceSize, get_trace_event};
+use crate::protocol::{Cursor, NodeIndex, WireError};
 use crate::runtime::{JobKind, Runtime, run_blocking};
 use crate::statement::Statement;
 use compact_str::CompactString;
@@ -10,6 +9,7 @@ use foldhash::HashMap;
 use insitu_join::{Match, TraceEvent, Winner, find_match_with_duration, measure_duration};
 use insitu_model::record::{Certainty, ContentFields, Line, Trace};
 use insitu_model::request::{Operation, Request};
+use insitu_model::shares::split_into_shares;
 use insitu_model::timeline::{NodeClock, stitch_timeline};
 use insitu_query::Micros;
 use insitu_query::ids::IdFields;
@@ -18,11 +18,8 @@ use std::collections::BTreeMap;
 use std::iter::repeat;
 use std::sync::Arc;
 
-const MAX_THREADS: usize = 4;
 /// Fewer lines are stitched in less time than it takes to move them to another core's cache and back.
 const MIN_LINES_PER_THREAD: usize = 2_000;
-/// The size of that many compressed lines.
-const MIN_FRAME_BYTES_PER_THREAD: usize = 120 << 10;
 
 struct TimelineBuilder {
     page: TimelinePage,
@@ -40,57 +37,25 @@ pub(crate) async fn build_traces(
     request: &Request,
     statement: Arc<Statement>,
     page: TimelinePage,
-    frames: Vec<Frame>,
+    mut lines: PageLines,
 ) -> Result<Vec<(u64, Trace)>, WireError> {
-    let decode_frames = |frames: Vec<Frame>| {
-        let mut lines = Vec::new();
-        let result = frames
-            .into_iter()
-            .try_for_each(|frame| decode_lines(frame, &mut lines));
-        result.map(|()| lines)
-    };
     let trace_id = match &request.operation {
         Operation::Trace { trace_id } => statement.fields.ids.normalize_key(trace_id.as_bytes()),
         _ => None,
     };
-    let mut builder = TimelineBuilder {
+    let builder = TimelineBuilder {
         page,
         statement,
         trace_id,
         max_events: request.options.max_timeline_events as usize,
-        node_indexes: HashMap::default(),
+        node_indexes: lines.node_indexes,
     };
-    let shares = split_work(frames, MIN_FRAME_BYTES_PER_THREAD, |frame| {
-        frame.bytes.len()
-    });
-    let mut lines_by_trace: HashMap<u64, Vec<Line>> = HashMap::default();
-    for lines in run_shares(runtime, shares, decode_frames).await? {
-        let mut last_node = None;
-        for TraceLine {
-            fingerprint,
-            node,
-            line,
-        } in lines?
-        {
-            if last_node.replace(node) != Some(node) {
-                builder.node_indexes.insert(line.key.node.clone(), node);
-            }
-            lines_by_trace
-                .entry(u64::from_le_bytes(fingerprint))
-                .or_default()
-                .push(line);
-        }
-    }
     let take_lines = |winner: &Winner| {
-        (
-            *winner,
-            lines_by_trace
-                .remove(&winner.fingerprint)
-                .unwrap_or_default(),
-        )
+        let own_lines = lines.by_trace.remove(&winner.fingerprint);
+        (*winner, own_lines.unwrap_or_default())
     };
     let winners = builder.page.winners.iter().map(take_lines).collect();
-    let shares = split_work(winners, MIN_LINES_PER_THREAD, |(_, lines)| lines.len());
+    let shares = split_into_shares(winners, MIN_LINES_PER_THREAD, |(_, lines)| lines.len());
     let builder = Arc::new(builder);
     let share_builder = builder.clone();
     let build_share = move |winners: Vec<(Winner, Vec<Line>)>| {
@@ -117,20 +82,6 @@ pub(crate) async fn build_traces(
     }
     traces.truncate(builder.page.max_count as usize);
     Ok(traces)
-}
-
-/// Splits `items` into at most [`MAX_THREADS`] shares of about equal size, each of about `min_size` or more.
-fn split_work<T>(items: Vec<T>, min_size: usize, get_size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
-    let total_size: usize = items.iter().map(&get_size).sum();
-    let share_count = (total_size / min_size).clamp(1, MAX_THREADS);
-    let mut shares = Vec::from_iter((0..share_count).map(|_| Vec::new()));
-    let mut offset = 0;
-    for item in items {
-        let index = offset * share_count / (total_size + 1);
-        offset += get_size(&item);
-        shares[index].push(item);
-    }
-    shares
 }
 
 /// Runs several shares on a thread each, and a single one on this thread.

@@ -65,11 +65,14 @@ impl LineWriter {
     }
 }
 
-pub(super) fn decode_lines(frame: Frame, lines: &mut Vec<TraceLine>) -> Result<(), WireError> {
-    let text = frame.into_decompressed()?;
+pub(super) fn visit_lines(
+    frame: &Frame,
+    mut visit: impl FnMut(TraceLine),
+) -> Result<(), WireError> {
+    let text = frame.clone().into_decompressed()?;
     let mut rest = &text[..];
     while !rest.is_empty() {
-        lines.push(TraceLine {
+        visit(TraceLine {
             fingerprint: take_value(&mut rest)?,
             node: take_value(&mut rest)?,
             line: take_value(&mut rest)?,

@@ -1,15 +1,18 @@
 //! The way of a trace's lines from the nodes to its record.
 //!
 //! A node encodes lines into text frames (`lines`). Relays and the coordinator forward those without decoding them,
-//! and the coordinator adds a [`TimelinePage`]. The client decodes them, and marks and stitches each trace (`builder`).
+//! and the coordinator adds a [`TimelinePage`]. The client decodes them (`received_lines`), and marks and stitches
+//! each trace (`builder`).
 
 mod builder;
 mod lines;
 mod matcher;
+mod received_lines;
 
 pub(crate) use builder::build_traces;
 pub(crate) use lines::{LineWriter, TraceSize, get_trace_event, measure_line};
 pub(crate) use matcher::Matcher;
+pub(crate) use received_lines::{PageLines, ReceivedLines};
 
 use crate::protocol::{Cursor, tag_struct};
 use insitu_join::{Match, TraceEvent, Winner};
@@ -31,6 +34,10 @@ pub(crate) struct TimelinePage {
     pub cursor: Option<Cursor>,
     /// Only this many are returned, since `winners` includes the ties of the last one.
     pub max_count: u64,
+    /// The numbers of the groups of frames that hold the lines.
+    pub line_groups: Vec<u32>,
+    /// The groups that a later page may refer to.
+    pub kept_groups: Vec<u32>,
 }
 tag_struct!(TimelinePage {
     1: winners,
@@ -40,6 +47,8 @@ tag_struct!(TimelinePage {
     5: sample,
     6: cursor,
     7: max_count,
+    8: line_groups,
+    9: kept_groups,
 });
 
 /// For a trace that is too large to fetch whole: one match among all its events.

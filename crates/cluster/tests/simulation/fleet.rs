@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub const FLAGSHIP: &str = "({retry} times 2 within 2s) then {error}";
 pub const CLOCK_SKEW: Micros = 500 * MILLISECOND;
@@ -32,6 +32,8 @@ pub const WINDOW: Window = Window {
 };
 /// A signed request has the user's name padded to the size of a real credential and signature.
 const SIGNATURE_BYTES: usize = 190;
+/// In virtual time. An export that hangs would otherwise keep its test running.
+const MAX_QUERY_DURATION: Duration = Duration::from_secs(600);
 
 pub struct Fleet {
     pub switch: Arc<Switch>,
@@ -363,11 +365,10 @@ async fn hold_until_replaced<T>(mut backlog: mpsc::Receiver<T>) {
 pub async fn read_answer(mut response: Response) -> Result<Answer, ClientError> {
     let (started, mut records) = (Instant::now(), Vec::new());
     loop {
-        match response
-            .next_record()
-            .await?
-            .expect("a result ends with a summary")
-        {
+        let deadline = started + MAX_QUERY_DURATION;
+        let next = timeout_at(deadline, response.next_record()).await;
+        let record = next.expect("the query ends within `MAX_QUERY_DURATION`")?;
+        match record.expect("a result ends with a summary") {
             Record::Summary(summary) => {
                 return Ok(Answer {
                     records,

@@ -14,6 +14,7 @@ use insitu_query::time::SECOND;
 use rand::rngs::StdRng;
 use rand::seq::index;
 use rand::{RngExt, SeedableRng};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -604,4 +605,35 @@ fn print_incident_times() {
     println!(
         "p50, p90, p95, max: {times:?}; {revision_count:.1} revisions; {byte_factor:.1} times the bytes"
     );
+}
+
+#[test]
+fn later_revision_sends_the_client_only_the_lines_that_it_lacks() {
+    simulate(async {
+        let fleet = Fleet::start(2, 8, 100).await;
+        for node in &fleet.nodes {
+            node.logs.padding.store(20_000, Relaxed);
+        }
+        let mut request = with_revisions(build_traces_request("{retry}"));
+        request.options.limit = Some(100);
+        fleet.switch.state.lock().client_messages = Some(Vec::new());
+        let count_client_bytes = || -> usize {
+            let state = fleet.switch.state.lock();
+            let messages = state.client_messages.iter().flatten();
+            let get_text_length = |message: &bytes::Bytes| {
+                zstd::decode_all(&message[..]).map_or(message.len(), |text| text.len())
+            };
+            messages.map(get_text_length).sum()
+        };
+        run_with_revisions(&fleet, 0, &request).await;
+        let healthy_bytes = count_client_bytes();
+        make_sick(&fleet, 3, Sickness::SlowDisk);
+        let revisions = run_with_revisions(&fleet, 0, &request).await;
+        assert!(revisions.len() > 1 && revisions[0].list_traces().len() > 50);
+        let revised_bytes = count_client_bytes() - healthy_bytes;
+        assert!(
+            revised_bytes < healthy_bytes * 11 / 10,
+            "{revised_bytes} bytes with revisions, {healthy_bytes} without"
+        );
+    });
 }

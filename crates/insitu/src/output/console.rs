@@ -14,10 +14,20 @@ const ERASE_LINE: &[u8] = b"\r\x1b[K";
 /// Rendered output, in the order in which it is written.
 #[derive(Default)]
 pub struct Chunk {
+    /// What precedes `stdout`, in the buffers that it was rendered to.
+    pub earlier_stdout: Vec<Vec<u8>>,
     pub stdout: Vec<u8>,
     pub stderr: String,
     /// A line on stderr that the next chunk erases.
     pub progress: Option<String>,
+}
+
+impl Chunk {
+    /// Appends `bytes` without a copy.
+    pub fn append_stdout(&mut self, bytes: Vec<u8>) {
+        let earlier = std::mem::replace(&mut self.stdout, bytes);
+        self.earlier_stdout.push(earlier);
+    }
 }
 
 #[derive(Default)]
@@ -34,7 +44,9 @@ impl Console {
         if chunk.stdout.is_empty() && chunk.stderr.is_empty() && has_lost_reader(&stdout)? {
             return Err(io::ErrorKind::BrokenPipe.into());
         }
-        stdout.write_all(&chunk.stdout)?;
+        for bytes in chunk.earlier_stdout.iter().chain([&chunk.stdout]) {
+            stdout.write_all(bytes)?;
+        }
         stdout.flush()?;
         stderr.write_all(chunk.stderr.as_bytes())?;
         stderr.write_all(chunk.progress.as_deref().unwrap_or_default().as_bytes())

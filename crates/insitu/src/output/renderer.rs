@@ -1,13 +1,12 @@
 //! Sends each record of one result to the module that renders it.
 
 mod revisions;
+mod traces;
 
 use super::causes::CauseRows;
 use super::lines::{LineWriter, MAX_CONTEXT_LINES};
 use super::style::{BOLD, Terminal, escape_lines};
-use super::{
-    Chunk, Format, OutputArguments, chart, folding, footer, reports, rows, timeline, trace_list,
-};
+use super::{Chunk, Format, OutputArguments, chart, folding, footer, reports, rows};
 use crate::ExitStatus;
 use insitu_model::aggregate::Row;
 use insitu_model::ndjson;
@@ -104,13 +103,26 @@ impl Renderer {
     pub fn render_batch(&mut self, records: Vec<Record>) -> io::Result<Chunk> {
         self.line_writer.fit_sources(&records);
         let mut revisions = self.revisions.take();
+        let mut traces = Vec::new();
         for record in records {
             self.chunk.progress = None;
-            match &mut revisions {
-                Some(state) => self.render_revised_record(record, state)?,
-                None => self.render_record(record)?,
+            let record = match &mut revisions {
+                Some(state) => state.admit_record(record),
+                None => Some(record),
+            };
+            match record {
+                None => {}
+                Some(Record::Trace(trace)) => traces.push(trace),
+                Some(record) => {
+                    self.render_traces(std::mem::take(&mut traces))?;
+                    match &mut revisions {
+                        Some(state) => self.render_revised_record(record, state)?,
+                        None => self.render_record(record)?,
+                    }
+                }
             }
         }
+        self.render_traces(traces)?;
         let live_footer = revisions
             .as_ref()
             .and_then(|state| state.live_footer.clone());
@@ -127,36 +139,11 @@ impl Renderer {
         match record {
             Record::Progress(progress) => self.render_progress(&progress),
             Record::Summary(summary) => self.render_summary(summary)?,
+            Record::Trace(trace) => self.render_traces(vec![trace])?,
             record if self.format == Format::Ndjson => {
                 ndjson::write_record(record, &self.request, None, &mut self.chunk.stdout)?;
             }
             Record::Line(line) => self.render_line(line)?,
-            Record::Trace(trace) if self.format == Format::Raw => {
-                trace
-                    .events
-                    .into_iter()
-                    .try_for_each(|line| self.render_line(line))?;
-            }
-            Record::Trace(trace) if self.is_list => {
-                let parser = &mut self.line_writer.parser;
-                trace_list::write_trace_row(
-                    &mut self.chunk.stdout,
-                    &self.terminal,
-                    parser,
-                    &trace,
-                )?;
-            }
-            Record::Trace(trace) => {
-                let (output, parser) = (&mut self.chunk.stdout, &mut self.line_writer.parser);
-                timeline::write_timeline(
-                    output,
-                    &self.terminal,
-                    parser,
-                    &trace,
-                    self.max_timeline_rows,
-                )?;
-                self.max_timeline_rows = self.max_timeline_rows.and(Some(folding::MAX_LISTED_ROWS));
-            }
             Record::Row(row) => self.rows.push(row),
             record @ (Record::Template(_) | Record::Difference(_)) => {
                 self.cause_rows.add_record(record)

@@ -1,80 +1,156 @@
-//! Fetches only the lines that no earlier pass has fetched.
+//! Fetches only the lines that no earlier pass has fetched, and asks each node as soon as its request is known.
 //!
-//! A late node usually changes few of the winners. The other nodes are then asked only for the new ones.
+//! A late node usually changes few of the winners. The other nodes are then asked only for the new ones. Most nodes have
+//! no event that a link leads to, so their fetch runs beside the link rounds.
 
-use super::members::Members;
+use super::members::{Members, find_members};
 use crate::engine::pass::Pass;
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use crate::operators::{Reply, ReplyMerger};
 use crate::protocol::NodeIndex;
+use insitu_join::links::{LinkGraph, Member};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// An earlier fetch is used again only if one of this many of its traces is still a winner, since the client gets all
-/// its lines.
+/// An earlier fetch is used again only if one of this many of its traces is still a winner, since the client decodes
+/// all its lines.
 const MAX_TRACES_PER_REUSED_TRACE: usize = 4;
 
-/// The lines of the traces with `fingerprints` on all nodes of the manifest, and maybe lines of former winners.
-pub(super) async fn fetch_incrementally(
-    pass: &mut Pass<'_>,
-    members: &Members,
-    fingerprints: &[u64],
-    build_operator: impl Fn(&[u64]) -> FetchTraces,
-) -> Reply<FetchedLines> {
-    if !pass.has_first_round {
-        return pass.scan(build_operator(fingerprints)).await;
+/// The lines of some traces on all nodes of the manifest, and maybe lines of former winners.
+pub(super) struct IncrementalFetch<'f> {
+    fingerprints: &'f [u64],
+    build_operator: &'f (dyn Fn(&[u64]) -> FetchTraces + Sync),
+    merger: ReplyMerger<FetchTraces>,
+    /// The nodes whose requests are not known yet.
+    unplanned_nodes: BTreeSet<NodeIndex>,
+    requests: Vec<FetchRequest>,
+}
+
+/// One call.
+struct FetchRequest {
+    fingerprints: Vec<u64>,
+    arguments: Vec<(NodeIndex, Vec<Member>)>,
+}
+
+impl<'f> IncrementalFetch<'f> {
+    pub fn new(
+        pass: &Pass<'_>,
+        fingerprints: &'f [u64],
+        build_operator: &'f (dyn Fn(&[u64]) -> FetchTraces + Sync),
+    ) -> Self {
+        IncrementalFetch {
+            fingerprints,
+            build_operator,
+            merger: ReplyMerger::new(build_operator(fingerprints), pass.session.inventory.clone()),
+            unplanned_nodes: pass.manifest.list_live_nodes().into_iter().collect(),
+            requests: Vec::new(),
+        }
     }
-    let mut merger = ReplyMerger::new(build_operator(fingerprints), pass.session.inventory.clone());
-    // The nodes by the fingerprints that they have yet to answer for.
-    let mut groups = BTreeMap::from([(
-        fingerprints.to_vec(),
-        BTreeSet::from_iter(pass.manifest.list_live_nodes()),
-    )]);
-    let earlier_sets = pass.context.fetched_sets.lock().clone();
-    for earlier in &earlier_sets {
-        let earlier_set = BTreeSet::from_iter(earlier);
-        let count_shared = |others: &[u64]| {
-            others
+
+    /// Runs the link rounds, and meanwhile the fetch on the nodes that they cannot concern. `graph` has the links that
+    /// are already known.
+    pub async fn find_members(&mut self, pass: &mut Pass<'_>, graph: &LinkGraph) -> Members {
+        let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
+        if linked_ranks != 0 {
+            let presences = pass.manifest.list_id_presences().into_iter();
+            let linked =
+                presences.filter(|(_, presence)| presence.primary_ranks & linked_ranks != 0);
+            let linked_nodes =
+                &BTreeSet::from_iter(linked.map(|(node, _)| node)) & &self.unplanned_nodes;
+            let other_nodes = &self.unplanned_nodes - &linked_nodes;
+            self.unplanned_nodes = linked_nodes;
+            self.plan_requests(pass, &Members::default(), other_nodes);
+            self.start_requests(pass);
+        }
+        find_members(pass, self.fingerprints, graph).await
+    }
+
+    pub async fn collect_lines(
+        mut self,
+        pass: &mut Pass<'_>,
+        members: &Members,
+    ) -> Reply<FetchedLines> {
+        if !pass.has_first_round {
+            return pass.scan((self.build_operator)(self.fingerprints)).await;
+        }
+        let nodes = std::mem::take(&mut self.unplanned_nodes);
+        self.plan_requests(pass, members, nodes);
+        if self.requests.len() > 1 {
+            self.start_requests(pass);
+        }
+        for request in self.requests {
+            let operator = (self.build_operator)(&request.fingerprints);
+            self.merger
+                .add_decoded(pass.gather(operator, request.arguments).await);
+            let mut fetched_sets = pass.context.fetched_sets.lock();
+            if pass.calls.keeps_blocks && !fetched_sets.contains(&request.fingerprints) {
+                fetched_sets.push(request.fingerprints);
+            }
+        }
+        pass.calls.end_early_calls();
+        self.merger.reply
+    }
+
+    fn start_requests(&self, pass: &mut Pass<'_>) {
+        for request in &self.requests {
+            let operator = (self.build_operator)(&request.fingerprints);
+            pass.start_early(&operator, request.arguments.clone());
+        }
+    }
+
+    /// Merges the kept replies of `nodes`, and adds the requests for their other lines.
+    fn plan_requests(
+        &mut self,
+        pass: &mut Pass<'_>,
+        members: &Members,
+        nodes: BTreeSet<NodeIndex>,
+    ) {
+        // The nodes by the fingerprints that they have yet to answer for.
+        let mut groups = BTreeMap::from([(self.fingerprints.to_vec(), nodes)]);
+        let earlier_sets = pass.context.fetched_sets.lock().clone();
+        for earlier in &earlier_sets {
+            let earlier_set = BTreeSet::from_iter(earlier);
+            let count_shared = |others: &[u64]| {
+                others
+                    .iter()
+                    .filter(|other| earlier_set.contains(other))
+                    .count()
+            };
+            let shared_count = count_shared(self.fingerprints);
+            if shared_count * MAX_TRACES_PER_REUSED_TRACE < earlier.len() {
+                continue;
+            }
+            // A node that has already answered for one of these traces would repeat its lines.
+            let lacking_all = groups
                 .iter()
-                .filter(|other| earlier_set.contains(other))
-                .count()
-        };
-        let shared_count = count_shared(fingerprints);
-        if shared_count * MAX_TRACES_PER_REUSED_TRACE < earlier.len() {
-            continue;
+                .filter(|(missing, _)| count_shared(missing) == shared_count);
+            let nodes = BTreeSet::<NodeIndex>::from_iter(
+                lacking_all.flat_map(|(_, nodes)| nodes.iter().copied()),
+            );
+            let mut arguments = members.list_arguments(pass, earlier);
+            arguments.retain(|(node, _)| nodes.contains(node));
+            let (reply, answered) = pass.gather_kept((self.build_operator)(earlier), arguments);
+            self.merger.add_decoded(reply);
+            let answered = BTreeSet::from_iter(answered);
+            for (mut missing, nodes) in std::mem::take(&mut groups) {
+                groups
+                    .entry(missing.clone())
+                    .or_default()
+                    .extend(&nodes - &answered);
+                missing.retain(|fingerprint| !earlier_set.contains(fingerprint));
+                groups
+                    .entry(missing)
+                    .or_default()
+                    .extend(&nodes & &answered);
+            }
+            groups.retain(|missing, nodes| !missing.is_empty() && !nodes.is_empty());
         }
-        // A node that has already answered for one of these traces would repeat its lines.
-        let lacking_all = groups
-            .iter()
-            .filter(|(missing, _)| count_shared(missing) == shared_count);
-        let nodes = BTreeSet::<NodeIndex>::from_iter(
-            lacking_all.flat_map(|(_, nodes)| nodes.iter().copied()),
-        );
-        let mut arguments = members.list_arguments(pass, earlier);
-        arguments.retain(|(node, _)| nodes.contains(node));
-        let (reply, answered) = pass.gather_kept(build_operator(earlier), arguments);
-        merger.add_decoded(reply);
-        let answered = BTreeSet::from_iter(answered);
-        for (mut missing, nodes) in std::mem::take(&mut groups) {
-            groups
-                .entry(missing.clone())
-                .or_default()
-                .extend(&nodes - &answered);
-            missing.retain(|fingerprint| !earlier_set.contains(fingerprint));
-            groups
-                .entry(missing)
-                .or_default()
-                .extend(&nodes & &answered);
-        }
-        groups.retain(|missing, nodes| !missing.is_empty() && !nodes.is_empty());
-    }
-    for (missing, nodes) in groups {
-        let mut arguments = members.list_arguments(pass, &missing);
-        arguments.retain(|(node, _)| nodes.contains(node));
-        merger.add_decoded(pass.gather(build_operator(&missing), arguments).await);
-        let mut fetched_sets = pass.context.fetched_sets.lock();
-        if pass.calls.keeps_blocks && !fetched_sets.contains(&missing) {
-            fetched_sets.push(missing);
+        for (fingerprints, nodes) in groups {
+            let mut arguments = members.list_arguments(pass, &fingerprints);
+            arguments.retain(|(node, _)| nodes.contains(node));
+            self.requests.push(FetchRequest {
+                fingerprints,
+                arguments,
+            });
         }
     }
-    merger.reply
 }

@@ -1,6 +1,6 @@
 //! The fetch round: collects the winners' lines from every node within a byte budget, and forwards them.
 
-use super::incremental_fetch::fetch_incrementally;
+use super::incremental_fetch::IncrementalFetch;
 use super::members::{Members, find_members, find_traces_of_id};
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
@@ -85,7 +85,7 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
         matcher: &matcher,
         members: Members::default(),
     };
-    let reply = fetch.fetch_page(&own_winners).await;
+    let reply = fetch.fetch_page(&own_winners, None).await;
     // The lines and pairs of a node that misses a link round stay in the result.
     if fetch.pass.manifest.get_id_presence().child_ranks != 0 {
         fetch.pass.manifest.freeze_count();
@@ -104,7 +104,7 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
         traces.iter().all(|trace| own_traces.contains(trace)) && fetch.members.members.is_empty();
     let reply = match is_fetched {
         true => reply,
-        false => fetch.fetch_page(&winners).await,
+        false => fetch.fetch_page(&winners, None).await,
     };
     fetch.pass.set_total(u64::from(reply.output.byte_count > 0));
     fetch.emit_page(&winners, Some(reply)).await;
@@ -139,15 +139,17 @@ pub(super) async fn emit_winners(
         let ties_with_cursor = matches!(pass.get_cursor(), Some(Cursor::Trace { match_time, .. }) if *match_time == page[0].match_time);
         // Few ties are cheaper to fetch than to order first.
         let needs_ids = ties_with_cursor || page.len() > length + length / 4 + 1;
-        let members = find_members(pass, &list_fingerprints(page), graph).await;
         let mut fetch = Fetch {
             pass,
             matcher,
-            members,
+            members: Members::default(),
         };
         let reply = match needs_ids {
-            true => None,
-            false => Some(fetch.fetch_page(page).await),
+            true => {
+                fetch.members = find_members(fetch.pass, &list_fingerprints(page), graph).await;
+                None
+            }
+            false => Some(fetch.fetch_page(page, Some(graph)).await),
         };
         if !fetch.emit_page(page, reply).await
             || (!winners.is_empty() && pass.get_remaining_count() > 0 && !pass.may_start_page())
@@ -176,8 +178,12 @@ impl Fetch<'_, '_> {
         PAGE_BYTES / self.pass.get_page_divisor() as u64
     }
 
-    /// All lines of `page`, unless they exceed the budget.
-    async fn fetch_page(&mut self, page: &[Winner]) -> Reply<FetchedLines> {
+    /// All lines of `page`, unless they exceed the budget. With the known links in `graph`, it also finds the members.
+    async fn fetch_page(
+        &mut self,
+        page: &[Winner],
+        graph: Option<&LinkGraph>,
+    ) -> Reply<FetchedLines> {
         let page_bytes = self.get_page_bytes();
         let fan_in = u64::from(self.pass.session.get_topology().get_fan_in());
         let since = self.matcher.window.since;
@@ -186,13 +192,12 @@ impl Fetch<'_, '_> {
             max_bytes: page_bytes,
             max_branch_bytes: (2 * page_bytes / fan_in).min(page_bytes),
         };
-        fetch_incrementally(
-            self.pass,
-            &self.members,
-            &list_fingerprints(page),
-            build_operator,
-        )
-        .await
+        let fingerprints = list_fingerprints(page);
+        let mut fetch = IncrementalFetch::new(self.pass, &fingerprints, &build_operator);
+        if let Some(graph) = graph {
+            self.members = fetch.find_members(self.pass, graph).await;
+        }
+        fetch.collect_lines(self.pass, &self.members).await
     }
 
     /// Usually `reply`, which is that of [`Self::fetch_page`], has all lines. Otherwise one round returns each trace's
@@ -414,6 +419,8 @@ impl Fetch<'_, '_> {
             sample,
             cursor: pass.get_cursor().cloned(),
             max_count: pass.get_remaining_count(),
+            line_groups: Vec::new(),
+            kept_groups: Vec::new(),
         };
         pass.emit_timelines(page, reply.frames).await;
     }

@@ -21,7 +21,23 @@ pub(super) struct RevisionState {
     pub live_footer: Option<String>,
 }
 
+impl RevisionState {
+    /// Returns `record` if it is to be rendered now. The results after the printed revision wait for the final summary.
+    pub fn admit_record(&mut self, record: Record) -> Option<Record> {
+        match (&record, self.printed_count) {
+            (Record::Progress(_) | Record::Summary(_), _) => {}
+            (_, None) => self.printed.add_record(&record),
+            (_, Some(_)) => {
+                self.later_records.push(record);
+                return None;
+            }
+        }
+        Some(record)
+    }
+}
+
 impl Renderer {
+    /// `record` has passed [`RevisionState::admit_record`].
     pub(super) fn render_revised_record(
         &mut self,
         record: Record,
@@ -53,11 +69,7 @@ impl Renderer {
                 let footer = footer::describe_revision(&self.error_terminal, &summary);
                 state.live_footer = self.error_terminal.width.and(Some(footer));
             }
-            (record, None) => {
-                state.printed.add_record(&record);
-                self.render_record(record)?;
-            }
-            (record, Some(_)) => state.later_records.push(record),
+            (record, _) => self.render_record(record)?,
         }
         Ok(())
     }

@@ -1,0 +1,160 @@
+//! The queue of a coordinator's messages to its client, and the lines that the client already has.
+//!
+//! Lines leave in numbered *groups* of frames, which a page of timelines refers to. So they can leave while their round
+//! still waits for other nodes, and a later revision sends only the groups that the client lacks.
+
+use crate::protocol::{Frame, FrameKind, Outgoing, ToClient};
+use crate::timelines::TimelinePage;
+use foldhash::HashSet;
+use foldhash::quality::RandomState;
+use parking_lot::Mutex;
+use std::hash::BuildHasher;
+use tokio::sync::mpsc;
+
+/// Only early groups and progress reports queue behind other messages.
+const QUEUE_CAPACITY: usize = 128;
+/// Less text waits for more, since it would compress badly.
+const MIN_EARLY_TEXT_BYTES: usize = 32 << 10;
+/// The most that leaves ahead of one page. It is wasted if the fetch exceeds its budget.
+const MAX_EARLY_BYTES: usize = 4 << 20;
+/// The most that a client keeps for later revisions.
+const MAX_KEPT_BYTES: usize = 32 << 20;
+
+pub(crate) struct Output {
+    sender: mpsc::Sender<Outgoing>,
+    lines: Mutex<SentLines>,
+}
+
+#[derive(Default)]
+struct SentLines {
+    /// Those that the client has, the most recently used last.
+    groups: Vec<Group>,
+    group_count: u32,
+    /// The hashes of the frames of `groups` and of `unsent_frames`.
+    known_hashes: HashSet<u64>,
+    /// The frames of the next early group, with their hashes.
+    unsent_frames: Vec<(u64, Frame)>,
+    early_bytes: usize,
+    hasher: RandomState,
+}
+
+struct Group {
+    number: u32,
+    frame_hashes: Vec<u64>,
+    byte_count: usize,
+}
+
+impl Output {
+    pub fn create_queue() -> (Output, mpsc::Receiver<Outgoing>) {
+        let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let lines = Mutex::default();
+        (Output { sender, lines }, receiver)
+    }
+
+    /// Waits while the client is behind.
+    pub async fn send(&self, message: ToClient) {
+        self.wait_until_empty().await;
+        self.try_send(message);
+    }
+
+    /// Drops `message` if the queue is full.
+    pub fn try_send(&self, message: ToClient) {
+        self.sender.try_send(Outgoing::Message(message)).ok();
+    }
+
+    /// Returns once the last message is being written.
+    pub async fn wait_until_empty(&self) {
+        self.sender.reserve_many(QUEUE_CAPACITY).await.ok();
+    }
+
+    /// Lets the lines among `frames` leave ahead of the page that will probably have them.
+    pub fn offer_lines(&self, frames: &[Frame]) {
+        let lines = &mut *self.lines.lock();
+        for frame in frames {
+            if frame.header.kind == FrameKind::Binary || lines.early_bytes >= MAX_EARLY_BYTES {
+                continue;
+            }
+            let hash = lines.hasher.hash_one(&frame.bytes);
+            if lines.known_hashes.insert(hash) {
+                lines.early_bytes += frame.bytes.len();
+                lines.unsent_frames.push((hash, frame.clone()));
+            }
+        }
+        let frames = lines.unsent_frames.iter().map(|(_, frame)| frame);
+        if frames.map(Frame::get_text_bytes).sum::<usize>() >= MIN_EARLY_TEXT_BYTES
+            && let Ok(permit) = self.sender.try_reserve()
+        {
+            let frames = std::mem::take(&mut lines.unsent_frames);
+            permit.send(lines.add_group(frames));
+        }
+    }
+
+    /// Sends those of `frames` that the client lacks, and then `page`. With `may_repeat`, the client keeps the lines.
+    pub async fn send_page(&self, mut page: TimelinePage, frames: Vec<Frame>, may_repeat: bool) {
+        let group = self
+            .lines
+            .lock()
+            .assign_groups(&mut page, frames, may_repeat);
+        if let Some(group) = group {
+            self.wait_until_empty().await;
+            self.sender.try_send(group).ok();
+        }
+        self.send(ToClient::Timelines(Box::new(page))).await;
+    }
+}
+
+impl SentLines {
+    /// Records that the client gets `frames`, each of which comes with its hash.
+    fn add_group(&mut self, frames: Vec<(u64, Frame)>) -> Outgoing {
+        let (frame_hashes, frames): (Vec<_>, Vec<_>) = frames.into_iter().unzip();
+        self.group_count += 1;
+        self.groups.push(Group {
+            number: self.group_count,
+            frame_hashes,
+            byte_count: frames.iter().map(|frame| frame.bytes.len()).sum(),
+        });
+        Outgoing::Lines {
+            group: self.group_count,
+            frames,
+        }
+    }
+
+    /// Sets the groups of `page`, which hold exactly `frames`. Returns the one that is new.
+    fn assign_groups(
+        &mut self,
+        page: &mut TimelinePage,
+        frames: Vec<Frame>,
+        may_repeat: bool,
+    ) -> Option<Outgoing> {
+        let hash_frame = |frame: Frame| (self.hasher.hash_one(&frame.bytes), frame);
+        let mut frames = Vec::from_iter(frames.into_iter().map(hash_frame));
+        let mut missing_hashes = HashSet::from_iter(frames.iter().map(|(hash, _)| *hash));
+        let used_groups = Vec::from_iter(self.groups.extract_if(.., |group| {
+            let hashes = &group.frame_hashes;
+            hashes.iter().all(|hash| missing_hashes.contains(hash))
+                && hashes.iter().all(|hash| missing_hashes.remove(hash))
+        }));
+        let unused_count = self.groups.len();
+        self.groups.extend(used_groups);
+        frames.retain(|(hash, _)| missing_hashes.contains(hash));
+        let new_group = (!frames.is_empty()).then(|| self.add_group(frames));
+        page.line_groups = list_numbers(&self.groups[unused_count..]);
+
+        let mut kept_bytes: usize = self.groups.iter().map(|group| group.byte_count).sum();
+        self.groups.retain(|group| {
+            let is_kept = may_repeat && kept_bytes <= MAX_KEPT_BYTES;
+            kept_bytes -= if is_kept { 0 } else { group.byte_count };
+            is_kept
+        });
+        page.kept_groups = list_numbers(&self.groups);
+        let hashes = self.groups.iter().flat_map(|group| &group.frame_hashes);
+        self.known_hashes = hashes.copied().collect();
+        self.unsent_frames.clear();
+        self.early_bytes = 0;
+        new_group
+    }
+}
+
+fn list_numbers(groups: &[Group]) -> Vec<u32> {
+    groups.iter().map(|group| group.number).collect()
+}
