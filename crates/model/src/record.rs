@@ -388,4 +388,7 @@ impl LogReadCause {
 pub struct RoundStats {
     pub round: Round,
     pub stats: Stats,
+    /// The node that the round's longest call waited for last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_node: Option<String>,
 }

@@ -2,7 +2,6 @@
 
 use crate::work::Work;
 use foldhash::HashMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// The CPU time that one work gets at normal priority.
@@ -13,8 +12,6 @@ const AVERAGING_SECONDS: f64 = 10.0;
 const MAX_BALANCE_SECONDS: f64 = NODE_CORE_SHARE * AVERAGING_SECONDS;
 /// The time constant of the usage that orders users. A user who joins runs alone for at most 0.7 times as long.
 const RANKING_SECONDS: f64 = 0.1;
-/// For a work that queries wait for. More would starve the queries whose wait has ended.
-const MAX_EXTRA_SHARES: u64 = 2;
 const DECAY_INTERVAL: Duration = Duration::from_millis(5);
 /// An account with less usage is deleted.
 const MIN_USAGE_SECONDS: f64 = 1e-5;
@@ -65,10 +62,7 @@ impl Budget {
     /// The work with the lower rank runs first.
     pub fn get_rank(&self, work: &Work) -> (u64, Duration) {
         let user_nanos = self.get_usage(work).ranking_seconds * 1e9;
-        (
-            user_nanos as u64 / (1 + work.waiter_count.load(Relaxed).min(MAX_EXTRA_SHARES)),
-            work.get_cpu_time(),
-        )
+        (user_nanos as u64, work.get_cpu_time())
     }
 
     fn get_usage(&self, work: &Work) -> Usage {
@@ -150,7 +144,5 @@ mod tests {
             budget.charge_work(work, QUERY_TIME * factor, now);
         }
         assert!(works.is_sorted_by_key(|work| budget.get_rank(work)));
-        works[2].waiter_count.store(1, Relaxed);
-        assert!(budget.get_rank(&works[2]) < budget.get_rank(&works[0]));
     }
 }

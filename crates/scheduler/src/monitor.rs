@@ -36,7 +36,7 @@ impl Monitor {
 
 fn run_monitor(queues: &Queues, wakeups: &Receiver<()>) {
     while wakeups.recv().is_ok() {
-        let mut runner_lists = [Vec::new(), Vec::new()];
+        let mut runner_lists = Priority::ALL.map(|_| Vec::new());
         let mut is_active = true;
         while std::mem::take(&mut is_active) {
             std::thread::sleep(SAMPLE_INTERVAL);
@@ -84,8 +84,8 @@ fn update_runner(queue: &mut Queue, runner: &Arc<Runner>, cpu_time: Duration, st
     let Some(entry) = queue.find_entry(runner) else {
         return;
     };
-    if runner.work.get_priority() == Priority::Low && !runner.is_pinned() {
-        runner.worker.demote();
+    if !runner.is_pinned() {
+        runner.worker.demote(runner.work.get_priority());
     }
     entry.slice_cpu_time += cpu_time;
     match entry.status {

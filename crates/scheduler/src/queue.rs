@@ -103,7 +103,7 @@ impl Queue {
     pub fn charge_work(&mut self, work: &Work, cpu_time: Duration) {
         self.budget.charge_work(work, cpu_time, Instant::now());
         if self.priority == Priority::Normal && !self.budget.allows_normal_priority(work) {
-            work.demote();
+            work.demote(Priority::Low);
         }
     }
 

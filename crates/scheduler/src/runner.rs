@@ -103,7 +103,7 @@ impl Context {
             drop(queue);
             queue = self.scheduler.get_queue(priority).lock();
             queue.add_runner(runner.clone(), Status::Starting);
-            MutexGuard::unlocked(&mut queue, || runner.worker.demote());
+            MutexGuard::unlocked(&mut queue, || runner.worker.demote(priority));
         }
         queue.set_status(runner, Status::Queued);
         runner.slot_granted.wait_while(&mut queue, |queue| {

@@ -23,7 +23,7 @@ struct Shared {
 }
 
 /// By priority. A thread at low priority does not take the lock of the normal queue.
-pub(crate) type Queues = [Mutex<Queue>; 2];
+pub(crate) type Queues = [Mutex<Queue>; Priority::ALL.len()];
 
 impl Scheduler {
     /// Each priority has `slot_count` slots, and at least one. The normal priority is that of the calling thread,
@@ -31,7 +31,7 @@ impl Scheduler {
     pub fn new(slot_count: usize, nice_increment: u8) -> io::Result<Scheduler> {
         let slot_count = slot_count.max(1);
         let create_queue = |priority| Mutex::new(Queue::new(priority, slot_count));
-        let queues = Arc::new([Priority::Normal, Priority::Low].map(create_queue));
+        let queues = Arc::new(Priority::ALL.map(create_queue));
         Ok(Scheduler(Arc::new(Shared {
             slot_count: slot_count.into(),
             threads: Arc::new(Threads::new(nice_increment)?),

@@ -1,11 +1,11 @@
 //! Two pools of threads, one for each priority. They start threads on demand, so a job never queues here.
 
 use crate::os_thread::{OsThread, ThreadState, ThreadWatch};
-use crate::work::Priority;
+use crate::work::{Priority, SharedPriority};
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -17,23 +17,25 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Must not panic.
 pub(crate) type Job = Box<dyn FnOnce() + Send>;
 
+/// By priority.
+type NiceValues = [i32; Priority::ALL.len()];
+
 /// One thread of a pool.
 pub(crate) struct Worker {
     /// Both are unset until the thread has started. Only the monitor uses `watch`.
     os_thread: OnceLock<OsThread>,
     watch: OnceLock<Mutex<ThreadWatch>>,
-    is_demoted: AtomicBool,
+    priority: SharedPriority,
     /// The thread's CPU time that has been charged to works.
     charged_nanos: AtomicU64,
-    low_nice: i32,
+    nice_values: NiceValues,
     jobs: Sender<Job>,
 }
 
 pub(crate) struct Threads {
     /// By priority, the most recently used last.
-    idle_workers: [Mutex<Vec<Arc<Worker>>>; 2],
-    normal_nice: i32,
-    low_nice: i32,
+    idle_workers: [Mutex<Vec<Arc<Worker>>>; Priority::ALL.len()],
+    nice_values: NiceValues,
     /// A thread would otherwise inherit the cores of the network thread that starts it.
     cores: CpuSet,
 }
@@ -53,12 +55,12 @@ impl Worker {
         result.expect("a worker that was taken from its pool waits for a job");
     }
 
-    /// Lowers the thread's priority, if it has started. It returns to the low-priority pool after its job.
-    pub fn demote(&self) {
+    /// Lowers the thread's priority, if it has started. It returns to the pool of that priority after its job.
+    pub fn demote(&self, priority: Priority) {
         if let Some(thread) = self.get_os_thread()
-            && !self.is_demoted.swap(true, Relaxed)
+            && self.priority.lower_to(priority)
         {
-            thread.set_nice(self.low_nice);
+            thread.set_nice(self.nice_values[priority as usize]);
         }
     }
 
@@ -77,8 +79,8 @@ impl Threads {
         let nice = OsThread::get_current().read_nice();
         Ok(Threads {
             idle_workers: Default::default(),
-            normal_nice: nice,
-            low_nice: (nice + i32::from(nice_increment)).min(MAX_NICE),
+            nice_values: [0, nice_increment / 2, nice_increment]
+                .map(|increment| (nice + i32::from(increment)).min(MAX_NICE)),
             cores: sched_getaffinity(None)?,
         })
     }
@@ -92,15 +94,14 @@ impl Threads {
         let worker = Arc::new(Worker {
             os_thread: OnceLock::new(),
             watch: OnceLock::new(),
-            is_demoted: AtomicBool::new(false),
+            priority: SharedPriority::default(),
             charged_nanos: AtomicU64::new(0),
-            low_nice: self.low_nice,
+            nice_values: self.nice_values,
             jobs: sender,
         });
         let thread_worker = worker.clone();
         let threads = Arc::downgrade(self);
         let cores = self.cores;
-        let normal_nice = self.normal_nice;
         let run_thread = move || {
             let thread = *thread_worker.os_thread.get_or_init(OsThread::get_current);
             (thread_worker.watch).get_or_init(|| ThreadWatch::for_current_thread().into());
@@ -108,9 +109,10 @@ impl Threads {
                 tracing::warn!(%error, "cannot set a thread's cores");
             }
             // A thread inherits the nice value of the one that starts it.
-            if priority == Priority::Low || thread.read_nice() > normal_nice {
-                thread_worker.demote();
-            }
+            let nice = thread.read_nice();
+            let inherited = (Priority::ALL.into_iter())
+                .find(|&other| thread_worker.nice_values[other as usize] >= nice);
+            thread_worker.demote(priority.max(inherited.unwrap_or(Priority::Low)));
             run_jobs(&thread_worker, &receiver, &threads);
         };
         let builder = std::thread::Builder::new().name("worker".to_owned());
@@ -119,7 +121,7 @@ impl Threads {
     }
 
     fn get_idle_list(&self, worker: &Worker) -> &Mutex<Vec<Arc<Worker>>> {
-        &self.idle_workers[usize::from(worker.is_demoted.load(Relaxed))]
+        &self.idle_workers[worker.priority.get() as usize]
     }
 
     /// Returns false if `worker` is not idle, because a job is on its way.

@@ -3,17 +3,39 @@
 use crate::runner::end_expired_slice;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 /// A work is slow after this much time in reads that each took over 10 ms.
 const SLOW_DISK_WAIT: Duration = Duration::from_millis(30);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// In increasing order of nice value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// The process's own nice value.
     Normal,
+    /// Halfway to `Low`, for the indexer. At `Low` it falls behind on a saturated host, and every query then scans more.
+    Medium,
     Low,
+}
+
+impl Priority {
+    pub(crate) const ALL: [Priority; 3] = [Priority::Normal, Priority::Medium, Priority::Low];
+}
+
+/// A priority that starts as `Normal`, and can only be lowered.
+#[derive(Debug, Default)]
+pub(crate) struct SharedPriority(AtomicUsize);
+
+impl SharedPriority {
+    pub fn get(&self) -> Priority {
+        Priority::ALL[self.0.load(Relaxed)]
+    }
+
+    /// Returns whether the priority was higher.
+    pub fn lower_to(&self, priority: Priority) -> bool {
+        self.0.fetch_max(priority as usize, Relaxed) < priority as usize
+    }
 }
 
 /// Shared between a query and the threads that work for it.
@@ -31,10 +53,8 @@ pub struct Work {
     pub(crate) user: String,
     cpu_nanos: AtomicU64,
     disk_wait_nanos: AtomicU64,
-    is_demoted: AtomicBool,
+    priority: SharedPriority,
     is_slow: AtomicBool,
-    /// The number of queries that wait for this work. It gets one more user's share for each of the first two.
-    pub waiter_count: AtomicU64,
 }
 
 impl Work {
@@ -53,9 +73,9 @@ impl Work {
         end_expired_slice();
     }
 
-    /// Gives the work the low priority for good. Its running threads follow at the end of their slices.
-    pub fn demote(&self) {
-        self.is_demoted.store(true, Relaxed);
+    /// Lowers the work's priority for good. Its running threads follow at the end of their slices.
+    pub fn demote(&self, priority: Priority) {
+        self.priority.lower_to(priority);
     }
 
     /// Records that the work has to wait for a slow disk or for the index. Waiting for a core does not count.
@@ -78,10 +98,7 @@ impl Work {
     }
 
     pub fn get_priority(&self) -> Priority {
-        match self.is_demoted.load(Relaxed) {
-            true => Priority::Low,
-            false => Priority::Normal,
-        }
+        self.priority.get()
     }
 
     /// The CPU time of its finished slices.

@@ -39,7 +39,7 @@ fn use_cpu(work: &Work, cpu_time: Duration) {
 
 fn create_low_work(user: &str) -> Arc<Work> {
     let work = Arc::new(Work::for_user(user));
-    work.demote();
+    work.demote(Priority::Low);
     work
 }
 
@@ -248,4 +248,22 @@ fn helpers_that_end_at_once_are_not_replaced_after_the_last_task() {
         sender.send(()).unwrap();
     });
     receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+}
+
+#[test]
+fn medium_priority_has_its_own_nice_value_and_slots() {
+    let scheduler = Scheduler::new(1, 10).unwrap();
+    let normal_nice = getpriority_process(None).unwrap();
+    let scans = Scans::start(&scheduler, "scanner", 1, Duration::from_millis(1));
+    let work = Arc::new(Work::for_user("indexer"));
+    work.demote(Priority::Medium);
+    let result = spawn_job(&scheduler, &work, |work| {
+        use_cpu(work, Duration::from_millis(150));
+        getpriority_process(None).unwrap()
+    });
+    assert_eq!(
+        result.recv_timeout(TIMEOUT).unwrap(),
+        (normal_nice + 5).min(19)
+    );
+    drop(scans);
 }

@@ -319,7 +319,7 @@ impl<'a> Pass<'a> {
         };
         let plan = self.request.options.explain.then(|| record::Plan {
             description: describe_plan(),
-            rounds: self.calls.usage.list_round_stats(),
+            rounds: self.calls.usage.list_round_stats(self.session.get_nodes()),
             log_read_causes: self.calls.usage.log_read_causes.clone(),
         });
         Summary {

@@ -248,10 +248,12 @@ impl Pass<'_> {
             }
         });
         let mut last_probe = started;
+        let mut last_node = None;
         loop {
             let round_wait = get_round_wait(self, unanswered.len());
-            if self.list_awaited(&expected, round_wait).next().is_none() {
-                break;
+            match self.list_awaited(&expected, round_wait).next() {
+                None => break,
+                node => last_node = node,
             }
             context.report_progress(
                 request.round,
@@ -293,6 +295,11 @@ impl Pass<'_> {
         self.calls
             .usage
             .add_elapsed(request.round, started.elapsed());
+        if let Some(node) = last_node {
+            self.calls
+                .usage
+                .add_wait(request.round, started.elapsed(), node);
+        }
         unanswered.into_keys().collect()
     }
 

@@ -3,6 +3,7 @@
 use crate::protocol::{self, NodeIndex};
 use insitu_model::coverage::Round;
 use insitu_model::record::{LogReadCause, RoundStats, Stats};
+use insitu_trust::Node;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ pub(super) struct QueryUsage {
 #[derive(Default)]
 struct Usage {
     elapsed: Duration,
+    /// The duration of the longest call, and the node that it waited for last.
+    longest_wait: Option<(Duration, NodeIndex)>,
     received_bytes: BTreeMap<NodeIndex, u64>,
     log_bytes_read: u64,
     index_bytes_read: u64,
@@ -43,6 +46,12 @@ impl QueryUsage {
         self.get_round(round).elapsed += elapsed;
     }
 
+    /// Records a call of `round` that took `elapsed`, and waited for `node` last.
+    pub fn add_wait(&mut self, round: Round, elapsed: Duration, node: NodeIndex) {
+        let longest_wait = &mut self.get_round(round).longest_wait;
+        *longest_wait = Some((elapsed, node)).max(*longest_wait);
+    }
+
     fn get_round(&mut self, round: Round) -> &mut Usage {
         let index = self
             .rounds
@@ -55,12 +64,15 @@ impl QueryUsage {
         &mut self.rounds[index].1
     }
 
-    pub fn list_round_stats(&self) -> Vec<RoundStats> {
+    pub fn list_round_stats(&self, nodes: &[Node]) -> Vec<RoundStats> {
         let rounds = self.rounds.iter();
         rounds
             .map(|(round, usage)| RoundStats {
                 round: *round,
                 stats: usage.get_stats(self.coordinator),
+                last_node: usage
+                    .longest_wait
+                    .map(|(_, node)| nodes[node as usize].name.clone()),
             })
             .collect()
     }

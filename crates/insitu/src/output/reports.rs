@@ -111,7 +111,8 @@ pub fn format_plan(plan: &Plan) -> String {
     let mut table = Table::new(
         [("round", Left)]
             .into_iter()
-            .chain(columns.map(|name| (name, Right))),
+            .chain(columns.map(|name| (name, Right)))
+            .chain([("last node", Left)]),
     );
     for round in &plan.rounds {
         let stats = &round.stats;
@@ -127,6 +128,7 @@ pub fn format_plan(plan: &Plan) -> String {
             stats.index_bytes_read,
         ];
         cells.extend(byte_counts.map(format_bytes));
+        cells.push(escape_text(round.last_node.as_deref().unwrap_or_default()).into());
         table.add_row(cells);
     }
     let plain = Terminal {

@@ -2,14 +2,12 @@
 
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
-use insitu_scheduler::{Work, start_wait};
+use insitu_scheduler::{Priority, Work, start_wait};
 use parking_lot::{Condvar, Mutex};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// The indexer shares the low-priority slots like one more user. No real user's name has a space.
-const INDEXER_USER: &str = "the indexer";
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(15);
 /// If the indexer is blocked for this long, as by a hung index disk, a query reads the logs itself.
@@ -57,8 +55,8 @@ pub struct Control {
 
 impl Control {
     pub fn new() -> Control {
-        let work = Work::for_user(INDEXER_USER);
-        work.demote();
+        let work = Work::default();
+        work.demote(Priority::Medium);
         Control {
             work: Arc::new(work),
             report: Mutex::default(),
@@ -123,7 +121,6 @@ impl Control {
         };
         self.woken.notify_one();
         work.mark_slow();
-        self.work.waiter_count.fetch_add(1, Relaxed);
         while let Some(next_count) = self.wait_for_pass(pass_count, work) {
             pass_count = next_count;
             let is_closed = demand.is_closed.load(Relaxed);
@@ -131,7 +128,6 @@ impl Control {
                 break;
             }
         }
-        self.work.waiter_count.fetch_sub(1, Relaxed);
         demand.is_closed.store(true, Relaxed);
     }
 

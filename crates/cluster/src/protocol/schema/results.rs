@@ -167,7 +167,11 @@ tag_struct!(Plan {
     3: log_read_causes
 });
 tag_struct!(LogReadCause { 1: cause, 2: bytes });
-tag_struct!(RoundStats { 1: round, 2: stats });
+tag_struct!(RoundStats {
+    1: round,
+    2: stats,
+    3: last_node
+});
 tag_struct!(LineContent { 1: 0 });
 tag_struct!(Coverage {
     1: window,
