@@ -52,6 +52,7 @@ pub struct Observation {
     pub status: Status,
     pub reason: Option<String>,
     pub count: u64,
+    pub estimate: Option<record::Estimate>,
     /// The number of nodes in the coverage.
     pub node_count: usize,
     pub uncovered_nodes: Vec<UncoveredNode>,
@@ -142,6 +143,7 @@ impl Observation {
             },
             reason: summary.reason,
             count: summary.count.total,
+            estimate: summary.count.estimate,
             node_count: summary.coverage.nodes.len(),
             uncovered_nodes: summary
                 .coverage
@@ -191,6 +193,7 @@ impl Observation {
             status: summary.status,
             reason: summary.reason.clone(),
             count: summary.count.total,
+            estimate: None,
             node_count: summary.coverage.nodes.len(),
             uncovered_nodes: uncovered_nodes
                 .map(|node| UncoveredNode {

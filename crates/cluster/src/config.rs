@@ -3,6 +3,7 @@
 use crate::membership::AgentStatus;
 use crate::protocol::FeatureLevel;
 use insitu_query::Micros;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -44,6 +45,8 @@ pub struct Limits {
     pub stall_timeout_ms: u64,
     /// The threads that one join of a partition may use.
     pub join_thread_count: usize,
+    /// For the replies that all queries send to other machines. `None` is no limit.
+    pub send_bytes_per_second: Option<NonZeroU64>,
 }
 
 impl Default for Limits {
@@ -57,6 +60,7 @@ impl Default for Limits {
             max_join_tuples: 250_000_000,
             stall_timeout_ms: 700,
             join_thread_count: 2,
+            send_bytes_per_second: NonZeroU64::new(50 << 20),
         }
     }
 }

@@ -154,7 +154,16 @@ impl Evaluator<'_> {
         visit: impl Fn(&Request, &[Candidate], &mut Vec<Match>) + Sync,
     ) -> Matches {
         let (window, history) = (&self.query.query.window, &self.model.history);
-        let window = window.start.max(history.start)..window.end.min(history.end);
+        // A logged time differs from the clock time by less than the skew.
+        let searched_since = self
+            .searched_since
+            .iter()
+            .copied()
+            .min()
+            .unwrap_or(Micros::MIN);
+        let start =
+            (searched_since.saturating_sub(DEFAULT_CLOCK_SKEW)).min(window.end.min(history.end));
+        let window = window.start.max(history.start).max(start)..window.end.min(history.end);
         let scan_second = |flow: usize, candidates: &[Candidate], second: i64| {
             let mut newest = Vec::new();
             for request in self.model.fleet.list_requests(flow, second) {

@@ -57,6 +57,17 @@ impl Model {
         format!("{:032x}", insitu_generator::get_request_id(trace_id))
     }
 
+    /// The number of requests with a trace of their own that start in the whole seconds of `window`.
+    pub fn count_traces(&self, window: &Range<Micros>) -> u64 {
+        let [first, end] = [window.start, window.end].map(|time| time / insitu_generator::SECOND);
+        let flows = (0..self.fleet.flows.len())
+            .filter(|&flow| self.fleet.flows[flow].has_trace_per_request());
+        let batches = flows.flat_map(|flow| {
+            (first..end).map(move |second| self.fleet.list_requests(flow, second))
+        });
+        batches.map(|batch| batch.len() as u64).sum()
+    }
+
     /// A successful checkout that starts in the first second from `time` on that has one. `selector` picks
     /// among that second's requests.
     pub fn find_checkout(&self, time: Micros, selector: usize) -> Request {

@@ -10,6 +10,8 @@ pub struct Step {
     pub level: Option<Level>,
     /// Whole words that occur only in the text before a message's first variable part.
     pub phrase: Option<&'static str>,
+    /// The phrase is searched with a regex on the raw line, which no index can decide.
+    pub is_regex: bool,
     pub tenant: Option<u16>,
     pub min_status: Option<u32>,
     /// A request and its order number.
@@ -21,6 +23,7 @@ impl Step {
         service: None,
         level: None,
         phrase: None,
+        is_regex: false,
         tenant: None,
         min_status: None,
         order: None,
@@ -88,7 +91,9 @@ impl Step {
 impl fmt::Display for Step {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let quote = |phrase: &str| {
-            if phrase.contains(' ') {
+            if self.is_regex {
+                format!(r#"~"{}""#, phrase.replace(' ', r"\s+"))
+            } else if phrase.contains(' ') {
                 format!("\"{phrase}\"")
             } else {
                 phrase.to_owned()

@@ -10,7 +10,8 @@ use crate::leaf::{LocalEvent, run_call_with_early_frames};
 use crate::liveness::Contact;
 use crate::operators::decode_task;
 use crate::protocol::{
-    Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError, WireWriter,
+    Block, Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError,
+    WireWriter,
 };
 use crate::runtime::{run_until, to_duration};
 use bytes::Bytes;
@@ -252,9 +253,8 @@ impl Callee<'_> {
         self.contact.renew();
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {
-            return Some(
-                run_call_with_early_frames(session.clone(), call, self.contact.clone()).fuse(),
-            );
+            let events = run_call_with_early_frames(session.clone(), call, self.contact.clone());
+            return Some(self.pace_events(events));
         }
         let Ok(operator) = decode_task(&call.task, session.agent.config.feature_level) else {
             self.wire
@@ -276,12 +276,33 @@ impl Callee<'_> {
         let updates = tree.call(call, &self.contact);
         let updates = merge_updates(updates, targets.clone(), merger, kind);
         let updates = describe_incomplete_nodes(session.clone(), updates, targets);
-        Some(
-            updates
-                .map(|update| LocalEvent::Update(Box::new(update)))
-                .boxed()
-                .fuse(),
-        )
+        let events = updates.map(|update| LocalEvent::Update(Box::new(update)));
+        Some(self.pace_events(events.boxed()))
+    }
+
+    /// Delays `events` to the agent's send rate. Polls are answered meanwhile.
+    fn pace_events(
+        &self,
+        events: BoxStream<'static, LocalEvent>,
+    ) -> Fuse<BoxStream<'static, LocalEvent>> {
+        if self.wire.writer.is_loopback() {
+            return events.fuse();
+        }
+        let session = self.session.clone();
+        let pace_event = move |event: LocalEvent| {
+            let byte_count = match &event {
+                LocalEvent::Frame(frame) => frame.bytes.len(),
+                LocalEvent::Update(update) => {
+                    update.block.as_ref().map_or(0, Block::get_size_bytes)
+                }
+            };
+            let session = session.clone();
+            async move {
+                session.wait_for_send_rate(byte_count).await;
+                event
+            }
+        };
+        events.then(pace_event).boxed().fuse()
     }
 }
 

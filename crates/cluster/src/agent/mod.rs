@@ -6,6 +6,7 @@ mod callee;
 mod clock_history;
 mod coordinator;
 mod host;
+mod pacer;
 mod pings;
 mod route_checks;
 mod services;
@@ -54,6 +55,7 @@ pub(crate) struct Agent {
     pub membership: Membership,
     pub services: services::Services,
     pub budgets: Budgets,
+    pacer: pacer::Pacer,
     pub store_calls: Arc<StoreCalls>,
     clock_history: Mutex<ClockHistory>,
     shutdown: CancellationToken,
@@ -100,6 +102,7 @@ pub async fn run_agent_on(
         ),
         services: services::Services::default(),
         budgets: Budgets::new(&limits, metrics),
+        pacer: pacer::Pacer::default(),
         store_calls: Arc::default(),
         clock_history: Mutex::new(
             config

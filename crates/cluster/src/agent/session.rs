@@ -15,6 +15,7 @@ use insitu_model::request::Request;
 use insitu_query::Micros;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -41,6 +42,8 @@ pub(crate) struct Session {
     /// The links that this node has opened as a relay. Only its callers' links keep them, so that two relays cannot keep
     /// each other's sessions.
     relay_tree: Mutex<Weak<Tree>>,
+    /// Of the replies that count towards the send rate.
+    pub(super) sent_bytes: AtomicU64,
 }
 
 /// Why a node does not take part in a query.
@@ -130,6 +133,7 @@ impl Session {
             stall_timeout: to_duration(parameters.stall_timeout).max(MIN_STALL_TIMEOUT),
             ended: CancellationToken::new(),
             end: OnceLock::new(),
+            sent_bytes: AtomicU64::new(0),
             relay_tree: Mutex::default(),
             user,
             query,

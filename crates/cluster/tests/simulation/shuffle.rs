@@ -2,6 +2,7 @@
 
 use crate::fleet::*;
 use crate::store::Event;
+use futures::future::join;
 use insitu_cluster::Limits;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Status;
@@ -10,13 +11,20 @@ use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use std::num::NonZeroU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::time::sleep;
 
 const FLEET_SIZE: u32 = 3;
 const TRACES_PER_NODE: u32 = 200_000;
 
-/// Each trace has one event.
 async fn start_fleet() -> Fleet {
+    start_fleet_with_limits(Limits::default()).await
+}
+
+/// Each trace has one event.
+async fn start_fleet_with_limits(limits: Limits) -> Fleet {
     let list_events = |node| {
         let traces = node * TRACES_PER_NODE..(node + 1) * TRACES_PER_NODE;
         traces
@@ -27,13 +35,9 @@ async fn start_fleet() -> Fleet {
             })
             .collect()
     };
-    Fleet::new(
-        1,
-        (0..FLEET_SIZE).map(list_events).collect(),
-        Limits::default(),
-    )
-    .start_agents()
-    .await
+    Fleet::new(1, (0..FLEET_SIZE).map(list_events).collect(), limits)
+        .start_agents()
+        .await
 }
 
 /// With this many winners, every tuple keeps its time, and none waits for a presence set.
@@ -133,5 +137,36 @@ fn join_is_repeated_if_the_first_match_needs_a_time_that_a_set_lacks() {
         let fleet = start_wide_fleet(3_000 * SECOND).await;
         let (plan, _) = check_join(&fleet, "{ok}", 10).await;
         assert!(!plan.contains("sets"), "{plan}");
+    });
+}
+
+#[test]
+fn broad_join_keeps_to_the_send_rate_and_delays_no_narrow_query() {
+    const BYTES_PER_SECOND: u64 = 200_000;
+    simulate(async {
+        let limits = Limits {
+            send_bytes_per_second: NonZeroU64::new(BYTES_PER_SECOND),
+            ..Limits::default()
+        };
+        let fleet = start_fleet_with_limits(limits).await;
+        let broad_request = build_streamed_request();
+        let run_narrow = async {
+            sleep(Duration::from_millis(500)).await;
+            let request = build_search_request("ok", Some(100));
+            fleet.run_query(1, &request).await
+        };
+        let (broad, narrow) = join(fleet.run_query(0, &broad_request), run_narrow).await;
+        assert_eq!(
+            (broad.summary.status, narrow.summary.status),
+            (Status::Complete, Status::Complete)
+        );
+        let node_bytes = broad.summary.stats.network_bytes / u64::from(FLEET_SIZE);
+        let rate = node_bytes as f64 / broad.elapsed.as_secs_f64() / BYTES_PER_SECOND as f64;
+        assert!((0.8..1.05).contains(&rate), "{rate}");
+        assert!(
+            narrow.elapsed < Duration::from_millis(50),
+            "{:?}",
+            narrow.elapsed
+        );
     });
 }

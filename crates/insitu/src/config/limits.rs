@@ -25,6 +25,7 @@ pub struct LimitsTable {
     max_running_scans: Option<NonZeroUsize>,
     max_join_tuples: Option<NonZeroU64>,
     stall_timeout: Option<Duration>,
+    send_per_second: Option<ByteSize>,
 }
 
 impl Default for LimitsTable {
@@ -48,6 +49,7 @@ impl Default for LimitsTable {
             max_running_scans: None,
             max_join_tuples: None,
             stall_timeout: None,
+            send_per_second: None,
         }
     }
 }
@@ -74,6 +76,10 @@ impl LimitsTable {
             max_join_tuples: self
                 .max_join_tuples
                 .map_or(defaults.max_join_tuples, u64::from),
+            send_bytes_per_second: (self.send_per_second)
+                .map_or(defaults.send_bytes_per_second, |size| {
+                    NonZeroU64::new(size.as_u64())
+                }),
             stall_timeout_ms: self
                 .stall_timeout
                 .map_or(defaults.stall_timeout_ms, to_milliseconds),

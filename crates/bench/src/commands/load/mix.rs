@@ -12,10 +12,13 @@ use std::ops::Range;
 const KEY_COUNT: u32 = 10_000;
 /// This tenant has 4.5% of the traffic: about 5 million traces an hour at 1,000 full-size nodes.
 const BROAD_TENANT: Option<u16> = Some(3);
-const BROAD_GATEWAY: Step = Step {
-    service: Some("gateway"),
+const BROAD_STEP: Step = Step {
     tenant: BROAD_TENANT,
     ..Step::ANY
+};
+const BROAD_GATEWAY: Step = Step {
+    service: Some("gateway"),
+    ..BROAD_STEP
 };
 
 const RETRY_STEPS: [Step; 4] = [
@@ -55,6 +58,14 @@ pub enum QueryClass {
     BroadBroad,
     /// One step with every trace ID
     AllTraces,
+    /// One step with 4.5% of all trace IDs, which every span of those traces matches
+    BroadAllServices,
+    /// That step, then the same one
+    BroadAllServicesThen,
+    /// One step that every line matches
+    AllLines,
+    /// A search with a regex on the raw line
+    RawRegex,
 }
 
 pub struct QuerySource<'a> {
@@ -128,6 +139,19 @@ impl QuerySource<'_> {
                 )
             }
             QueryClass::AllTraces => ModelQuery::traces("{}", vec![Step::RECEIVED], window),
+            QueryClass::BroadAllServices => ModelQuery::traces("{}", vec![BROAD_STEP], window),
+            QueryClass::BroadAllServicesThen => {
+                ModelQuery::traces("{} then {}", vec![BROAD_STEP, BROAD_STEP], window)
+            }
+            QueryClass::AllLines => ModelQuery::traces("{}", vec![Step::ANY], window),
+            QueryClass::RawRegex => {
+                let step = Step {
+                    phrase: Some("retrying charge"),
+                    is_regex: true,
+                    ..Step::ANY
+                };
+                ModelQuery::search(step, window)
+            }
         };
         query.written_until = written_until;
         query

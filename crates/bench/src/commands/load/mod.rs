@@ -3,6 +3,7 @@
 //! A query's latency counts from the time at which it was due, so a slow cluster cannot slow the load down.
 //! Every revision is checked after each stage.
 
+mod early_revisions;
 pub mod mix;
 mod report;
 mod scans;
@@ -94,6 +95,9 @@ pub struct Arguments {
     /// How long a query waits for a silent node [default: the coordinator's]
     #[arg(long, value_name = "D", value_parser = parse_duration)]
     stall_timeout: Option<Micros>,
+    /// The timeout of each query
+    #[arg(long, value_name = "D", default_value = "1m", value_parser = parse_duration)]
+    timeout: Micros,
     /// The client config of one more user, who runs raw-regex scans of the whole retention without a pause
     #[arg(long, value_name = "FILE")]
     scan_config: Option<PathBuf>,
@@ -124,6 +128,9 @@ struct PlanArguments {
     flat_fan_out: Option<bool>,
     #[arg(long, value_name = "BOOL")]
     direct_shuffle: Option<bool>,
+    /// Lets a small fleet have the early revisions of a broad pattern
+    #[arg(long, value_name = "N")]
+    broad_tuple_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -144,7 +151,8 @@ impl PlanArguments {
             }),
             flat_fan_out: self.flat_fan_out,
             direct_shuffle: self.direct_shuffle,
-            ..PlanOverrides::default()
+            broad_tuple_count: self.broad_tuple_count,
+            sample_bits: None,
         }
     }
 }
@@ -253,6 +261,7 @@ impl<'a> Driver<'a> {
         let options = Options {
             revisions: !arguments.no_revisions,
             stall_timeout: arguments.stall_timeout,
+            timeout: arguments.timeout,
             plan: arguments.plan.to_overrides(),
             ..Options::default()
         };

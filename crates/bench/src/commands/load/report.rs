@@ -1,5 +1,6 @@
 //! Prints a stage's figures.
 
+use super::early_revisions::print_early_revisions;
 use super::mix::QueryClass;
 use super::verdict::{CheckedOutcome, Outcome, SickNodes, Verdict};
 use crate::model::Model;
@@ -162,6 +163,7 @@ fn describe_revision(revision: &Observation) -> serde_json::Value {
     serde_json::json!({
         "elapsed_ms": to_milliseconds(revision.elapsed),
         "count": revision.count,
+        "estimate": revision.estimate,
         "network_bytes": revision.network_bytes,
         "uncovered_node_count": uncovered_names.len(),
         "uncovered_nodes": Vec::from_iter(uncovered_names.take(MAX_LISTED_RECORD_NODES)),
@@ -232,6 +234,7 @@ fn print_class(class: QueryClass, outcomes: &[&CheckedOutcome]) {
         })
         .collect();
     println!("{class:?} {verdict_counts:?}");
+    print_early_revisions(outcomes);
     print_revisions(outcomes);
     println!("  final answer: {}", latencies.format_latencies());
     for &verdict in verdict_counts

@@ -1,5 +1,6 @@
 //! Checks every revision of a query, and finds its first useful answer.
 
+use super::early_revisions::find_true_count;
 use super::mix::QueryClass;
 use crate::model::{Model, ModelQuery};
 use crate::observation::{Observation, Revisions};
@@ -51,6 +52,8 @@ pub struct CheckedOutcome {
     /// The index of the first revision that has its results and covers every healthy node.
     /// `None` too if any revision is wrong.
     pub useful_revision: Option<usize>,
+    /// See [`find_true_count`].
+    pub true_count: Option<u64>,
 }
 
 impl CheckedOutcome {
@@ -79,12 +82,15 @@ impl CheckedOutcome {
                 _ => (Verdict::Uncovered, None),
             },
         };
-        CheckedOutcome {
+        let mut checked = CheckedOutcome {
+            true_count: None,
             outcome,
             verdict,
             cause,
             useful_revision,
-        }
+        };
+        checked.true_count = find_true_count(model, &checked);
+        checked
     }
 
     pub fn get_final(&self) -> Option<&Observation> {
