@@ -9,6 +9,7 @@ pub mod decimal;
 pub mod dictionary;
 pub mod directory;
 pub mod directory_merge;
+pub mod key_filter;
 pub mod merge;
 pub mod postings;
 pub mod section;
@@ -25,8 +26,10 @@ pub mod words;
 
 use block::Block;
 use codec::Result;
+use directory::Entry;
 use foldhash::{HashMap, HashSet};
 use insitu_model::store::Work;
+use key_filter::KeyFilter;
 use parking_lot::Mutex;
 use segment::{Extent, Segment};
 use shape_table::{ShapeHead, ShapeTable};
@@ -37,8 +40,12 @@ use std::time::Instant;
 use table_cache::TableCache;
 use trace_directory::TraceDirectory;
 
-/// The memory for decoded shape and block tables. It holds those of a full-size hour of wide events.
-const CACHE_BYTES: usize = 64 << 20;
+/// The memory for decoded tables and key filters. It holds those of four full-size hours of wide events.
+const CACHE_BYTES: usize = 32 << 20;
+/// A lookup of fewer keys asks for no key filter.
+const MIN_FILTERED_KEY_COUNT: usize = 16;
+/// A larger directory covers several hours, so its one read per key is a small share of a long query.
+const MAX_KEY_FILTER_BYTES: usize = 6 << 20;
 
 #[derive(Clone)]
 pub struct ExtentRef {
@@ -111,12 +118,15 @@ impl SegmentSet {
 pub struct Index {
     segments: Mutex<Arc<SegmentSet>>,
     cache: Mutex<TableCache>,
+    /// The IDs of the files whose trace directories queries have searched without a key filter.
+    unfiltered_ids: Mutex<HashSet<u64>>,
 }
 
 impl Default for Index {
     fn default() -> Index {
         Index {
             segments: Mutex::default(),
+            unfiltered_ids: Mutex::default(),
             cache: Mutex::new(TableCache::new(CACHE_BYTES)),
         }
     }
@@ -136,6 +146,43 @@ impl Index {
 
     pub fn release_expired_tables(&self) {
         self.cache.lock().remove_expired(Instant::now());
+    }
+
+    /// [`TraceDirectory::find_entries`], which reads nothing for the keys that a key filter rules out.
+    pub fn find_trace_entries(
+        &self,
+        directory: &TraceDirectory,
+        keys: &[u32],
+        work: &Work,
+    ) -> Result<Vec<Entry>> {
+        let file = &directory.file;
+        let filter = self.cache.lock().get::<KeyFilter>(file.id, Instant::now());
+        let Some(filter) = filter else {
+            if keys.len() >= MIN_FILTERED_KEY_COUNT {
+                self.unfiltered_ids.lock().insert(file.id);
+            }
+            return directory.find_entries(keys, work);
+        };
+        let keys = Vec::from_iter(keys.iter().copied().filter(|&key| filter.may_contain(key)));
+        directory.find_entries(&keys, work)
+    }
+
+    /// Builds the key filters that queries have lacked, as far as they evict nothing that is in use. The indexer calls
+    /// it, so that no query waits for a whole directory.
+    pub fn build_key_filters(&self, work: &Work) {
+        let ids = std::mem::take(&mut *self.unfiltered_ids.lock());
+        let segments = self.get_segments();
+        for file in segments
+            .segments
+            .iter()
+            .filter(|file| ids.contains(&file.id))
+        {
+            let size = KeyFilter::get_size(file);
+            if size <= MAX_KEY_FILTER_BYTES && self.cache.lock().make_room(size, Instant::now()) {
+                // A query that reads a damaged page reports it.
+                let _ = self.load(file, || Ok((KeyFilter::build(file, work)?, size)));
+            }
+        }
     }
 
     pub fn load_shape_table(&self, segment: &Segment, work: &Work) -> Result<Arc<ShapeTable>> {

@@ -5,7 +5,7 @@ use super::choices::ChoiceList;
 use super::codec::{Decoder, IndexError, Result, ensure, write_fixed_column};
 use super::dictionary::{Attributes, Dictionary, FieldKey, Kind, Shape, Template};
 use super::postings::{ListSections, StoredList};
-use super::section::{Section, SectionReader, SectionWriter, compress};
+use super::section::{Section, SectionReader, SectionWriter, compress, decompress};
 use super::shape_sets::ShapeSets;
 use super::shared_slice::SharedSlice;
 use super::summary::Summary;
@@ -164,11 +164,13 @@ impl ShapeTable {
         sections: TableSections,
         work: &Work,
     ) -> Result<(ShapeTable, usize)> {
-        let bytes = reader.read_decompressed(sections.columns, work)?;
+        let mut payloads = Vec::new();
+        let ranges =
+            reader.read_payloads(&[sections.columns, sections.texts], work, &mut payloads)?;
+        let bytes = decompress(&payloads[ranges[0].clone()])?;
+        let text_bytes = &payloads[ranges[1].clone()];
         let (preamble, columns): (Preamble, _) =
             postcard::take_from_bytes(&bytes).map_err(|_| IndexError::Corrupt("shape table"))?;
-        let mut text_bytes = Vec::new();
-        let text_ranges = reader.read_payloads(&[sections.texts], work, &mut text_bytes)?;
         // A column of zeros takes no bytes, so only the file's length bounds these.
         let counts = [
             preamble.template_count,
@@ -177,7 +179,7 @@ impl ShapeTable {
         ];
         let max_count = bytes.len() + reader.length as usize;
         ensure(counts.iter().all(|&count| count <= max_count), "table size")?;
-        let texts = decode_texts(&text_bytes[text_ranges[0].clone()], preamble.template_count)?;
+        let texts = decode_texts(text_bytes, preamble.template_count)?;
         let text_size: usize = texts.iter().map(|text| text.len()).sum();
 
         let fields = preamble.fields.iter();

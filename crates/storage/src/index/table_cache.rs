@@ -49,15 +49,8 @@ impl TableCache {
         now: Instant,
     ) {
         self.remove(segment_id, TypeId::of::<T>());
-        while self.size + size > self.max_size {
-            let is_evictable = |(_, oldest): &(_, &Entry)| {
-                size < LARGE_TABLE_BYTES || now.duration_since(oldest.last_use) >= IDLE_TIME
-            };
-            let Some((&(oldest_id, type_id), _)) = self.entries.peek_lru().filter(is_evictable)
-            else {
-                return;
-            };
-            self.remove(oldest_id, type_id);
+        if !self.make_room(size, now) {
+            return;
         }
         self.size += size;
         let entry = Entry {
@@ -66,6 +59,21 @@ impl TableCache {
             last_use: now,
         };
         self.entries.put((segment_id, TypeId::of::<T>()), entry);
+    }
+
+    /// Evicts tables until `size` bytes are free. Returns false if those that it may evict are not enough.
+    pub fn make_room(&mut self, size: usize, now: Instant) -> bool {
+        while self.size + size > self.max_size {
+            let is_evictable = |(_, oldest): &(_, &Entry)| {
+                size < LARGE_TABLE_BYTES || now.duration_since(oldest.last_use) >= IDLE_TIME
+            };
+            let Some((&(oldest_id, type_id), _)) = self.entries.peek_lru().filter(is_evictable)
+            else {
+                return false;
+            };
+            self.remove(oldest_id, type_id);
+        }
+        true
     }
 
     pub fn remove_expired(&mut self, now: Instant) {

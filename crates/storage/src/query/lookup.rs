@@ -106,7 +106,8 @@ impl NodeSnapshot {
         let groups = group_by_directory(segments, |used| used.get_trace_directory());
         let cost = groups.len() as Cost * (SEGMENT_COST + keys.len() as Cost * KEY_COST);
         let results = self.shared.pool.map(&groups, cost, |members| {
-            (members[0].get_trace_directory()).find_entries(&keys, &self.work)
+            let directory = members[0].get_trace_directory();
+            (self.shared.index).find_trace_entries(directory, &keys, &self.work)
         });
         let mut found = Vec::new();
         for (members, result) in groups.iter().zip(results) {

@@ -9,7 +9,7 @@ use std::fs;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const FILE_COUNT: u64 = 8;
 const FILE_LINES: u64 = 15_000;
@@ -106,4 +106,30 @@ fn a_lost_or_damaged_directory_costs_no_answer_and_is_replaced() {
         wait_until(|| fs::read(&path).ok().as_ref() != Some(&bytes));
         wait_until(|| is_lookup_shared(&*store, &node));
     }
+}
+
+#[test]
+fn repeated_lookups_of_many_traces_stop_reading_for_absent_ones() {
+    let node = create_node();
+    let store = open_indexed(&node.logs, node.index.clone());
+    let look_up = |numbers: std::ops::Range<u64>| {
+        let get_fingerprint = |number| fingerprint_trace_id(SEED, get_trace_id(number).as_bytes());
+        let fingerprints = Vec::from_iter(numbers.step_by(300).filter_map(get_fingerprint));
+        let work = Arc::new(Work::default());
+        let line_count = AtomicUsize::new(0);
+        let snapshot = store.open_snapshot(work.clone());
+        snapshot.read_traces(&fingerprints, Window::ALL, &[], &|lines| {
+            line_count.fetch_add(lines.len(), Ordering::Relaxed);
+            ControlFlow::Continue(())
+        });
+        let index_bytes = work.index_bytes_read.load(Ordering::Relaxed);
+        (line_count.into_inner(), index_bytes)
+    };
+    let present = 0..FILE_COUNT * FILE_LINES;
+    let absent = 1_000_000..1_030_000;
+    let (_, unfiltered_bytes) = look_up(absent.clone());
+    let (expected_count, _) = look_up(present.clone());
+    assert!(expected_count >= 400);
+    wait_until(|| look_up(absent.clone()).1 < unfiltered_bytes / 4);
+    assert_eq!(look_up(present).0, expected_count);
 }
