@@ -10,6 +10,7 @@ mod duplicates;
 mod equal_projections;
 mod equal_shapes;
 mod far_future;
+mod field_counts;
 mod groups;
 mod line_page;
 mod lines;

@@ -117,6 +117,17 @@ impl ShapeSets {
         }
     }
 
+    /// Visits the shapes that have `template`.
+    #[inline]
+    pub fn visit_template_shapes(&self, template: usize, mut visit: impl FnMut(usize)) {
+        let range = self.list_starts[template] as usize..self.list_starts[template + 1] as usize;
+        if range.is_empty() {
+            let group = &self.template_groups[self.group_indexes[template] as usize];
+            group.shapes.ones().for_each(&mut visit);
+        }
+        (self.listed_shapes[range].iter()).for_each(|&shape| visit(shape as usize));
+    }
+
     /// In memory.
     pub fn get_size(&self) -> usize {
         let group_count = self.template_groups.len() + self.attribute_groups.len();

@@ -1,10 +1,11 @@
 //! Finds the shapes whose projected values come from the same templates, so that one of them is projected for all.
 
-use super::decide::Decider;
+use super::decide::{Decider, get_presence};
 use super::predicates::is_target;
-use crate::index::dictionary::{Attributes, FieldKey, Kind};
+use crate::index::dictionary::{FieldKey, Kind};
 use crate::index::shape_sets::TemplateGroup;
 use foldhash::HashMap;
+use insitu_query::filter::{CANONICAL_FIELDS, Target};
 
 /// What a projection sees of the templates of one group.
 #[derive(Clone, Copy)]
@@ -31,13 +32,14 @@ impl Projections {
             return projections;
         }
         let (codes, shapes) = (list_template_codes(decider), decider.get_shapes());
+        let attribute_codes = list_attribute_codes(decider);
         projections.indexes = vec![0; shapes.len()];
         let mut known_indexes: HashMap<Box<[u32]>, u32> = HashMap::default();
         let mut key = Vec::new();
         for &id in &decider.candidates.shapes {
             let shape = &shapes[id as usize];
             key.resize(key.len().max(shape.templates.len() + 2), 0);
-            key[0] = encode_attributes(shape.attributes);
+            key[0] = attribute_codes[id as usize];
             let mut length = 1;
             for &template in &shape.templates {
                 key[length] = codes[template as usize];
@@ -55,9 +57,26 @@ impl Projections {
     }
 }
 
-fn encode_attributes(attributes: Attributes) -> u32 {
-    let level = attributes.level.map_or(0, |level| level as u32 + 1);
-    level << u16::BITS | u32::from(attributes.flags)
+/// By shape: a number that is equal for the attributes that the projection cannot tell apart.
+fn list_attribute_codes(decider: &Decider<'_>) -> Vec<u32> {
+    let projection = &decider.predicates.selection.projection;
+    let canonical_fields = CANONICAL_FIELDS;
+    let is_projected =
+        |target: &&Target| projection.has_field_names() || projection.targets.contains(target);
+    let targets = canonical_fields.iter().map(|(_, target)| target);
+    let targets = Vec::from_iter(targets.filter(is_projected));
+    let has_level = projection.facts.is_some() || targets.contains(&&Target::Level);
+    let mut codes = vec![0; decider.get_shapes().len()];
+    for group in &decider.table.sets.attribute_groups {
+        let level = group.attributes.level.filter(|_| has_level);
+        let add_presence = |code: u32, target: &&Target| {
+            let presence = get_presence(target, group.attributes);
+            code << 2 | presence.map_or(2, u32::from)
+        };
+        let code = (targets.iter()).fold(level.map_or(0, |level| level as u32 + 1), add_presence);
+        group.shapes.ones().for_each(|shape| codes[shape] = code);
+    }
+    codes
 }
 
 /// By template: a number that is equal for those that the projection cannot tell apart, and 0 if it sees nothing of it.

@@ -2,13 +2,18 @@
 //! thousands of shapes, and a selection usually sees a few dozen kinds.
 
 use super::decide::Decider;
+use super::predicates::PredicateInfo;
 use crate::index::dictionary::Attributes;
+use crate::index::shape_sets::TemplateGroup;
 use foldhash::HashMap;
+use insitu_query::filter::Target;
 
 /// One bit for each distinct description of a template.
 type DescriptionSet = u128;
 /// Stands for the descriptions that have no bit of their own.
 const OVERFLOW_BIT: DescriptionSet = 1 << (DescriptionSet::BITS - 1);
+/// With fewer candidates, deciding each costs less than describing the templates of all shapes.
+const MAX_SHAPES_PER_CANDIDATE: usize = 4;
 
 struct TemplateBits<'a> {
     decider: &'a Decider<'a>,
@@ -18,7 +23,16 @@ struct TemplateBits<'a> {
     description: Vec<u64>,
 }
 
-impl TemplateBits<'_> {
+impl<'a> TemplateBits<'a> {
+    fn new(decider: &'a Decider<'a>) -> TemplateBits<'a> {
+        TemplateBits {
+            decider,
+            bits: vec![0; decider.table.dictionary.templates.len()],
+            bits_by_description: HashMap::default(),
+            description: Vec::new(),
+        }
+    }
+
     #[inline]
     fn get_bit(&mut self, template: usize) -> DescriptionSet {
         match self.bits[template] {
@@ -48,22 +62,54 @@ impl TemplateBits<'_> {
 /// Sets the entry of each of `shapes`, which ascend, in `first_shapes` to the first of them that has its verdict whatever
 /// is known of a block or a row.
 pub fn find_equal_shapes(decider: &Decider<'_>, shapes: &[u32], first_shapes: &mut [u32]) {
-    let mut templates = TemplateBits {
-        decider,
-        bits: vec![0; decider.table.dictionary.templates.len()],
-        bits_by_description: HashMap::default(),
-        description: Vec::new(),
-    };
-    let mut known_shapes: HashMap<(Attributes, DescriptionSet), u32> = HashMap::default();
-    for &id in shapes {
-        let shape = &decider.get_shapes()[id as usize];
+    let mut templates = TemplateBits::new(decider);
+    let describe_shape = |&id: &u32| {
         let mut descriptions = 0;
-        for &template in &shape.templates {
+        for &template in &decider.get_shapes()[id as usize].templates {
             descriptions |= templates.get_bit(template as usize);
         }
-        if descriptions & OVERFLOW_BIT == 0 {
-            let key = (shape.attributes, descriptions);
-            first_shapes[id as usize] = *known_shapes.entry(key).or_insert(id);
+        (id, descriptions)
+    };
+    assign_first_shapes(decider, shapes.iter().map(describe_shape), first_shapes);
+}
+
+/// Like [`find_equal_shapes`] for all candidates, but it visits only the templates of the fields that the selection
+/// names. Returns false and does nothing if a predicate sees every field, or if the candidates are few.
+pub fn find_equal_candidates(decider: &Decider<'_>, first_shapes: &mut [u32]) -> bool {
+    let (infos, sets) = (&decider.predicates.infos, &decider.table.sets);
+    let sees_all = |info: &PredicateInfo<'_>| info.predicate.target == Target::AnyValue;
+    if decider.candidates.shapes.len() * MAX_SHAPES_PER_CANDIDATE < first_shapes.len()
+        || infos.iter().any(sees_all)
+    {
+        return false;
+    }
+    let mut templates = TemplateBits::new(decider);
+    let is_named = |group: &TemplateGroup| {
+        let field = &decider.table.dictionary.templates[group.template as usize].field;
+        infos.iter().any(|info| info.sees_field(field))
+    };
+    let named_groups = Vec::from_iter(sets.template_groups.iter().map(is_named));
+    let mut descriptions = vec![0; first_shapes.len()];
+    for (template, &group) in sets.group_indexes.iter().enumerate() {
+        if named_groups[group as usize] {
+            let bit = templates.get_bit(template);
+            sets.visit_template_shapes(template, |shape| descriptions[shape] |= bit);
         }
+    }
+    let shapes = decider.candidates.shapes.iter();
+    let shapes = shapes.map(|&id| (id, descriptions[id as usize]));
+    assign_first_shapes(decider, shapes, first_shapes);
+    true
+}
+
+fn assign_first_shapes(
+    decider: &Decider<'_>,
+    shapes: impl Iterator<Item = (u32, DescriptionSet)>,
+    first_shapes: &mut [u32],
+) {
+    let mut known_shapes: HashMap<(Attributes, DescriptionSet), u32> = HashMap::default();
+    for (id, descriptions) in shapes.filter(|(_, descriptions)| descriptions & OVERFLOW_BIT == 0) {
+        let key = (decider.get_shapes()[id as usize].attributes, descriptions);
+        first_shapes[id as usize] = *known_shapes.entry(key).or_insert(id);
     }
 }

@@ -7,9 +7,8 @@ use super::value_counts::ValueCounts;
 use crate::index::block::Rows;
 use crate::index::decimal::Decimal;
 use foldhash::HashMap;
-use insitu_formats::{Micros, Resolution};
+use insitu_formats::Micros;
 use insitu_model::aggregate::{AggregateSpec, Sketch};
-use insitu_model::store::Tuple;
 use insitu_query::time::Window;
 
 /// Rows with more projected numbers hardly repeat.
@@ -246,7 +245,7 @@ impl<'a> Groups<'a> {
             if let Some(column) = projector.classes[class].sample_column {
                 add_sketch(&[projector.get_number(column, row)], batch);
             }
-            add_group(self.min_time, 1, batch);
+            batch.add_group(self.min_time, 1);
             return None;
         }
         let mut key = GroupKey {
@@ -297,7 +296,7 @@ impl<'a> Groups<'a> {
                 add_sketch(&samples[range], batch);
             }
             projector.add_values(class, numbers.into_iter(), &mut batch.values);
-            add_group(self.min_time, count, batch);
+            batch.add_group(self.min_time, count);
         }
         if let Some(value_counts) = self.value_counts.filter(|_| !texts.is_empty()) {
             value_counts.add_texts(&texts, self.min_time);
@@ -332,16 +331,4 @@ fn add_sketch(samples: &[Decimal], batch: &mut Batch) {
     values.extend(numbers.map(|number| number.to_f64()));
     batch.sketches.resize(batch.tuples.len(), None);
     batch.sketches.push(Sketch::from_values(&values));
-}
-
-fn add_group(time: Micros, count: u64, batch: &mut Batch) {
-    batch.weights.resize(batch.tuples.len(), 1);
-    batch.weights.push(count);
-    batch.tuples.push(Tuple {
-        fingerprint: 0,
-        time,
-        steps: 1,
-        resolution: Resolution::default(),
-        origin: Default::default(),
-    });
 }

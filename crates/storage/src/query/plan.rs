@@ -94,6 +94,9 @@ impl<'a> SegmentPlan<'a> {
         {
             return Ok(None);
         }
+        if snapshot.add_field_counts(used, predicates.selection, sink)? {
+            return Ok(None);
+        }
         let (index, work) = (&snapshot.shared.index, &*snapshot.work);
         let Some(words) = SegmentWords::look_up(snapshot, used, predicates)? else {
             return Ok(None);

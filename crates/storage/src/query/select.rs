@@ -323,6 +323,19 @@ pub fn join_field_names<'a>(
 }
 
 impl Batch {
+    /// Adds a tuple that stands for `count` matches of an aggregate, none of which is before `time`.
+    pub fn add_group(&mut self, time: Micros, count: u64) {
+        self.weights.resize(self.tuples.len(), 1);
+        self.weights.push(count);
+        self.tuples.push(Tuple {
+            fingerprint: 0,
+            time,
+            steps: 1,
+            resolution: Default::default(),
+            origin: Default::default(),
+        });
+    }
+
     /// Hands the matches to `sink`, and empties the batch.
     pub fn flush(&mut self, file: &LogFile, sink: &dyn Sink) -> ControlFlow<()> {
         let flow = if self.tuples.is_empty() && !self.has_counted_matches {

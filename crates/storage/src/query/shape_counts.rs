@@ -28,6 +28,7 @@ impl SegmentPlan<'_> {
         let (shapes, task_count) = (&table.dictionary.shapes, self.tasks.len());
         let shape_ids = self.list_possible_shapes();
         let sections = Vec::from_iter(shape_ids.iter().map(|&id| table.lists.postings[id]));
+        let verdict_kinds = self.list_verdict_kinds(&shape_ids);
         let mut list_ids = Vec::new();
         self.counts = vec![0; task_count * self.decider.predicates.selection.steps.len()];
         // A segment has thousands of shapes but few kinds, so a task takes the sum of each kind. A last sum is for the
@@ -40,7 +41,7 @@ impl SegmentPlan<'_> {
             .read_sections(&sections, work, |index, bytes| {
                 let shape = shape_ids[index];
                 let kind = (
-                    self.tables.first_shapes[shape],
+                    verdict_kinds[index],
                     self.projections.indexes.get(shape).copied(),
                     shapes[shape].stored_list.is_some(),
                 );
@@ -95,6 +96,27 @@ impl SegmentPlan<'_> {
         let mut keys = Vec::from_iter(candidates.filter(may_match).map(create_key));
         keys.sort_unstable();
         keys.into_iter().map(|key| key as u32 as usize).collect()
+    }
+
+    /// For each of `shape_ids`: a number that is equal for shapes with the same verdict in every task.
+    fn list_verdict_kinds(&self, shape_ids: &[usize]) -> Vec<u32> {
+        let mut kinds = vec![0; shape_ids.len()];
+        for table in (self.tables.iter()).filter(|table| !table.visited_steps.is_empty()) {
+            let mut known_kinds = HashMap::default();
+            let mut last = None;
+            for (kind, &id) in kinds.iter_mut().zip(shape_ids) {
+                let verdict = &table.verdicts[id];
+                let first_shape = (verdict.unknown != 0).then(|| self.tables.first_shapes[id]);
+                let key = (*kind, verdict.matched, first_shape);
+                let next_kind = known_kinds.len() as u32;
+                *kind = match last {
+                    Some((last_key, last_kind)) if last_key == key => last_kind,
+                    _ => *known_kinds.entry(key).or_insert(next_kind),
+                };
+                last = Some((key, *kind));
+            }
+        }
+        kinds
     }
 
     /// Does nothing if `index` is that of no task.

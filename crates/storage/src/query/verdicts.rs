@@ -1,7 +1,7 @@
 //! The verdicts of a segment's shapes, computed once for all blocks with the same facts.
 
 use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
-use super::equal_shapes::find_equal_shapes;
+use super::equal_shapes::{find_equal_candidates, find_equal_shapes};
 use super::predicates::{Predicates, Probe};
 use crate::index::codec::Result;
 use crate::index::directory::Entry;
@@ -78,14 +78,15 @@ impl VerdictTables {
         if let Some(&index) = self.indexes.get(&facts) {
             return index;
         }
-        let is_first = self.tables.is_empty();
-        if is_first {
+        let mut is_ungrouped = false;
+        if self.tables.is_empty() {
             self.first_shapes = (0..decider.get_shapes().len() as u32).collect();
+            is_ungrouped = !find_equal_candidates(decider, &mut self.first_shapes);
         }
         let verdicts = map_candidates(decider, &self.first_shapes, |id| {
             decider.decide_shape(&decider.get_shapes()[id], &facts, RowFacts::default())
         });
-        if is_first {
+        if is_ungrouped {
             // Only a shape that is unknown here is decided again, for blocks and rows.
             let shapes = decider.candidates.shapes.iter().copied();
             let unknown = Vec::from_iter(shapes.filter(|&id| verdicts[id as usize].unknown != 0));

@@ -28,6 +28,13 @@ struct FoundWords {
 }
 
 impl PredicateInfo<'_> {
+    /// False if the outcome is [`Outcome::Unrelated`] for every template of `field`.
+    pub fn sees_field(&self, field: &FieldKey) -> bool {
+        let Predicate { target, test } = self.predicate;
+        is_target(target, field)
+            || matches!((target, test), (Target::Named(name), Test::Present) if is_within_name(&field.name, name))
+    }
+
     pub fn decide_template(&self, constants: &Constants<'_>, id: usize) -> Outcome {
         let template = &constants.get_dictionary().templates[id];
         let Predicate { target, test } = self.predicate;
