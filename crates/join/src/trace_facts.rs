@@ -68,7 +68,7 @@ pub(crate) fn find_error_group<'a>(
     let convert_error = |(event, facts): &(TraceEvent, EventFacts<'a>)| {
         let spans = facts.error?;
         let error = ErrorEvent {
-            time: event.time.saturating_add(spans.delay),
+            time: (spans.duration).map_or(event.time, |duration| duration.get_range(event.time).1),
             resolution: event.resolution,
             clock: clocks.get_node_clock(Some(event.node), event.time),
             node: event.node,
@@ -76,6 +76,10 @@ pub(crate) fn find_error_group<'a>(
             position: event.position,
             span: spans.span,
             parent: spans.parent,
+            duration: spans.duration.map(|duration| duration.length),
+            is_from_proxy: spans
+                .duration
+                .is_some_and(|duration| duration.is_from_proxy),
         };
         Some((error, facts.value))
     };

@@ -4,10 +4,10 @@
 
 use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::links::QueryFields;
-use crate::timeline::find_logged_duration;
+use crate::timeline::{LoggedDuration, find_logged_duration, is_proxy};
 use insitu_formats::Event;
 use insitu_query::extract::build_predicate;
-use insitu_query::filter::{Filter, Test};
+use insitu_query::filter::{Filter, SourceFields, Test};
 use insitu_query::pattern::{MAX_STEPS, Pattern};
 use insitu_query::syntax::parse_filter;
 use insitu_query::{Level, Micros};
@@ -93,7 +93,7 @@ impl FactSpec {
     /// false if the event is in its trace through a `--link` field.
     pub fn encode_facts(
         &self,
-        event: &Event<'_>,
+        (event, source): (&Event<'_>, &SourceFields),
         value: Option<&[u8]>,
         is_of_request: bool,
     ) -> Option<Vec<u8>> {
@@ -104,7 +104,14 @@ impl FactSpec {
             error: is_error.then(|| ErrorSpans {
                 span: event.span_id.map(xxh3_64),
                 parent: event.parent_span_id.map(xxh3_64),
-                delay: find_logged_duration(event).map_or(0, |duration| duration.get_range(0).1),
+                duration: find_logged_duration(event).map(|duration| {
+                    let service =
+                        String::from_utf8_lossy(event.service.unwrap_or(source.service.as_bytes()));
+                    LoggedDuration {
+                        is_from_proxy: event.span_id.is_none() && is_proxy(duration, &service),
+                        ..duration
+                    }
+                }),
             }),
             duration: (self.needs_durations && is_of_request).then(get_duration),
         };
@@ -140,6 +147,6 @@ pub struct EventFacts<'a> {
 pub struct ErrorSpans {
     pub span: Option<u64>,
     pub parent: Option<u64>,
-    /// From the event's timestamp to the end of what it reports.
-    pub delay: Micros,
+    /// The duration that the event states. Its `is_from_proxy` also follows the name of the service.
+    pub duration: Option<LoggedDuration>,
 }

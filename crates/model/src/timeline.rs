@@ -15,6 +15,7 @@ mod spans;
 pub use clocks::NodeClock;
 pub use first_error::{ErrorEvent, find_evident_first_error};
 pub use logged_duration::{LoggedDuration, find_logged_duration};
+pub use proxies::is_proxy;
 
 use crate::record::{Line, Placement, Span};
 use crate::store::get_log_id;
@@ -110,6 +111,10 @@ fn find_first_error_line(
             position: line.position,
             span: line.content.get_span_id().map(hash_id),
             parent: line.content.get_parent_span_id().map(hash_id),
+            duration: line.duration.map(|duration| duration.length),
+            is_from_proxy: line.content.get_span_id().is_none()
+                && (line.duration)
+                    .is_some_and(|duration| is_proxy(duration, line.content.get_service())),
         }
     }));
     if errors.is_empty() {

@@ -28,6 +28,11 @@ pub(crate) enum RelayKind {
 pub(crate) trait Merger: Send {
     fn add_reply(&mut self, output: &[u8], frames: Vec<Frame>) -> Result<(), WireError>;
 
+    /// Whether a merge saves the caller so much that a reply waits [`MAX_HOLD_DURATION`] for the others.
+    fn is_worth_holding(&self) -> bool {
+        false
+    }
+
     /// Shrinks the replies to a relay's share of its caller's budget.
     fn reduce_reply(&mut self, relay: RelayKind);
 
@@ -73,8 +78,10 @@ impl Relay {
         let first = self.updates.next().await?;
         self.add_update(first);
         // Replies wait for those that are on their way, and the longer the call has run, the less a delay matters.
-        let hold_duration =
-            (self.started.elapsed() / 4).clamp(MIN_HOLD_DURATION, MAX_HOLD_DURATION);
+        let hold_duration = match self.merger.is_worth_holding() {
+            true => MAX_HOLD_DURATION,
+            false => (self.started.elapsed() / 4).clamp(MIN_HOLD_DURATION, MAX_HOLD_DURATION),
+        };
         let hold_end = Instant::now() + hold_duration;
         while !self.awaited.is_empty()
             && self.held.returned.is_empty()

@@ -136,6 +136,7 @@ tag_struct!(SampleEvents {
 impl Operator for SampleEvents {
     const TAG: u32 = 50;
     const ROUND: Round = Round::Fetch;
+    const IS_WORTH_HOLDING: bool = true;
     type Argument = ();
     type Output = Features;
 

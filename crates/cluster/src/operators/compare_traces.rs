@@ -3,7 +3,7 @@
 use super::compare_events::{FeatureCollector, Side};
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet, narrow_window};
-use crate::protocol::{Block, tag_struct};
+use crate::protocol::{Block, tag_enum, tag_struct};
 use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_model::causes::features::Features;
@@ -127,17 +127,27 @@ fn sample_ids(
 pub(crate) struct ReadTraceFeatures {
     /// A trace's index in it is its item.
     pub traces: TraceSet,
-    pub needs_services: bool,
+    pub side: TraceSide,
 }
-tag_struct!(ReadTraceFeatures {
-    1: traces,
-    2: needs_services
+tag_struct!(ReadTraceFeatures { 1: traces, 2: side });
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum TraceSide {
+    Matches,
+    /// `candidates` are those of [`Features::list_candidates`] for the matches.
+    Baseline {
+        candidates: Option<Vec<u32>>,
+    },
+}
+tag_enum!(TraceSide {
+    1: Matches,
+    2: Baseline { 1: candidates }
 });
 
 #[derive(Default)]
 pub(crate) struct TraceFeatures {
     pub features: Features,
-    /// With [`ReadTraceFeatures::needs_services`], those of the events that match a step.
+    /// For the matches, those of the events that match a step.
     pub services: BTreeSet<String>,
 }
 tag_struct!(TraceFeatures {
@@ -148,6 +158,7 @@ tag_struct!(TraceFeatures {
 impl Operator for ReadTraceFeatures {
     const TAG: u32 = 52;
     const ROUND: Round = Round::Fetch;
+    const IS_WORTH_HOLDING: bool = true;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;
     type Output = TraceFeatures;
@@ -166,6 +177,14 @@ impl Operator for ReadTraceFeatures {
     fn merge(&self, reply: &mut Reply<TraceFeatures>, other: TraceFeatures, _: &[Node]) {
         reply.output.features.merge(other.features);
         reply.output.services.extend(other.services);
+    }
+
+    fn reduce(&self, reply: &mut Reply<TraceFeatures>) {
+        let features = &mut reply.output.features;
+        if self.side == TraceSide::Matches {
+            features.pool_unique_values(self.traces.list_fingerprints().len());
+        }
+        features.remove_repeated_items();
     }
 
     fn get_window(&self, leaf: &Leaf) -> Window {
@@ -189,7 +208,7 @@ fn read_features(
             return;
         };
         collector.add_event(item, parsed);
-        if operator.needs_services
+        if operator.side == TraceSide::Matches
             && (filters.iter()).any(|filter| filter.matches(parsed.event, parsed.source))
         {
             let service = (parsed.event.service).unwrap_or(parsed.source.service.as_bytes());
@@ -197,8 +216,15 @@ fn read_features(
             services.get_or_default().borrow_mut().insert(service);
         }
     });
+    let mut features = collector.finish();
+    match &operator.side {
+        TraceSide::Matches => features.pool_unique_values(items.len()),
+        TraceSide::Baseline { candidates } => {
+            (candidates.iter()).for_each(|hashes| features.pool_other_values(hashes))
+        }
+    }
     TraceFeatures {
-        features: collector.finish(),
+        features,
         services: services.into_iter().flat_map(RefCell::into_inner).collect(),
     }
 }

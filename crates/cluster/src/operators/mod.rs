@@ -46,6 +46,8 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
     const TAG: u32;
     /// Labels its usage in `--explain`.
     const ROUND: Round;
+    /// See [`Merger::is_worth_holding`].
+    const IS_WORTH_HOLDING: bool = false;
     /// The part of a request that is for one target.
     type Argument: Value + Send + 'static;
     /// The default is the output of no node.
@@ -230,6 +232,10 @@ impl<O: Operator> Merger for ReplyMerger<O> {
         let output = decode(output)?;
         self.add_decoded(Reply { output, frames });
         Ok(())
+    }
+
+    fn is_worth_holding(&self) -> bool {
+        O::IS_WORTH_HOLDING
     }
 
     fn reduce_reply(&mut self, relay: RelayKind) {

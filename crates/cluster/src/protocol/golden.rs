@@ -104,7 +104,11 @@ fn packed_formats_match_their_golden_samples() {
         error: Some(ErrorSpans {
             span: Some(300),
             parent: None,
-            delay: 2_000,
+            duration: Some(insitu_model::timeline::LoggedDuration {
+                length: 2_000,
+                starts_at_event: true,
+                is_from_proxy: true,
+            }),
         }),
         duration: Some(1_500),
     };

@@ -57,6 +57,9 @@ fn add_random_request(logs: &mut Logs, rng: &mut StdRng, index: i64) {
             if rng.random_bool(0.7) {
                 logs.add_event(service, start, "info", event.clone());
             }
+            if rng.random_bool(0.5) {
+                event["duration_ms"] = duration_ms.into();
+            }
         } else {
             event["duration_ms"] = duration_ms.into();
         }

@@ -7,6 +7,7 @@ use insitu_model::coverage::Coverage;
 use insitu_model::facts::{ErrorSpans, EventFacts};
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun, Work};
+use insitu_model::timeline::LoggedDuration;
 use insitu_query::pattern::StepMask;
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
@@ -225,7 +226,7 @@ fn the_first_error_is_the_callees_although_its_clock_is_ahead() {
             error: Some(ErrorSpans {
                 span: Some(span),
                 parent,
-                delay: 0,
+                duration: None,
             }),
             duration: None,
         };
@@ -254,13 +255,17 @@ fn the_first_error_is_the_callees_although_its_clock_is_ahead() {
 
 #[test]
 fn errors_that_do_not_show_their_order_are_left_to_the_timeline() {
-    let create_error = |node, milliseconds, service: &str, delay| {
+    let create_error = |node, milliseconds, service: &str, length| {
         let facts = EventFacts {
             value: Some(service.as_bytes()),
             error: Some(ErrorSpans {
                 span: None,
                 parent: None,
-                delay,
+                duration: Some(LoggedDuration {
+                    length,
+                    starts_at_event: true,
+                    is_from_proxy: service == "edge",
+                }),
             }),
             duration: None,
         };
@@ -272,9 +277,9 @@ fn errors_that_do_not_show_their_order_are_left_to_the_timeline() {
             ..Event::default()
         }
     };
-    let create_events = |edge_delay, payment_time| {
+    let create_events = |edge_duration, payment_time| {
         [
-            create_error(0, 100, "edge", edge_delay),
+            create_error(0, 100, "edge", edge_duration),
             create_error(1, payment_time, "payment", 0),
         ]
     };
@@ -286,10 +291,12 @@ fn errors_that_do_not_show_their_order_are_left_to_the_timeline() {
     let (result, _) = join_events(&question, &create_events(0, 300));
     assert_eq!(result.ungrouped.len(), 1);
     assert_eq!(result.aggregate.get_total(), 0);
-    for (edge_delay, payment_time, expected) in
-        [(0, 60_000, "edge"), (9 * SECOND, 3_000, "payment")]
-    {
-        let events = create_events(edge_delay, payment_time);
+    for (edge_duration, payment_time, expected) in [
+        (0, 60_000, "edge"),
+        (9 * SECOND, 3_000, "payment"),
+        (5 * MILLISECOND, 300, "payment"),
+    ] {
+        let events = create_events(edge_duration, payment_time);
         assert_eq!(
             find_group("first_error.service", &events).as_deref(),
             Some(expected)

@@ -2,8 +2,11 @@
 
 mod field_kinds;
 
-use super::features::{Features, FieldValues, NODE_FIELD, count_distinct_items};
-use field_kinds::{Restatements, has_meaningful_order, is_symptom};
+use super::features::{
+    Features, FieldValues, MIN_ID_MATCHES, NODE_FIELD, POOLED_VALUE, count_distinct_items,
+};
+pub(super) use field_kinds::has_meaningful_order;
+use field_kinds::{Restatements, is_symptom};
 use foldhash::HashMap;
 use insitu_query::duration::parse_nanoseconds;
 use insitu_query::filter::Filter;
@@ -21,8 +24,6 @@ const SYMPTOM_WEIGHT: f64 = 0.2;
 const MIN_SCORE: f64 = 0.005;
 /// A field with fewer distinct numbers is a category.
 const MIN_RANGE_VALUES: usize = 6;
-/// A value of a field that hardly repeats in the baseline needs this many matches, which one request rarely has.
-const MIN_ID_MATCHES: usize = 10;
 
 /// One row of `insitu compare`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,9 +119,11 @@ impl FieldComparison<'_> {
     }
 
     fn list_value_rows(&self, restatements: &Restatements<'_>) -> Vec<Difference> {
-        let is_id = 2 * self.values[1].len() > self.present_counts[1].max(MIN_ID_MATCHES);
+        let is_id = self.values[1].contains_key(POOLED_VALUE)
+            || 2 * self.values[1].len() > self.present_counts[1].max(MIN_ID_MATCHES);
         let min_count = if is_id { MIN_ID_MATCHES } else { 2 };
-        let frequent = (self.values[0].iter()).filter(|(_, items)| items.len() >= min_count);
+        let frequent = (self.values[0].iter())
+            .filter(|(value, items)| items.len() >= min_count && *value != POOLED_VALUE);
         let rows = frequent.filter_map(|(value, items)| {
             let counts = [items.len(), self.values[1].get(value).map_or(0, Vec::len)];
             let score = self.compute_score(counts, VALUE_DEVIATIONS);
@@ -130,12 +133,16 @@ impl FieldComparison<'_> {
         rows.collect()
     }
 
-    /// The best range of the numbers whose product with `sign` is at least a threshold.
-    fn find_range_row(&self, operator: &str, sign: f64) -> Option<Difference> {
-        // A filter with a number does not select a duration, so a range has the kind that most values have.
-        let durations = (self.values[0].keys()).filter(|text| parse_nanoseconds(text).is_some());
-        let has_durations = 2 * durations.count() > self.values[0].len();
-        let extremes = (self.values).map(|values| list_extremes(values, sign, has_durations));
+    /// The best range of `numbers` whose product with `sign` is at least a threshold.
+    fn find_range_row(
+        &self,
+        numbers: &[Numbers<'_>; 2],
+        operator: &str,
+        sign: f64,
+    ) -> Option<Difference> {
+        let extremes = numbers
+            .each_ref()
+            .map(|numbers| list_extremes(numbers, sign));
         let thresholds = extremes[0].chunk_by(|left, right| left.0 == right.0);
         let scored = thresholds.map(|equal| {
             let (threshold, text) = equal[0];
@@ -156,8 +163,19 @@ impl FieldComparison<'_> {
         if value_count < MIN_RANGE_VALUES || !has_meaningful_order(self.name) {
             return rows;
         }
+        // A filter with a number does not select a duration, so a range has the kind that more values have.
+        let durations = parse_values(self.values[0], parse_nanoseconds);
+        let parse_number = |text: &str| Number::parse(text.as_bytes()).map(Number::to_f64);
+        let numbers = match parse_values(self.values[0], parse_number) {
+            numbers if numbers.len() < durations.len() => {
+                [durations, parse_values(self.values[1], parse_nanoseconds)]
+            }
+            numbers if numbers.is_empty() => return rows,
+            numbers => [numbers, parse_values(self.values[1], parse_number)],
+        };
         let ranges = [(">=", 1.0), ("<=", -1.0)].into_iter();
-        let ranges = ranges.filter_map(|(operator, sign)| self.find_range_row(operator, sign));
+        let ranges =
+            ranges.filter_map(|(operator, sign)| self.find_range_row(&numbers, operator, sign));
         let best = ranges.max_by(|left, right| left.score.total_cmp(&right.score));
         match best.filter(|range| rows.iter().all(|row| row.score < range.score)) {
             Some(range) => vec![range],
@@ -166,19 +184,20 @@ impl FieldComparison<'_> {
     }
 }
 
+/// Each number with its text and its items.
+type Numbers<'a> = Vec<(f64, &'a str, &'a [u32])>;
+
+fn parse_values(values: &FieldValues, parse: impl Fn(&str) -> Option<f64>) -> Numbers<'_> {
+    let numbers = (values.iter())
+        .filter_map(|(text, items)| Some((parse(text)?, text.as_str(), items.as_slice())));
+    numbers.filter(|(number, ..)| number.is_finite()).collect()
+}
+
 /// For each item, the largest product of `sign` and one of its numbers, with that number's text. In ascending order.
-/// With `has_durations`, the numbers are the values such as `1.5s`.
-fn list_extremes(values: &FieldValues, sign: f64, has_durations: bool) -> Vec<(f64, &str)> {
+fn list_extremes<'a>(numbers: &Numbers<'a>, sign: f64) -> Vec<(f64, &'a str)> {
     let mut extremes: HashMap<u32, (f64, &str)> = HashMap::default();
-    for (text, items) in values {
-        let number = match has_durations {
-            true => parse_nanoseconds(text),
-            false => Number::parse(text.as_bytes()).map(Number::to_f64),
-        };
-        let Some(number) = number.filter(|number| number.is_finite()) else {
-            continue;
-        };
-        let candidate = (sign * number, text.as_str());
+    for &(number, text, items) in numbers {
+        let candidate = (sign * number, text);
         for &item in items {
             let extreme = extremes.entry(item).or_insert(candidate);
             if candidate > *extreme {

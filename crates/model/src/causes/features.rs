@@ -1,13 +1,17 @@
 //! The field values of a sample of items, which are events or traces.
 
 use super::decode_text;
+use super::differences::has_meaningful_order;
 use crate::store::ParsedEvent;
 use compact_str::{CompactString, format_compact};
 use foldhash::HashMap;
 use insitu_formats::Role;
+use insitu_query::duration::parse_nanoseconds;
 use insitu_query::extract::Extracts;
 use insitu_query::filter::CANONICAL_FIELDS;
+use insitu_query::number::Number;
 use std::collections::hash_map::Entry;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Every event has this field.
 pub(super) const NODE_FIELD: &str = "node";
@@ -17,6 +21,13 @@ const MAX_FIELDS_PER_EVENT: usize = 256;
 /// The limit on [`Features::size_bytes`] for one node or subtree.
 const MAX_FEATURE_BYTES: usize = 48 << 20;
 const VALUE_OVERHEAD_BYTES: usize = 56;
+
+/// Stands for the values that [`Features::pool_unique_values`] or [`Features::pool_other_values`] has removed.
+pub(super) const POOLED_VALUE: &str = "\0pooled";
+/// With fewer items, a value that one of them has may be frequent in the whole sample.
+const MIN_POOLED_ITEMS: usize = 200;
+/// A value of a field that hardly repeats in the baseline needs this many matches, which one request rarely has.
+pub(super) const MIN_ID_MATCHES: usize = 10;
 
 /// By value, the items that have it. An item may repeat.
 pub type FieldValues = HashMap<CompactString, Vec<u32>>;
@@ -113,14 +124,11 @@ impl Features {
             return;
         }
         self.remove_repeated_items();
-        let measure_value = |(value, items): (&CompactString, &Vec<u32>)| {
-            VALUE_OVERHEAD_BYTES + value.len() + size_of_val(items.as_slice())
-        };
         let mut fields = Vec::from_iter(self.fields.drain());
         fields.sort_unstable_by_key(|(name, values)| (name != NODE_FIELD, values.len()));
         self.size_bytes = 0;
         for (name, values) in fields {
-            let size_bytes = self.size_bytes + values.iter().map(measure_value).sum::<usize>();
+            let size_bytes = self.size_bytes + measure_values(&values);
             if size_bytes > MAX_FEATURE_BYTES * 3 / 4 {
                 self.is_capped = true;
                 break;
@@ -138,13 +146,120 @@ impl Features {
         }
     }
 
+    /// Pools the values that only one item has, in each field where at least a quarter of the whole sample's
+    /// `item_count` items have such a value. Those are IDs and texts, and most of a sample's size.
+    pub fn pool_unique_values(&mut self, item_count: usize) {
+        let is_unique =
+            |_: &str, _: &str, items: &[u32]| items.iter().all(|item| *item == items[0]);
+        self.pool_values(MIN_POOLED_ITEMS.max(item_count / 4), is_unique);
+    }
+
+    /// For the matches, the ascending hashes of the values that can be a row. `None` if the sample is so small that
+    /// any can.
+    pub fn list_candidates(&self) -> Option<Vec<u32>> {
+        let values = self.fields.iter().flat_map(|(name, values)| {
+            let frequent = values.iter().filter(|(value, items)| {
+                items.len() >= MIN_ID_MATCHES && !is_in_ranges(name, value)
+            });
+            frequent.map(move |(value, _)| hash_value(name, value))
+        });
+        let mut candidates = Vec::from_iter(values);
+        candidates.sort_unstable();
+        (self.count_items() >= MIN_POOLED_ITEMS).then_some(candidates)
+    }
+
+    /// For the baseline, pools the values that are not among the `candidates` of the matches.
+    pub fn pool_other_values(&mut self, candidates: &[u32]) {
+        self.pool_values(1, |name, value, _| {
+            candidates.binary_search(&hash_value(name, value)).is_err()
+        });
+    }
+
+    /// Replaces the values that `is_pooled` selects by [`POOLED_VALUE`], in each field where at least `min_count` items
+    /// have one. The numbers that a range may need stay.
+    fn pool_values(&mut self, min_count: usize, is_pooled: impl Fn(&str, &str, &[u32]) -> bool) {
+        for (name, values) in self
+            .fields
+            .iter_mut()
+            .filter(|(_, values)| values.len() >= min_count)
+        {
+            let is_pooled = |value: &str, items: &[u32]| {
+                is_pooled(name, value, items) && !is_in_ranges(name, value)
+            };
+            let pooled = values
+                .iter()
+                .filter(|(value, items)| is_pooled(value, items));
+            let mut pooled_items = Vec::from_iter(pooled.flat_map(|(_, items)| items).copied());
+            pooled_items.sort_unstable();
+            pooled_items.dedup();
+            if pooled_items.len() >= min_count {
+                values.retain(|value, items| !is_pooled(value, items));
+                (values.entry(POOLED_VALUE.into()).or_default()).extend(pooled_items);
+            }
+        }
+        self.size_bytes = self.fields.values().map(measure_values).sum();
+    }
+
     /// The number of items in the sample.
     pub fn count_items(&self) -> usize {
         self.fields.get(NODE_FIELD).map_or(0, count_distinct_items)
     }
 }
 
+fn measure_values(values: &FieldValues) -> usize {
+    let measure_value = |(value, items): (&CompactString, &Vec<u32>)| {
+        VALUE_OVERHEAD_BYTES + value.len() + size_of_val(items.as_slice())
+    };
+    values.iter().map(measure_value).sum()
+}
+
+fn hash_value(name: &str, value: &str) -> u32 {
+    xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes())) as u32
+}
+
+fn is_in_ranges(name: &str, value: &str) -> bool {
+    (Number::parse(value.as_bytes()).is_some() || parse_nanoseconds(value).is_some())
+        && has_meaningful_order(name)
+}
+
 /// The number of items that have any of `values`.
 pub(super) fn count_distinct_items(values: &FieldValues) -> usize {
     foldhash::HashSet::from_iter(values.values().flatten()).len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::causes::differences::rank_differences;
+
+    /// Of 1,000 items, the first `hot_count` share one session.
+    fn create_features(hot_count: u32, min_size: u32) -> Features {
+        let mut features = Features::default();
+        for item in 0..1_000 {
+            let session = if item < hot_count { 0 } else { min_size + item };
+            features.add_value(item, NODE_FIELD, b"a");
+            features.add_value(item, "session", format!("s{session}").as_bytes());
+            features.add_value(item, "size", (min_size + item).to_string().as_bytes());
+        }
+        features
+    }
+
+    #[test]
+    fn pooling_values_keeps_the_rows() {
+        let mut sides = [create_features(40, 5_000), create_features(3, 1)];
+        let rank =
+            |[matches, baseline]: [Features; 2]| rank_differences(matches, baseline, ("", &[]));
+        let expected = rank(sides.clone());
+        assert_eq!(
+            Vec::from_iter(expected.iter().map(|row| &row.filter)),
+            ["size>=5000", "session=s0"]
+        );
+        sides[0].pool_unique_values(1_000);
+        let candidates = sides[0].list_candidates().unwrap();
+        sides[1].pool_other_values(&candidates);
+        for side in &sides {
+            assert_eq!(side.fields["session"].len(), 2);
+        }
+        assert_eq!(rank(sides), expected);
+    }
 }

@@ -179,12 +179,13 @@ fn get_line_name(line: &str) -> &str {
     line.split([':', ' ']).next().unwrap_or_default()
 }
 
-/// Whether `name` is a spelling of `trace_id` or `span_id`.
+/// Whether `name` is a spelling of `trace_id`, `span_id` or `parent_span_id`.
 fn is_id_label(name: &str) -> bool {
     let letters = name.bytes().filter(|byte| !b"_-.".contains(byte));
     let letters = letters.map(|byte| byte.to_ascii_lowercase());
-    (6..=8).contains(&name.len())
-        && (["traceid", "spanid"].iter()).any(|label| letters.clone().eq(label.bytes()))
+    matches!(name.as_bytes(), [.., b'd' | b'D'])
+        && (["traceid", "spanid", "parentspanid"].iter())
+            .any(|label| letters.clone().eq(label.bytes()))
 }
 
 fn mask_line(line: &str, template: &mut String) {

@@ -148,24 +148,39 @@ impl Templates {
     }
 
     pub fn merge(&mut self, mut other: Templates) {
-        if other.entries.len() > self.entries.len() {
+        if (other.count_error > 0, other.entries.len()) > (self.count_error > 0, self.entries.len())
+        {
             std::mem::swap(self, &mut other);
         }
+        let has_evicted = self.count_error > 0;
         self.total += other.total;
         self.count_error += other.count_error;
+        let mut added = HashMap::default();
         for (template, stats) in other.entries {
-            merge_entry(&mut self.entries, template, stats);
+            match self.entries.get_mut(&template) {
+                Some(known) => known.merge(stats),
+                None => drop(added.insert(template, stats)),
+            }
         }
-        if self.entries.len() > MAX_TEMPLATES {
+        // Merging variants loses no event, so it precedes an eviction. The survivors of an earlier one have been merged.
+        let is_full = self.entries.len() + added.len() > MAX_TEMPLATES;
+        if is_full && has_evicted {
+            added = merge_variants(added);
+        }
+        (added.into_iter())
+            .for_each(|(template, stats)| merge_entry(&mut self.entries, template, stats));
+        if is_full && !has_evicted {
+            self.entries = merge_variants(std::mem::take(&mut self.entries));
+            // Another node may still send a variant whose events from this one are now in a merged template.
+            self.count_error = 1;
+        }
+        if is_full {
             self.evict_rarest();
         }
     }
 
-    /// Leaves at most three quarters of [`MAX_TEMPLATES`]. Merging variants loses no event, so it is tried first.
+    /// Leaves at most three quarters of [`MAX_TEMPLATES`].
     fn evict_rarest(&mut self) {
-        self.entries = merge_variants(std::mem::take(&mut self.entries));
-        // Another node may still send a variant whose events from this one are now in a merged template.
-        self.count_error = self.count_error.max(1);
         let mut counts = Vec::from_iter(self.entries.values().map(|stats| stats.count));
         if let Some(index) = counts.len().checked_sub(MAX_TEMPLATES / 4 * 3 + 1) {
             let max_evicted_count = *counts.select_nth_unstable(index).1;

@@ -2,6 +2,7 @@
 
 use super::NodeClock;
 use foldhash::HashMap;
+use insitu_query::time::MILLISECOND;
 use insitu_query::{Micros, Resolution};
 
 /// An error with more failed spans between it and another is not taken for that one's callee without the timeline.
@@ -22,6 +23,10 @@ pub struct ErrorEvent {
     pub span: Option<u64>,
     /// The `span` of the caller.
     pub parent: Option<u64>,
+    /// The duration that the event states.
+    pub duration: Option<Micros>,
+    /// By [`is_proxy`](super::is_proxy).
+    pub is_from_proxy: bool,
 }
 
 impl ErrorEvent {
@@ -43,6 +48,12 @@ impl ErrorEvent {
         )
     }
 
+    /// A proxy that took longer than `other` is not its callee. Durations are often rounded to milliseconds.
+    fn is_enclosing_proxy(&self, other: &ErrorEvent) -> bool {
+        let durations = self.duration.zip(other.duration);
+        self.is_from_proxy && durations.is_some_and(|(own, other)| own > other + MILLISECOND)
+    }
+
     fn is_certainly_before(&self, other: &ErrorEvent) -> bool {
         if (self.node, self.stream) == (other.node, other.stream) {
             return self.position < other.position;
@@ -55,7 +66,8 @@ impl ErrorEvent {
 }
 
 /// The index of the first error, if `errors` decide it without the trace's other events: each other error is certainly
-/// later, or is in a calling span and not certainly earlier. `span` and `parent` are those that the errors log, and
+/// later, or is a calling span's or an enclosing proxy's and not certainly earlier.
+/// `span` and `parent` are those that the errors log, and
 /// `clock` is as measured. The result depends neither on the order of `errors` nor on the numbering of their nodes.
 pub fn find_evident_first_error(errors: &[ErrorEvent]) -> Option<usize> {
     let mut parents: HashMap<u64, u64> = HashMap::default();
@@ -71,8 +83,8 @@ pub fn find_evident_first_error(errors: &[ErrorEvent]) -> Option<usize> {
         let [error, other] = [&errors[index], &errors[other_index]];
         error.is_certainly_before(other)
             || (!other.is_certainly_before(error)
-                && is_caller(other, error)
-                && !is_caller(error, other))
+                && (other.is_enclosing_proxy(error)
+                    || (is_caller(other, error) && !is_caller(error, other))))
     };
     // Of two errors at most one precedes the other, so this finds the one that precedes all, if there is one.
     let first = (0..errors.len()).reduce(|first, index| match precedes(first, index) {

@@ -1,6 +1,7 @@
 //! Tells a proxy from any other service that logs only a request ID and a duration. A proxy's span encloses the spans
 //! of its request, whereas another service may as well be their callee.
 
+use super::LoggedDuration;
 use insitu_formats::{Event, LineFormat};
 
 /// A field whose name starts with one of these, in any letter case, is about the server that a request was passed to.
@@ -38,7 +39,12 @@ pub(super) fn is_proxy_event(event: &Event<'_>) -> bool {
     event.format == LineFormat::Access || event.fields().any(|field| is_forwarding(field.name))
 }
 
-pub(super) fn is_proxy_service(name: &str) -> bool {
+/// Whether an event of `service` that states `duration` and has no span ID is a proxy's.
+pub fn is_proxy(duration: LoggedDuration, service: &str) -> bool {
+    duration.is_from_proxy || is_proxy_service(service)
+}
+
+fn is_proxy_service(name: &str) -> bool {
     let words = name.split(|character: char| !character.is_alphabetic());
     let is_among =
         |word: &str, known: &[&str]| known.iter().any(|known| word.eq_ignore_ascii_case(known));

@@ -1,7 +1,7 @@
 //! The tree of a trace's spans.
 
 use super::clocks::Schedule;
-use super::proxies::is_proxy_service;
+use super::is_proxy;
 use crate::record::{Line, LineIds, Span};
 use foldhash::HashMap;
 use insitu_query::{Micros, Resolution};
@@ -111,7 +111,7 @@ impl SpanTree {
             && line.ids.as_deref().is_some_and(is_linked)
         {
             span.is_request_handler = true;
-            span.is_proxy |= duration.is_from_proxy || is_proxy_service(line.content.get_service());
+            span.is_proxy |= is_proxy(duration, line.content.get_service());
         }
         if span.parent_id_line.is_none() && line.content.get_parent_span_id().is_some() {
             span.parent_id_line = Some(line_index);

@@ -537,7 +537,7 @@ impl NodeSnapshot {
                 let value = spec.field.as_ref().and_then(|_| values.pop()?);
                 let is_of_request = ids.get_request_ranks() >> rank & 1 == 1;
                 values.push(
-                    spec.encode_facts(event, value.as_deref(), is_of_request)
+                    spec.encode_facts((event, file.get_fields()), value.as_deref(), is_of_request)
                         .map(Arc::from),
                 );
             }

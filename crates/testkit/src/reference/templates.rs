@@ -24,7 +24,7 @@ define_regexes! {
     STATUS = r"\A[0-9]{3}\z";
     CONTEXT = r"\A(?:[\w$#:.]*\.[\w$#:.]*)?(?: *[\[{][^\[\]{}\n]*[\]}])* *[\[{][^\[\]{}\n]*=[^\[\]{}\n]*[\]}][ :] *(?:[-:] )?([^\n ])";
     EXCEPTION = r"\A[^: ]*(Error|Exception)([: ]|\z)";
-    ID_LABEL = r"(?i)\A(trace|span)[_.-]?id\z";
+    ID_LABEL = r"(?i)\A(trace|(parent[_.-]?)?span)[_.-]?id\z";
     PAIR = r"\A([^=]*[\pL\pN])=(.*)";
     PART = r#"((?:[[:ascii:]--[/()\[\]{}<>,;:"'`]]|[\p{Alphabetic}\pN])*)(.?)"#;
     VARIABLE = r"[0-9@]|\A[a-fA-F]{8,}\z";

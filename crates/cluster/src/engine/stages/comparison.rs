@@ -8,7 +8,7 @@ use crate::leaf::TraceSet;
 use crate::operators::compare_events::{
     CountSide, CountedSide, SampleEvents, Side, build_service_spec,
 };
-use crate::operators::compare_traces::{ReadTraceFeatures, SampleIds, TraceFeatures};
+use crate::operators::compare_traces::{ReadTraceFeatures, SampleIds, TraceFeatures, TraceSide};
 use crate::runtime::{JobKind, run_blocking};
 use insitu_join::links::LinkGraph;
 use insitu_model::causes::differences::rank_differences;
@@ -90,7 +90,13 @@ pub(super) async fn compare_traces(pass: &mut Pass<'_>, sample_size: u32) {
     let sampled = Vec::from_iter(matching.iter().copied().take(sample_size));
     loop {
         let nodes = pass.manifest.list_live_nodes();
-        let matches = read_features(pass, &sampled, &joined.selections.links.graph, true).await;
+        let matches = read_features(
+            pass,
+            &sampled,
+            &joined.selections.links.graph,
+            TraceSide::Matches,
+        )
+        .await;
         let operator = SampleIds {
             baseline: Side::Baseline {
                 services: matches.services.into_iter().collect(),
@@ -99,7 +105,10 @@ pub(super) async fn compare_traces(pass: &mut Pass<'_>, sample_size: u32) {
             limit: (2 * sample_size) as u32,
         };
         let (others, graph) = draw_baseline(pass, operator, &matching, sample_size).await;
-        let baseline = read_features(pass, &others, &graph, false).await;
+        let side = TraceSide::Baseline {
+            candidates: matches.features.list_candidates(),
+        };
+        let baseline = read_features(pass, &others, &graph, side).await;
         // A node that only one sample has would itself be a difference.
         if nodes == pass.manifest.list_live_nodes() {
             return emit_differences(pass, matches.features, baseline.features).await;
@@ -137,19 +146,13 @@ async fn read_features(
     pass: &mut Pass<'_>,
     traces: &[u64],
     graph: &LinkGraph,
-    needs_services: bool,
+    side: TraceSide,
 ) -> TraceFeatures {
     let members = find_members(pass, traces, graph).await;
     let arguments = members.list_arguments(pass, traces);
     let traces = TraceSet::new(traces.iter().copied(), pass.request.window.since);
     (pass
-        .gather(
-            ReadTraceFeatures {
-                traces,
-                needs_services,
-            },
-            arguments,
-        )
+        .gather(ReadTraceFeatures { traces, side }, arguments)
         .await)
         .output
 }

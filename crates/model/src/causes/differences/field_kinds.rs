@@ -55,7 +55,7 @@ pub(super) fn is_symptom(name: &str) -> bool {
 }
 
 /// False for counters and times, whose ranges only say when the matches happened.
-pub(super) fn has_meaningful_order(name: &str) -> bool {
+pub(in crate::causes) fn has_meaningful_order(name: &str) -> bool {
     let is_camel_case = name.contains(char::is_lowercase);
     let find_start = |character: char| {
         !character.is_alphanumeric() || (is_camel_case && character.is_uppercase())
