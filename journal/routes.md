@@ -44,8 +44,32 @@ Sending all tuples raises a flagship's bytes from 2.0 to 3.1 MB. Each far region
 
 **Slow start is what remains.** A gateway sends about 500 kB with its counts. After a second of idleness Reno starts again from 14 kB, so that round takes 450 ms instead of 120.
 No socket option turns this off. BBR, which can be chosen per socket, has no such restart, but it took 160 to 280 ms and had the worst tail, so the agent
-does not choose it. Striping over connections would need 32 of them for each gateway, and was not built. The manual recommends the sysctl. A connection's first large reply is slow in
+does not choose it. A connection's first large reply is slow in
 any case: the first query of a coordinator took 680 to 1,030 ms.
+
+### Lanes
+
+The target is 300 ms at p50 and 450 ms at p99 without any sysctl. That leaves no round trip for slow start, so I counted round trips first:
+
+| Option | Outcome |
+| --- | --- |
+| Fewer bytes: a semi-join in the far regions | Not built. The source step is still 75 kB (3 round trips), the filter 24 kB (2), and the fetch follows: as many as before |
+| Small packets that keep the connection from being idle | Not built. By my reading of Linux, it also shrinks a window that stays unused for one retransmission timeout |
+| BBR | An unprivileged socket may choose only what `tcp_allowed_congestion_control` lists |
+| Lanes, with a list of segments on the first connection | Not built: those small packets would exceed its own window of 10 |
+| Lanes, each segment ending with the number of the next lane | Chosen. It needs no sequence numbers and no buffer for reordering |
+
+100 agents with realistic logs and a proxy, so the fetch crosses twice: once for the links, and once for the proxy's lines. Reno with default settings, 40 queries, all right.
+
+| | Count round | Fetch | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| One connection, 4 coordinators | 384 ms | 315 | 744 | 1,077 |
+| 48 lanes, 4 coordinators, in the first 20 s after the start, at a load average of 100 | 117 | 210 | 387 | 1,553 |
+| The same, in the next 20 s | 97 | 177 | 305 | 369 |
+| 48 lanes, 20 coordinators, on reserved cores | 99 | 181 | 305 | 399 |
+
+I did not find the cause of the second row's tail. Lanes are opened by a coordinator's first query, which still takes 660 ms. Opening them at the start would give a fleet of
+2,000 nodes in three regions 188,000 connections between regions, most of them never used.
 
 ## What went wrong on the way
 

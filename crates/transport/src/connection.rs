@@ -1,6 +1,7 @@
 //! Moves frames between a TLS stream and its multiplexer, and gives each channel its two halves.
 
 use crate::frame::{ChannelId, Frame};
+use crate::lanes::{LaneReader, LaneWriter, NewLanes};
 use crate::multiplexer::Multiplexer;
 use crate::socket::Socket;
 use crate::{Channel, MAX_MESSAGE_BYTES, Receiver, Sender, TransportError};
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 /// How long the peer has to read the last frames and close its end.
@@ -51,6 +53,8 @@ pub(crate) struct Connection {
     is_loopback: bool,
     received_bytes: Arc<AtomicU64>,
     pub multiplexer: Arc<Mutex<Multiplexer>>,
+    /// See [`Sender::request_lanes`].
+    pub lanes_requested: Arc<Notify>,
 }
 
 impl Connection {
@@ -59,6 +63,7 @@ impl Connection {
             is_loopback: socket.is_loopback(),
             received_bytes: socket.received_bytes.clone(),
             multiplexer: Arc::default(),
+            lanes_requested: Arc::default(),
         }
     }
 
@@ -106,10 +111,11 @@ impl Connection {
     /// Runs until the connection ends, and fails its remaining channels with the returned cause.
     pub(crate) async fn run(
         &self,
-        stream: impl AsyncRead + AsyncWrite,
+        stream: impl AsyncRead + AsyncWrite + Send,
+        new_lanes: NewLanes,
         acceptor: impl ChannelAcceptor,
     ) -> TransportError {
-        let (mut reader, mut writer) = tokio::io::split(stream);
+        let (mut reader, mut writer) = new_lanes.split_with_first(stream);
         let mut reading = pin!(self.read_frames(&mut reader, acceptor));
         let Err(error) = tokio::select! {
             biased;
@@ -125,11 +131,11 @@ impl Connection {
 
     async fn read_frames(
         &self,
-        reader: &mut (impl AsyncRead + Unpin),
+        reader: &mut LaneReader<'_>,
         acceptor: impl ChannelAcceptor,
     ) -> Result<std::convert::Infallible, TransportError> {
         loop {
-            match Frame::read(reader).await? {
+            match Frame::read(&mut reader.current).await? {
                 (id, Frame::Open) => acceptor.accept_channel(self, id).await?,
                 (id, Frame::Data(fragment)) => {
                     self.multiplexer.lock().handle_data(
@@ -143,6 +149,7 @@ impl Connection {
                 }
                 (id, Frame::Finish) => self.multiplexer.lock().handle_finish(id),
                 (id, Frame::Stop) => self.multiplexer.lock().handle_stop(id),
+                (_, Frame::Switch(lane)) => reader.switch_lane(lane).await?,
                 (_, Frame::Refuse(reason)) => {
                     return Err(TransportError::Unauthorized(
                         String::from_utf8_lossy(&reason).into_owned(),
@@ -152,11 +159,14 @@ impl Connection {
         }
     }
 
-    async fn write_frames(&self, writer: &mut (impl AsyncWrite + Unpin)) -> std::io::Result<()> {
-        while let Some(batch) = poll_fn(|context| self.multiplexer.lock().poll_batch(context)).await
+    async fn write_frames(&self, writer: &mut LaneWriter<'_>) -> std::io::Result<()> {
+        while let Some(batch) = poll_fn(|context| {
+            let limit = writer.get_batch_limit();
+            self.multiplexer.lock().poll_batch(context, limit)
+        })
+        .await
         {
-            writer.write_all(&batch).await?;
-            writer.flush().await?;
+            writer.write_batch(batch).await?;
         }
         writer.shutdown().await
     }
@@ -184,6 +194,10 @@ struct ChannelSender {
 impl Sender for ChannelSender {
     fn is_loopback(&self) -> bool {
         self.connection.is_loopback
+    }
+
+    fn request_lanes(&self) {
+        self.connection.lanes_requested.notify_one();
     }
 
     async fn send(&mut self, mut message: Bytes) -> Result<(), TransportError> {

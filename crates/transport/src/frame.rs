@@ -2,6 +2,7 @@
 //! kinds that have a payload, the number is its length.
 
 use crate::TransportError;
+use crate::lanes::LaneId;
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -17,6 +18,7 @@ const CREDIT: u8 = 3;
 const FINISH: u8 = 4;
 const STOP: u8 = 5;
 const REFUSE: u8 = 6;
+const SWITCH: u8 = 7;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
@@ -30,6 +32,8 @@ pub(crate) enum Frame {
     Stop,
     /// The peer is not authorized, for this reason. It ends the whole connection.
     Refuse(Bytes),
+    /// The sender's next frames are on this lane.
+    Switch(LaneId),
 }
 
 /// A part of a message.
@@ -52,6 +56,7 @@ impl Frame {
             Frame::Finish => (FINISH, 0, &[]),
             Frame::Stop => (STOP, 0, &[]),
             Frame::Refuse(reason) => (REFUSE, reason.len(), reason),
+            Frame::Switch(lane) => (SWITCH, (*lane).into(), &[]),
         };
         output.put_u32(channel);
         output.put_u8(kind);
@@ -81,6 +86,7 @@ impl Frame {
             FINISH => Frame::Finish,
             STOP => Frame::Stop,
             REFUSE => Frame::Refuse(read_payload(input, number, MAX_PAYLOAD_BYTES).await?),
+            SWITCH if let Ok(lane) = number.try_into() => Frame::Switch(lane),
             _ => {
                 return Err(TransportError::Protocol(format!(
                     "unknown frame kind {kind}"

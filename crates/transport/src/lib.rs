@@ -6,12 +6,14 @@
 //!
 //! From the bottom up: `socket` buffers and counts bytes, `tls` authenticates both ends and agrees on the
 //! protocol version, `frame` is the wire format, `multiplexer` holds the channels' queues and flow control
-//! without doing I/O, and `connection` moves frames between the two. `inventory` is a separate protocol of one
+//! without doing I/O, and `connection` moves frames between the two, on the TCP connections of `lanes`.
+//! `inventory` is a separate protocol of one
 //! exchange, with which an operator delivers or fetches an inventory.
 
 mod connection;
 mod frame;
 mod inventory;
+mod lanes;
 mod listener;
 mod multiplexer;
 mod network;
@@ -28,7 +30,7 @@ pub use socket::TrafficCounters;
 
 /// Peers with different versions do not connect. It covers the frames of this crate. The messages in them have tags and
 /// feature levels, so a change to those leaves it as it is.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// The limit on a message from a node.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -70,6 +72,10 @@ pub struct Channel {
 pub trait Sender: Send {
     /// Whether the peer is on this machine, where bytes cost less than compressing them.
     fn is_loopback(&self) -> bool;
+
+    /// Tells the connection, if this side made it, that large messages will cross a long distance on it. It then adds
+    /// TCP connections, whose initial windows together hold 640 kB in each direction.
+    fn request_lanes(&self) {}
 
     /// Waits while the peer has not read this channel's earlier messages. Other channels are unaffected.
     /// Safe to cancel: the message is then not sent.

@@ -3,16 +3,22 @@
 use crate::connection::{ChannelAcceptor, Connection, send_refusal};
 use crate::frame::ChannelId;
 use crate::inventory::answer_offer;
-use crate::tls::{Endpoint, Protocol, Session};
+use crate::lanes::{ConnectionToken, LANE_COUNT, LaneAdder, derive_token};
+use crate::socket::Socket;
+use crate::tls::{Endpoint, HANDSHAKE_TIMEOUT, Protocol, Session, run_with_timeout};
 use crate::{
     Incoming, MAX_MESSAGE_BYTES, MAX_USER_MESSAGE_BYTES, Peer, TlsNetwork, TransportError,
 };
+use foldhash::HashMap;
 use insitu_trust::{Identity, Role, TrustStore, get_current_time};
+use parking_lot::Mutex;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
+use tokio_rustls::TlsStream;
 
 /// Further connections wait in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 8192;
@@ -26,6 +32,8 @@ pub struct Listener {
     endpoint: Arc<Endpoint>,
     trust: Arc<TrustStore>,
     incoming: mpsc::Sender<Incoming>,
+    /// Of the connections of nodes, each with its peer's name.
+    lane_adders: Mutex<HashMap<ConnectionToken, (String, LaneAdder)>>,
 }
 
 impl Listener {
@@ -43,6 +51,7 @@ impl Listener {
             endpoint: network.endpoint.clone(),
             trust,
             incoming,
+            lane_adders: Mutex::default(),
         });
         tokio::spawn(async move {
             tokio::select! {
@@ -85,24 +94,74 @@ impl Listener {
             Ok(session) => session,
             Err(error) => return self.log_end(address, None, &error),
         };
-        if protocol == Protocol::Inventory {
-            if let Err(error) = answer_offer(&mut stream, &peer, self.trust.clone()).await {
+        let result = match protocol {
+            Protocol::Inventory => answer_offer(&mut stream, &peer, self.trust.clone()).await,
+            Protocol::Lane => self.accept_lane(stream, &peer).await,
+            Protocol::Channels => {
+                let error = self.serve_channels(&mut stream, &peer).await;
                 self.log_end(address, Some(&peer), &error);
+                if let TransportError::Unauthorized(reason) = error {
+                    send_refusal(&mut stream, &reason).await;
+                }
+                return;
             }
-            return;
+        };
+        if let Err(error) = result {
+            self.log_end(address, Some(&peer), &error);
         }
-        let error = Connection::new(stream.get_ref().0)
-            .run(
-                &mut stream,
-                PeerAcceptor {
-                    listener: self,
-                    peer: &peer,
-                },
-            )
+    }
+
+    /// Returns why the connection has ended.
+    async fn serve_channels(
+        &self,
+        stream: &mut TlsStream<Socket>,
+        peer: &Identity,
+    ) -> TransportError {
+        let token = match derive_token(stream) {
+            Ok(token) => token,
+            Err(error) => return error,
+        };
+        let socket = stream.get_ref().0;
+        let (adder, new_lanes) = LaneAdder::create_queue(socket);
+        if peer.role == Role::Node {
+            self.lane_adders
+                .lock()
+                .insert(token, (peer.name.clone(), adder));
+        }
+        let acceptor = PeerAcceptor {
+            listener: self,
+            peer,
+        };
+        let error = Connection::new(socket)
+            .run(stream, new_lanes, acceptor)
             .await;
-        self.log_end(address, Some(&peer), &error);
-        if let TransportError::Unauthorized(reason) = error {
-            send_refusal(&mut stream, &reason).await;
+        self.lane_adders.lock().remove(&token);
+        error
+    }
+
+    /// Adds `stream` to the connection that its first bytes name, which must be of the same node.
+    async fn accept_lane(
+        &self,
+        mut stream: TlsStream<Socket>,
+        peer: &Identity,
+    ) -> Result<(), TransportError> {
+        self.trust.authorize_peer(peer, get_current_time())?;
+        let mut token = ConnectionToken::default();
+        let read_id = async {
+            stream.read_exact(&mut token).await?;
+            stream.read_u8().await
+        };
+        let id = run_with_timeout("a lane's first bytes", HANDSHAKE_TIMEOUT, read_id).await?;
+        match self.lane_adders.lock().get(&token) {
+            Some((name, adder))
+                if peer.role == Role::Node && *name == peer.name && id < LANE_COUNT =>
+            {
+                adder.add_lane(id, stream);
+                Ok(())
+            }
+            _ => Err(TransportError::Unreachable(format!(
+                "lane {id} is of no open connection"
+            ))),
         }
     }
 

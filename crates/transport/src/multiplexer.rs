@@ -68,7 +68,7 @@ struct ChannelState {
 }
 
 impl Outbound {
-    fn take_frame(&mut self) -> Option<Frame> {
+    fn take_frame(&mut self, max_payload_bytes: usize) -> Option<Frame> {
         let Some(message) = self.messages.front_mut() else {
             let needs_finish = self.is_dropped && !self.is_closed;
             self.is_closed |= needs_finish;
@@ -77,7 +77,7 @@ impl Outbound {
         if self.credit <= 0 {
             return None;
         }
-        let payload = message.split_to(message.len().min(MAX_PAYLOAD_BYTES));
+        let payload = message.split_to(message.len().min(max_payload_bytes));
         let is_last = message.is_empty();
         self.credit -= get_cost(&payload) as i64;
         self.unsent_bytes -= if is_last {
@@ -167,13 +167,13 @@ impl ChannelState {
         }
     }
 
-    fn take_frame(&mut self) -> Option<Frame> {
+    fn take_frame(&mut self, max_payload_bytes: usize) -> Option<Frame> {
         if std::mem::take(&mut self.needs_open_frame) {
             return Some(Frame::Open);
         }
         self.inbound
             .take_frame()
-            .or_else(|| self.outbound.take_frame())
+            .or_else(|| self.outbound.take_frame(max_payload_bytes))
     }
 }
 
@@ -328,14 +328,20 @@ impl Multiplexer {
         self.schedule_channel(id);
     }
 
-    /// Encodes the next frames into one buffer, or returns `None` once the connection has drained.
-    pub(crate) fn poll_batch(&mut self, context: &Context<'_>) -> Poll<Option<Vec<u8>>> {
+    /// Encodes the next frames into one buffer, or returns `None` once the connection has drained. The buffer
+    /// exceeds a `limit` by at most a frame's header.
+    pub(crate) fn poll_batch(
+        &mut self,
+        context: &Context<'_>,
+        limit: Option<usize>,
+    ) -> Poll<Option<Vec<u8>>> {
         let mut batch = Vec::new();
-        while batch.len() < MAX_PAYLOAD_BYTES
+        while batch.len() < limit.unwrap_or(MAX_PAYLOAD_BYTES)
             && let Some(id) = self.schedule.pop_front()
         {
             let channel = self.get_channel(id);
-            if let Some(frame) = channel.take_frame() {
+            let max_payload_bytes = limit.map_or(MAX_PAYLOAD_BYTES, |limit| limit - batch.len());
+            if let Some(frame) = channel.take_frame(max_payload_bytes) {
                 frame.encode(id, &mut batch);
                 self.schedule.push_back(id);
             } else if channel.inbound.is_dropped

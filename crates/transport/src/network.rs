@@ -1,22 +1,26 @@
 //! The pool of outgoing connections.
 
 use crate::connection::{Connection, NoChannels};
+use crate::lanes::{ConnectionToken, LANE_COUNT, LaneAdder, derive_token};
 use crate::tls::{Endpoint, Protocol};
 use crate::{Channel, Network, TrafficCounters, TransportError, inventory};
 use async_trait::async_trait;
 use foldhash::HashMap;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, stream};
 use insitu_trust::{Credential, SignedInventory, TrustStore, get_current_time};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+use tokio::io::AsyncWriteExt;
 
 const EVICTION_INTERVAL: Duration = Duration::from_secs(30);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Beyond this many connections, which is more than a node has grid peers, `SURPLUS_IDLE_TIMEOUT` applies.
 const MAX_IDLE_CONNECTIONS: usize = 256;
 const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Each takes about 1 ms of a network thread on both sides.
+const MAX_CONCURRENT_LANE_HANDSHAKES: usize = 8;
 
 type Pool = Mutex<HashMap<String, PoolEntry>>;
 
@@ -57,8 +61,20 @@ impl PoolEntry {
                 connection: connection.clone(),
                 peer_expiry: session.peer.expiry,
             };
+            let token = derive_token(&session.stream)?;
+            let (adder, new_lanes) = LaneAdder::create_queue(session.stream.get_ref().0);
             tokio::spawn(async move {
-                let cause = connection.run(session.stream, NoChannels).await;
+                let keep_lanes = async {
+                    connection.lanes_requested.notified().await;
+                    let _permit = endpoint.lane_permits.acquire().await;
+                    Box::pin(connect_lanes(&endpoint, (&node, &address), token, &adder)).await;
+                    std::future::pending().await
+                };
+                let cause = tokio::select! {
+                    biased;
+                    cause = connection.run(session.stream, new_lanes, NoChannels) => cause,
+                    cause = keep_lanes => cause,
+                };
                 tracing::debug!(node, %cause, "an outgoing connection ended");
             });
             Ok(Arc::new(link))
@@ -85,6 +101,32 @@ impl PoolEntry {
             }
         }
     }
+}
+
+/// Adds lanes to the connection with `token`. It works without those that fail.
+async fn connect_lanes(
+    endpoint: &Endpoint,
+    (node, address): (&str, &str),
+    token: ConnectionToken,
+    adder: &LaneAdder,
+) {
+    let connect_lane = |id| async move {
+        let mut stream = endpoint
+            .connect(node, address, Protocol::Lane)
+            .await?
+            .stream;
+        stream.write_all(&[&token[..], &[id]].concat()).await?;
+        stream.flush().await?;
+        adder.add_lane(id, stream);
+        Ok::<_, TransportError>(())
+    };
+    let ids = stream::iter(1..LANE_COUNT);
+    ids.for_each_concurrent(MAX_CONCURRENT_LANE_HANDSHAKES, |id| async move {
+        if let Err(error) = connect_lane(id).await {
+            tracing::debug!(node, %error, "cannot add a lane");
+        }
+    })
+    .await;
 }
 
 impl TlsNetwork {

@@ -12,29 +12,35 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Short, because a new attempt reaches a host that has come back sooner than TCP's backoff does.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Short for the same reason: after a partition, a new connection beats the old one's retransmission timer.
 const OUTGOING_PEER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Long, because a client that writes to a pager may stop reading its socket.
 const INCOMING_PEER_TIMEOUT: Duration = Duration::from_secs(120);
+/// One gateway in each of this many other regions.
+const MAX_CONNECTIONS_WITH_LANES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Protocol {
     Channels,
     Inventory,
+    /// A [`crate::lanes::ConnectionToken`] and a lane ID, and then frames of that connection.
+    Lane,
 }
 
 impl Protocol {
-    const ALL: [Protocol; 2] = [Protocol::Channels, Protocol::Inventory];
+    const ALL: [Protocol; 3] = [Protocol::Channels, Protocol::Inventory, Protocol::Lane];
 
     fn get_alpn_name(self) -> Vec<u8> {
         match self {
             Protocol::Channels => format!("insitu/{PROTOCOL_VERSION}").into_bytes(),
+            Protocol::Lane => format!("insitu-lane/{PROTOCOL_VERSION}").into_bytes(),
             Protocol::Inventory => b"insitu-inventory/2".to_vec(),
         }
     }
@@ -72,6 +78,8 @@ impl Session {
 pub(crate) struct Endpoint {
     pub get_credential: Box<dyn Fn() -> Arc<Credential> + Send + Sync>,
     pub counters: Arc<TrafficCounters>,
+    /// One for each outgoing connection that has further lanes.
+    pub lane_permits: Semaphore,
     configs: Mutex<Arc<Configs>>,
 }
 
@@ -135,6 +143,7 @@ impl Endpoint {
         Ok(Endpoint {
             get_credential: Box::new(get_credential),
             counters: Arc::default(),
+            lane_permits: Semaphore::new(MAX_CONNECTIONS_WITH_LANES),
             configs,
         })
     }

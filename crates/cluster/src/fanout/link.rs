@@ -10,8 +10,12 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use insitu_model::coverage::GapReason;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::sleep;
+
+/// From this distance to a gateway on, TCP's slow start costs a query more than further connections do.
+const MIN_LANE_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 /// It ends after an error, or once the updates have accounted for each target.
 pub(super) type Signals = BoxStream<'static, Signal<Result<Update, GapReason>>>;
@@ -129,7 +133,13 @@ impl Exchange {
             return Ok(link.get_wire().writer.send(&ToCallee::Call(call)).await?);
         }
         let host = self.tree.host.clone();
-        let wire = Some(host.open_link(self.route, call).await?);
+        let round_trip = host.get_peers().get_round_trip(self.route.get_first_hop());
+        let needs_lanes = call.is_regional && round_trip >= MIN_LANE_ROUND_TRIP;
+        let wire = host.open_link(self.route, call).await?;
+        if needs_lanes {
+            wire.writer.request_lanes();
+        }
+        let wire = Some(wire);
         self.link = Some(Link { host, wire });
         Ok(())
     }

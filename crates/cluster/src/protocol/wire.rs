@@ -110,6 +110,11 @@ impl WireWriter {
         self.sender.is_loopback()
     }
 
+    /// See [`Sender::request_lanes`].
+    pub fn request_lanes(&self) {
+        self.sender.request_lanes();
+    }
+
     pub async fn send(&mut self, message: &(impl Value + Sync)) -> Result<(), WireError> {
         let mut bytes = Vec::with_capacity(USUAL_MESSAGE_BYTES);
         append_value(message, &mut bytes);

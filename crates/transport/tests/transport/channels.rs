@@ -6,6 +6,7 @@ use futures::FutureExt;
 use insitu_transport::{Channel, MAX_MESSAGE_BYTES, TransportError};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 fn generate_messages(seed: u64) -> Vec<Bytes> {
@@ -68,6 +69,40 @@ async fn concurrent_channels_deliver_their_messages_in_order() {
         tasks.spawn(exchange_messages(far, seed + 100, seed));
     }
     tasks.join_all().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn messages_keep_their_order_while_lanes_are_added_and_all_lanes_close() {
+    let mut server = Server::start();
+    let peer = server.create_peer();
+    let counters = [peer.get_counters(), server.network.get_counters()];
+    let count_connections = || {
+        counters
+            .each_ref()
+            .map(|it| it.open_connections.load(Relaxed))
+    };
+    let mut rounds_with_all_lanes = 0;
+    for seed in 0.. {
+        rounds_with_all_lanes += u32::from(count_connections() == [48, 48]);
+        let (near, far) = server.open_pair(&peer).await;
+        near.sender.request_lanes();
+        tokio::join!(
+            exchange_messages(near, seed, seed + 100),
+            exchange_messages(far, seed + 100, seed)
+        );
+        if rounds_with_all_lanes == 3 {
+            break;
+        }
+        assert!(seed < 1_000, "{:?} lanes", count_connections());
+    }
+    drop(peer);
+    let wait_until_closed = async {
+        while count_connections() != [0, 0] {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(30), wait_until_closed).await;
+    assert!(result.is_ok(), "{:?} lanes stay open", count_connections());
 }
 
 #[tokio::test]
