@@ -9,3 +9,4 @@ mod lifecycle;
 mod local;
 mod manual;
 mod membership;
+mod package;
