@@ -279,21 +279,25 @@ fn agent_reports_health_and_metrics_and_indexes_at_low_priority() {
 
     let base_nice = rustix::process::getpriority_process(None).unwrap();
     let low_nice = (base_nice + 10).min(19);
-    let mut has_low_worker = false;
+    let indexer_nice = (base_nice + 5).min(19);
+    let mut has_indexer = false;
     for task in fs::read_dir(format!("/proc/{}/task", installation.get_agent_pid("a"))).unwrap() {
         let stat = fs::read_to_string(task.unwrap().path().join("stat")).unwrap();
         let (name, fields) = stat.rsplit_once(") ").unwrap();
         let nice: i32 = fields.split(' ').nth(16).unwrap().parse().unwrap();
         match name.split_once('(').unwrap().1 {
             "worker" => {
-                assert!([base_nice, low_nice].contains(&nice), "{stat}");
-                has_low_worker |= nice == low_nice;
+                assert!(
+                    [base_nice, indexer_nice, low_nice].contains(&nice),
+                    "{stat}"
+                );
+                has_indexer |= nice == indexer_nice;
             }
             "blocking" => assert_eq!(nice, low_nice, "{stat}"),
             _ => assert_eq!(nice, base_nice, "{stat}"),
         }
     }
-    assert!(has_low_worker);
+    assert!(has_indexer);
     for line in fs::read_to_string(installation.get_path("a/stderr"))
         .unwrap()
         .lines()
