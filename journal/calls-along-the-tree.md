@@ -23,6 +23,8 @@ The costs are estimates for 1,000 nodes, at 20 µs for a signature and 50 µs fo
 
 Tokens follow whatever path a call takes, so later rounds, owners and forwarders need no rule of their own. Only the first call depends on the topology.
 
+In the simulation's `print_traffic`, the flagship on 1,000 nodes went from 4.13 to 4.22 MB, and on 100 nodes from 1.30 to 1.31 MB. CPU time was not measured.
+
 ## Traps
 
 - A forwarder lends its TLS identity to whoever asks it, so it marks what it forwards.

@@ -22,3 +22,10 @@ alternating runs on a shared machine at a load average of 30, CPU time in ms:
 | With them | 3,150, 2,520, 2,450 | 34.6, 32.9, 38.9 | 22.5, 18.5, 19.7 |
 
 Names that only an NSS module knows, such as mDNS's `.local`, do not resolve. A binary from `cargo install` is linked dynamically, and uses the host's modules.
+
+**Against a dynamic release build of the same commit.** On 4 local nodes with 0.63 GB of logs, three alternating runs on a shared machine, the agents' CPU time in ms:
+
+| | Indexing | Per pattern query | Per raw regex |
+| --- | --- | --- | --- |
+| Dynamic | 2,440, 2,370, 2,300 | 24.3, 23.5, 23.9 | 205, 193, 205 |
+| Static | 2,330, 2,340, 2,420 | 22.2, 23.4, 24.0 | 208, 200, 188 |
