@@ -38,21 +38,51 @@ significance puts it first, with 0.52.
 Values keep their items and not counts, because a trace's events lie on several nodes and must count once. The same lists give
 ranges of numbers without a second round.
 
+## Templates from the index
+
+The first `patterns` parsed every match: 4 µs per event, of which masking by `char` and a lock per 256 KB of log were most.
+
+| Option | Result |
+| --- | --- |
+| The indexer stores each shape's template | Not built. It would cost every indexed byte for one command, and split shapes by rare words. |
+| A template is the index's masked text | Not built. That text differs between segments, so the rows would depend on the index. |
+| Mask the index's text where that provably gives each row's template (chosen) | Its placeholders must all stand for ASCII words with a digit, which the template's word summary shows. A random test checks the rule. |
+
+On the amplified logs that decides all wide JSON events, and the reads of the shop's logs fall to 8% of their bytes. Those of the access and Postgres logs fall
+to 59%, and of Train Ticket, OpenStack and Kafka to 77%, since a template with one rare word of letters is undecided for all its rows. In all, 2.6 of 6.9 GB are read.
+
+The merge of variants hashed every word again in each pass. It now keeps the contexts, and a table of counters keeps those that occur once out of the map.
+That took the templates of the flagship's first step from 60 to 14 ms, with equal rows. Past 100,000 templates, each eviction merged all variants again, which was most of the
+coordinator's 3.4 s for 100 nodes. Merging only the added ones leaves 2.4 s.
+
+## The size of a comparison
+
+Each row is what one change gained for the flagship's matches. The machine was loaded, so bytes are more reliable than times.
+
+| Change | Gain |
+| --- | --- |
+| Each thread collects its own features | 8 nodes: 1.4 to 0.8 s of CPU, most of it spent at one lock |
+| Values that one trace has are pooled where a quarter of the traces have one | 100 nodes: 15.4 to 8.1 MB into the coordinator |
+| The baseline pools every value that too few matches have | 8.1 to 7.1 MB |
+| Relays hold replies for 100 ms and not 10 | 7.1 to 4.9 MB. The wrong guess before was that relays merged: they had sent on most replies singly |
+| Item lists as varints in a `SmallVec` | 8.1 to 7.3 MB and no CPU time. Removed |
+| One read for both sides | Not built. The lookup in blocks that it would share is a tenth of the CPU time, and it needs a further round for the services |
+
 ## Cost
 
-Realistic logs of 10 minutes, all agents on one machine with 32 cores and a load average of about 300, the `quick` profile.
-Medians of 7 alternating runs in ms, with the range. `patterns` is on the events of the flagship's first step.
+The amplified logs (6.9 GB, 15.3 million events, 8 agents) on 8 cores that other processes also used, the `quick` profile. Each cell has the medians in ms of two alternating sets
+of 7 runs, or of 3 for `patterns '*'`.
 
-| | 8 nodes, 9,414 matches | 100 nodes, 658 matches |
+| | Before | After |
 | --- | --- | --- |
-| The flagship | 49 (35 to 56) | 87 (74 to 120) |
-| `compare`, sample of 1,000 | 335 (255 to 430) | 1,029 (875 to 1,347) |
-| `compare --sample 300` | 245 (195 to 299) | 425 (274 to 582) |
-| `patterns` | 471 (359 to 557) | 89 (66 to 129) |
+| The flagship, 583 matches | 30, 23 | 26, 31 |
+| `patterns` on its first step | 62, 56 | 27, 25 |
+| `patterns '*'` | 14,622, 9,454 | 3,821, 4,755 |
+| `compare` | 329, 299 | 235, 291 |
+| `{level:error} --by first_error.service`, 45,359 matches | 192, 199 | 327, 402 |
 
-The target of 5 times the flagship is missed in three of the four default cases. Both profiles are flat, with no function above 5%.
-`compare` reads up to 2,000 traces where the flagship reads 100. The default sample stays at 1,000, since 300 leaves shares
-uncertain by 6 points. `patterns` parses every match, while the flagship reads only the index. Taking messages from the index where it has them whole is the next step.
+`compare` misses the target of 5 times the flagship. It parses 49 MB of 1,583 traces where the flagship parses 1.9 MB of 100, and its profile is flat, with no function
+above 5%. `--sample 300` halves its CPU time. The default stays at 1,000, since 300 leaves shares uncertain by 6 points.
 
 ## Top groups
 
@@ -74,3 +104,5 @@ where nesting is inferred, and where a clock is shifted.
 
 Any line with a request ID and a duration used to count as a proxy's. Lengths cannot tell a proxy from a callee: a caller with one line has no length, and queued
 work is longer than its caller. So a proxy now needs evidence in its format, its fields or its name.
+
+Behind a proxy nearly every trace first needed its timeline: 1.8 s for 5,276 matches on 100 nodes. A proxy that took longer than another error cannot be its callee, and with that rule the errors decide: 44 ms.

@@ -30,6 +30,25 @@ impl EventText {
         }
     }
 
+    /// Moves the IDs at the start of the message to the header, with a logger's dotted name before them.
+    pub fn move_leading_ids(&mut self, line: &Line) {
+        let is_logger = |name: &str| name.contains('.') && !name.contains([':', '=', '[']);
+        let after_logger = (self.message.split_once(' '))
+            .filter(|(name, _)| is_logger(name))
+            .map_or(self.message.as_str(), |(_, rest)| rest);
+        let mut rest = EventText {
+            message: after_logger.to_owned(),
+            ..EventText::default()
+        };
+        rest.remove_ids(line);
+        if (1..after_logger.len()).contains(&rest.message.len())
+            && let Some(header) = self.message.strip_suffix(&rest.message)
+        {
+            self.header = format!("{} {header}", self.header).trim().to_owned();
+            self.message = rest.message;
+        }
+    }
+
     /// Removes the trace and span IDs from the message, since a timeline shows them once.
     pub fn remove_ids(&mut self, line: &Line) {
         for id in [

@@ -81,7 +81,8 @@ fn describe_services(row: &TemplateRow) -> String {
 }
 
 fn describe_example(parser: &mut EventParser, line: &Line) -> String {
-    let text = parser.parse_line(line);
+    let mut text = parser.parse_line(line);
+    text.move_leading_ids(line);
     let example = match split_exception(&text.message) {
         (first_line, Some(exception)) => format!("{first_line} | {exception}"),
         (first_line, None) => format!("{first_line} {}", text.fields),

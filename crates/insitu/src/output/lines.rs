@@ -177,7 +177,8 @@ impl LineWriter {
                 self.format_columns(|name| format_column(line, name))
             );
         }
-        let text = self.parser.parse_line(line);
+        let mut text = self.parser.parse_line(line);
+        text.move_leading_ids(line);
         let source = format_source(line);
         self.source_width = self.source_width.max(source.width()).min(MAX_SOURCE_WIDTH);
         // A format width counts characters, some of which take two columns.

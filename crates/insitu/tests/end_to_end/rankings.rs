@@ -217,3 +217,28 @@ fn equal_timestamps_group_a_trace_by_the_order_of_nodes_paths_and_lines() {
         assert_eq!(rows[0]["group"]["source"], expected);
     }
 }
+
+#[test]
+fn a_logger_and_ids_before_a_message_are_its_header() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let ids = format!("TraceID: {} SpanID: {}", "ab12".repeat(8), "cd34".repeat(4));
+    let messages = [
+        format!("c.s.Cart#68 {ids} cart is empty"),
+        "nova.api [req-11111111-2222-4333-8444-555555555555 ann - -] port is up".to_owned(),
+        format!("db.example.org is down {ids}"),
+    ];
+    let events = (0..)
+        .zip(&messages)
+        .map(|(second, message)| (second, json!({"msg": message})));
+    write_log(logs.path(), "a", "api", events);
+    let cluster = start_cluster(logs.path());
+    let text = read_text(&cluster.client, &["search", "*"]);
+    for expected in ["cart is empty", "port is up", "db.example.org is down"] {
+        assert!(text.contains(&format!("api@a {expected}")), "{text}");
+    }
+    assert!(
+        read_text(&cluster.client, &["search", "*", "--full"])
+            .contains(&format!("c.s.Cart#68 {ids}"))
+    );
+}
