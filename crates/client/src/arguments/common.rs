@@ -65,6 +65,10 @@ pub struct CommonArguments {
     pub plan_flat_fan_out: Option<bool>,
     #[arg(long, hide = true)]
     pub plan_direct_shuffle: Option<bool>,
+    #[arg(long, hide = true)]
+    pub plan_broad_tuple_count: Option<u64>,
+    #[arg(long, hide = true)]
+    pub plan_sample_bits: Option<u8>,
 }
 
 fn is_all(text: &str) -> bool {
@@ -178,7 +182,8 @@ impl CommonArguments {
                 semi_join: self.plan_semi_join,
                 flat_fan_out: self.plan_flat_fan_out,
                 direct_shuffle: self.plan_direct_shuffle,
-                ..PlanOverrides::default()
+                broad_tuple_count: self.plan_broad_tuple_count,
+                sample_bits: self.plan_sample_bits,
             },
         };
         Ok(Request {

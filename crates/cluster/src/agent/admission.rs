@@ -180,6 +180,11 @@ impl Budget {
             .await
     }
 
+    pub fn has_waiters(&self) -> bool {
+        let state = self.state.lock();
+        (state.waiting.values()).any(|(_, sender)| !sender.is_closed())
+    }
+
     /// A reservation of nothing, for [`Reservation::try_resize`].
     pub fn create_empty_reservation(self: &Arc<Self>) -> Reservation {
         Reservation {

@@ -32,7 +32,7 @@ pub const CONNECT_HEDGE_DELAY: Duration = from_millis(20);
 /// The silence after which another node gets the same role.
 pub const COORDINATOR_HEDGE_DELAY: Duration = from_millis(50);
 pub const RELAY_HEDGE_DELAY: Duration = from_millis(35);
-/// Longer, since each further owner of a partition makes every sender scan again.
+/// Longer, since each further owner of a partition makes every sender send it again.
 pub const OWNER_HEDGE_DELAY: Duration = from_millis(150);
 /// A hedge repeats work, so its delay grows with the time that was spent, up to this.
 pub const MAX_HEDGE_DELAY: Duration = from_millis(700);

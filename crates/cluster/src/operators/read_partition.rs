@@ -1,9 +1,10 @@
 //! Serves the owners' pulls of hash partitions. One scan feeds all owners of a pass, while it runs.
 
 use super::{Operator, Reply};
-use crate::agent::admission::Reservation;
+use crate::agent::admission::{Budget, Reservation};
 use crate::fanout::RelayKind;
 use crate::leaf::{ENCODED_TUPLE_BYTES, Leaf, NodeCall, SelectionKey};
+use crate::liveness::timeouts::{MAX_HEDGE_DELAY, MIN_POLL_PERIOD};
 use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use crate::runtime::run_until;
 use insitu_join::MAX_PARTITIONS;
@@ -14,12 +15,13 @@ use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::timeout;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 /// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
 const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,23 +63,34 @@ tag_struct!(SelectedTuples {
     2: tuple_count
 });
 
-/// The partitions of the latest pass that their owners have not pulled yet.
+/// The scan of the latest pass, while its partitions may still be pulled.
 #[derive(Default)]
 pub(crate) struct PendingPass {
     call_number: u32,
-    partitions: BTreeMap<u32, PartitionQueue>,
+    scan: Option<Arc<PartitionScan>>,
 }
 
-/// It is unbounded, so that a stalled owner delays no other. The reservation covers the whole pass.
-struct PartitionQueue {
-    receiver: UnboundedReceiver<ScanEvent>,
-    _reservation: Option<Arc<Reservation>>,
+/// The encoded partitions with `indexes`. It keeps them all, so a stalled owner delays no other, and a repeated pull
+/// costs no scan.
+struct PartitionScan {
+    indexes: Range<u32>,
+    state: Mutex<ScanState>,
+    /// It wakes the pulls in their order, which a `watch` channel does not, so that a simulation repeats.
+    has_changed: Notify,
+    /// Cancelled once a pull is abandoned, as when its hedge has lost.
+    abandoned: CancellationToken,
+    /// The indexes of the partitions that a pull has taken whole.
+    pulled_indexes: watch::Sender<BTreeSet<u32>>,
+    /// For all partitions. Without it there is one, which has a permit of `partition_scans` while it is encoded.
+    reservation: Option<Reservation>,
 }
 
-enum ScanEvent {
-    Batch(Frame),
-    /// The block has the scan's report.
-    End(Result<Block, GapReason>),
+#[derive(Default)]
+struct ScanState {
+    /// By partition.
+    batches: BTreeMap<u32, Vec<Frame>>,
+    /// Set at the end. The block has the scan's report.
+    result: Option<Result<Block, GapReason>>,
 }
 
 /// Batches with their partitions, which are sent together to wake the network threads less often.
@@ -110,12 +123,28 @@ impl Operator for ReadPartition {
     }
 
     async fn run(self, call: NodeCall, tuples: SelectedTuples) -> Result<Block, GapReason> {
-        let mut queue = self.open_queue(&call, tuples).await?;
+        let scan = self.join_scan(&call, tuples).await;
+        let _guard = scan.abandoned.clone().drop_guard();
+        let mut sent_count = 0;
         loop {
-            match queue.receiver.recv().await.ok_or(GapReason::Failed)? {
-                ScanEvent::Batch(batch) => call.add_early_frame(batch),
-                ScanEvent::End(result) => return result,
+            let change = scan.has_changed.notified();
+            let result = {
+                let state = scan.state.lock();
+                let batches = state
+                    .batches
+                    .get(&self.index)
+                    .map_or(&[][..], Vec::as_slice);
+                (batches[sent_count..].iter())
+                    .for_each(|batch| call.add_early_frame(batch.clone()));
+                sent_count = batches.len();
+                state.result.clone()
+            };
+            if let Some(result) = result {
+                scan.pulled_indexes
+                    .send_modify(|indexes| _ = indexes.insert(self.index));
+                return result;
             }
+            change.await;
         }
     }
 
@@ -143,115 +172,131 @@ pub(super) fn is_presence_set(frame: &Frame) -> bool {
 }
 
 impl ReadPartition {
-    /// The first owner's pull scans for all partitions of the pass. A repeated pull scans for its partition again.
-    async fn open_queue(
-        self,
-        call: &NodeCall,
-        tuples: SelectedTuples,
-    ) -> Result<PartitionQueue, GapReason> {
+    /// The first owner's pull starts a scan for all partitions of the pass. Without memory for those, or once they are
+    /// released, a pull scans for its own.
+    async fn join_scan(self, call: &NodeCall, tuples: SelectedTuples) -> Arc<PartitionScan> {
         let session = &call.session;
         let mut pass = session.leaf.partitions.lock().await;
         if pass.call_number < call.number {
-            *pass = PendingPass {
-                call_number: call.number,
-                ..PendingPass::default()
-            };
+            pass.scan = None;
             let pass_count = u64::from(self.count / self.count_per_pass);
             let byte_count = tuples.tuple_count.saturating_mul(ENCODED_TUPLE_BYTES) / pass_count;
-            let reserve = session
-                .agent
-                .budgets
-                .reply_memory
-                .reserve(session.get_rank(), byte_count);
+            let budget = &session.agent.budgets.reply_memory;
+            let reserve = budget.reserve(session.get_rank(), byte_count);
             if let Ok(Ok(reservation)) = timeout(PASS_MEMORY_TIMEOUT, reserve).await {
                 let first_index = self.index - self.index % self.count_per_pass;
                 let indexes = first_index..first_index + self.count_per_pass;
-                pass.partitions = self.start_scan(call, tuples.key, indexes, Some(reservation));
+                pass.scan = Some(self.start_scan(call, tuples.key, indexes, Some(reservation)));
             }
+            // Only now, so that the next pull reserves again if this one is abandoned while it waits.
+            pass.call_number = call.number;
         }
-        if pass.call_number == call.number
-            && let Some(queue) = pass.partitions.remove(&self.index)
-        {
-            return Ok(queue);
+        match &pass.scan {
+            Some(scan) if pass.call_number == call.number && scan.indexes.contains(&self.index) => {
+                scan.clone()
+            }
+            _ => self.start_scan(call, tuples.key, self.index..self.index + 1, None),
         }
-        let mut queues = self.start_scan(call, tuples.key, self.index..self.index + 1, None);
-        queues.remove(&self.index).ok_or(GapReason::Failed)
     }
 
-    /// Starts to encode the partitions with `indexes`, which include this one, and returns their queues.
+    /// Starts to encode the partitions with `indexes`, which include this one.
     fn start_scan(
         self,
         call: &NodeCall,
         key: SelectionKey,
         indexes: Range<u32>,
         reservation: Option<Reservation>,
-    ) -> BTreeMap<u32, PartitionQueue> {
-        let is_whole_pass = reservation.is_some();
-        let reservation = reservation.map(Arc::new);
-        let mut senders = BTreeMap::new();
-        let mut queues = BTreeMap::new();
-        for index in indexes.clone() {
-            let (sender, receiver) = unbounded_channel();
-            senders.insert(index, sender);
-            let queue = PartitionQueue {
-                receiver,
-                _reservation: reservation.clone(),
-            };
-            queues.insert(index, queue);
-        }
-        let batch_senders = senders.clone();
+    ) -> Arc<PartitionScan> {
+        let scan = Arc::new(PartitionScan {
+            indexes,
+            state: Mutex::default(),
+            has_changed: Notify::new(),
+            abandoned: CancellationToken::new(),
+            pulled_indexes: watch::Sender::default(),
+            reservation,
+        });
+        let task = self.run_scan(call.clone(), key, scan.clone());
+        call.session.agent.spawn(task);
+        scan
+    }
+
+    async fn run_scan(self, call: NodeCall, key: SelectionKey, scan: Arc<PartitionScan>) {
+        let encoded_scan = scan.clone();
         let encode = move |_: &Self, leaf: &Leaf, range| {
-            let send = |burst: Burst| {
-                for (index, batch) in burst.batches {
-                    batch_senders[&index].send(ScanEvent::Batch(batch)).ok();
-                }
-            };
             let burst = Mutex::new(Burst::default());
             let selection = leaf.get_selection(key, range)?;
+            let partitions = (self.count, encoded_scan.indexes.clone());
             leaf.encode_tuples(
                 &selection,
-                (self.count, indexes),
+                partitions,
                 StepMask::MAX,
                 self.presence,
                 |index, batch| {
                     let full_burst = burst.lock().add_batch(index, batch);
-                    full_burst.into_iter().for_each(send);
+                    (full_burst.into_iter()).for_each(|burst| encoded_scan.add_burst(burst));
                 },
             );
-            send(burst.into_inner());
+            encoded_scan.add_burst(burst.into_inner());
             Ok(Reply::default())
         };
-        let scan_call = call.clone();
-        call.session.agent.spawn(async move {
-            let scan = async {
-                let _permit = match is_whole_pass {
-                    true => None,
-                    false => Some(reserve_partition_scan(&scan_call, &senders[&self.index]).await?),
-                };
-                scan_call.read_store(self, encode).await
+        let read = async {
+            let _permit = match scan.reservation {
+                Some(_) => None,
+                None => Some(scan.reserve_permit(&call).await?),
             };
-            let result = run_until(scan, scan_call.session.ended.cancelled()).await;
-            let result = result.unwrap_or(Err(GapReason::Deadline));
-            for sender in senders.into_values() {
-                sender.send(ScanEvent::End(result.clone())).ok();
+            call.read_store(self, encode).await
+        };
+        let result = run_until(read, call.session.ended.cancelled()).await;
+        let result = result.unwrap_or(Err(GapReason::Deadline));
+        scan.state.lock().result = Some(result);
+        scan.has_changed.notify_waiters();
+        if scan.reservation.is_some() {
+            let pulled_indexes = scan.pulled_indexes.subscribe();
+            let leaf = Arc::downgrade(&call.session.leaf);
+            let budget = call.session.agent.budgets.reply_memory.clone();
+            let call_number = call.number;
+            // The next pass, and the end of the session, must be able to free the partitions earlier.
+            drop((scan, call));
+            wait_for_last_pull(pulled_indexes, self.count_per_pass, &budget).await;
+            if let Some(leaf) = leaf.upgrade() {
+                let mut pass = leaf.partitions.lock().await;
+                let is_latest = pass.call_number == call_number;
+                pass.scan.take_if(|_| is_latest);
             }
-        });
-        queues
+        }
     }
 }
 
-/// Fails once the pull that `sender` feeds has been abandoned, as when its hedge has lost.
-async fn reserve_partition_scan(
-    call: &NodeCall,
-    sender: &UnboundedSender<ScanEvent>,
-) -> Result<Reservation, GapReason> {
-    let session = &call.session;
-    let reserve = session
-        .agent
-        .budgets
-        .partition_scans
-        .reserve(session.get_rank(), 1);
-    run_until(reserve, sender.closed())
-        .await
-        .unwrap_or(Err(GapReason::Deadline))
+impl PartitionScan {
+    fn add_burst(&self, burst: Burst) {
+        let mut state = self.state.lock();
+        for (index, batch) in burst.batches {
+            state.batches.entry(index).or_default().push(batch);
+        }
+        self.has_changed.notify_waiters();
+    }
+
+    /// Fails once the scan's only pull has been abandoned.
+    async fn reserve_permit(&self, call: &NodeCall) -> Result<Reservation, GapReason> {
+        let budget = &call.session.agent.budgets.partition_scans;
+        let reserve = budget.reserve(call.session.get_rank(), 1);
+        (run_until(reserve, self.abandoned.cancelled()).await).unwrap_or(Err(GapReason::Deadline))
+    }
+}
+
+/// Returns once `partition_count` partitions are pulled, and no hedge is likely to repeat a pull or another query needs
+/// memory of `budget`.
+async fn wait_for_last_pull(
+    mut pulled_indexes: watch::Receiver<BTreeSet<u32>>,
+    partition_count: u32,
+    budget: &Budget,
+) {
+    let has_all = |indexes: &BTreeSet<u32>| indexes.len() >= partition_count as usize;
+    if pulled_indexes.wait_for(has_all).await.is_err() {
+        return;
+    }
+    let end = Instant::now() + MAX_HEDGE_DELAY;
+    while Instant::now() < end && !budget.has_waiters() {
+        sleep(MIN_POLL_PERIOD).await;
+    }
 }

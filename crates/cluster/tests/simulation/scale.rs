@@ -4,7 +4,7 @@
 use crate::fleet::*;
 use crate::store::Event;
 use insitu_cluster::Limits;
-use insitu_model::record::{Stats, Status};
+use insitu_model::record::{Record, Stats, Status};
 use insitu_model::request::{PlanOverrides, SemiJoin};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -193,4 +193,46 @@ fn print_traffic() {
             print_plans(&fleet, "{a} then {b}", &[0, 2]).await;
         });
     }
+}
+
+/// 5 million traces with 18 or 19 spans each, on any nodes. Each span has one event of the step.
+#[test]
+#[ignore = "takes minutes and 10 GB"]
+fn print_broad_traffic() {
+    const NODE_COUNT: usize = 1_000;
+    simulate(async {
+        let mut rng = StdRng::seed_from_u64(0);
+        let mut events = vec![Vec::new(); NODE_COUNT];
+        for trace in 0..5_000_000 {
+            let start = WINDOW.since + i64::from(trace) * 700;
+            for span in 0..if trace % 5 < 3 { 19 } else { 18 } {
+                let time = start + span * 5_001;
+                events[rng.random_range(0..NODE_COUNT)].push(Event {
+                    time,
+                    trace,
+                    word: "a",
+                });
+            }
+        }
+        let fleet = Fleet::new(0, events, Limits::default())
+            .start_agents_without_pings()
+            .await;
+        for pattern in ["{a}", "{a} then {a}"] {
+            let mut request = build_traces_request(pattern);
+            request.options.limit = Some(100);
+            request.options.revisions = true;
+            let mut response = fleet.create_client("alice", [NODE_COUNT / 2]).run(request);
+            while let Some(record) = response.next_record().await.unwrap() {
+                let Record::Summary(summary) = record else {
+                    continue;
+                };
+                let total = summary.stats.network_bytes as f64 / 1e6;
+                let max = summary.stats.max_node_bytes as f64 / 1e6;
+                println!(
+                    "| `{pattern}` | {} | {total:.1} | {max:.2} | {:?} |",
+                    summary.revision, summary.count
+                );
+            }
+        }
+    });
 }
