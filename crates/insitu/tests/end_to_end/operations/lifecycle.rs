@@ -282,7 +282,10 @@ fn agent_reports_health_and_metrics_and_indexes_at_low_priority() {
     let indexer_nice = (base_nice + 5).min(19);
     let mut has_indexer = false;
     for task in fs::read_dir(format!("/proc/{}/task", installation.get_agent_pid("a"))).unwrap() {
-        let stat = fs::read_to_string(task.unwrap().path().join("stat")).unwrap();
+        // The thread may have ended since the directory was read.
+        let Ok(stat) = fs::read_to_string(task.unwrap().path().join("stat")) else {
+            continue;
+        };
         let (name, fields) = stat.rsplit_once(") ").unwrap();
         let nice: i32 = fields.split(' ').nth(16).unwrap().parse().unwrap();
         match name.split_once('(').unwrap().1 {
@@ -293,6 +296,11 @@ fn agent_reports_health_and_metrics_and_indexes_at_low_priority() {
                 );
                 has_indexer |= nice == indexer_nice;
             }
+            // These threads have the priority of the worker or blocking thread that starts them.
+            "listing" | "mount-probe" => assert!(
+                [base_nice, indexer_nice, low_nice].contains(&nice),
+                "{stat}"
+            ),
             "blocking" => assert_eq!(nice, low_nice, "{stat}"),
             _ => assert_eq!(nice, base_nice, "{stat}"),
         }
