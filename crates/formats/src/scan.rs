@@ -26,11 +26,32 @@ fn find_match(bytes: &[u8], start: usize, match_block: impl Fn(u8x16) -> u32) ->
     index + mask.trailing_zeros() as usize
 }
 
-#[inline(never)]
+/// `bytes`, which has fewer than 16, after zeros.
+#[inline]
 fn pad_front(bytes: &[u8]) -> [u8; 16] {
-    let mut block = [0; 16];
-    block[16 - bytes.len()..].copy_from_slice(bytes);
-    block
+    (load_short_word(bytes).unbounded_shl(8 * (16 - bytes.len() as u32))).to_le_bytes()
+}
+
+/// The first 16 bytes of `text` in little-endian order, with zeros for those that are missing. A copy to a buffer would
+/// take a call, and stall the load that follows.
+#[inline(always)]
+pub fn load_short_word(text: &[u8]) -> u128 {
+    let length = text.len();
+    if let Some(bytes) = text.first_chunk() {
+        u128::from_le_bytes(*bytes)
+    } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
+        u128::from(u64::from_le_bytes(*first))
+            | u128::from(u64::from_le_bytes(*last)) << (8 * (length - 8))
+    } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
+        (u64::from(u32::from_le_bytes(*first))
+            | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4)))
+            .into()
+    } else {
+        text.iter()
+            .rev()
+            .fold(0, |word, &byte| word << 8 | u32::from(byte))
+            .into()
+    }
 }
 
 #[inline(always)]

@@ -11,7 +11,7 @@ pub mod paths;
 pub mod records;
 pub mod times;
 
-use crate::scan::match_range;
+use crate::scan::{load_short_word, match_range};
 use foldhash::HashMap;
 use std::sync::OnceLock;
 use wide::u8x16;
@@ -61,10 +61,8 @@ impl<T: Copy> WordTable<T> {
 /// `word` in lower case, padded with zeros. Returns `None` if it has more than 16 bytes or ends in a zero.
 #[inline]
 fn fold_word(word: &[u8]) -> Option<u128> {
-    word.last().filter(|&&byte| byte != 0)?;
-    let mut bytes = [0; 16];
-    bytes.get_mut(..word.len())?.copy_from_slice(word);
-    let block = u8x16::from_array(bytes);
+    word.last().filter(|&&byte| byte != 0 && word.len() <= 16)?;
+    let block = u8x16::from_array(load_short_word(word).to_le_bytes());
     Some(u128::from_le_bytes(
         (block | match_range(block, b'A', b'Z') & u8x16::splat(0x20)).to_array(),
     ))

@@ -22,7 +22,7 @@ use control::Demand;
 use disk::{Disk, WriteError};
 use foldhash::{HashMap, HashSet};
 use insitu_model::store::StoreStatus;
-use jobs::Jobs;
+use jobs::{Jobs, MIN_TAIL_BYTES};
 use parking_lot::Mutex;
 use recheck::Rechecker;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -69,6 +69,7 @@ impl IndexerHandle {
             unused_since: HashMap::default(),
             write_error: None,
             is_backfilling: true,
+            has_compacted: false,
         };
         let (sender, end) = channel();
         let run_indexer = move || {
@@ -126,6 +127,8 @@ struct Indexer {
     write_error: Option<(Instant, String)>,
     /// Old content has been indexed since the segments were last merged as far as possible.
     is_backfilling: bool,
+    /// The last pass was a compaction, so the tails of live files come before another.
+    has_compacted: bool,
 }
 
 impl Indexer {
@@ -236,14 +239,18 @@ impl Indexer {
             .map(compaction::get_log_bytes)
             .sum();
         self.control.report.lock().pending_bytes = u64::from(self.is_backfilling) + outline_bytes;
+        let is_tail_due =
+            std::mem::take(&mut self.has_compacted) && self.jobs.get_live_bytes() >= MIN_TAIL_BYTES;
         if !self.jobs.has_demand()
+            && !is_tail_due
             && let Some(compaction) =
                 compaction::choose_compaction(&uses, phase, self.disk.get_merge_quota())
         {
+            self.has_compacted = true;
             self.compact(layout, compaction)?;
             return Ok(Duration::ZERO);
         }
-        if !has_backlog {
+        if !has_backlog && !is_tail_due && !self.jobs.has_demand() {
             self.is_backfilling = false;
             self.control.report.lock().pending_bytes = 0;
         }
@@ -257,12 +264,11 @@ impl Indexer {
         )?;
         if !outlines.is_empty() {
             if takes_backlog && !self.jobs.has_burst() {
-                let profiles = &self.jobs.profiles;
                 let log_bytes = (self.upgrader).run_step(
                     &self.shared,
                     layout,
                     &outlines,
-                    profiles,
+                    &self.jobs,
                     work,
                     &mut self.disk,
                 )?;
@@ -270,7 +276,9 @@ impl Indexer {
             }
             delay = delay.min(self.jobs.get_backlog_delay());
         }
-        Ok(if has_backlog {
+        Ok(if is_tail_due {
+            Duration::ZERO
+        } else if has_backlog {
             delay.min(INTERVAL)
         } else if self.jobs.has_burst() {
             delay.min(interval)
@@ -299,13 +307,9 @@ impl Indexer {
 
     fn merge(&mut self, layout: &Layout, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
         let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
-        if let Some(bytes) = compaction::rebuild(
-            &self.shared,
-            layout,
-            inputs,
-            &self.jobs.profiles,
-            &self.control.work,
-        ) && bytes.len() as u64 <= self.disk.get_merge_quota()
+        if let Some(bytes) =
+            compaction::rebuild(&self.shared, layout, inputs, &self.jobs, &self.control.work)
+            && bytes.len() as u64 <= self.disk.get_merge_quota()
         {
             return self.disk.add_segment(&bytes, &replaced_ids);
         }

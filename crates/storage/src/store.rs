@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A query that finds more unindexed bytes wakes the indexer early.
-const WAKEUP_LAG_BYTES: u64 = 1 << 20;
+const WAKEUP_LAG_BYTES: u64 = 4 << 20;
 
 /// How much of an unindexed file's end the status reads for its newest time.
 const TAIL_BYTES: u64 = 16 << 10;

@@ -151,9 +151,10 @@ impl<'a> Header<'a> {
     /// Searches the first columns for one that starts with the event's timestamp. Returns whether it has a date.
     #[inline]
     fn find_time_column(&mut self, line: &'a [u8]) -> bool {
-        let mut index = self.message_start;
+        let (mut index, first_column) =
+            skip_client_columns(line).map_or((self.message_start, 0), |index| (index, 3));
         let (mut word_count, mut level, mut ids) = (0, None, None);
-        for column_index in 0..MAX_COLUMN_COUNT {
+        for column_index in first_column..MAX_COLUMN_COUNT {
             index = skip_separators(line, index);
             let Some(&first_byte) = line.get(index).filter(|_| word_count <= 3) else {
                 break;
@@ -468,6 +469,16 @@ fn find_csv_level(row: &[u8]) -> Option<(Level, &[u8])> {
         .zip(cells.skip(1))
         .filter(|(_, next)| is_code(next));
     candidates.find_map(|(name, _)| Some((Level::parse(name)?, name)))
+}
+
+/// The end of `192.0.2.1 - - `, with which most access logs start. These three columns are no timestamp, level or word.
+#[inline]
+fn skip_client_columns(line: &[u8]) -> Option<usize> {
+    const MAX_ADDRESS_BYTES: usize = 15;
+    line.get(1..4)?.contains(&b'.').then_some(())?;
+    let end = skip_while(line, 0, |byte| byte.is_ascii_digit() || byte == b'.');
+    (end <= MAX_ADDRESS_BYTES && line[0].is_ascii_digit() && line[end..].starts_with(b" - - ["))
+        .then_some(end + b" - - ".len())
 }
 
 /// A time of day counts only in the first columns, and a number since the epoch only in the first.

@@ -2,6 +2,7 @@
 
 use crate::tables::times::MONTHS;
 use crate::time::forms::make_yearless_date;
+use crate::time::suffix::parse_offset;
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
 use crate::{Micros, Resolution};
 
@@ -83,6 +84,24 @@ pub fn parse_iso_seconds(text: &[u8]) -> Option<(i32, u32)> {
         days,
         count_seconds(get_pair(time, 0), get_pair(time, 3), get_pair(time, 6))?,
     ))
+}
+
+/// Parses `05/Mar/2024:10:00:00 +0100` before a `]`, and returns its length too.
+#[inline(always)]
+pub fn parse_common_log_time(text: &[u8]) -> Option<(Timestamp, usize)> {
+    const LENGTH: usize = 26;
+    let [_, _, b'/', .., b' ', _, _, _, _, _, b']'] = text.first_chunk::<{ LENGTH + 1 }>()? else {
+        return None;
+    };
+    let (date, seconds, length) = parse_named_month_seconds(text)?;
+    let (offset, _) = parse_offset(text, length + 1, 2).filter(|&(_, end)| end == LENGTH)?;
+    let timestamp = Timestamp {
+        date,
+        time_of_day: Micros::from(seconds) * MICROS_PER_SECOND,
+        resolution: Resolution::Second,
+        zone: Zone::Offset(offset),
+    };
+    Some((timestamp, LENGTH))
 }
 
 #[inline(always)]

@@ -1,7 +1,7 @@
 //! Recognises timestamps by their form. [`crate::time::clock`] supplies what they leave out.
 
 use crate::scan::{is_word_byte, parse_decimal, skip_while};
-use crate::time::fast::{parse_iso_seconds, parse_utc};
+use crate::time::fast::{parse_common_log_time, parse_iso_seconds, parse_utc};
 use crate::time::forms::Cursor;
 use crate::time::suffix::SuffixRules;
 use crate::{Micros, Resolution};
@@ -68,8 +68,10 @@ impl Timestamp {
 
     #[inline(never)]
     fn parse_other_prefix(text: &[u8], rules: SuffixRules) -> Option<(Timestamp, usize)> {
-        Timestamp::parse_with_cursor(text, rules)
-            .map(|(timestamp, cursor)| (timestamp, cursor.index))
+        parse_common_log_time(text).or_else(|| {
+            Timestamp::parse_with_cursor(text, rules)
+                .map(|(timestamp, cursor)| (timestamp, cursor.index))
+        })
     }
 
     /// Like [`Timestamp::parse_prefix`]. The cursor has the positions of the timestamp's parts.

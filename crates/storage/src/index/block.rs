@@ -160,27 +160,13 @@ impl Rows {
         }
     }
 
-    /// The template of each number of a whole block's rows, which have their `first_numbers`.
+    /// The template of each number of a whole block's rows.
     pub fn list_number_templates(&self, shapes: &[Shape]) -> Vec<u32> {
-        let get_templates = |row: usize| &shapes[self.shapes[row] as usize].number_templates;
-        let Some(last_row) = self.shapes.len().checked_sub(1) else {
-            return Vec::new();
-        };
-        let count = self.first_numbers[last_row] as usize + get_templates(last_row).len();
-        // A loop over each row's templates would mispredict its end. So each row marks its first number, and a
-        // row without numbers loses its mark to the next.
-        let mut entries = vec![0; count + 1];
-        self.first_numbers
-            .iter()
-            .zip(0..)
-            .for_each(|(&first, row)| entries[first as usize] = row);
-        entries.pop();
-        let mut row = 0;
-        for (index, entry) in entries.iter_mut().enumerate() {
-            row = row.max(*entry as usize);
-            *entry = get_templates(row)[index - self.first_numbers[row] as usize];
+        let mut templates = Vec::with_capacity(self.numbers.len());
+        for &shape in &self.shapes {
+            templates.extend_from_slice(&shapes[shape as usize].number_templates);
         }
-        entries
+        templates
     }
 
     /// Gives the rows that lack one their entry of `first_numbers`, after the numbers so far, and returns the

@@ -35,8 +35,6 @@ use std::sync::Arc;
 const BLOCK_BYTES: u64 = 900 << 10;
 /// The blocks of a backfill's segment, with a margin.
 const USUAL_BLOCK_COUNT: usize = 36;
-/// A build ends early when it has collected this much.
-const MAX_MEMORY_BYTES: usize = 14 << 20;
 
 type ReadResult<T> = std::result::Result<T, ReadError>;
 
@@ -49,6 +47,14 @@ pub enum Stop {
     BeforeLastFrame,
     /// At the end of the content, with the last frame in an extent of its own.
     AfterLastFrame,
+}
+
+/// A build ends after the block that reaches one of these.
+#[derive(Clone, Copy)]
+pub struct BuildLimits {
+    pub max_log_bytes: u64,
+    /// Of what is collected. Finishing takes about as much again.
+    pub max_memory_bytes: usize,
 }
 
 /// The dictionary's ID for each collected value that has rows, and for each shape of [`Shapes`].
@@ -65,14 +71,14 @@ pub struct SegmentBuilder<'a> {
     context: StreamContext,
     blocks: Vec<Block>,
     extents: Vec<Extent>,
-    max_log_bytes: u64,
+    limits: BuildLimits,
 }
 
 impl SegmentBuilder<'_> {
     /// The builder uses and updates the profile of `stream_id`, which should be the stream with most of its content.
     pub fn new(
         fingerprint_seed: u64,
-        max_log_bytes: u64,
+        limits: BuildLimits,
         profiles: &Profiles,
         stream_id: u64,
     ) -> SegmentBuilder<'_> {
@@ -85,7 +91,7 @@ impl SegmentBuilder<'_> {
             context: StreamContext::default(),
             blocks: Vec::new(),
             extents: Vec::new(),
-            max_log_bytes,
+            limits,
         }
     }
 
@@ -106,8 +112,8 @@ impl SegmentBuilder<'_> {
     }
 
     fn is_full(&self, log_bytes: u64) -> bool {
-        log_bytes >= self.max_log_bytes
-            || self.collector.get_memory_size() >= MAX_MEMORY_BYTES
+        log_bytes >= self.limits.max_log_bytes
+            || self.collector.get_memory_size() >= self.limits.max_memory_bytes
             || self.blocks.len() + 2 >= tokens::MAX_BLOCK_COUNT
     }
 
@@ -216,7 +222,7 @@ impl SegmentBuilder<'_> {
         self.blocks
             .extend(Some(block).filter(|block| block.row_count > 0));
         if self.blocks.len() == 1 && stream.get_stage() == Stage::Reading {
-            let max_block_count = MAX_MEMORY_BYTES / self.collector.get_memory_size();
+            let max_block_count = self.limits.max_memory_bytes / self.collector.get_memory_size();
             self.collector
                 .reserve(max_block_count.min(USUAL_BLOCK_COUNT));
         }
@@ -244,7 +250,7 @@ impl SegmentBuilder<'_> {
         );
         self.collector.count_values();
         let shapes = Shapes::assign(&self.collector, &budget);
-        let is_full = self.collector.get_memory_size() >= MAX_MEMORY_BYTES;
+        let is_full = self.collector.get_memory_size() >= self.limits.max_memory_bytes;
         let profile = &self.collector.profile;
         if self.collector.outline.is_none()
             && let Some(next) = profile.learn(&self.collector, &shapes.plans, log_bytes, is_full)

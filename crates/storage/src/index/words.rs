@@ -1,6 +1,7 @@
 //! Summaries and hashes of the words that vary between the values of a template.
 
 use super::directory::get_key;
+use insitu_formats::scan::load_short_word;
 use insitu_query::filter::{RequiredWord, WordKind};
 use insitu_query::words::{find_words, has_non_ascii_i, with_folded_case};
 use serde::{Deserialize, Serialize};
@@ -98,27 +99,6 @@ pub fn get_word_key(word: &[u8], alphabet: Alphabet) -> u32 {
 pub fn fold_short_word(word: u128) -> u128 {
     // Only letters have bit 6, and bit 5 is their case.
     word | word >> 1 & u128::from_le_bytes([0x20; SHORT_WORD_BYTES])
-}
-
-/// The first [`SHORT_WORD_BYTES`] of `text` in little-endian order, with zeros for those that are missing.
-#[inline(always)]
-fn load_short_word(text: &[u8]) -> u128 {
-    let length = text.len();
-    if let Some(bytes) = text.first_chunk() {
-        u128::from_le_bytes(*bytes)
-    } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
-        u128::from(u64::from_le_bytes(*first))
-            | u128::from(u64::from_le_bytes(*last)) << (8 * (length - 8))
-    } else if let (Some(first), Some(last)) = (text.first_chunk(), text.last_chunk()) {
-        (u64::from(u32::from_le_bytes(*first))
-            | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4)))
-            .into()
-    } else {
-        text.iter()
-            .rev()
-            .fold(0, |word, &byte| word << 8 | u32::from(byte))
-            .into()
-    }
 }
 
 /// The directory key of a folded word below [`SHORT_WORD_BYTES`], in little-endian order and padded with zeros.

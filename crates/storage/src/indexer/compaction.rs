@@ -2,8 +2,9 @@
 //! rewritten few times.
 
 use super::job::get_stream_id;
+use super::jobs::Jobs;
 use crate::content::EventStream;
-use crate::index::build::{Profiles, SegmentBuilder, Stop};
+use crate::index::build::Stop;
 use crate::index::trace_directory::group_by_directory;
 use crate::layout::{Layout, SegmentUse};
 use crate::store::Shared;
@@ -217,7 +218,7 @@ pub fn rebuild(
     shared: &Shared,
     layout: &Layout,
     inputs: &[&SegmentUse],
-    profiles: &Profiles,
+    jobs: &Jobs,
     work: &Arc<Work>,
 ) -> Option<Vec<u8>> {
     let mut extents: Vec<_> = inputs.iter().flat_map(|used| &used.extents).collect();
@@ -233,7 +234,7 @@ pub fn rebuild(
         .iter()
         .max_by_key(|(_, extent)| extent.chunk.get_length())?;
     let stream_id = get_stream_id(&layout.files[*largest_index]);
-    let mut builder = SegmentBuilder::new(shared.fingerprint_seed, u64::MAX, profiles, stream_id);
+    let mut builder = jobs.create_builder(shared, stream_id, u64::MAX);
     for run in extents.chunk_by(|left, right| {
         left.0 == right.0 && left.1.chunk.end.offset == right.1.chunk.start.offset
     }) {

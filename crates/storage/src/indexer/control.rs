@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(15);
+/// How often the other waiting queries look whether they are cancelled.
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(250);
 /// If the indexer is blocked for this long, as by a hung index disk, a query reads the logs itself.
 /// An `fsync` on a busy disk takes seconds, and must not make all waiting queries scan.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,6 +36,7 @@ pub struct Demand {
     pub values_since: Micros,
     /// The indexer has done what it can.
     pub is_closed: AtomicBool,
+    work: Arc<Work>,
 }
 
 #[derive(Default)]
@@ -42,6 +45,8 @@ struct State {
     demands: Vec<Arc<Demand>>,
     /// The number of passes that have ended.
     pass_count: u64,
+    /// One of the waiting queries reports progress for all, which saves each a wakeup per `PROGRESS_INTERVAL`.
+    has_reporter: bool,
 }
 
 pub struct Control {
@@ -69,6 +74,11 @@ impl Control {
     pub fn wake_indexer(&self) {
         self.state.lock().is_woken = true;
         self.woken.notify_one();
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        let state = self.state.lock();
+        (state.demands.iter()).any(|demand| !demand.is_closed.load(Relaxed))
     }
 
     /// The demands that are open, and that a query still waits for.
@@ -106,13 +116,14 @@ impl Control {
         &self,
         lengths: HashMap<u64, u64>,
         values_since: Micros,
-        work: &Work,
+        work: &Arc<Work>,
         mut is_satisfied: impl FnMut() -> bool,
     ) {
         let demand = Arc::new(Demand {
             lengths,
             values_since,
             is_closed: AtomicBool::new(false),
+            work: work.clone(),
         });
         let mut pass_count = {
             let mut state = self.state.lock();
@@ -137,17 +148,27 @@ impl Control {
         let mut progress = self.work.progress.load(Relaxed);
         let mut progress_time = Instant::now();
         let mut state = self.state.lock();
-        while state.pass_count == pass_count {
-            self.pass_ended.wait_for(&mut state, PROGRESS_INTERVAL);
-            work.report_progress();
+        let mut is_reporter = false;
+        let mut is_abandoned = false;
+        while state.pass_count == pass_count && !is_abandoned {
+            is_reporter |= !std::mem::replace(&mut state.has_reporter, true);
+            if is_reporter {
+                self.pass_ended.wait_for(&mut state, PROGRESS_INTERVAL);
+                (state.demands.iter()).for_each(|demand| demand.work.report_progress());
+            } else {
+                self.pass_ended.wait_for(&mut state, CANCELLATION_INTERVAL);
+            }
             let new_progress = self.work.progress.load(Relaxed);
             if std::mem::replace(&mut progress, new_progress) != new_progress {
                 progress_time = Instant::now();
             }
-            if work.is_cancelled.load(Relaxed) || progress_time.elapsed() > BLOCKED_TIMEOUT {
-                return None;
-            }
+            is_abandoned =
+                work.is_cancelled.load(Relaxed) || progress_time.elapsed() > BLOCKED_TIMEOUT;
         }
-        Some(state.pass_count)
+        if is_reporter {
+            state.has_reporter = false;
+            self.pass_ended.notify_all();
+        }
+        (!is_abandoned).then_some(state.pass_count)
     }
 }

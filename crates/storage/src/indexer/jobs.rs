@@ -7,7 +7,7 @@ use super::job::{Job, MAX_LIVE_BYTES, list_jobs};
 use crate::boundary::{find_cursor, guess_cursor};
 use crate::config::IndexConfig;
 use crate::content::{Cursor, EventStream};
-use crate::index::build::{Profiles, SegmentBuilder, Stop};
+use crate::index::build::{BuildLimits, Profiles, SegmentBuilder, Stop};
 use crate::layout::{Layout, Part};
 use crate::pool::Cost;
 use crate::store::Shared;
@@ -28,6 +28,12 @@ const MIN_SLICE_BYTES: u64 = 1 << 20;
 /// A long plain range is indexed from its end, in steps of this many slices, which 1, 2, 3 or 6 threads
 /// finish together.
 const STEP_SLICE_COUNT: u64 = 6;
+/// The tails of files that are being written wait for this size or this time. Queries keep them indexed in memory.
+pub const MIN_TAIL_BYTES: u64 = 2 << 20;
+const MAX_TAIL_DELAY: Duration = Duration::from_secs(5);
+/// What the builds of all threads collect together, and the limits for one.
+const TOTAL_BUILD_BYTES: usize = 84 << 20;
+const MAX_BUILD_BYTES: usize = 22 << 20;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// A paused decoder keeps its file open, which blocks an unmount.
 const PAUSED_STREAM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,7 +74,7 @@ struct Failure {
 }
 
 pub struct Jobs {
-    pub profiles: Profiles,
+    profiles: Profiles,
     max_thread_count: usize,
     max_slice_bytes: u64,
     /// Below the maximum while builds fill their memory before the end of their slices.
@@ -76,6 +82,8 @@ pub struct Jobs {
     bytes_per_second: Option<u64>,
     /// The rate limit allows no backlog work before this.
     resume_time: Instant,
+    /// When the tails of live files were last indexed.
+    tail_time: Option<Instant>,
     /// Newest first.
     jobs: Vec<Job>,
     /// Indexed gzip files that have no checkpoints yet, and the sizes by ID of those that were tried.
@@ -108,6 +116,7 @@ impl Jobs {
             slice_bytes: max_slice_bytes,
             bytes_per_second: config.backfill_bytes_per_second,
             resume_time: Instant::now(),
+            tail_time: None,
             jobs: Vec::new(),
             unseekable: Vec::new(),
             checkpointed: HashMap::default(),
@@ -166,6 +175,14 @@ impl Jobs {
         self.jobs
             .iter_mut()
             .for_each(|job| job.apply_demands(demands, layout.time));
+        if self.get_live_bytes() < MIN_TAIL_BYTES
+            && self
+                .tail_time
+                .is_some_and(|time| time.elapsed() < MAX_TAIL_DELAY)
+        {
+            self.jobs
+                .retain(|job| !job.is_live || job.is_demanded || job.stop != Stop::BeforeLastFrame);
+        }
         self.jobs.sort_by_key(|job| {
             std::cmp::Reverse((
                 job.is_demanded,
@@ -220,10 +237,28 @@ impl Jobs {
         self.resume_time.saturating_duration_since(Instant::now())
     }
 
+    pub fn get_live_bytes(&self) -> u64 {
+        let live_jobs = self.jobs.iter().filter(|job| job.is_live);
+        live_jobs.map(|job| job.length).sum()
+    }
+
+    /// A builder for content that is mostly of the stream `stream_id`.
+    pub fn create_builder(
+        &self,
+        shared: &Shared,
+        stream_id: u64,
+        max_log_bytes: u64,
+    ) -> SegmentBuilder<'_> {
+        let limits = BuildLimits {
+            max_log_bytes,
+            max_memory_bytes: MAX_BUILD_BYTES.min(TOTAL_BUILD_BYTES / self.max_thread_count),
+        };
+        SegmentBuilder::new(shared.fingerprint_seed, limits, &self.profiles, stream_id)
+    }
+
     /// Whether a live file had grown by more than one run is sure to index.
     pub fn has_burst(&self) -> bool {
-        let live_jobs = self.jobs.iter().filter(|job| job.is_live);
-        live_jobs.map(|job| job.length).sum::<u64>() > self.slice_bytes.max(MAX_LIVE_BYTES) / 2
+        self.get_live_bytes() > self.slice_bytes.max(MAX_LIVE_BYTES) / 2
     }
 
     /// Whether a further pass may index more of `demand`.
@@ -276,6 +311,9 @@ impl Jobs {
             self.consume_rate_limit(generation.length.unwrap_or(0));
         }
         let slices = self.create_slices(takes_backlog, work);
+        if slices.iter().any(|slice| slice.jobs[0].is_live) {
+            self.tail_time = Some(Instant::now());
+        }
         if let Some(slice) = slices.iter().find(|slice| slice.needs_decoder_memory()) {
             self.paused_streams.get_mut().retain(|id, (stream, _)| {
                 !stream.reader.content.generation.needs_decoder_memory()
@@ -483,12 +521,8 @@ impl Jobs {
 
     fn build_slice(&self, slice: &Slice, shared: &Shared, work: &Arc<Work>) -> Output {
         let largest_job = slice.jobs.iter().max_by_key(|job| job.length);
-        let mut builder = SegmentBuilder::new(
-            shared.fingerprint_seed,
-            slice.max_log_bytes,
-            &self.profiles,
-            largest_job.map_or(0, |job| job.stream_id),
-        );
+        let stream_id = largest_job.map_or(0, |job| job.stream_id);
+        let mut builder = self.create_builder(shared, stream_id, slice.max_log_bytes);
         if slice.jobs[0].is_outline() {
             builder.start_outline();
         }

@@ -3,9 +3,9 @@
 
 use super::disk::{Disk, WriteError};
 use super::job::get_stream_id;
-use super::jobs::SLICE_BYTES;
+use super::jobs::{Jobs, SLICE_BYTES};
 use crate::content::{Cursor, EventStream};
-use crate::index::build::{Profiles, SegmentBuilder, Stop};
+use crate::index::build::{SegmentBuilder, Stop};
 use crate::layout::{Layout, SegmentUse};
 use crate::store::Shared;
 use foldhash::HashSet;
@@ -49,7 +49,7 @@ impl Upgrader {
         shared: &Shared,
         layout: &Layout,
         pending: &[&SegmentUse],
-        profiles: &Profiles,
+        jobs: &Jobs,
         work: &Arc<Work>,
         disk: &mut Disk,
     ) -> Result<u64, WriteError> {
@@ -64,8 +64,7 @@ impl Upgrader {
             return Ok(0);
         };
         let stream_id = get_stream_id(&layout.files[used.extents[0].0]);
-        let builder =
-            SegmentBuilder::new(shared.fingerprint_seed, SLICE_BYTES, profiles, stream_id);
+        let builder = jobs.create_builder(shared, stream_id, SLICE_BYTES);
         let Some(log_bytes) = progress.build_segment(builder, layout, used, work) else {
             self.kept_ids.insert(id);
             return Ok(0);

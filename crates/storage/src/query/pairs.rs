@@ -85,7 +85,7 @@ impl NodeSnapshot {
     fn find_id_kinds(&self, window: Window) -> IdKinds {
         let get_kinds =
             |times: TimeRange| times.ids.0 * u8::from(times.to_window().overlaps(window));
-        let tasks = self.list_scan_tasks(window);
+        let tasks = self.list_tasks(window, false);
         let scanned_kinds =
             (tasks.iter()).map(|task| self.find_times(task).map_or(u8::MAX, get_kinds));
         let extents = self.segments.iter().flat_map(|used| &used.extents);

@@ -154,13 +154,18 @@ impl NodeSnapshot {
     /// The tasks of all unindexed ranges that may have events in `window`, newest first. Records the files
     /// that it assumes to have none.
     pub(super) fn list_scan_tasks(&self, window: Window) -> Vec<ScanTask<'_>> {
+        self.list_tasks(window, true)
+    }
+
+    /// Like [`Self::list_scan_tasks`]. Without `splits_ranges` it reads nothing, and an unread range is one task.
+    pub(super) fn list_tasks(&self, window: Window, splits_ranges: bool) -> Vec<ScanTask<'_>> {
         let mut tasks: Vec<ScanTask<'_>> = Vec::new();
         for (file_index, is_assumed) in self.list_unindexed_files(window) {
             let file = &self.files[file_index];
             for (start, end) in file.list_unindexed_ranges() {
                 let first_index = tasks.len();
                 let task_bytes = get_task_bytes(file);
-                let range_tasks = match is_assumed {
+                let range_tasks = match is_assumed || !splits_ranges {
                     true => self.split_at_chunks(file, start, end),
                     false => self.split_range(file, start, end),
                 };

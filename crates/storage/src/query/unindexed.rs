@@ -111,9 +111,16 @@ impl NodeSnapshot {
             let generation = &file.content.generation;
             (generation.id, generation.length.unwrap_or(u64::MAX))
         };
-        self.list_shared_files(window, MIN_SHARED_BYTES)?;
+        let control = self.shared.indexer.as_ref()?;
+        // While other queries wait, a scan would take the CPU from the indexer.
+        let lengths = self.files.iter().map(LogFile::estimate_unindexed_length);
+        let min_bytes = match control.has_waiters() && lengths.sum::<u64>() >= MIN_SHARED_BYTES {
+            true => MAX_REMAINING_BYTES,
+            false => MIN_SHARED_BYTES,
+        };
+        self.list_shared_files(window, min_bytes)?;
         let mut snapshot = self.apply_current_index();
-        let Some(files) = snapshot.list_shared_files(window, MIN_SHARED_BYTES) else {
+        let Some(files) = snapshot.list_shared_files(window, min_bytes) else {
             return Some(snapshot);
         };
         let lengths: HashMap<u64, u64> = files.iter().map(get_length).collect();
@@ -124,7 +131,6 @@ impl NodeSnapshot {
                 .list_shared_files(window, MAX_REMAINING_BYTES)
                 .is_none()
         };
-        let control = self.shared.indexer.as_ref()?;
         let values_since = if needs_values {
             window.since
         } else {

@@ -20,7 +20,7 @@ pub const MAX_BLOCK_COUNT: usize = 1 << BLOCK_BITS;
 const LENGTH_BITS: u32 = 6;
 /// A class is a field and a length class: the unit in which words are left out of the directory.
 const CLASS_BITS: u32 = u64::BITS - KEY_BITS - BLOCK_BITS;
-const RECENT_COUNT: usize = 1 << 12;
+const RECENT_COUNT: usize = 1 << 14;
 /// The approximate sizes of a key's first entry and of each further one.
 const FIRST_ENTRY_BITS: u64 = 22;
 const FURTHER_ENTRY_BITS: u64 = 5;
@@ -81,7 +81,10 @@ impl Default for Tokens {
             added_count: 0,
             last_added: Token::default(),
             tokens: Vec::new(),
-            recent: Box::new([Token(u64::MAX); RECENT_COUNT]),
+            recent: vec![Token(u64::MAX); RECENT_COUNT]
+                .try_into()
+                .ok()
+                .expect("the length is RECENT_COUNT"),
         }
     }
 }

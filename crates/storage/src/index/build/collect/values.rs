@@ -10,8 +10,8 @@ use crate::index::build::variables::{MAX_TOKENIZED_EVENT_BYTES, VariableCollecto
 use crate::index::decimal::{Decimal, FORMAT_BITS};
 use crate::index::dictionary::{FieldKey, Kind};
 use crate::index::words::Variables;
-use insitu_formats::Event;
-use insitu_formats::scan::find_digit;
+use insitu_formats::scan::{find_any, find_digit};
+use insitu_formats::{Event, LineFormat};
 
 /// A field with more distinct values that contain digits gets masked templates.
 pub const MAX_EXACT_VALUES: u32 = 64;
@@ -43,12 +43,23 @@ impl Field {
         Decimal::parse(text).or_else(|| allows_addresses.then(|| Decimal::parse_address(text))?)
     }
 
-    fn get_max_template_bytes(&self) -> usize {
-        if self.has_short_templates {
-            SHORT_TEMPLATE_BYTES
-        } else {
-            MAX_TEMPLATE_BYTES
+    /// The length of the start of `text`, a value of `event`, that its template has, unless that is all of it.
+    #[inline]
+    fn find_prefix_length(&self, text: &[u8], event: &Event<'_>) -> Option<usize> {
+        let max_length = match self.has_short_templates {
+            true => SHORT_TEMPLATE_BYTES,
+            false => MAX_TEMPLATE_BYTES,
+        };
+        // The columns after the request have templates of their own, whose combinations would each get one here.
+        if event.format == LineFormat::Access
+            && self.key.targets & FieldKey::MESSAGE != 0
+            && text.starts_with(b"\"")
+            && let quote = find_any(text, 1, [b'"'])
+            && quote < text.len().min(max_length)
+        {
+            return Some(quote);
         }
+        (text.len() > max_length).then(|| split_prefix(text, max_length).0.len())
     }
 
     fn accepts_choice(&self, text: &[u8]) -> bool {
@@ -180,8 +191,8 @@ impl Collector {
         let (number_count, token_count) = (self.numbers.len(), self.tokens.added_count);
         let value_id = if field.key.occurrence == MAX_OCCURRENCE || field.has_only_words {
             self.add_text(index, field.text_id, padded, event)
-        } else if text.len() > SHORT_TEMPLATE_BYTES && text.len() > field.get_max_template_bytes() {
-            self.add_long_value(index, padded, event)
+        } else if let Some(length) = field.find_prefix_length(text, event) {
+            self.add_long_value(index, padded.split_at(length), event)
         } else if !field.has_overflowed
             && let Some(id) = self.add_exact_value(index, text)
         {
@@ -235,10 +246,12 @@ impl Collector {
     }
 
     #[inline(never)]
-    fn add_long_value(&mut self, index: usize, text: Padded<'_>, event: &Event<'_>) -> u32 {
-        let (prefix, _) =
-            split_prefix(text.get_text(), self.fields[index].get_max_template_bytes());
-        let (prefix, rest) = text.split_at(prefix.len());
+    fn add_long_value(
+        &mut self,
+        index: usize,
+        (prefix, rest): (Padded<'_>, Padded<'_>),
+        event: &Event<'_>,
+    ) -> u32 {
         let (id, _) = self.add_template(index, [Kind::Prefix; 2], prefix, event);
         self.add_text(index, id, rest, event)
     }
