@@ -15,6 +15,7 @@ mod values;
 pub use buckets::UtcOffset;
 pub use distinct::{DistinctCount, DistinctSketch, MAX_EXACT_DISTINCT};
 pub use elements::{is_packed, pack_elements};
+pub use omission::Contenders;
 pub use ranking::SortOrder;
 pub use rows::Row;
 pub use sketch::{PERCENTILE_ERROR, Sketch, ValueSummary};
@@ -52,6 +53,9 @@ pub struct AggregateSpec {
     pub distinct: Option<String>,
     /// Unless it is empty, only the groups whose hash is in one of these ascending, inclusive ranges are kept.
     pub hash_ranges: Vec<(u64, u64)>,
+    /// If it is not empty: the value of each selected group, for a spec with one field. A store may use it instead of
+    /// `hash_ranges`.
+    pub selected_values: Vec<Box<[u8]>>,
     /// A node may leave out the groups that are much smaller than its `top`. See [`Aggregate::record_omission`].
     pub omits_small_groups: bool,
 }

@@ -1,5 +1,6 @@
 //! One query's view of the node.
 
+mod aggregates;
 mod blocks;
 mod candidates;
 mod causes;
@@ -45,6 +46,7 @@ mod verify;
 
 use crate::layout::{Layout, LogFile, SegmentUse, group_by_segment};
 use crate::store::Shared;
+use aggregates::LastCount;
 use duplicates::DuplicateFinder;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::templates::Templates;
@@ -63,12 +65,11 @@ use pairs::ScannedRange;
 use parking_lot::Mutex;
 use report::Findings;
 use search::LastSearch;
-use select::{Projection, Selection};
-use sinks::{AggregateSink, CountSink, TupleSink};
+use select::Projection;
+use sinks::{CountSink, TupleSink};
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
-use value_counts::ValueCounts;
 
 pub struct NodeSnapshot {
     shared: Arc<Shared>,
@@ -82,6 +83,7 @@ pub struct NodeSnapshot {
     findings: Arc<Mutex<Findings>>,
     scanned_ranges: Mutex<Vec<ScannedRange>>,
     last_search: Mutex<Option<Arc<LastSearch>>>,
+    last_count: Mutex<Option<LastCount>>,
 }
 
 impl NodeSnapshot {
@@ -98,6 +100,7 @@ impl NodeSnapshot {
             findings,
             scanned_ranges: Mutex::default(),
             last_search: Mutex::default(),
+            last_count: Mutex::default(),
         }
     }
 
@@ -178,26 +181,7 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
-        let aggregate_with = |value_counts: Option<&ValueCounts>| {
-            let projection = Projection {
-                value_counts,
-                ..Projection::from_aggregate(spec, &self.get_fields().extracts)
-            };
-            let sink = AggregateSink::new(spec, projection.clone());
-            self.select_matches(&Selection::from_filter(filter, window, projection), &sink);
-            sink.into_aggregate()
-        };
-        let value_counts = ValueCounts::new(spec);
-        let mut aggregate = aggregate_with(value_counts.as_ref());
-        match value_counts {
-            // The selected groups need exact counts, for which the others must not take memory.
-            Some(counts) if counts.is_capped() && !spec.hash_ranges.is_empty() => {
-                return aggregate_with(None);
-            }
-            Some(counts) => counts.add_to_aggregate(&mut aggregate, spec),
-            None => {}
-        }
-        aggregate
+        self.aggregate_matches(filter, window, spec)
     }
 
     fn count_templates(&self, filter: &Filter, window: Window) -> Templates {

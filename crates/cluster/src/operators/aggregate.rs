@@ -10,16 +10,19 @@ use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct AggregateLines {
     /// See [`AggregateSpec::hash_ranges`].
     pub hash_ranges: Vec<(u64, u64)>,
     /// See [`AggregateSpec::omits_small_groups`].
     pub omits_small_groups: bool,
+    /// See [`AggregateSpec::selected_values`].
+    pub selected_values: Vec<Box<[u8]>>,
 }
 tag_struct!(AggregateLines {
     1: hash_ranges,
-    2: omits_small_groups
+    2: omits_small_groups,
+    3: selected_values
 });
 
 #[derive(Default)]
@@ -66,6 +69,7 @@ fn aggregate_lines(
     let spec = &AggregateSpec {
         hash_ranges: operator.hash_ranges.clone(),
         omits_small_groups: operator.omits_small_groups,
+        selected_values: operator.selected_values.clone(),
         ..spec.clone()
     };
     let window = narrow_window(leaf.request.window, range);

@@ -121,10 +121,15 @@ impl Sketch {
     }
 
     pub fn merge(&mut self, other: &Sketch) {
-        other
-            .bins
-            .iter()
-            .for_each(|&(bin, count)| self.add_to_bin(bin, count));
+        // The stable sort merges the two ascending runs.
+        self.bins.extend_from_slice(&other.bins);
+        self.bins.sort_by_key(|(bin, _)| *bin);
+        self.bins.dedup_by(|next, kept| {
+            kept.1 = kept
+                .1
+                .saturating_add(if next.0 == kept.0 { next.1 } else { 0 });
+            next.0 == kept.0
+        });
         self.scaled_sum = self.scaled_sum.saturating_add(other.scaled_sum);
         self.has_fraction |= other.has_fraction;
         self.min = self.min.min(other.min);

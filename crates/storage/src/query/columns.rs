@@ -112,11 +112,6 @@ impl ColumnTest {
 
     #[inline(never)]
     fn compute_hits(&self, decider: &Decider<'_>, value: Decimal) -> PredicateMask {
-        let dictionary = &decider.table.dictionary;
-        let kind = dictionary.templates[self.template as usize].kind;
-        if kind == Kind::MaskedChoice {
-            return self.compute_masked_hits(decider, value);
-        }
         let passes = |&(position, &index): &(usize, &usize)| {
             let test = &decider.predicates.infos[index].predicate.test;
             let mut buffer = DecimalText::default();
@@ -134,24 +129,24 @@ impl ColumnTest {
         let passed = self.predicates.iter().enumerate().filter(passes);
         passed.fold(0, |hits, (_, &index)| hits | get_hit_bit(index))
     }
+}
 
-    fn compute_masked_hits(&self, decider: &Decider<'_>, value: Decimal) -> PredicateMask {
-        let constants = &decider.constants;
-        let mut buffer = DecimalText::default();
-        let choice = constants.get_text(self.template, value, &mut buffer);
-        let get_bit = |&index: &usize| {
-            let info = &decider.predicates.infos[index];
-            match info.decide_masked_choice(constants, self.template as usize, choice) {
-                Outcome::True => get_hit_bit(index),
-                Outcome::Unknown(_) => get_candidate_bit(index),
-                _ => 0,
+/// By choice of the template `id`, which has masked ones: the complement of its hits for `predicates`.
+fn list_masked_hits(decider: &Decider<'_>, id: usize, predicates: &[usize]) -> Box<[AtomicU64]> {
+    let mut complements = Vec::new();
+    for &index in predicates {
+        let info = &decider.predicates.infos[index];
+        let outcomes = (info.list_choice_outcomes(&decider.constants, id)).unwrap_or_default();
+        complements.resize(outcomes.len(), !0);
+        for (complement, outcome) in complements.iter_mut().zip(&*outcomes) {
+            match outcome {
+                Outcome::True => *complement &= !get_hit_bit(index),
+                Outcome::Unknown(_) => *complement &= !get_candidate_bit(index),
+                _ => {}
             }
-        };
-        self.predicates
-            .iter()
-            .map(get_bit)
-            .fold(0, |hits, bit| hits | bit)
+        }
     }
+    complements.into_iter().map(AtomicU64::new).collect()
 }
 
 impl ColumnTests {
@@ -181,13 +176,11 @@ impl ColumnTests {
                 .filter(is_open)
                 .collect();
             (!predicates.is_empty()).then(|| {
-                let cache_length = match dictionary.templates[template].kind {
-                    // The hits of a masked choice take long to compute, and the list is in memory anyway.
-                    Kind::MaskedChoice => (decider.constants.get_choices(template as u32))
-                        .map_or(0, |choices| choices.get_count() as u64),
-                    _ => (row_count / ROWS_PER_CACHED_VALUE).min(MAX_CACHED_VALUES),
+                let cache_length = (row_count / ROWS_PER_CACHED_VALUE).min(MAX_CACHED_VALUES);
+                let cache = match dictionary.templates[template].kind {
+                    Kind::MaskedChoice => list_masked_hits(decider, template, &predicates),
+                    _ => (0..cache_length).map(|_| AtomicU64::new(0)).collect(),
                 };
-                let cache = (0..cache_length).map(|_| AtomicU64::new(0)).collect();
                 let is_number = dictionary.templates[template].kind == Kind::Number;
                 let get_ranges = |&index: &usize| {
                     let test = &decider.predicates.infos[index].predicate.test;

@@ -1,5 +1,6 @@
 //! A segment's constant text for one selection: which templates have a word, and the lists of choices on demand.
 
+use super::predicates::Outcome;
 use crate::index::choices::Choices;
 use crate::index::codec::{Result, ensure};
 use crate::index::decimal::{Decimal, DecimalText};
@@ -8,9 +9,15 @@ use crate::index::directory::Entry;
 use crate::index::segment::Segment;
 use crate::index::shape_table::ShapeTable;
 use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key};
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
 use insitu_model::store::Work;
 use insitu_query::filter::{RequiredWord, WordKind};
+use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
+
+/// Bounds the memory that a corrupt directory can take.
+const MAX_TEMPLATE_COUNT: u32 = 1 << 22;
 
 /// The key of `word` in the directory of constants, if that can have it.
 pub fn get_constant_key(word: &RequiredWord, alphabet: Alphabet) -> Option<u32> {
@@ -25,6 +32,8 @@ pub struct ConstantWords {
     keys: Vec<u32>,
     /// In ascending order, with templates in place of blocks.
     entries: Vec<Entry>,
+    /// For each key, the templates of its entries.
+    templates: Vec<FixedBitSet>,
 }
 
 impl ConstantWords {
@@ -33,7 +42,18 @@ impl ConstantWords {
         let directory = &segment.header.summary.constants;
         let mut entries = directory.find_entries(&segment.reader, &keys, work)?;
         entries.sort_unstable();
-        Ok(ConstantWords { keys, entries })
+        let mut templates = vec![FixedBitSet::new(); keys.len()];
+        for entry in entries.iter().rev() {
+            ensure(entry.get_block() < MAX_TEMPLATE_COUNT, "constant")?;
+            if let Ok(index) = keys.binary_search(&entry.get_key()) {
+                templates[index].grow_and_insert(entry.get_block() as usize);
+            }
+        }
+        Ok(ConstantWords {
+            keys,
+            entries,
+            templates,
+        })
     }
 
     /// The entries of `key`, or `None` if it was not looked up.
@@ -46,6 +66,9 @@ impl ConstantWords {
     }
 }
 
+/// By the address of a predicate and a template of masked choices: the outcome of each choice.
+type ChoiceOutcomes = HashMap<(usize, usize), Arc<[Outcome]>>;
+
 pub struct Constants<'a> {
     pub segment: &'a Segment,
     pub table: Arc<ShapeTable>,
@@ -53,6 +76,7 @@ pub struct Constants<'a> {
     work: &'a Work,
     /// One for each of the table's `choice_lists`. `None` if it is damaged.
     choices: Vec<OnceLock<Option<Choices>>>,
+    pub choice_outcomes: Mutex<ChoiceOutcomes>,
 }
 
 impl<'a> Constants<'a> {
@@ -64,6 +88,7 @@ impl<'a> Constants<'a> {
     ) -> Constants<'a> {
         Constants {
             choices: table.choice_lists.iter().map(|_| OnceLock::new()).collect(),
+            choice_outcomes: Mutex::default(),
             segment,
             table,
             words,
@@ -91,10 +116,8 @@ impl<'a> Constants<'a> {
         alphabet: Alphabet,
         key: Option<u32>,
     ) -> bool {
-        match self.words.find_entries(key) {
-            Some(entries) => entries
-                .binary_search_by_key(&(id as u32), |entry| entry.get_block())
-                .is_ok(),
+        match key.and_then(|key| self.words.keys.binary_search(&key).ok()) {
+            Some(index) => self.words.templates[index].contains(id),
             None => (self.table.find_choice_list(id as u32)).is_none_or(|index| {
                 self.table.choice_lists[index]
                     .words

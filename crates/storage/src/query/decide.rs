@@ -287,7 +287,8 @@ impl<'a> Decider<'a> {
 
     /// Appends all that [`Self::decide_shape`] uses of `template`. Shapes with the same attributes and the same set
     /// of descriptions have the same verdicts.
-    pub fn describe_template(&self, template: usize, description: &mut Vec<u64>) {
+    /// `is_closed` says that the shape has [`Attributes::HAS_CLOSED_VALUES`].
+    pub fn describe_template(&self, template: usize, is_closed: bool, description: &mut Vec<u64>) {
         let kind = self.table.dictionary.templates[template].kind;
         for (index, info) in self.predicates.infos.iter().enumerate() {
             let target = &info.predicate.target;
@@ -300,7 +301,9 @@ impl<'a> Decider<'a> {
             let code = self.get_code(index, self.get_codes(index), template).0;
             let is_column = code & OutcomeCode::IS_UNKNOWN != 0 && kind.has_column_values();
             description.push(u64::from(code) << 1 | u64::from(is_column));
-            if let Some(spanning) = info.predicate.get_spanning() {
+            if let Some(spanning) = info.predicate.get_spanning()
+                && (!is_closed || spanning.spans_closed_values)
+            {
                 description.extend(describe_spanning(spanning, &self.constants, template));
             }
         }

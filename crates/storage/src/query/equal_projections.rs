@@ -36,12 +36,17 @@ impl Projections {
         projections.indexes = vec![0; shapes.len()];
         let mut known_indexes: HashMap<Box<[u32]>, u32> = HashMap::default();
         let mut key = Vec::new();
+        let sees_templates = codes.iter().any(|&code| code != 0);
         for &id in &decider.candidates.shapes {
             let shape = &shapes[id as usize];
             key.resize(key.len().max(shape.templates.len() + 2), 0);
             key[0] = attribute_codes[id as usize];
             let mut length = 1;
-            for &template in &shape.templates {
+            for &template in if sees_templates {
+                &shape.templates[..]
+            } else {
+                &[]
+            } {
                 key[length] = codes[template as usize];
                 length += usize::from(key[length] != 0);
             }

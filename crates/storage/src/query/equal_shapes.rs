@@ -17,6 +17,8 @@ const MAX_SHAPES_PER_CANDIDATE: usize = 4;
 
 struct TemplateBits<'a> {
     decider: &'a Decider<'a>,
+    /// For shapes with [`Attributes::HAS_CLOSED_VALUES`].
+    is_closed: bool,
     /// By template, and 0 until it is needed.
     bits: Vec<DescriptionSet>,
     bits_by_description: HashMap<Vec<u64>, DescriptionSet>,
@@ -24,9 +26,10 @@ struct TemplateBits<'a> {
 }
 
 impl<'a> TemplateBits<'a> {
-    fn new(decider: &'a Decider<'a>) -> TemplateBits<'a> {
+    fn new(decider: &'a Decider<'a>, is_closed: bool) -> TemplateBits<'a> {
         TemplateBits {
             decider,
+            is_closed,
             bits: vec![0; decider.table.dictionary.templates.len()],
             bits_by_description: HashMap::default(),
             description: Vec::new(),
@@ -45,7 +48,7 @@ impl<'a> TemplateBits<'a> {
     fn assign_bit(&mut self, template: usize) -> DescriptionSet {
         self.description.clear();
         self.decider
-            .describe_template(template, &mut self.description);
+            .describe_template(template, self.is_closed, &mut self.description);
         let known_bit = self.bits_by_description.get(&self.description).copied();
         self.bits[template] = known_bit.unwrap_or_else(|| {
             let bit = 1 << self.bits_by_description.len();
@@ -62,10 +65,12 @@ impl<'a> TemplateBits<'a> {
 /// Sets the entry of each of `shapes`, which ascend, in `first_shapes` to the first of them that has its verdict whatever
 /// is known of a block or a row.
 pub fn find_equal_shapes(decider: &Decider<'_>, shapes: &[u32], first_shapes: &mut [u32]) {
-    let mut templates = TemplateBits::new(decider);
+    let mut templates = [false, true].map(|is_closed| TemplateBits::new(decider, is_closed));
     let describe_shape = |&id: &u32| {
-        let mut descriptions = 0;
-        for &template in &decider.get_shapes()[id as usize].templates {
+        let shape = &decider.get_shapes()[id as usize];
+        let is_closed = shape.attributes.has(Attributes::HAS_CLOSED_VALUES);
+        let (templates, mut descriptions) = (&mut templates[usize::from(is_closed)], 0);
+        for &template in &shape.templates {
             descriptions |= templates.get_bit(template as usize);
         }
         (id, descriptions)
@@ -83,7 +88,7 @@ pub fn find_equal_candidates(decider: &Decider<'_>, first_shapes: &mut [u32]) ->
     {
         return false;
     }
-    let mut templates = TemplateBits::new(decider);
+    let mut templates = TemplateBits::new(decider, false);
     let is_named = |group: &TemplateGroup| {
         let field = &decider.table.dictionary.templates[group.template as usize].field;
         infos.iter().any(|info| info.sees_field(field))

@@ -157,6 +157,7 @@ impl NodeSnapshot {
             fields: self.fields.clone(),
             findings: self.findings.clone(),
             scanned_ranges: Mutex::default(),
+            last_count: Mutex::default(),
             last_search: Mutex::default(),
         }
     }

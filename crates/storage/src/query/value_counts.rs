@@ -2,6 +2,7 @@
 //! groups only for the values that may be among the first.
 
 use crate::index::decimal::{Decimal, DecimalText};
+use crate::pool::{Cost, Pool};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use insitu_model::aggregate::{
@@ -19,6 +20,9 @@ const SHARD_COUNT: usize = 64;
 const MAX_SHARD_NUMBERS: usize = 14_000;
 const MAX_SHARD_TEXTS: usize = 7_000;
 const MAX_SHARD_TEXT_BYTES: usize = 256 << 10;
+/// A shard counts this many numbers at a time, since its table first has to move to the cache of the thread's core.
+const PENDING_NUMBER_COUNT: usize = 8 << 10;
+const NUMBER_COST: Cost = 15;
 /// With [`AggregateSpec::omits_small_groups`], a value is left out if the last of the top is this many times as
 /// frequent, unless it is among the first [`MIN_KEPT_COUNT`].
 const OMISSION_FACTOR: u64 = 4;
@@ -35,6 +39,8 @@ struct TextEntry {
 #[derive(Default)]
 struct Shard {
     numbers: HashTable<(Decimal, u64)>,
+    /// Not yet in `numbers`.
+    pending_numbers: Vec<Decimal>,
     /// No text is that of a [`Decimal`].
     texts: HashTable<TextEntry>,
     text_bytes: Vec<u8>,
@@ -92,6 +98,12 @@ impl Shard {
         }
     }
 
+    fn count_pending_numbers(&mut self, hasher: &RandomState) {
+        let mut numbers = std::mem::take(&mut self.pending_numbers);
+        (numbers.drain(..)).for_each(|number| self.add_number(hasher, number, 1));
+        self.pending_numbers = numbers;
+    }
+
     fn add_text(&mut self, hasher: &RandomState, text: &[u8], count: u64) {
         let hash = hasher.hash_one(text);
         let is_equal = |entry: &TextEntry| entry.get_text(&self.text_bytes) == text;
@@ -121,6 +133,7 @@ impl Shard {
         let median = find_count_at(&mut counts, middle);
         let old = std::mem::take(self);
         self.count_error = old.count_error + median;
+        self.pending_numbers = old.pending_numbers;
         for (number, count) in old.numbers.into_iter().filter(|entry| entry.1 > median) {
             self.add_number(hasher, number, count);
         }
@@ -129,19 +142,14 @@ impl Shard {
         }
     }
 
-    /// Removes `text`, and returns its count.
-    fn remove_value(&mut self, hasher: &RandomState, text: &[u8]) -> Option<u64> {
-        match parse_decimal(text) {
+    /// `number` is what [`parse_decimal`] gives for `text`, and `hash` is the hash of that or else of `text`.
+    fn get_count(&self, hash: u64, number: Option<Decimal>, text: &[u8]) -> u64 {
+        let is_equal = |entry: &TextEntry| entry.get_text(&self.text_bytes) == text;
+        match number {
             Some(number) => {
-                let entry =
-                    (self.numbers).find_entry(hasher.hash_one(number), |entry| entry.0 == number);
-                Some(entry.ok()?.remove().0.1)
+                (self.numbers.find(hash, |entry| entry.0 == number)).map_or(0, |entry| entry.1)
             }
-            None => {
-                let is_equal = |entry: &TextEntry| entry.get_text(&self.text_bytes) == text;
-                let entry = self.texts.find_entry(hasher.hash_one(text), is_equal);
-                Some(entry.ok()?.remove().0.count)
-            }
+            None => (self.texts.find(hash, is_equal)).map_or(0, |entry| entry.count),
         }
     }
 }
@@ -171,8 +179,11 @@ impl ValueCounts {
     /// Counts each of `numbers` once. None of their events is before `time`, and one is at it.
     pub fn add_numbers(&self, numbers: &[Decimal], time: Micros) {
         let get_hash = |number| self.hasher.hash_one(number);
-        self.add_by_shard(numbers, get_hash, |shard, number| {
-            shard.add_number(&self.hasher, number, 1)
+        self.add_by_shard(numbers, get_hash, |shard, numbers| {
+            if shard.pending_numbers.len() + numbers.len() > PENDING_NUMBER_COUNT {
+                shard.count_pending_numbers(&self.hasher);
+            }
+            shard.pending_numbers.extend_from_slice(numbers);
         });
         self.add_total(numbers.len() as u64, time);
     }
@@ -182,14 +193,14 @@ impl ValueCounts {
         let parse_entry = |&(text, count)| (parse_decimal(text), text, count);
         let entries = Vec::from_iter(texts.iter().map(parse_entry));
         let get_hash = |(number, text, _)| self.hash_value(number, text);
-        self.add_by_shard(
-            &entries,
-            get_hash,
-            |shard, (number, text, count)| match number {
-                Some(number) => shard.add_number(&self.hasher, number, count),
-                None => shard.add_text(&self.hasher, text, count),
-            },
-        );
+        self.add_by_shard(&entries, get_hash, |shard, entries| {
+            for &(number, text, count) in entries {
+                match number {
+                    Some(number) => shard.add_number(&self.hasher, number, count),
+                    None => shard.add_text(&self.hasher, text, count),
+                }
+            }
+        });
         self.add_total(texts.iter().map(|(_, count)| count).sum(), time);
     }
 
@@ -214,7 +225,7 @@ impl ValueCounts {
         &self,
         entries: &[T],
         get_hash: impl Fn(T) -> u64,
-        add_entry: impl Fn(&mut Shard, T),
+        add_entries: impl Fn(&mut Shard, &[T]),
     ) {
         let mut bounds = [0; SHARD_COUNT + 1];
         for &entry in entries {
@@ -233,10 +244,19 @@ impl ValueCounts {
         let first = (self.next_shard).fetch_add(SHARD_COUNT * 3 / 8 + 1, Ordering::Relaxed);
         for index in (first..first + SHARD_COUNT).map(|index| index % SHARD_COUNT) {
             if let entries @ [_, ..] = &sorted[bounds[index]..bounds[index + 1]] {
-                let shard = &mut *self.shards[index].lock();
-                entries.iter().for_each(|&entry| add_entry(shard, entry));
+                add_entries(&mut self.shards[index].lock(), entries);
             }
         }
+    }
+
+    /// Call it after the last addition.
+    pub fn finish_counting(&self, pool: &Pool) {
+        let lengths = (self.shards.iter()).map(|shard| shard.lock().pending_numbers.len() as Cost);
+        pool.map(&self.shards, lengths.sum::<Cost>() * NUMBER_COST, |shard| {
+            let mut shard = shard.lock();
+            shard.count_pending_numbers(&self.hasher);
+            shard.pending_numbers = Vec::new();
+        });
     }
 
     /// Whether some value has been evicted.
@@ -244,35 +264,59 @@ impl ValueCounts {
         (self.shards.iter()).any(|shard| shard.lock().count_error > 0)
     }
 
+    /// In memory.
+    pub fn get_size(&self) -> usize {
+        let get_size = |shard: &Shard| {
+            shard.numbers.allocation_size()
+                + shard.texts.allocation_size()
+                + shard.text_bytes.capacity()
+        };
+        (self.shards.iter().map(|shard| get_size(&shard.lock()))).sum()
+    }
+
     /// Adds the counts to `aggregate`, which has those of the absent values and of arrays.
-    pub fn add_to_aggregate(self, aggregate: &mut Aggregate, spec: &AggregateSpec) {
+    pub fn add_to_aggregate(&self, aggregate: &mut Aggregate, spec: &AggregateSpec) {
         let time = self.first_time.load(Ordering::Relaxed);
         let total = aggregate.total + self.total.load(Ordering::Relaxed);
-        for text in aggregate.list_first_values() {
-            let index = get_shard_index(self.hash_value(parse_decimal(&text), &text));
-            let count = self.shards[index].lock().remove_value(&self.hasher, &text);
-            aggregate.add(spec, time, &[Some(&text)], count.unwrap_or(0), None);
-        }
-        let shards = Vec::from_iter(self.shards.into_iter().map(Mutex::into_inner));
-        let max_omitted_count = find_max_omitted_count(&shards, spec);
+        let shards = Vec::from_iter(self.shards.iter().map(Mutex::lock));
+        let shards = Vec::from_iter(shards.iter().map(|shard| &**shard));
+        let max_omitted_count = match spec.selected_values.is_empty() {
+            true => find_max_omitted_count(&shards, spec),
+            false => u64::MAX,
+        };
         let is_kept = |count: u64| count > max_omitted_count;
-        for shard in &shards {
-            for (number, count) in shard.numbers.iter().filter(|entry| is_kept(entry.1)) {
-                let mut buffer = DecimalText::default();
-                aggregate.add(
-                    spec,
-                    time,
-                    &[Some(number.format(&mut buffer))],
-                    *count,
-                    None,
-                );
-            }
-            for entry in shard.texts.iter().filter(|entry| is_kept(entry.count)) {
-                let text = entry.get_text(&shard.text_bytes);
-                aggregate.add(spec, time, &[Some(text)], entry.count, None);
+        // A value that has a cell already must not be omitted.
+        let mut named_values = aggregate.list_first_values();
+        named_values.extend_from_slice(&spec.selected_values);
+        named_values.sort_unstable();
+        named_values.dedup();
+        for text in &named_values {
+            let number = parse_decimal(text);
+            let hash = self.hash_value(number, text);
+            let count = shards[get_shard_index(hash)].get_count(hash, number, text);
+            if !is_kept(count) {
+                aggregate.add(spec, time, &[Some(text)], count, None);
             }
         }
-        aggregate.record_omission(max_omitted_count);
+        if spec.selected_values.is_empty() {
+            for shard in &shards {
+                for (number, count) in shard.numbers.iter().filter(|entry| is_kept(entry.1)) {
+                    let mut buffer = DecimalText::default();
+                    aggregate.add(
+                        spec,
+                        time,
+                        &[Some(number.format(&mut buffer))],
+                        *count,
+                        None,
+                    );
+                }
+                for entry in shard.texts.iter().filter(|entry| is_kept(entry.count)) {
+                    let text = entry.get_text(&shard.text_bytes);
+                    aggregate.add(spec, time, &[Some(text)], entry.count, None);
+                }
+            }
+            aggregate.record_omission(max_omitted_count);
+        }
         aggregate.count_error += (shards.iter().map(|shard| shard.count_error).max()).unwrap_or(0);
         aggregate.total = total;
         let first_times = aggregate.first_time.into_iter().chain([time]);
@@ -281,14 +325,25 @@ impl ValueCounts {
 }
 
 /// The greatest count of the values that get no group, or 0 if all do.
-fn find_max_omitted_count(shards: &[Shard], spec: &AggregateSpec) -> u64 {
+fn find_max_omitted_count(shards: &[&Shard], spec: &AggregateSpec) -> u64 {
     let Some(top) = spec.top.filter(|_| spec.omits_small_groups) else {
         return 0;
     };
-    let mut counts = Vec::from_iter(shards.iter().flat_map(Shard::list_counts));
-    let last_top_count = find_count_at(&mut counts, (top as usize).saturating_sub(1));
-    let small_count =
-        find_count_at(&mut counts, MIN_KEPT_COUNT).min(last_top_count / OMISSION_FACTOR);
+    let mut counts = Vec::with_capacity(
+        shards
+            .iter()
+            .map(|shard| shard.numbers.len() + shard.texts.len())
+            .sum(),
+    );
+    shards
+        .iter()
+        .for_each(|shard| counts.extend(shard.list_counts()));
+    let last_rank = (top as usize).saturating_sub(1);
+    let min_kept_count = find_count_at(&mut counts, MIN_KEPT_COUNT.max(last_rank));
+    let kept_length = counts.len().min(MIN_KEPT_COUNT.max(last_rank) + 1);
+    let last_top_count = find_count_at(&mut counts[..kept_length], last_rank);
+    let small_count = min_kept_count.min(last_top_count / OMISSION_FACTOR);
+    counts.retain(|&count| count > small_count);
     let excess_count = find_count_at(&mut counts, MAX_KEPT_COUNT);
     // Where the top ties with the excess, the aggregate's own eviction keeps some of those groups.
     small_count.max(excess_count.min(last_top_count.saturating_sub(1)))

@@ -11,8 +11,8 @@ use insitu_model::record::Record;
 pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     let groups = pass
         .scan(AggregateLines {
-            hash_ranges: Vec::new(),
             omits_small_groups: true,
+            ..AggregateLines::default()
         })
         .await
         .output;
@@ -20,14 +20,20 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     pass.summary.first_seen = groups.aggregate.get_first_time();
     let mut aggregate = groups.aggregate;
     (pass.summary.notices).extend(aggregate.value_kinds.describe_unit(spec));
-    if aggregate.is_capped() {
-        aggregate.prove_top_groups(spec);
+    let contenders = (aggregate.is_capped())
+        .then(|| aggregate.find_contenders(spec))
+        .flatten();
+    if contenders
+        .as_ref()
+        .is_some_and(|groups| !groups.has_inexact_count)
+    {
+        aggregate.count_error = 0;
     }
     // An early revision does not wait for further scans.
     if aggregate.is_capped()
         && (spec.top.is_some() || spec.distinct.is_some())
         && pass.manifest.list_pending_nodes().is_empty()
-        && let Some(top_groups) = find_top_groups(pass, &aggregate, spec).await
+        && let Some(top_groups) = find_top_groups(pass, &aggregate, contenders, spec).await
     {
         aggregate = top_groups;
     }

@@ -3,11 +3,15 @@
 use crate::engine::pass::Pass;
 use crate::operators::aggregate::AggregateLines;
 use crate::runtime::to_duration;
-use insitu_model::aggregate::{Aggregate, AggregateSpec, MAX_AGGREGATE_BYTES, SortOrder};
+use insitu_model::aggregate::{
+    Aggregate, AggregateSpec, Contenders, MAX_AGGREGATE_BYTES, SortOrder,
+};
 use tokio::time::Instant;
 
 /// The groups that are counted again besides the `top` first. Each lowers the bound on all others.
 const EXTRA_CANDIDATES: u32 = 5_000;
+/// Every node is sent their values.
+const MAX_CONTENDERS: usize = 1_000;
 /// The limit on the scans for parts of the groups, which covers about 4 million groups without percentiles.
 const MAX_PARTS: f64 = 64.0;
 /// The fraction of the groups in the first part, from which the size of the next ones follows.
@@ -23,8 +27,20 @@ const MAX_RESULT_BYTES: usize = 8 * MAX_AGGREGATE_BYTES;
 pub(super) async fn find_top_groups(
     pass: &mut Pass<'_>,
     capped: &Aggregate,
+    contenders: Option<Contenders>,
     spec: &AggregateSpec,
 ) -> Option<Aggregate> {
+    if let Some(contenders) = contenders.filter(|groups| groups.hash_ranges.len() <= MAX_CONTENDERS)
+    {
+        let operator = AggregateLines {
+            hash_ranges: contenders.hash_ranges,
+            selected_values: contenders.values,
+            omits_small_groups: false,
+        };
+        if let Some(aggregate) = aggregate_exactly(pass, operator).await {
+            return Some(aggregate);
+        }
+    }
     let mut bounded = None;
     if let (Some(top), SortOrder::Count) = (spec.top, spec.sort) {
         bounded = recount_candidates(pass, capped, spec, top).await;
@@ -51,18 +67,20 @@ pub(super) async fn find_top_groups(
     Some(aggregate)
 }
 
-/// `None` if the query is due, or if the selected groups do not fit.
 async fn aggregate_ranges(pass: &mut Pass<'_>, hash_ranges: Vec<(u64, u64)>) -> Option<Aggregate> {
+    let operator = AggregateLines {
+        hash_ranges,
+        ..AggregateLines::default()
+    };
+    aggregate_exactly(pass, operator).await
+}
+
+/// `None` if the query is due, or if the selected groups do not fit.
+async fn aggregate_exactly(pass: &mut Pass<'_>, operator: AggregateLines) -> Option<Aggregate> {
     if pass.context.is_due() {
         return None;
     }
-    let groups = pass
-        .gather_from_all(AggregateLines {
-            hash_ranges,
-            omits_small_groups: false,
-        })
-        .await
-        .output;
+    let groups = pass.gather_from_all(operator).await.output;
     Some(groups.aggregate).filter(|aggregate| !aggregate.is_capped())
 }
 

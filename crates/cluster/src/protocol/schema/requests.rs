@@ -84,7 +84,8 @@ tag_struct!(AggregateSpec {
     6: sort,
     7: distinct,
     8: hash_ranges,
-    9: omits_small_groups
+    9: omits_small_groups,
+    10: selected_values
 });
 tag_enum!(SortOrder {
     1: Count,

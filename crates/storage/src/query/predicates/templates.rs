@@ -11,6 +11,7 @@ use insitu_query::filter::{Predicate, Target, Test};
 use insitu_query::names::is_within_name;
 use insitu_query::words::{find_words, with_folded_case};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// The text of a masked template or of a prefix.
 #[derive(Clone, Copy)]
@@ -97,13 +98,13 @@ impl PredicateInfo<'_> {
         if self.list_required_words().next().is_some() && !words.any(may_use_constant) {
             return self.decide_text(constants, id, Kind::Text, || &[]);
         }
-        let Some(choices) = constants.get_choices(id as u32) else {
+        let Some(outcomes) = self.list_choice_outcomes(constants, id) else {
             return Outcome::Unknown(0);
         };
         let mut has_matches = false;
         let mut probe_bits = None;
-        for choice in choices.iter() {
-            match self.decide_masked_choice(constants, id, choice) {
+        for outcome in &*outcomes {
+            match *outcome {
                 Outcome::True => has_matches = true,
                 Outcome::Unknown(bits) => probe_bits = Some(probe_bits.unwrap_or(bits) & bits),
                 _ => {}
@@ -118,13 +119,33 @@ impl PredicateInfo<'_> {
         }
     }
 
-    /// The outcome for the values that have `choice` in the column of the template `id`.
-    pub fn decide_masked_choice(
+    /// The outcome of each masked choice of the template `id`, or `None` if their list is damaged.
+    pub fn list_choice_outcomes(
         &self,
         constants: &Constants<'_>,
         id: usize,
-        choice: &[u8],
-    ) -> Outcome {
+    ) -> Option<Arc<[Outcome]>> {
+        let key = (std::ptr::from_ref(self.predicate).addr(), id);
+        if let Some(outcomes) = constants.choice_outcomes.lock().get(&key) {
+            return Some(outcomes.clone());
+        }
+        let choices = constants.get_choices(id as u32)?;
+        let variables = &constants.get_dictionary().variables[id];
+        let constant_word = (self.list_required_words())
+            .filter(|word| word.find_variable(variables).is_none())
+            .max_by_key(|word| word.required.text.len());
+        let candidates = constant_word.and_then(|word| choices.find_candidates(&word.finder));
+        let mut outcomes = vec![Outcome::False; choices.get_count()];
+        for index in candidates.unwrap_or_else(|| (0..outcomes.len()).collect()) {
+            outcomes[index] = self.decide_masked_choice(constants, id, choices.get(index)?);
+        }
+        let outcomes: Arc<[Outcome]> = outcomes.into();
+        (constants.choice_outcomes.lock()).insert(key, outcomes.clone());
+        Some(outcomes)
+    }
+
+    /// The outcome for the values that have `choice` in the column of the template `id`.
+    fn decide_masked_choice(&self, constants: &Constants<'_>, id: usize, choice: &[u8]) -> Outcome {
         let (kind, text) = parse_masked_choice(choice);
         if kind == Kind::Masked && text.is_ascii() && !text.contains(&PLACEHOLDER) {
             return self.predicate.test.matches(text).into();
@@ -149,6 +170,13 @@ impl PredicateInfo<'_> {
             return Outcome::False;
         }
         let variables = &constants.get_dictionary().variables[id];
+        let may_have_words = self.may_have_words(constants, id);
+        let has_digits = self
+            .list_required_words()
+            .any(|word| word.alphabet & DIGITS != 0);
+        if may_have_words && !has_digits && self.can_test_text(kind) && test.matches(get_text()) {
+            return Outcome::True;
+        }
         let is_constant = |word: &Word| {
             word.alphabet & DIGITS == 0
                 && word.may_be_constant(constants, id)
@@ -157,11 +185,8 @@ impl PredicateInfo<'_> {
         let Some(found) = self.find_required_words(variables, is_constant) else {
             return Outcome::False;
         };
-        let may_have_words = || self.may_have_words(constants, id);
-        if let Some(is_match) =
-            self.test_masked_text(kind, &get_text, found.may_use_variable, may_have_words)
-        {
-            return is_match.into();
+        if kind == Kind::Masked && !found.may_use_variable && self.can_test_text(kind) {
+            return Outcome::False;
         }
         if !matches!(kind, Kind::Masked | Kind::Prefix) {
             return Outcome::Unknown(found.probe_bits);
@@ -208,36 +233,14 @@ impl PredicateInfo<'_> {
         is_possible.then_some(found)
     }
 
-    /// The result for all values of a template of `kind`, if its text shows it. Text tests see a placeholder as a word
-    /// that they do not name, like any variable that they cannot match.
-    fn test_masked_text<'b>(
-        &self,
-        kind: Kind,
-        get_text: impl Fn() -> &'b [u8],
-        may_use_variable: bool,
-        may_have_words: impl Fn() -> bool,
-    ) -> Option<bool> {
-        let test = &self.predicate.test;
-        if !matches!(
-            (kind, test),
+    /// Whether the test on the text of a template of `kind` says anything about its values. A text test sees a
+    /// placeholder as a word that it does not name, like any variable that it cannot match.
+    fn can_test_text(&self, kind: Kind) -> bool {
+        let mut words = self.conditions.iter().flatten().flatten();
+        matches!(
+            (kind, &self.predicate.test),
             (Kind::Masked, Test::Phrase(_) | Test::Equals(_)) | (Kind::Prefix, Test::Phrase(_))
-        ) {
-            return None;
-        }
-        let words = || {
-            self.conditions
-                .iter()
-                .flatten()
-                .flatten()
-                .map(|word| &word.required.text)
-        };
-        if words().any(|word| word == STANDALONE_PLACEHOLDER) {
-            return None;
-        }
-        let is_match = !words().any(|word| word.contains(&PLACEHOLDER))
-            && may_have_words()
-            && test.matches(get_text());
-        (is_match || !may_use_variable && kind == Kind::Masked).then_some(is_match)
+        ) && !words.any(|word| word.required.text == STANDALONE_PLACEHOLDER)
     }
 }
 
@@ -322,8 +325,14 @@ impl Word {
 
     fn occurs_in(&self, text: &[u8]) -> bool {
         with_folded_case(text, |text| {
-            self.finder.find(text).is_some()
-                && find_words(text).any(|range| self.required.matches(&text[range]))
+            let Some(start) = self.finder.find(text) else {
+                return false;
+            };
+            let end = start + self.required.text.len();
+            let is_separator = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
+            // The first occurrence is usually a whole word, which satisfies any kind.
+            text[..start].last().is_none_or(is_separator) && text.get(end).is_none_or(is_separator)
+                || find_words(text).any(|range| self.required.matches(&text[range]))
         })
     }
 }

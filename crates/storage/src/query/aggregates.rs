@@ -1,0 +1,67 @@
+//! Computes an aggregate, and keeps the counts of a field's values for a round that asks for some of them.
+
+use super::NodeSnapshot;
+use super::select::{Projection, Selection};
+use super::sinks::AggregateSink;
+use super::value_counts::ValueCounts;
+use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use insitu_query::filter::Filter;
+use insitu_query::time::Window;
+
+/// A query holds its snapshot while it waits for other nodes, so larger counts are computed again.
+const MAX_STORED_BYTES: usize = 10 << 20;
+
+/// What a snapshot keeps of its last count of a field's values. A query counts those of one filter only.
+pub struct LastCount {
+    window: Window,
+    by: GroupBy,
+    values: ValueCounts,
+    /// The groups of absent values and of arrays.
+    others: Aggregate,
+}
+
+impl NodeSnapshot {
+    pub(super) fn aggregate_matches(
+        &self,
+        filter: &Filter,
+        window: Window,
+        spec: &AggregateSpec,
+    ) -> Aggregate {
+        let aggregate_with = |value_counts: Option<&ValueCounts>| {
+            let projection = Projection {
+                value_counts,
+                ..Projection::from_aggregate(spec, &self.get_fields().extracts)
+            };
+            let sink = AggregateSink::new(spec, projection.clone());
+            self.select_matches(&Selection::from_filter(filter, window, projection), &sink);
+            sink.into_aggregate()
+        };
+        let is_recount = !spec.hash_ranges.is_empty();
+        let is_reusable =
+            |last: &LastCount| is_recount && last.window == window && last.by == spec.by;
+        let Some(values) = ValueCounts::new(spec) else {
+            return aggregate_with(None);
+        };
+        let last_count = self.last_count.lock().take().filter(is_reusable);
+        let count = last_count.unwrap_or_else(|| LastCount {
+            window,
+            by: spec.by.clone(),
+            others: aggregate_with(Some(&values)),
+            values,
+        });
+        count.values.finish_counting(&self.shared.pool);
+        let is_capped = count.values.is_capped() || count.others.is_capped();
+        // The selected groups need exact counts, for which the others must not take memory.
+        if is_recount && is_capped {
+            return aggregate_with(None);
+        }
+        let mut aggregate = count.others.clone();
+        aggregate.retain_selected(spec);
+        count.values.add_to_aggregate(&mut aggregate, spec);
+        let size = count.values.get_size() + count.others.get_size_bytes();
+        if spec.omits_small_groups && !is_capped && size <= MAX_STORED_BYTES {
+            *self.last_count.lock() = Some(count);
+        }
+        aggregate
+    }
+}
