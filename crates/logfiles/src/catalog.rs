@@ -71,6 +71,8 @@ struct Latest {
     state: Arc<CatalogState>,
     listing: Arc<Listing>,
     listing_start: Option<Instant>,
+    /// The listing of `state` has tried to enter no remote mount.
+    is_local: bool,
     /// The listing that may replace `state`.
     running: Option<RunningListing>,
 }
@@ -275,9 +277,10 @@ impl SharedCatalog {
 }
 
 impl Turn {
-    /// Lists on a thread of its own if a remote mount may hang meanwhile, and otherwise on this one.
+    /// Lists on a thread of its own if a remote mount may hang meanwhile, and otherwise on this one. A mount that the
+    /// last listing has not entered is probed before this one enters it.
     fn start_listing(self) -> Option<JoinHandle<()>> {
-        if !self.guard.table.has_remote_mount {
+        if !self.guard.table.has_remote_mount || self.catalog.latest.lock().is_local {
             let _pin = pin_thread();
             self.run_listing();
             return None;
@@ -313,6 +316,7 @@ impl Turn {
             latest.state = Arc::new(state);
             latest.listing = Arc::new(listing);
             latest.listing_start = Some(start);
+            latest.is_local = self.guard.list_mount_points().is_empty();
         }
     }
 }

@@ -2,7 +2,7 @@
 
 mod content;
 
-pub use content::{ContentFields, LineContent};
+pub use content::{ContentFields, LineContent, SpanBytes};
 
 use crate::aggregate::Row;
 use crate::causes::differences::Difference;

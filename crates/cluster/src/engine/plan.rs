@@ -73,6 +73,8 @@ pub(super) enum NodeScope {
 #[derive(Debug, PartialEq)]
 pub(super) struct SemiJoinPlan {
     pub kind: SemiJoin,
+    /// A sorted set with more false positives takes fewer bytes together with the tuples that pass it.
+    pub is_coarse: bool,
     /// The steps whose trace IDs make the filter.
     pub source_steps: StepMask,
     /// The nodes that have yet to send tuples of those steps.

@@ -224,7 +224,14 @@ pub(super) fn plan_semi_join(
             .min(tuples.tuple_count);
         is_filter_worthwhile(overrides, total, &source, other_count)
     });
+    let is_target = |tuples: &&&NodeTuples| targets.contains(&tuples.node);
+    let filtered = selections.iter().filter(is_target);
+    let filtered_count: u64 = filtered.map(|tuples| tuples.tuple_count).sum();
+    // A coarse set saves each target half a byte per ID, and lets one in 16 more tuples pass.
+    let is_coarse =
+        filtered_count * ENCODED_TUPLE_BYTES / 16 < source_count / 2 * targets.len() as u64;
     (!targets.is_empty()).then(|| SemiJoinPlan {
+        is_coarse,
         kind: choose_filter_kind(overrides, &source, total, targets.len()),
         source_steps,
         sources,

@@ -2,6 +2,7 @@
 
 use super::{Leaf, narrow_window};
 use crate::protocol::tag_struct;
+use bytes::Bytes;
 use insitu_join::links::{Member, visit_trace_events, visit_trace_lines};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
@@ -14,8 +15,8 @@ use std::ops::ControlFlow;
 /// The traces of one fetch.
 #[derive(Clone)]
 pub(crate) struct TraceSet {
-    /// As arrays, which encode in fewer bytes than integers do.
-    fingerprints: Vec<[u8; 8]>,
+    /// Each in 8 bytes, little-endian.
+    fingerprints: Bytes,
     /// The start of the window of the join, which decides each line's steps.
     since: Micros,
 }
@@ -26,7 +27,10 @@ tag_struct!(TraceSet {
 
 impl TraceSet {
     pub fn new(fingerprints: impl IntoIterator<Item = u64>, since: Micros) -> TraceSet {
-        let fingerprints = fingerprints.into_iter().map(u64::to_le_bytes).collect();
+        let fingerprints = fingerprints
+            .into_iter()
+            .flat_map(u64::to_le_bytes)
+            .collect();
         TraceSet {
             fingerprints,
             since,
@@ -34,11 +38,8 @@ impl TraceSet {
     }
 
     pub fn list_fingerprints(&self) -> Vec<u64> {
-        self.fingerprints
-            .iter()
-            .copied()
-            .map(u64::from_le_bytes)
-            .collect()
+        let (arrays, _) = self.fingerprints.as_chunks();
+        arrays.iter().copied().map(u64::from_le_bytes).collect()
     }
 
     /// The traces of a lookup follow from the pairs of other nodes, so no node can check them.

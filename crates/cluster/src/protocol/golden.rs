@@ -128,6 +128,7 @@ fn packed_formats_match_their_golden_samples() {
     aggregate.add(&spec, 61_000_000, &[Some(b"/cart"), None], 2, Some(12.5));
     let samples = [
         ("sorted set", IdFilter::encode_sorted_set(&FINGERPRINTS)),
+        ("coarse set", IdFilter::encode_coarse_set(&FINGERPRINTS)),
         ("Bloom filter", IdFilter::encode_bloom(&FINGERPRINTS)),
         ("IDs", encode_ids(&ids)),
         ("links", encode_links(vec![link], &ids)),

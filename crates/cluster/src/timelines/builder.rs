@@ -19,7 +19,7 @@ use std::iter::repeat;
 use std::sync::Arc;
 
 /// Fewer lines are stitched in less time than it takes to move them to another core's cache and back.
-const MIN_LINES_PER_THREAD: usize = 2_000;
+const MIN_LINES_PER_THREAD: usize = 600;
 
 struct TimelineBuilder {
     page: TimelinePage,
@@ -84,21 +84,22 @@ pub(crate) async fn build_traces(
     Ok(traces)
 }
 
-/// Runs several shares on a thread each, and a single one on this thread.
+/// Runs the last share on this thread, and each other on one of its own. The results are in the same order.
 async fn run_shares<T: Send + 'static, R: Send + 'static>(
     runtime: &dyn Runtime,
-    shares: Vec<T>,
+    mut shares: Vec<T>,
     run_share: impl Fn(T) -> R + Clone + Send + 'static,
 ) -> Result<Vec<R>, WireError> {
-    if shares.len() == 1 {
-        return Ok(shares.into_iter().map(run_share).collect());
-    }
+    let own_share = shares.pop();
     let start_job = |share| {
         let run_share = run_share.clone();
         run_blocking(runtime, JobKind::Compute, move || run_share(share))
     };
-    let results = futures::future::try_join_all(shares.into_iter().map(start_job));
-    results.await.map_err(|_| WireError::Malformed)
+    let jobs = futures::future::try_join_all(shares.into_iter().map(start_job));
+    let own_result = own_share.map(run_share);
+    let mut results = jobs.await.map_err(|_| WireError::Malformed)?;
+    results.extend(own_result);
+    Ok(results)
 }
 
 impl TimelineBuilder {

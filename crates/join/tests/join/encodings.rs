@@ -278,6 +278,12 @@ fn id_filters_keep_every_key_and_reject_most_others() {
         let keys: Vec<u64> = (0..key_count)
             .map(|_| random.random::<u64>() >> 6)
             .collect();
+        let bytes = IdFilter::encode_coarse_set(&keys);
+        assert!(bytes.len() <= 16 + key_count * 72 / 100);
+        let filter = IdFilter::decode(&bytes).unwrap();
+        assert!(keys.iter().all(|&key| filter.contains(key)));
+        let others = (0..100_000).map(|_| random.random::<u64>() >> 6);
+        assert!(others.filter(|&other| filter.contains(other)).count() < 6_600);
         for bytes in [
             IdFilter::encode_sorted_set(&keys),
             IdFilter::encode_bloom(&keys),

@@ -24,6 +24,14 @@ pub struct ContentFields<'a> {
     pub text: &'a [u8],
 }
 
+/// The strings that put a line into its span, without a check of their UTF-8, which costs more than comparing them.
+#[derive(Clone, Copy)]
+pub struct SpanBytes<'a> {
+    pub span_id: Option<&'a [u8]>,
+    pub parent_span_id: Option<&'a [u8]>,
+    pub service: Option<&'a [u8]>,
+}
+
 const STRING_COUNT: usize = 5;
 const USUAL_STRING_BYTES: usize = 192;
 
@@ -82,6 +90,16 @@ impl LineContent {
         self.get_string(3).unwrap_or_default()
     }
 
+    pub fn get_span_bytes(&self) -> SpanBytes<'_> {
+        let mut rest = &self.0[..];
+        let [span_id, parent_span_id, _, service] = [(); 4].map(|()| read_string(&mut rest));
+        SpanBytes {
+            span_id,
+            parent_span_id,
+            service,
+        }
+    }
+
     pub fn get_path(&self) -> &str {
         self.get_string(4).unwrap_or_default()
     }
@@ -91,13 +109,16 @@ impl LineContent {
     }
 
     pub fn get_fields(&self) -> ContentFields<'_> {
+        let mut text = &self.0[..];
+        let [span_id, parent_span_id, trace_id, service, path] =
+            [(); STRING_COUNT].map(|()| str::from_utf8(read_string(&mut text)?).ok());
         ContentFields {
-            span_id: self.get_span_id(),
-            parent_span_id: self.get_parent_span_id(),
-            trace_id: self.get_trace_id(),
-            service: self.get_service(),
-            path: self.get_path(),
-            text: self.get_text(),
+            span_id,
+            parent_span_id,
+            trace_id,
+            service: service.unwrap_or_default(),
+            path: path.unwrap_or_default(),
+            text,
         }
     }
 

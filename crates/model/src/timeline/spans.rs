@@ -2,8 +2,8 @@
 
 use super::clocks::Schedule;
 use super::is_proxy;
-use crate::record::{Line, LineIds, Span};
-use foldhash::HashMap;
+use crate::record::{Line, LineIds, Span, SpanBytes};
+use foldhash::{HashMap, HashMapExt};
 use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -66,22 +66,23 @@ impl SpanTree {
             spans: Vec::new(),
             node_lines: Vec::new(),
         };
+        let strings = Vec::from_iter(lines.iter().map(|line| line.content.get_span_bytes()));
         let mut indexes = HashMap::default();
         for chunk in lines.chunk_by(|left, right| left.key.node == right.key.node) {
             let start = tree.line_spans.len();
             indexes.clear();
-            for line in chunk {
-                let key = (line.content.get_span_id(), line.content.get_service());
+            for (line, own_strings) in chunk.iter().zip(&strings[start..]) {
+                let key = (own_strings.span_id, own_strings.service);
                 let span = *indexes.entry(key).or_insert(tree.spans.len());
-                tree.add_line(line, span);
+                tree.add_line(line, own_strings, span);
             }
             tree.node_lines.push(start..tree.line_spans.len());
         }
-        tree.link_parents(lines);
+        tree.link_parents(&strings);
         tree
     }
 
-    fn add_line(&mut self, line: &Line, span_index: usize) {
+    fn add_line(&mut self, line: &Line, strings: &SpanBytes<'_>, span_index: usize) {
         let line_index = self.line_spans.len();
         let (start, end) = line.get_range(line.key.time);
         if span_index == self.spans.len() {
@@ -89,7 +90,7 @@ impl SpanTree {
                 node: self.node_lines.len(),
                 parent: None,
                 is_inferred: false,
-                has_id: line.content.get_span_id().is_some(),
+                has_id: strings.span_id.is_some(),
                 is_request_handler: false,
                 is_proxy: false,
                 parent_id_line: None,
@@ -113,7 +114,7 @@ impl SpanTree {
             span.is_request_handler = true;
             span.is_proxy |= is_proxy(duration, line.content.get_service());
         }
-        if span.parent_id_line.is_none() && line.content.get_parent_span_id().is_some() {
+        if span.parent_id_line.is_none() && strings.parent_span_id.is_some() {
             span.parent_id_line = Some(line_index);
         }
         self.line_spans.push(span_index);
@@ -121,11 +122,11 @@ impl SpanTree {
 
     /// Sets the logged parents. With B3, a caller and its callee log one span ID. Then the callee's span is a child
     /// of the caller's, and the parent of the calls that name this ID.
-    fn link_parents(&mut self, lines: &[Line]) {
-        let mut ids: HashMap<&str, usize> = HashMap::default();
+    fn link_parents(&mut self, lines: &[SpanBytes<'_>]) {
+        let mut ids: HashMap<&[u8], usize> = HashMap::with_capacity(self.spans.len());
         let mut groups: Vec<usize> = Vec::with_capacity(self.spans.len());
         for (index, span) in self.spans.iter().enumerate() {
-            let id = lines[span.first_line].content.get_span_id();
+            let id = lines[span.first_line].span_id;
             groups.push(id.map_or(index, |id| *ids.entry(id).or_insert(index)));
         }
         // A group is named by its first span, and `parents` has an unused entry for each other span.
@@ -134,13 +135,12 @@ impl SpanTree {
             parent_id_lines[*group] = parent_id_lines[*group].or(span.parent_id_line);
         }
         let mut parents = Vec::from_iter(parent_id_lines.iter().map(|line: &Option<usize>| {
-            let id = lines[(*line)?].content.get_parent_span_id()?;
+            let id = lines[(*line)?].parent_span_id?;
             ids.get(id).copied()
         }));
         break_cycles(&mut parents);
 
-        let get_source =
-            |span: &TreeSpan| (span.node, lines[span.first_line].content.get_service());
+        let get_source = |span: &TreeSpan| (span.node, lines[span.first_line].service);
         let members: HashMap<_, usize> = (self.spans.iter().enumerate())
             .map(|(index, span)| ((groups[index], get_source(span)), index))
             .collect();

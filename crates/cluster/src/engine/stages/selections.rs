@@ -355,6 +355,7 @@ async fn build_filter(
     batches.extend(selections.batches.iter().cloned());
     let encode_ids = match plan.kind {
         SemiJoin::Bloom => IdFilter::encode_bloom,
+        _ if plan.is_coarse => IdFilter::encode_coarse_set,
         SemiJoin::SortedSet | SemiJoin::Off => IdFilter::encode_sorted_set,
     };
     let byte_count: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
