@@ -4,11 +4,13 @@ use super::codec::{IndexError, Result, ensure};
 use insitu_model::store::Work;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering;
+use zstd::bulk::Decompressor;
 
 /// Checksums and compression would keep a fuzzer's edits from reaching the decoders.
 const IS_FUZZING: bool = cfg!(fuzzing);
@@ -17,6 +19,11 @@ const CHECKSUM_BYTES: usize = 4;
 const MAX_SKIPPED_BYTES: u32 = 8 << 10;
 const MAX_READ_BYTES: u32 = 256 << 10;
 pub const MAX_DECOMPRESSED_BYTES: usize = 128 << 20;
+
+thread_local! {
+    /// A new one runs `cpuid`, which takes tens of microseconds in a virtual machine.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// A payload and the checksum after it. An empty section has neither.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -45,7 +52,7 @@ pub fn decompress(payload: &[u8]) -> Result<Vec<u8>> {
     }
     let size = zstd::zstd_safe::get_frame_content_size(payload).ok();
     let capacity = MAX_DECOMPRESSED_BYTES.min(size.flatten().unwrap_or(0) as usize);
-    Ok(zstd::bulk::decompress(payload, capacity)?)
+    Ok(DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(payload, capacity))?)
 }
 
 pub struct SectionWriter<W> {
