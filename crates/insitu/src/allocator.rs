@@ -16,12 +16,12 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 // SAFETY: jemalloc declares this symbol as a pointer to a NUL-terminated string, and defines it only weakly.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: &u8 =
-    &c"background_thread:true,max_background_threads:1,dirty_decay_ms:10000,muzzy_decay_ms:0,narenas:32"
+    &c"background_thread:true,max_background_threads:1,dirty_decay_ms:5000,muzzy_decay_ms:0,narenas:32"
         .to_bytes_with_nul()[0];
 
 /// The values in [`OPTIONS`].
 const ARENA_COUNT: usize = 32;
-const DECAY_MS: isize = 10_000;
+const DECAY_MS: isize = 5_000;
 
 /// Sets whether freed pages return to the host at once, instead of within the decay time.
 pub fn set_immediate_purge(is_enabled: bool) {

@@ -1,6 +1,6 @@
 //! Keeps freed memory from adding to the agent's peak.
 //!
-//! The allocator keeps freed pages for 10 s, which saves the next query its page faults. Under many large
+//! The allocator keeps freed pages for 5 s, which saves the next query its page faults. Under many large
 //! queries, or a backfill on several threads, those pages would double the resident size.
 
 use crate::allocator::set_immediate_purge;

@@ -1,7 +1,7 @@
 //! A segment's templates and shapes as flat columns. Loading them allocates nothing per template or shape,
 //! decompresses no text and reads no list of choices.
 
-use super::choices::ChoiceList;
+use super::choices::{ChoiceList, Choices};
 use super::codec::{Decoder, IndexError, Result, ensure, write_fixed_column};
 use super::dictionary::{Attributes, Dictionary, FieldKey, Kind, Shape, Template};
 use super::postings::{ListSections, StoredList};
@@ -13,10 +13,11 @@ use super::text::{decode_texts, encode_texts};
 use super::words::Variables;
 use foldhash::HashMap;
 use insitu_model::store::Work;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::hash::Hash;
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 #[derive(Debug)]
 pub struct ShapeTable {
@@ -26,6 +27,8 @@ pub struct ShapeTable {
     pub lists: ListSections,
     /// By ascending template.
     pub choice_lists: Vec<ChoiceList>,
+    /// For each of `choice_lists`, its values while any query holds them.
+    held_choices: Vec<Mutex<Weak<Choices>>>,
 }
 
 /// What a lookup by ID needs of a shape. These are a section of their own, so that it loads no shape table.
@@ -214,12 +217,27 @@ impl ShapeTable {
                 postings,
                 stored: preamble.stored_lists,
             },
+            held_choices: (preamble.choice_lists.iter()).map(|_| Mutex::default()).collect(),
             choice_lists: preamble.choice_lists,
         };
         let has_template = |list: &ChoiceList| (list.template as usize) < preamble.template_count;
         ensure(table.choice_lists.iter().all(has_template), "choice list")?;
         let size = size + table.sets.get_size();
         Ok((table, size))
+    }
+
+    /// The values of the list at `index` in `choice_lists`. Concurrent queries share them, and no lock is held during a read.
+    pub fn load_choices(&self, index: usize, reader: &SectionReader, work: &Work) -> Result<Arc<Choices>> {
+        let held = &self.held_choices[index];
+        if let Some(choices) = held.lock().upgrade() {
+            return Ok(choices);
+        }
+        let choices = Arc::new(Choices::read(reader, self.choice_lists[index].section, work)?);
+        let mut held = held.lock();
+        Ok(held.upgrade().unwrap_or_else(|| {
+            *held = Arc::downgrade(&choices);
+            choices
+        }))
     }
 
     /// The index of the list of `template` in `choice_lists`.

@@ -75,7 +75,7 @@ pub struct Constants<'a> {
     words: ConstantWords,
     work: &'a Work,
     /// One for each of the table's `choice_lists`. `None` if it is damaged.
-    choices: Vec<OnceLock<Option<Choices>>>,
+    choices: Vec<OnceLock<Option<Arc<Choices>>>>,
     pub choice_outcomes: Mutex<ChoiceOutcomes>,
 }
 
@@ -132,12 +132,11 @@ impl<'a> Constants<'a> {
     pub fn get_choices(&self, template: u32) -> Option<&Choices> {
         let index = self.table.find_choice_list(template)?;
         let read_choices = || {
-            let section = self.table.choice_lists[index].section;
-            Choices::read(&self.segment.reader, section, self.work)
+            (self.table.load_choices(index, &self.segment.reader, self.work))
                 .inspect_err(|error| self.segment.mark_damaged(error))
                 .ok()
         };
-        self.choices[index].get_or_init(read_choices).as_ref()
+        self.choices[index].get_or_init(read_choices).as_deref()
     }
 
     /// Fails if a list that was needed so far is damaged.

@@ -28,7 +28,7 @@ use insitu_query::time::Window;
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 #[derive(Clone)]
 pub struct Selection<'a> {
@@ -72,6 +72,9 @@ pub const NAME_SEPARATOR: u8 = 0xff;
 
 /// The number of segments whose postings are in memory at a time.
 const MAX_PLANNED_SEGMENTS: usize = 8;
+/// A plan takes up to about the size of its segment's dictionary. All selections of the process share this size, but
+/// each may plan one segment.
+const MAX_PLANNED_BYTES: u64 = 32 << 20;
 const PLAN_COST_PER_BLOCK: Cost = 100;
 const PLAN_COST_PER_SEGMENT: Cost = 15_000;
 /// Loading a shape, and deciding it for a few predicates.
@@ -353,6 +356,36 @@ impl Batch {
     }
 }
 
+static RUNNING_SELECTION_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Counts in [`RUNNING_SELECTION_COUNT`] until it is dropped.
+struct RunningSelection;
+
+impl RunningSelection {
+    fn start() -> RunningSelection {
+        RUNNING_SELECTION_COUNT.fetch_add(1, Ordering::Relaxed);
+        RunningSelection
+    }
+}
+
+impl Drop for RunningSelection {
+    fn drop(&mut self) {
+        RUNNING_SELECTION_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// The number of leading `segments` that a [`RunningSelection`] plans together, which is at least 1.
+fn count_planned_segments(segments: &[&SegmentUse]) -> usize {
+    let max_bytes = MAX_PLANNED_BYTES / RUNNING_SELECTION_COUNT.load(Ordering::Relaxed);
+    let mut byte_count = 0u64;
+    let fits = |used: &&&SegmentUse| {
+        byte_count = byte_count.saturating_add(used.segment.header.dictionary_size);
+        byte_count <= max_bytes
+    };
+    let segments = segments.iter().take(MAX_PLANNED_SEGMENTS);
+    segments.take_while(fits).count().max(1)
+}
+
 fn estimate_plan_cost(used: &SegmentUse) -> Cost {
     PLAN_COST_PER_SEGMENT
         + used.segment.get_block_count() as Cost * PLAN_COST_PER_BLOCK
@@ -405,7 +438,12 @@ impl NodeSnapshot {
             })
             .collect();
         let mut scan_tasks = self.list_scan_tasks(window);
-        for planned_segments in segments.chunks(MAX_PLANNED_SEGMENTS) {
+        let _running = RunningSelection::start();
+        let mut unplanned_segments = segments.as_slice();
+        while !unplanned_segments.is_empty() {
+            let planned_segments;
+            (planned_segments, unplanned_segments) =
+                unplanned_segments.split_at(count_planned_segments(unplanned_segments));
             let cost = planned_segments
                 .iter()
                 .copied()
