@@ -217,7 +217,9 @@ impl ShapeTable {
                 postings,
                 stored: preamble.stored_lists,
             },
-            held_choices: (preamble.choice_lists.iter()).map(|_| Mutex::default()).collect(),
+            held_choices: (preamble.choice_lists.iter())
+                .map(|_| Mutex::default())
+                .collect(),
             choice_lists: preamble.choice_lists,
         };
         let has_template = |list: &ChoiceList| (list.template as usize) < preamble.template_count;
@@ -227,12 +229,21 @@ impl ShapeTable {
     }
 
     /// The values of the list at `index` in `choice_lists`. Concurrent queries share them, and no lock is held during a read.
-    pub fn load_choices(&self, index: usize, reader: &SectionReader, work: &Work) -> Result<Arc<Choices>> {
+    pub fn load_choices(
+        &self,
+        index: usize,
+        reader: &SectionReader,
+        work: &Work,
+    ) -> Result<Arc<Choices>> {
         let held = &self.held_choices[index];
         if let Some(choices) = held.lock().upgrade() {
             return Ok(choices);
         }
-        let choices = Arc::new(Choices::read(reader, self.choice_lists[index].section, work)?);
+        let choices = Arc::new(Choices::read(
+            reader,
+            self.choice_lists[index].section,
+            work,
+        )?);
         let mut held = held.lock();
         Ok(held.upgrade().unwrap_or_else(|| {
             *held = Arc::downgrade(&choices);

@@ -1,5 +1,7 @@
 //! Computes an aggregate, and keeps the counts of a field's values for a round that asks for some of them.
 
+mod permit;
+
 use super::NodeSnapshot;
 use super::select::{Projection, Selection};
 use super::sinks::AggregateSink;
@@ -7,9 +9,14 @@ use super::value_counts::ValueCounts;
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
+use permit::LargeAggregatePermit;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// A query holds its snapshot while it waits for other nodes, so larger counts are computed again.
-const MAX_STORED_BYTES: usize = 10 << 20;
+/// For all snapshots together. A query holds its snapshot while it waits for other nodes, so further counts are
+/// computed again.
+const MAX_STORED_BYTES: usize = 20 << 20;
+
+static STORED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// What a snapshot keeps of its last count of a field's values. A query counts those of one filter only.
 pub struct LastCount {
@@ -18,6 +25,23 @@ pub struct LastCount {
     values: ValueCounts,
     /// The groups of absent values and of arrays.
     others: Aggregate,
+    /// Its share of [`STORED_BYTES`].
+    stored_bytes: usize,
+}
+
+impl LastCount {
+    /// Whether the count fits in [`MAX_STORED_BYTES`] beside those that are stored already.
+    fn reserve_memory(&mut self) -> bool {
+        let size = self.values.get_size() + self.others.get_size_bytes();
+        STORED_BYTES.fetch_sub(std::mem::replace(&mut self.stored_bytes, size), Relaxed);
+        STORED_BYTES.fetch_add(size, Relaxed) + size <= MAX_STORED_BYTES
+    }
+}
+
+impl Drop for LastCount {
+    fn drop(&mut self) {
+        STORED_BYTES.fetch_sub(self.stored_bytes, Relaxed);
+    }
 }
 
 impl NodeSnapshot {
@@ -27,12 +51,14 @@ impl NodeSnapshot {
         window: Window,
         spec: &AggregateSpec,
     ) -> Aggregate {
+        let permit = LargeAggregatePermit::default();
+        let acquire_permit = || permit.acquire(&self.work);
         let aggregate_with = |value_counts: Option<&ValueCounts>| {
             let projection = Projection {
                 value_counts,
                 ..Projection::from_aggregate(spec, &self.get_fields().extracts)
             };
-            let sink = AggregateSink::new(spec, projection.clone());
+            let sink = AggregateSink::new(spec, projection.clone(), &acquire_permit);
             self.select_matches(&Selection::from_filter(filter, window, projection), &sink);
             sink.into_aggregate()
         };
@@ -43,11 +69,12 @@ impl NodeSnapshot {
             return aggregate_with(None);
         };
         let last_count = self.last_count.lock().take().filter(is_reusable);
-        let count = last_count.unwrap_or_else(|| LastCount {
+        let mut count = last_count.unwrap_or_else(|| LastCount {
             window,
             by: spec.by.clone(),
             others: aggregate_with(Some(&values)),
             values,
+            stored_bytes: 0,
         });
         count.values.finish_counting(&self.shared.pool);
         let is_capped = count.values.is_capped() || count.others.is_capped();
@@ -58,8 +85,7 @@ impl NodeSnapshot {
         let mut aggregate = count.others.clone();
         aggregate.retain_selected(spec);
         count.values.add_to_aggregate(&mut aggregate, spec);
-        let size = count.values.get_size() + count.others.get_size_bytes();
-        if spec.omits_small_groups && !is_capped && size <= MAX_STORED_BYTES {
+        if spec.omits_small_groups && !is_capped && count.reserve_memory() {
             *self.last_count.lock() = Some(count);
         }
         aggregate

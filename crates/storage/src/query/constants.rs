@@ -132,9 +132,11 @@ impl<'a> Constants<'a> {
     pub fn get_choices(&self, template: u32) -> Option<&Choices> {
         let index = self.table.find_choice_list(template)?;
         let read_choices = || {
-            (self.table.load_choices(index, &self.segment.reader, self.work))
-                .inspect_err(|error| self.segment.mark_damaged(error))
-                .ok()
+            (self
+                .table
+                .load_choices(index, &self.segment.reader, self.work))
+            .inspect_err(|error| self.segment.mark_damaged(error))
+            .ok()
         };
         self.choices[index].get_or_init(read_choices).as_deref()
     }

@@ -308,15 +308,28 @@ pub struct AggregateSink<'a> {
     /// Takes a thread's aggregate once that is large, which bounds their memory and the time of the last
     /// merge.
     total: Mutex<Aggregate>,
+    /// Called before the aggregate or the value counts grow large. It may block.
+    acquire_permit: &'a (dyn Fn() + Sync),
 }
 
 impl<'a> AggregateSink<'a> {
-    pub fn new(spec: &'a AggregateSpec, projection: Projection<'a>) -> AggregateSink<'a> {
+    pub fn new(
+        spec: &'a AggregateSpec,
+        projection: Projection<'a>,
+        acquire_permit: &'a (dyn Fn() + Sync),
+    ) -> AggregateSink<'a> {
         AggregateSink {
             spec,
             projection,
             idle_aggregates: Mutex::default(),
             total: Mutex::default(),
+            acquire_permit,
+        }
+    }
+
+    fn limit_value_counts(&self) {
+        if (self.projection.value_counts).is_some_and(ValueCounts::is_large) {
+            (self.acquire_permit)();
         }
     }
 
@@ -332,6 +345,7 @@ impl<'a> AggregateSink<'a> {
 
 impl Sink for AggregateSink<'_> {
     fn accept(&self, _file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
+        self.limit_value_counts();
         let mut aggregate = self.idle_aggregates.lock().pop().unwrap_or_default();
         let width = self.projection.get_width();
         let mut key = Vec::new();
@@ -368,6 +382,7 @@ impl Sink for AggregateSink<'_> {
             value_counts.add_texts(&counted_texts, counted_time);
         }
         if aggregate.get_size_bytes() > MAX_THREAD_AGGREGATE_BYTES {
+            (self.acquire_permit)();
             self.total.lock().merge(aggregate);
         } else {
             self.idle_aggregates.lock().push(aggregate);
@@ -376,6 +391,8 @@ impl Sink for AggregateSink<'_> {
     }
 
     fn get_demand(&self, window: Window) -> Demand {
+        // Numbers reach the value counts without a batch.
+        self.limit_value_counts();
         let is_one_bucket = self.spec.get_bucket(window.since)
             == self.spec.get_bucket(window.until.saturating_sub(1));
         if is_one_bucket {

@@ -171,6 +171,13 @@ impl ValueCounts {
         })
     }
 
+    /// Whether the counts take over about a megabyte, as estimated from one shard.
+    pub fn is_large(&self) -> bool {
+        let shard = self.shards[0].lock();
+        let entry_count = shard.numbers.len() + shard.pending_numbers.len() + shard.texts.len();
+        SHARD_COUNT * (entry_count * size_of::<TextEntry>() + shard.text_bytes.len()) > 1 << 20
+    }
+
     /// False for the elements of an array, and for a value that its group would cut.
     pub fn accepts_text(text: &[u8]) -> bool {
         !is_packed(text) && text.len() <= MAX_GROUP_VALUE_BYTES

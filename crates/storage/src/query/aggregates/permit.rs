@@ -8,8 +8,6 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-/// An aggregate grows past this size only with a permit.
-pub const MAX_SMALL_AGGREGATE_BYTES: usize = 512 << 10;
 const PERMIT_COUNT: usize = 2;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
