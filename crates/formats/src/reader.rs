@@ -334,13 +334,18 @@ impl TextParser<'_> {
             envelope.add_fields(&mut record);
         }
         let SkeletonCache { table, admission } = self.skeletons;
-        let key = table.create_key(&record, text);
+        let key = admission
+            .count_text(text)
+            .then(|| table.create_key(&record, text))
+            .flatten();
         let skeleton = key.and_then(
             #[inline(always)]
             |key| table.add_fields(key, &mut record, text),
         );
         let mut created = None;
-        if skeleton.is_none() {
+        if skeleton.is_some() {
+            admission.count_hit(text);
+        } else {
             parse::add_fields(&mut record, &self.classifier.format, text);
             if record.has_text_after_object && may_split && json::split_objects(text).is_some() {
                 return false;

@@ -4,6 +4,7 @@
 //! The level, IDs, columns, `key=value` pairs and embedded JSON are derived from them.
 
 mod client_text;
+mod combined;
 pub mod free_text;
 pub mod header;
 pub mod ids;
@@ -30,6 +31,18 @@ use header::{Header, HeaderRules};
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
 pub fn add_fields<'a>(
+    record: &mut Record<'a>,
+    file: &'a FileLayout,
+    text: &'a [u8],
+    line_length: usize,
+) {
+    let is_plain_line = line_length == text.len() && file.columns.is_empty();
+    if !is_plain_line || combined::add_fields(record, text).is_none() {
+        add_any_fields(record, file, text, line_length);
+    }
+}
+
+fn add_any_fields<'a>(
     record: &mut Record<'a>,
     file: &'a FileLayout,
     text: &'a [u8],

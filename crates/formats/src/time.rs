@@ -1,7 +1,7 @@
 //! Parses timestamps and converts them to UTC.
 
 pub mod clock;
-mod fast;
+pub mod fast;
 mod forms;
 pub mod suffix;
 pub mod timestamp;

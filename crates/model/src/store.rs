@@ -149,12 +149,14 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
 
     /// If `window` needs much content without an index, waits until the indexer has read it, once for all queries.
     /// Then returns a snapshot that gives the same answers from the new index, and replaces this one.
-    fn wait_for_index(&self, _window: Window) -> Option<Arc<dyn Snapshot>> {
-        None
-    }
-
-    /// Like [`Snapshot::wait_for_index`], for a call that selects events by their IDs. Those are indexed several times as fast.
-    fn wait_for_ids(&self, _window: Window) -> Option<Arc<dyn Snapshot>> {
+    /// The query evaluates `filters` on the events from `filtered_since` on, and needs only the IDs of all others, which
+    /// are indexed several times as fast.
+    fn wait_for_index(
+        &self,
+        _window: Window,
+        _filters: &[&Filter],
+        _filtered_since: Micros,
+    ) -> Option<Arc<dyn Snapshot>> {
         None
     }
 

@@ -12,7 +12,7 @@ mod jobs;
 mod recheck;
 mod upgrade;
 
-pub use control::Control;
+pub use control::{Control, Need};
 
 use crate::config::{IndexConfig, OpenError};
 use crate::layout::{Layout, SegmentUse, group_by_segment};

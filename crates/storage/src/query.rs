@@ -209,12 +209,17 @@ impl Snapshot for NodeSnapshot {
         self.list_content_extents(window)
     }
 
-    fn wait_for_index(&self, window: Window) -> Option<Arc<dyn Snapshot>> {
-        Some(Arc::new(self.wait_for_indexer(window, true)?))
-    }
-
-    fn wait_for_ids(&self, window: Window) -> Option<Arc<dyn Snapshot>> {
-        Some(Arc::new(self.wait_for_indexer(window, false)?))
+    fn wait_for_index(
+        &self,
+        window: Window,
+        filters: &[&Filter],
+        filtered_since: Micros,
+    ) -> Option<Arc<dyn Snapshot>> {
+        Some(Arc::new(self.wait_for_indexer(
+            window,
+            filters,
+            filtered_since,
+        )?))
     }
 
     fn get_report(&self, window: Window) -> SnapshotReport {

@@ -32,6 +32,8 @@ pub struct Head {
     pub is_year_assumed: bool,
     /// Some of the first events have a trace ID or a request ID.
     pub has_ids: bool,
+    /// The start of the first service that an event names, padded with zeros.
+    service: [u8; 32],
     /// The first lines could belong to the last frame of the previous generation.
     pub could_continue: bool,
     /// Growth of the file changes none of this.
@@ -66,6 +68,7 @@ impl Head {
         let (mut parser, mut times) = (content.create_parser(state), Vec::new());
         let mut event_count = 0;
         let mut has_ids = false;
+        let mut service = [0; 32];
         let is_inside_first_line = bytes.len() == HEAD_BYTES && !bytes.contains(&b'\n');
         parse_events(
             &mut parser,
@@ -76,6 +79,12 @@ impl Head {
                 times.extend((event.time_source == TimeSource::Own).then_some(event.time));
                 event_count += 1;
                 has_ids |= event.trace_id.is_some();
+                if let Some(name) = event.service.filter(|_| service[0] == 0) {
+                    service
+                        .iter_mut()
+                        .zip(name)
+                        .for_each(|(target, byte)| *target = *byte);
+                }
             },
         );
         // A few times of day among other lines do not date those lines.
@@ -89,10 +98,19 @@ impl Head {
             is_date_assumed: has_assumed_start && first_time.is_some(),
             is_year_assumed: parser.get_state().is_year_assumed(),
             has_ids,
+            service,
             could_continue: content.format.measure_continuation(None, bytes) > 0
                 || is_inside_first_line,
             is_final: bytes.len() == max_length,
         }
+    }
+
+    /// The start of the first service that an event names, or nothing.
+    pub fn get_service(&self) -> &[u8] {
+        self.service
+            .split(|&byte| byte == 0)
+            .next()
+            .unwrap_or_default()
     }
 
     /// Moves all times so that the first is `first_time`.

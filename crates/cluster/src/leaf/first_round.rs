@@ -199,9 +199,7 @@ impl<O: Operator> Scan<O> {
                 leaf.request.window.intersect(past),
             )
         });
-        leaf.wait_for_index(|snapshot| {
-            snapshot.wait_for_index(window.intersect(slicer.get_range()))
-        });
+        leaf.wait_for_index(window.intersect(slicer.get_range()));
         let reply = (self.read)(&self.operator, leaf, slicer.get_range())?;
         leaf.check_cancellation()?;
         if self.slicing == Slicing::Growing {

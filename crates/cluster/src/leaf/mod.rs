@@ -133,10 +133,12 @@ impl Leaf {
             .clone()
     }
 
-    /// Lets the indexer read what a call needs, through `wait`, once for all queries. A regex would have to read the log again.
-    fn wait_for_index(&self, wait: impl FnOnce(&dyn Snapshot) -> Option<Arc<dyn Snapshot>>) {
+    /// Lets the indexer read what `window` needs, once for all queries. A regex would have to read the log again.
+    fn wait_for_index(&self, window: Window) {
+        let filters = self.statement.list_filters();
+        let since = self.get_searched_window().since;
         if !self.statement.has_regex()
-            && let Some(snapshot) = wait(&*self.get_snapshot())
+            && let Some(snapshot) = self.get_snapshot().wait_for_index(window, &filters, since)
         {
             *self.snapshot.lock() = Some(snapshot);
         }

@@ -16,6 +16,13 @@ const MISS_COUNTER_COUNT: usize = 1 << 13;
 /// A full table is cleared after this many texts without a skeleton, since a program's output changes.
 const MAX_MISSES_WHEN_FULL: usize = 1 << 17;
 
+/// Texts whose lengths differ by less than this count as one kind when it is decided whether to look for skeletons.
+const LENGTH_CLASS_BYTES: usize = 256;
+/// A hit pays for this many misses. Past `MAX_LOSS`, only one in `SAMPLE_PERIOD` texts of a kind is looked up.
+const MISSES_PER_HIT: u32 = 8;
+const MAX_LOSS: u32 = 8 << 10;
+const SAMPLE_PERIOD: u32 = 16;
+
 /// How much a reader invests in skeletons. Creating one costs about as much as five uses save.
 #[derive(Clone, Copy)]
 pub struct Effort {
@@ -58,6 +65,8 @@ pub struct Admission {
     miss_counters: Vec<(u16, u16)>,
     /// The texts without a skeleton since the last that was admitted.
     miss_count: usize,
+    /// By length class: the misses that no hit has paid for, plus the texts that were skipped since the last lookup.
+    losses: [u32; MAX_TEXT_BYTES / LENGTH_CLASS_BYTES + 1],
 }
 
 #[derive(Clone, Copy)]
@@ -153,6 +162,25 @@ impl SkeletonTable {
 }
 
 impl Admission {
+    /// Whether to look for the skeleton of `text`, which counts as a miss until [`Self::count_hit`].
+    #[inline(always)]
+    pub fn count_text(&mut self, text: &[u8]) -> bool {
+        let Some(loss) = self.losses.get_mut(text.len() / LENGTH_CLASS_BYTES) else {
+            return false;
+        };
+        *loss += 1;
+        if *loss == MAX_LOSS + SAMPLE_PERIOD {
+            *loss = MAX_LOSS;
+        }
+        *loss <= MAX_LOSS
+    }
+
+    #[inline(always)]
+    pub fn count_hit(&mut self, text: &[u8]) {
+        let loss = &mut self.losses[text.len() / LENGTH_CLASS_BYTES];
+        *loss = loss.saturating_sub(MISSES_PER_HIT);
+    }
+
     /// Counts a text without a skeleton, and returns whether to create one. It admits the 2nd, 8th, 32nd and so on
     /// of each hash, so texts that never match cost little.
     #[inline(never)]

@@ -473,7 +473,7 @@ fn find_csv_level(row: &[u8]) -> Option<(Level, &[u8])> {
 
 /// The end of `192.0.2.1 - - `, with which most access logs start. These three columns are no timestamp, level or word.
 #[inline]
-fn skip_client_columns(line: &[u8]) -> Option<usize> {
+pub(super) fn skip_client_columns(line: &[u8]) -> Option<usize> {
     const MAX_ADDRESS_BYTES: usize = 15;
     line.get(1..4)?.contains(&b'.').then_some(())?;
     let end = skip_while(line, 0, |byte| byte.is_ascii_digit() || byte == b'.');

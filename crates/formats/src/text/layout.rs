@@ -177,15 +177,8 @@ pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option
             layout.after.match_after(line, closing + 1, &mut captures)?,
         ))
     })?;
-    if let Some([method, url, protocol]) = request {
-        for (name, value) in [
-            ("method", method),
-            ("url", url),
-            ("request_path", find_path(url)),
-            ("protocol", protocol),
-        ] {
-            record.add_column_value(name, value);
-        }
+    if let Some(request) = request {
+        add_request(record, request);
     }
     if end < line.len() {
         end = layout
@@ -203,7 +196,16 @@ pub fn add_request_fields<'a>(record: &mut Record<'a>, line: &'a [u8]) -> Option
     Some(before.len()..end)
 }
 
-fn split_request(request: &[u8]) -> Option<[&[u8]; 3]> {
+#[inline(always)]
+pub(super) fn add_request<'a>(record: &mut Record<'a>, [method, url, protocol]: [&'a [u8]; 3]) {
+    record.add_column_value("method", method);
+    record.add_column_value("url", url);
+    record.add_column_value("request_path", find_path(url));
+    record.add_column_value("protocol", protocol);
+}
+
+#[inline(always)]
+pub(super) fn split_request(request: &[u8]) -> Option<[&[u8]; 3]> {
     let (method, rest) = request.split_at(find_any(request, 0, [b' ']));
     let rest = rest.get(1..)?;
     let (url, protocol) = rest.split_at(find_any(rest, 0, [b' ']));

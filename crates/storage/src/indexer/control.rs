@@ -28,12 +28,19 @@ pub struct Report {
     pub notices: Vec<String>,
 }
 
+/// What one query needs of one generation.
+#[derive(Clone, Copy)]
+pub struct Need {
+    /// In the query's snapshot, or `u64::MAX` if that is unknown.
+    pub length: u64,
+    /// For earlier events, an outline is enough.
+    pub values_since: Micros,
+}
+
 /// Content that one query waits for. The indexer builds it first, and without its rate limit.
 pub struct Demand {
-    /// By generation ID, the length in the query's snapshot, or `u64::MAX` if that is unknown.
-    pub lengths: HashMap<u64, u64>,
-    /// Of earlier events, the query needs only the IDs.
-    pub values_since: Micros,
+    /// By generation ID.
+    pub needs: HashMap<u64, Need>,
     /// The indexer has done what it can.
     pub is_closed: AtomicBool,
     work: Arc<Work>,
@@ -109,19 +116,16 @@ impl Control {
         state.is_woken = false;
     }
 
-    /// Has the indexer build the content of `lengths` for `work`, with the values of the events from `values_since` on.
-    /// Calls `is_satisfied` after each of its passes, and
+    /// Has the indexer build the content of `needs` for `work`. Calls `is_satisfied` after each of its passes, and
     /// returns when that holds, or when the indexer can do no more.
     pub fn wait_for_content(
         &self,
-        lengths: HashMap<u64, u64>,
-        values_since: Micros,
+        needs: HashMap<u64, Need>,
         work: &Arc<Work>,
         mut is_satisfied: impl FnMut() -> bool,
     ) {
         let demand = Arc::new(Demand {
-            lengths,
-            values_since,
+            needs,
             is_closed: AtomicBool::new(false),
             work: work.clone(),
         });

@@ -1,13 +1,13 @@
 //! The unindexed ranges of a file, and how urgent each is.
 
-use super::control::Demand;
+use super::control::{Demand, Need};
 use crate::content::{Content, Cursor};
 use crate::index::build::Stop;
 use crate::layout::{LogFile, Part};
 use crate::scan_cache::Head;
 use foldhash::HashMap;
 use insitu_formats::Micros;
-use insitu_query::time::{HOUR, MINUTE, SECOND};
+use insitu_query::time::{MINUTE, SECOND};
 use std::sync::Arc;
 
 /// A range of a file that was written this recently is not backlog, unless it starts more than `MAX_LIVE_BYTES` before
@@ -17,9 +17,7 @@ pub const MAX_LIVE_BYTES: u64 = 8 << 20;
 /// A query scans a shorter rest of a growing file itself.
 const MIN_DEMANDED_BYTES: u64 = 1 << 20;
 
-/// While queries wait, events this recent get a full index in any case, since later queries probably search them.
-const RECENT_TIME: Micros = HOUR;
-/// So do ranges that start at most this long before the events whose values are needed, since they may reach those.
+/// A range that starts at most this long before the events whose values are needed may reach those, and is indexed in full.
 const OUTLINE_MARGIN: Micros = 5 * MINUTE;
 
 /// An unindexed range.
@@ -57,27 +55,35 @@ impl Job {
     /// Whether `demand` has a part of the range, other than a tail that the query can scan at once.
     pub fn is_in_demand(&self, demand: &Demand) -> bool {
         let generation = &self.content.generation;
-        demand.lengths.get(&generation.id).is_some_and(|&length| {
-            Some(length) == generation.length
-                || length.saturating_sub(self.start.offset) >= MIN_DEMANDED_BYTES
-        })
+        demand
+            .needs
+            .get(&generation.id)
+            .is_some_and(|&Need { length, .. }| {
+                Some(length) == generation.length
+                    || length.saturating_sub(self.start.offset) >= MIN_DEMANDED_BYTES
+            })
     }
 
     /// Ends the job at the shortest length that a demand has, since a snapshot cannot use an extent past its end.
-    pub fn apply_demands(&mut self, demands: &[Arc<Demand>], now: Micros) {
+    pub fn apply_demands(&mut self, demands: &[Arc<Demand>]) {
         let generation = &self.content.generation;
         let demands = demands.iter().filter(|demand| self.is_in_demand(demand));
-        let values_since = (demands.clone().map(|demand| demand.values_since))
-            .fold(now - RECENT_TIME, Micros::min);
-        let Some(length) = demands.map(|demand| demand.lengths[&generation.id]).min() else {
+        let needs = demands.map(|demand| demand.needs[&generation.id]);
+        let Some(Need {
+            length,
+            values_since,
+        }) = needs.reduce(|left, right| Need {
+            length: left.length.min(right.length),
+            values_since: left.values_since.min(right.values_since),
+        })
+        else {
             return;
         };
         self.is_demanded = true;
         // Patterns match only events with IDs, and a search of an outline is faster than a full build.
         self.outline_until = match self.head.has_ids {
-            true => values_since.saturating_sub(OUTLINE_MARGIN),
             false if self.length > MAX_LIVE_BYTES => Micros::MAX,
-            false => Micros::MIN,
+            _ => values_since.saturating_sub(OUTLINE_MARGIN),
         };
         if !generation.is_compressed && length < self.start.offset + self.length {
             self.end = Some(length);

@@ -174,7 +174,7 @@ impl Jobs {
         self.jobs = jobs;
         self.jobs
             .iter_mut()
-            .for_each(|job| job.apply_demands(demands, layout.time));
+            .for_each(|job| job.apply_demands(demands));
         if self.get_live_bytes() < MIN_TAIL_BYTES
             && self
                 .tail_time

@@ -3,10 +3,11 @@
 
 use super::NodeSnapshot;
 use super::scan::ScanTask;
+use crate::indexer::Need;
 use crate::layout::{LogFile, apply_current_index, group_by_segment};
-use foldhash::HashMap;
 use insitu_model::store::Extent;
 use insitu_query::Micros;
+use insitu_query::filter::{Filter, Target};
 use insitu_query::time::{MINUTE, Window};
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,6 +20,19 @@ const MAX_REMAINING_BYTES: u64 = 2 << 20;
 const MIN_ASSUMED_BYTES: u64 = 16 << 20;
 /// How much later than its rotation a file's timestamps may be, as when the clock is set back.
 const ROTATION_TOLERANCE: Micros = MINUTE;
+
+/// Whether `filter` may match the events of `file` that have the service of its first. It is a guess that decides only how
+/// much of the file is indexed at once.
+fn may_match_service(filter: &Filter, file: &LogFile) -> bool {
+    let service = match file.head.get_service() {
+        [] => file.get_fields().service.as_bytes(),
+        service => service,
+    };
+    let verdict = filter.evaluate(&mut |predicate| {
+        matches!(predicate.target, Target::Service).then(|| predicate.test.matches(service))
+    });
+    verdict != Some(false)
+}
 
 impl NodeSnapshot {
     /// The time that no event of a rotated file should be after, by its modification time and by its successor.
@@ -101,15 +115,25 @@ impl NodeSnapshot {
         (byte_count >= min_bytes).then(|| tasks.iter().map(|task| task.file).collect())
     }
 
-    /// See [`insitu_model::store::Snapshot::wait_for_index`]. Without `needs_values`, an outline is enough.
+    /// See [`insitu_model::store::Snapshot::wait_for_index`].
     pub(super) fn wait_for_indexer(
         &self,
         window: Window,
-        needs_values: bool,
+        filters: &[&Filter],
+        filtered_since: Micros,
     ) -> Option<NodeSnapshot> {
-        let get_length = |file: &&LogFile| {
+        let describe_need = |file: &&LogFile| {
             let generation = &file.content.generation;
-            (generation.id, generation.length.unwrap_or(u64::MAX))
+            let is_filtered = filters.iter().any(|filter| may_match_service(filter, file));
+            let need = Need {
+                length: generation.length.unwrap_or(u64::MAX),
+                values_since: if is_filtered {
+                    filtered_since
+                } else {
+                    Micros::MAX
+                },
+            };
+            (generation.id, need)
         };
         let control = self.shared.indexer.as_ref()?;
         // While other queries wait, a scan would take the CPU from the indexer.
@@ -123,7 +147,7 @@ impl NodeSnapshot {
         let Some(files) = snapshot.list_shared_files(window, min_bytes) else {
             return Some(snapshot);
         };
-        let lengths: HashMap<u64, u64> = files.iter().map(get_length).collect();
+        let needs = files.iter().map(describe_need).collect();
         // A later merge may join an extent with one that ends past this snapshot, so each is taken when it is new.
         let is_satisfied = || {
             snapshot = snapshot.apply_current_index();
@@ -131,12 +155,7 @@ impl NodeSnapshot {
                 .list_shared_files(window, MAX_REMAINING_BYTES)
                 .is_none()
         };
-        let values_since = if needs_values {
-            window.since
-        } else {
-            Micros::MAX
-        };
-        control.wait_for_content(lengths, values_since, &self.work, is_satisfied);
+        control.wait_for_content(needs, &self.work, is_satisfied);
         if let Some(files) = snapshot.list_shared_files(window, MIN_SHARED_BYTES) {
             files
                 .iter()

@@ -130,7 +130,7 @@ fn outlines_and_their_upgrades_give_one_answer() {
         config.backfill_bytes_per_second = Some(1);
         let store = open_store(create_config(&logs, Some(config.clone()))).unwrap();
         let snapshot = store.open_snapshot(Default::default());
-        snapshot.wait_for_ids(Window::ALL).unwrap();
+        snapshot.wait_for_index(Window::ALL, &[], i64::MIN).unwrap();
         check_answers(&*store);
         assert!(count_matches(&*store, "absentword").1 > 32 << 20);
         drop((snapshot, store));

@@ -4,6 +4,7 @@ use crate::indexer::{Node, create_content};
 use crate::support::*;
 use insitu_model::store::{LogStore, Snapshot, Work};
 use insitu_query::Micros;
+use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
 use insitu_storage::open_store;
 use std::fs::{self, File, OpenOptions};
@@ -53,7 +54,8 @@ fn open_node(node: &Node) -> Arc<dyn LogStore> {
 }
 
 fn count_retries(snapshot: &Arc<dyn Snapshot>, window: Window) -> u64 {
-    let newer_snapshot = snapshot.wait_for_index(window);
+    let newer_snapshot =
+        snapshot.wait_for_index(window, &[&parse_filter("retrying").unwrap()], window.since);
     find_lines(
         &**newer_snapshot.as_ref().unwrap_or(snapshot),
         "retrying",
@@ -107,10 +109,36 @@ fn snapshot_keeps_its_lengths_and_answers_when_it_takes_a_newer_index() {
         .unwrap();
     file.write_all(&create_content(3 * LINES_PER_FILE..4 * LINES_PER_FILE))
         .unwrap();
-    let snapshot = snapshot.wait_for_index(Window::ALL).unwrap();
+    let snapshot = snapshot
+        .wait_for_index(
+            Window::ALL,
+            &[&parse_filter("retrying").unwrap()],
+            Micros::MIN,
+        )
+        .unwrap();
     assert!(find_lines(&*snapshot, "retrying wait>900", Window::ALL, 100_000) == expected);
     assert!(work.log_bytes_read.load(Relaxed) < 4 << 20);
     assert!(list_assumed_names(&*snapshot, Window::ALL).is_empty());
+}
+
+#[test]
+fn files_of_another_service_get_an_outline_that_rules_them_out() {
+    let node = create_history();
+    let store = open_node(&node);
+    let filter = "service:billing retrying";
+    let snapshot = store.open_snapshot(Arc::default());
+    let filters = [&parse_filter(filter).unwrap()];
+    snapshot
+        .wait_for_index(Window::ALL, &filters, Micros::MIN)
+        .unwrap();
+    let (count, log_bytes) = count_matches(&*store, filter);
+    assert!(
+        count == 0 && log_bytes < 4 << 20,
+        "{log_bytes} bytes were read"
+    );
+    let (count, log_bytes) = count_matches(&*store, "retrying");
+    assert_eq!(count, 3 * LINES_PER_FILE / 50);
+    assert!(log_bytes > 100 << 20, "only {log_bytes} bytes were read");
 }
 
 #[test]
