@@ -9,6 +9,7 @@ pub mod decimal;
 pub mod dictionary;
 pub mod directory;
 pub mod directory_merge;
+pub mod grams;
 pub mod key_filter;
 pub mod merge;
 pub mod postings;

@@ -77,9 +77,10 @@ pub fn build_node_settings(
     socket: &TcpListener,
     (node_index, node_count): (usize, usize),
 ) -> anyhow::Result<NodeSettings> {
-    // Several times a node's share of the cores, since a query's work is often on one or two nodes.
+    // More than a node's share of the cores, since a query's work is often on one or two nodes.
     let core_count = host::get_core_count();
-    let scan_threads = (8 * core_count).div_ceil(node_count).min(core_count) as i64;
+    let double_share = (2 * core_count).div_ceil(node_count);
+    let scan_threads = (4 * double_share).min(8).max(double_share).min(core_count) as i64;
     let network_threads = (core_count / node_count).clamp(1, 4) as i64;
     // Linux often wakes the agents of one query on the same few cores, where they wait for each other.
     let cores = host::list_cores()?;

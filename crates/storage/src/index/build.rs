@@ -279,7 +279,7 @@ impl SegmentBuilder<'_> {
         let (mut words, mut dropped_lengths) = tokens.finish(
             &has_columns,
             budget.get_word_bytes(writer.get_size(), traces.len()),
-            budget.address_bytes,
+            &budget,
         );
         if self.collector.outline.is_some() {
             // A service's name may have its event's span ID.

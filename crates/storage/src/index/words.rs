@@ -1,6 +1,7 @@
 //! Summaries and hashes of the words that vary between the values of a template.
 
 use super::directory::get_key;
+use super::grams::may_have_grams;
 use insitu_formats::scan::load_short_word;
 use insitu_query::filter::{RequiredWord, WordKind};
 use insitu_query::words::{find_words, has_non_ascii_i, with_folded_case};
@@ -13,17 +14,20 @@ pub type Alphabet = u64;
 pub const DIGITS: Alphabet = (1 << 10) - 1;
 pub const HEX_DIGITS: Alphabet = (1 << 16) - 1;
 pub const LETTERS: Alphabet = NON_ASCII - 1 - DIGITS;
-const NON_ASCII: Alphabet = 1 << 36;
+pub const NON_ASCII: Alphabet = 1 << 36;
 /// A letter that is not ASCII and folds to `i`.
 const NON_ASCII_I: Alphabet = 1 << 37;
 /// Marks a set that has an address, as [`super::addresses::find_addresses`] defines it.
 pub const ADDRESS: Alphabet = 1 << 38;
 /// These mark a set that has its event's span ID, and its parent span ID.
 pub const SPAN_IDS: [Alphabet; 2] = [1 << 39, 1 << 40];
+/// Marks a set with a word whose grams the word directory may lack.
+const LACKS_GRAMS: Alphabet = 1 << 41;
 /// The length of the span IDs that the word directory has.
 pub const SPAN_ID_BYTES: usize = 16;
 /// Longer words share this length class. The classes above it are for tokens that are chosen by their meaning.
-const MAX_LENGTH_CLASS: usize = 60;
+const MAX_LENGTH_CLASS: usize = 59;
+pub const GRAM_CLASS: u32 = 60;
 pub const ADDRESS_CLASS: u32 = 61;
 pub const SPAN_ID_CLASSES: [u32; 2] = [62, 63];
 /// A shorter word is hashed in a register.
@@ -149,6 +153,13 @@ impl WordSet {
 
     #[inline]
     pub fn insert(&mut self, word: &[u8], alphabet: Alphabet) {
+        self.insert_with_grams(word, alphabet);
+        self.alphabet |= LACKS_GRAMS * u64::from(may_have_grams(word, alphabet));
+    }
+
+    /// Inserts a word whose grams are added to the word directory.
+    #[inline]
+    pub fn insert_with_grams(&mut self, word: &[u8], alphabet: Alphabet) {
         self.lengths |= 1 << get_length_class(word, alphabet);
         self.alphabet |= alphabet;
         self.has_word_without_digit |= alphabet & DIGITS == 0;
@@ -201,6 +212,25 @@ impl Variables {
         (self.indexed.lengths | self.unindexed.lengths) & (1 << 16 | 1 << 32) != 0
     }
 
+    /// `None` if no word can satisfy `word`, whose alphabet is `alphabet`. Otherwise whether the directory names every
+    /// block in which one does: under the key of `word` if that is whole, and else under each of its grams.
+    #[inline]
+    pub fn find_word(&self, word: &RequiredWord, alphabet: Alphabet) -> Option<bool> {
+        let is_listed = |set: &WordSet, is_indexed: bool| {
+            set.could_match(word, alphabet).then_some(match word.kind {
+                WordKind::Whole => is_indexed,
+                _ => set.alphabet & LACKS_GRAMS == 0,
+            })
+        };
+        match (
+            is_listed(&self.indexed, true),
+            is_listed(&self.unindexed, false),
+        ) {
+            (Some(first), Some(second)) => Some(first && second),
+            (first, second) => first.or(second),
+        }
+    }
+
     pub fn has_address(&self) -> bool {
         self.indexed.has_address() || self.unindexed.has_address()
     }
@@ -225,6 +255,8 @@ impl Variables {
     /// Records that the tokens of the classes in the mask `lengths` are not in a directory. Returns whether
     /// there are any.
     pub fn unindex(&mut self, mut lengths: u64) -> bool {
+        let has_grams = lengths >> GRAM_CLASS & 1 == 1;
+        self.indexed.alphabet |= LACKS_GRAMS * u64::from(has_grams);
         let has_addresses = lengths >> ADDRESS_CLASS & 1 == 1 && self.indexed.has_address();
         if has_addresses {
             self.unindexed.insert_address();
@@ -243,6 +275,6 @@ impl Variables {
             });
             self.indexed.lengths &= !lengths;
         }
-        has_addresses || has_words
+        has_grams || has_addresses || has_words
     }
 }

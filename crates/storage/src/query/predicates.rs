@@ -8,6 +8,7 @@ use super::select::Selection;
 use crate::index::addresses::find_addresses;
 use crate::index::dictionary::FieldKey;
 use crate::index::directory::get_key;
+use crate::index::grams::visit_grams;
 use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
@@ -23,6 +24,8 @@ use std::sync::OnceLock;
 
 /// The most words of one predicate that are looked up in directories.
 pub const MAX_PROBED_WORDS: usize = 16;
+/// The most grams that are looked up for a part of a word.
+const MAX_PROBED_GRAMS: u32 = 4;
 /// The most words of a selection that are looked up among a segment's constants.
 const MAX_CONSTANT_KEYS: usize = 256;
 
@@ -39,7 +42,7 @@ pub struct Word {
     pub alphabet: Alphabet,
     pub constant_key: Option<u32>,
     finder: Finder<'static>,
-    /// The word's bit in [`Outcome::Unknown`], or 0 if no probe looks it up.
+    /// The bit in [`Outcome::Unknown`] of the word's probe, or those of its grams' probes. 0 if it has none.
     pub probe_bit: u16,
     /// What is between the previous word and this one, if that is known.
     separator: Option<Vec<u8>>,
@@ -188,7 +191,7 @@ impl<'a> PredicateInfo<'a> {
             let is_required = alternatives.len() == 1;
             let mut create_word = |required: RequiredWord| {
                 let (text, probe_count) = (&required.text, probes.len() - info.first_probe);
-                let (alphabet, mut probe_bit) = (get_alphabet(text), 0);
+                let (alphabet, mut probe_bit) = (get_alphabet(text), 0u16);
                 if is_required && required.kind == WordKind::Whole && probe_count < MAX_PROBED_WORDS
                 {
                     let fingerprint = is_hex_id(text, alphabet)
@@ -201,6 +204,20 @@ impl<'a> PredicateInfo<'a> {
                     });
                     probe_bit = 1 << probe_count;
                     info.word_probe_bits |= probe_bit;
+                } else if is_required && required.kind != WordKind::Whole {
+                    visit_grams(text, alphabet, |key| {
+                        let probe_count = probes.len() - info.first_probe;
+                        if probe_count < MAX_PROBED_WORDS
+                            && probe_bit.count_ones() < MAX_PROBED_GRAMS
+                        {
+                            probe_bit |= 1 << probe_count;
+                            probes.push(Probe {
+                                step_bit,
+                                word_key: Some(key),
+                                trace_key: None,
+                            });
+                        }
+                    });
                 }
                 Word {
                     finder: Finder::new(text).into_owned(),

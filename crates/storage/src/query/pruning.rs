@@ -49,10 +49,10 @@ impl SegmentWords {
         word: &Word,
         variables: &Variables,
     ) -> bool {
-        let probe = info.first_probe + word.probe_bit.trailing_zeros() as usize;
-        (variables.unindexed).could_match(&word.required, word.alphabet)
-            || variables.indexed.could_match(&word.required, word.alphabet)
-                && (word.probe_bit == 0 || self.may_find(probe))
+        let mut bits = (0..u16::BITS as usize).filter(|bit| word.probe_bit >> bit & 1 == 1);
+        (variables.find_word(&word.required, word.alphabet)).is_some_and(|is_listed| {
+            !is_listed || bits.all(|bit| self.may_find(info.first_probe + bit))
+        })
     }
 
     fn may_find(&self, probe: usize) -> bool {

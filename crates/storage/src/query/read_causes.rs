@@ -102,7 +102,7 @@ fn find_reason(info: &PredicateInfo<'_>, is_found: bool) -> &'static str {
         (_, Test::Present) => "the index has not all field names",
         (_, Test::SameTraceId(_)) => "the index has only a hash of the ID",
         _ if has_wildcard => {
-            "a wildcard can match inside variable words, which the index has only as hashes"
+            "a wildcard can match inside variable words, of which the index has only runs of 7 letters"
         }
         _ if is_found => "the word directory names blocks of 1 MB, not events",
         _ if info.predicate.get_spanning().is_some() => {

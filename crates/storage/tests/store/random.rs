@@ -97,6 +97,7 @@ impl LogGenerator {
                     let [head, middle, tail] = [(); 3].map(|()| self.random.random::<u32>());
                     format!("{head:08x}-{:04x}-4abc-face-{tail:012x}", middle >> 16)
                 }
+                9 => format!("{}Pointer{}", self.create_name(), self.draw_skewed(50)),
                 _ => WORDS.choose(&mut template).unwrap().to_string(),
             };
         }

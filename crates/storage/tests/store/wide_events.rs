@@ -122,6 +122,29 @@ fn constant_words_and_addresses_read_no_log() {
 }
 
 #[test]
+fn a_part_of_a_word_reads_only_the_blocks_whose_variables_have_it() {
+    let mut random = StdRng::seed_from_u64(7);
+    let mut log = String::new();
+    for index in 0..EVENT_COUNT {
+        let letters = (&mut random).sample_iter(rand::distr::Alphanumeric);
+        let mut token = String::from_iter(letters.take(16).map(char::from));
+        if index == EVENT_COUNT / 2 {
+            token.replace_range(3..13, "OverFlowed");
+        }
+        let padding = "-".repeat(400);
+        writeln!(log, "time=2023-11-15T01:00:00Z msg={padding} token={token}").unwrap();
+    }
+    let (store, _root) = open_store(&log);
+    assert_eq!(count_matches(&*store, "*deadlock*"), (0, 0));
+    for filter in ["*overflow*", "token:*verflowed*", r#"token~"OverFlowed""#] {
+        let (count, log_bytes) = count_matches(&*store, filter);
+        assert_eq!(count, 1, "{filter}");
+        assert!(log_bytes < 1_500_000, "{filter} read {log_bytes} bytes");
+    }
+    assert_eq!(count_matches(&*store, "*rflowe*").0, 1);
+}
+
+#[test]
 fn a_fixed_start_before_free_text_reads_no_log() {
     let mut random = StdRng::seed_from_u64(6);
     let mut log = String::new();
@@ -166,7 +189,7 @@ fn a_filter_that_reads_the_log_reports_its_cause() {
     assert_eq!(
         list_causes("level:info job:*abc*"),
         [
-            r#"job:"*abc*": a wildcard can match inside variable words, which the index has only as hashes"#
+            r#"job:"*abc*": a wildcard can match inside variable words, of which the index has only runs of 7 letters"#
         ]
     );
     assert_eq!(

@@ -16,6 +16,8 @@ const WIDE_TARGET_SHARE: u64 = 560;
 const TEMPLATE_SHARE: u64 = 300;
 /// For addresses in the word directory, on top of the target. Access logs have one per line and little else to search.
 const ADDRESS_SHARE: u64 = 120;
+/// The same for grams, which would otherwise displace words where most of them are variables.
+const GRAM_SHARE: u64 = 40;
 /// The same for columns of addresses, which serve subnets and the busiest clients.
 const ADDRESS_COLUMN_SHARE: u64 = 200;
 /// Estimates of what is always stored, in bits.
@@ -34,6 +36,7 @@ pub struct Budget {
     pub template_bytes: u64,
     pub column_bytes: u64,
     pub address_bytes: u64,
+    pub gram_bytes: u64,
     pub address_column_bytes: u64,
     total_bytes: u64,
 }
@@ -61,6 +64,7 @@ impl Budget {
             template_bytes: log_bytes * TEMPLATE_SHARE / 10_000 + BASE_BYTES,
             column_bytes: (total_bytes - required_bytes) * 3 / 4 + BASE_BYTES,
             address_bytes: log_bytes * ADDRESS_SHARE / 10_000,
+            gram_bytes: log_bytes * GRAM_SHARE / 10_000,
             address_column_bytes: log_bytes * ADDRESS_COLUMN_SHARE / 10_000,
             total_bytes,
         }

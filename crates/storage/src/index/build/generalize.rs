@@ -369,12 +369,14 @@ impl FieldPlan {
             };
             for word in words.get_words(index).iter().filter(is_variable) {
                 let word = &value.text[word.get_range()];
-                mapping.tokens.extend(Tokens::classify(
+                let add_token = |token| mapping.tokens.push(token);
+                Tokens::classify(
                     &mut mapping.variables,
                     self.index,
                     word,
                     get_alphabet(word),
-                ));
+                    add_token,
+                );
             }
             if value.kind == Kind::Exact && !matches!(mapping.kind, Kind::Exact | Kind::Choice) {
                 for range in find_addresses(&value.text) {

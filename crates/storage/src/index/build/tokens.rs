@@ -1,10 +1,12 @@
 //! The entries of the word directory while a segment is built.
 
+use super::budget::Budget;
 use super::collect::ANONYMOUS_FIELD;
 use crate::index::directory::{Entry, KEY_BITS, sort_by_directory_key};
+use crate::index::grams::visit_grams;
 use crate::index::words::{
-    ADDRESS_CLASS, Alphabet, DIGITS, SPAN_ID_BYTES, SPAN_ID_CLASSES, Variables, get_length_class,
-    get_word_key,
+    ADDRESS_CLASS, Alphabet, DIGITS, GRAM_CLASS, SPAN_ID_BYTES, SPAN_ID_CLASSES, Variables,
+    get_length_class, get_word_key,
 };
 use foldhash::HashMap;
 use insitu_formats::scan::is_lowercase_hex;
@@ -40,6 +42,11 @@ impl Token {
     #[inline]
     pub fn from_address(field: usize, address: &[u8]) -> Token {
         Token::from_class(field, ADDRESS_CLASS).with_key(get_word_key(address, DIGITS))
+    }
+
+    #[inline]
+    pub fn from_gram(field: usize, key: u32) -> Token {
+        Token::from_class(field, GRAM_CLASS).with_key(key)
     }
 
     /// `self` has only a class.
@@ -90,21 +97,22 @@ impl Default for Tokens {
 }
 
 impl Tokens {
-    /// Adds `word` to `variables`, and returns its token if the directory should have it.
+    /// Adds `word` to `variables`, and passes the tokens that the directory should have for it to `add`.
     #[inline]
     pub fn classify(
         variables: &mut Variables,
         field: usize,
         word: &[u8],
         alphabet: Alphabet,
-    ) -> Option<Token> {
-        Some(
-            Tokens::find_class(variables, field, word, alphabet)?
-                .with_key(get_word_key(word, alphabet)),
-        )
+        mut add: impl FnMut(Token),
+    ) {
+        if let Some(class) = Tokens::find_class(variables, field, word, alphabet) {
+            add(class.with_key(get_word_key(word, alphabet)));
+            visit_grams(word, alphabet, |key| add(Token::from_gram(field, key)));
+        }
     }
 
-    /// Like [`Tokens::classify`], but the token has no key yet.
+    /// Like [`Tokens::classify`], but it returns the word's token without a key. The caller adds the grams.
     #[inline(always)]
     pub fn find_class(
         variables: &mut Variables,
@@ -118,7 +126,7 @@ impl Tokens {
             variables.unindexed.insert(word, alphabet);
             return None;
         }
-        variables.indexed.insert(word, alphabet);
+        variables.indexed.insert_with_grams(word, alphabet);
         Some(Token::from_class(field, get_length_class(word, alphabet)))
     }
 
@@ -158,22 +166,25 @@ impl Tokens {
     }
 
     /// Leaves out the classes that cost most for their use until the rest fits in about `max_bytes`. Addresses
-    /// may take `address_bytes` more. `has_columns` is by field. Returns the sorted entries, and for each field the
+    /// and grams may take their shares of `budget` more. `has_columns` is by field. Returns the sorted entries, and for each field the
     /// mask of the classes that were left out.
     pub fn finish(
         mut self,
         has_columns: &[bool],
         max_bytes: u64,
-        address_bytes: u64,
+        budget: &Budget,
     ) -> (Vec<Entry>, Vec<u64>) {
         sort_by_directory_key(&mut self.tokens, Token::get_key);
         let mut dropped_lengths = vec![0u64; has_columns.len()];
         let get_excess_bits = |tokens: &Tokens| {
-            let mut address_bits = 0;
+            let (mut address_bits, mut gram_bits) = (0, 0);
             let total_bits = tokens.estimate_bits(|class, bits| {
                 address_bits += bits * u64::from(class % (1 << LENGTH_BITS) == ADDRESS_CLASS);
+                gram_bits += bits * u64::from(class % (1 << LENGTH_BITS) == GRAM_CLASS);
             });
-            total_bits.saturating_sub(8 * max_bytes + address_bits.min(8 * address_bytes))
+            let further_bits =
+                address_bits.min(8 * budget.address_bytes) + gram_bits.min(8 * budget.gram_bytes);
+            total_bits.saturating_sub(8 * max_bytes + further_bits)
         };
         while let excess_bits @ 1.. = get_excess_bits(&self) {
             let mut class_bits: HashMap<u32, u64> = HashMap::default();
@@ -230,7 +241,7 @@ impl Tokens {
 /// The factor on the size of `class` when classes are ranked. It is high if filters lose little without the class.
 fn get_cost_factor(class: u32, has_columns: &[bool]) -> u64 {
     match class % (1 << LENGTH_BITS) {
-        ADDRESS_CLASS => 1,
+        ADDRESS_CLASS | GRAM_CLASS => 1,
         ..=MAX_MEASURE_LENGTH if has_columns[(class >> LENGTH_BITS) as usize] => 64,
         1..=MAX_SHORT_WORD_LENGTH => 32,
         length_class if length_class == SPAN_ID_CLASSES[1] => 32,

@@ -7,6 +7,7 @@ use super::profile::Vocabulary;
 use super::tokens::{Token, Tokens};
 use crate::index::addresses::find_addresses;
 use crate::index::dictionary::PLACEHOLDER;
+use crate::index::grams::visit_grams;
 use crate::index::words::{
     ADDRESS_CLASS, Alphabet, DIGITS, HEX_DIGITS, LETTERS, SHORT_WORD_BYTES, SPAN_ID_BYTES,
     SPAN_IDS, Variables, fold_short_word, get_alphabet, get_short_word_key, get_word_key,
@@ -63,6 +64,7 @@ pub fn find_word_slots(text: &[u8], field: usize, event: &Event<'_>) -> Option<V
         if alphabet & DIGITS == 0 {
             return;
         }
+        visit_grams(word, alphabet, |_| slots = None);
         if word.len() < SHORT_WORD_BYTES {
             let class = Tokens::find_class(&mut Variables::default(), field, word, alphabet);
             let slot = class.map(|class| WordSlot {
@@ -339,6 +341,9 @@ impl<'a> VariableCollector<'a> {
                 }
                 .get_token(text),
             );
+            visit_grams(word, alphabet, |key| {
+                self.tokens.add(Token::from_gram(self.field, key))
+            });
         }
     }
 
@@ -377,13 +382,9 @@ impl<'a> VariableCollector<'a> {
                 .indexed
                 .insert(word, alphabet | SPAN_IDS[index - 1]),
             Some(_) => self.variables.unindexed.insert(word, alphabet),
-            None => {
-                if let Some(token) =
-                    Tokens::classify(&mut self.variables, self.field, word, alphabet)
-                {
-                    self.tokens.add(token);
-                }
-            }
+            None => Tokens::classify(&mut self.variables, self.field, word, alphabet, |token| {
+                self.tokens.add(token)
+            }),
         }
     }
 }

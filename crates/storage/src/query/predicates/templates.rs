@@ -309,13 +309,8 @@ impl Word {
     /// one is, or 0.
     #[inline]
     fn find_variable(&self, variables: &Variables) -> Option<u16> {
-        if variables
-            .unindexed
-            .could_match(&self.required, self.alphabet)
-        {
-            return Some(0);
-        }
-        (variables.indexed.could_match(&self.required, self.alphabet)).then_some(self.probe_bit)
+        let is_listed = variables.find_word(&self.required, self.alphabet)?;
+        Some(self.probe_bit * u16::from(is_listed))
     }
 
     #[inline]
