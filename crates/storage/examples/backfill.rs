@@ -4,7 +4,7 @@
 
 use insitu_formats::FormatConfig;
 use insitu_storage::{IndexConfig, SourceConfig, SourcePaths, StoreConfig, open_store};
-use rustix::time::{ClockId, clock_gettime};
+use nix::time::{ClockId, clock_gettime};
 use std::error::Error;
 use std::path::Path;
 use std::time::Duration;
@@ -44,8 +44,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 /// Leaves out the calling thread, whose status requests parse the end of each unindexed file.
 fn get_background_cpu_time() -> Result<Duration, Box<dyn Error>> {
-    let [thread, process] = [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime].map(clock_gettime);
-    Ok((process - thread).try_into()?)
+    let thread_time = clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID)?;
+    Ok((clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)? - thread_time).into())
 }
 
 fn create_config(log_directory: &Path, index_directory: &Path) -> StoreConfig {

@@ -71,7 +71,11 @@ impl Control {
         work.demote(Priority::Medium);
         Control {
             work: Arc::new(work),
-            report: Mutex::default(),
+            // Until the first pass, it is unknown whether segments are outlines or need merging.
+            report: Mutex::new(Report {
+                pending_bytes: 1,
+                ..Report::default()
+            }),
             state: Mutex::default(),
             woken: Condvar::new(),
             pass_ended: Condvar::new(),
