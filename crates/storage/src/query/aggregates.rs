@@ -1,6 +1,6 @@
 //! Computes an aggregate, and keeps the counts of a field's values for a round that asks for some of them.
 
-mod permit;
+pub mod permit;
 
 use super::NodeSnapshot;
 use super::select::{Projection, Selection};

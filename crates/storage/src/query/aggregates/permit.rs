@@ -1,4 +1,4 @@
-//! Limits how many queries of the process hold a large aggregate at a time. One takes up to 60 MB, and queries share
+//! Limits how many queries of the process hold a large aggregate, or many templates, at a time. One takes up to 60 MB, and queries share
 //! the threads in slices, so without a limit all of them would grow at once.
 
 use insitu_model::store::Work;

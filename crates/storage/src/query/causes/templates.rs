@@ -5,6 +5,7 @@ use crate::content::LocatedEvent;
 use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Shape};
 use crate::layout::LogFile;
 use crate::query::NodeSnapshot;
+use crate::query::aggregates::permit::LargeAggregatePermit;
 use crate::query::blocks::{BlockView, RowMatch};
 use crate::query::select::{Projection, Selection};
 use crate::query::sinks::DiscardingSink;
@@ -14,6 +15,7 @@ use insitu_model::causes::masking::{
 };
 use insitu_model::causes::templates::{TemplateStats, Templates};
 use insitu_model::record::EventId;
+use insitu_model::store::Work;
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use insitu_query::{Level, Micros};
@@ -24,6 +26,8 @@ use thread_local::ThreadLocal;
 
 /// While all threads together hold more templates, each moves its own to the total, which bounds their memory.
 const MAX_UNMERGED_TEMPLATES: usize = 50_000;
+/// More templates need a [`LargeAggregatePermit`].
+const MAX_TEMPLATES_WITHOUT_PERMIT: usize = 4_000;
 /// A thread with fewer templates keeps them.
 const MIN_MERGED_TEMPLATES: usize = 1_000;
 /// In place of a shape's class: its events must be parsed, or the shape has not occurred yet.
@@ -53,7 +57,9 @@ struct ThreadCounts {
     buffer: String,
 }
 
-struct TemplateCounter {
+struct TemplateCounter<'a> {
+    work: &'a Work,
+    permit: LargeAggregatePermit,
     /// The oldest time of each stream.
     log_starts: HashMap<u32, Micros>,
     threads: ThreadLocal<RefCell<ThreadCounts>>,
@@ -86,6 +92,8 @@ impl NodeSnapshot {
             *start = since.min(*start);
         }
         let counter = TemplateCounter {
+            work: &self.work,
+            permit: LargeAggregatePermit::default(),
             log_starts,
             threads: ThreadLocal::new(),
             unmerged_count: AtomicUsize::new(0),
@@ -108,7 +116,7 @@ impl NodeSnapshot {
     }
 }
 
-impl TemplateCounter {
+impl TemplateCounter<'_> {
     fn add_event(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) {
         let counts = &mut *self.threads.get_or_default().borrow_mut();
         let parsed = build_parsed_event(file, located);
@@ -157,7 +165,11 @@ impl TemplateCounter {
         }
         let added_count = template_count - counts.reported_count;
         counts.reported_count = template_count;
-        if self.unmerged_count.fetch_add(added_count, Relaxed) > MAX_UNMERGED_TEMPLATES {
+        let unmerged_count = self.unmerged_count.fetch_add(added_count, Relaxed);
+        if unmerged_count > MAX_TEMPLATES_WITHOUT_PERMIT {
+            self.permit.acquire(self.work);
+        }
+        if unmerged_count > MAX_UNMERGED_TEMPLATES {
             (self.total.lock()).merge(std::mem::take(&mut counts.templates));
             (self.unmerged_count).fetch_sub(std::mem::take(&mut counts.reported_count), Relaxed);
         }
