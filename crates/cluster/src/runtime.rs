@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
-use insitu_model::store::{Scheduler, Work};
+use insitu_model::store::{Scheduler, Work, read_host_load};
 use insitu_query::Micros;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -15,6 +15,9 @@ pub trait Runtime: Send + Sync {
     fn get_time(&self) -> Micros;
 
     fn get_random(&self) -> u64;
+
+    /// See [`read_host_load`].
+    fn get_host_load(&self) -> u32;
 
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
@@ -40,6 +43,10 @@ impl Runtime for SystemRuntime {
 
     fn get_random(&self) -> u64 {
         rand::random()
+    }
+
+    fn get_host_load(&self) -> u32 {
+        read_host_load()
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -17,6 +17,7 @@
 //! for another thread. On other threads, both only count.
 
 mod budget;
+mod host_load;
 mod monitor;
 mod os_thread;
 mod queue;
@@ -26,6 +27,7 @@ mod tasks;
 mod threads;
 mod work;
 
+pub use host_load::read_host_load;
 pub use os_thread::ThreadWatch;
 pub use runner::{PinGuard, WaitGuard, get_current_work, pin_thread, start_wait};
 pub use scheduler::Scheduler;

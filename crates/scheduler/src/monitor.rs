@@ -48,7 +48,19 @@ fn run_monitor(queues: &Queues, wakeups: &Receiver<()>) {
                 is_active |= !runners.is_empty();
                 sample_runners(queue, runners);
             }
+            mark_slow_works(queues);
         }
+    }
+}
+
+/// The indexer's reads do not count, since its `fsync` is slow on a healthy disk too.
+fn mark_slow_works(queues: &Queues) {
+    let lock_queues = || {
+        let priorities = [Priority::Normal, Priority::Low].into_iter();
+        priorities.filter_map(|priority| queues[priority as usize].try_lock())
+    };
+    if lock_queues().any(|queue| queue.has_slow_read()) {
+        lock_queues().for_each(|queue| queue.mark_waiting_works_slow());
     }
 }
 

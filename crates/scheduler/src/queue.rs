@@ -2,7 +2,7 @@
 
 use crate::budget::Budget;
 use crate::runner::Runner;
-use crate::work::{Priority, Work};
+use crate::work::{Priority, SLOW_DISK_WAIT, Work};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -97,6 +97,22 @@ impl Queue {
             _ => Duration::ZERO,
         };
         self.set_status(runner, Status::WaitingForDisk(earlier_duration + duration));
+    }
+
+    /// Whether some read has taken over [`SLOW_DISK_WAIT`] by itself.
+    pub fn has_slow_read(&self) -> bool {
+        let is_slow = |entry: &Entry| matches!(entry.status, Status::WaitingForDisk(duration) if duration >= SLOW_DISK_WAIT);
+        self.entries.iter().any(is_slow)
+    }
+
+    /// Marks the works that do not run. Beside a slow read, they wait for that read, or for a slot that such reads hold.
+    pub fn mark_waiting_works_slow(&self) {
+        let entries = self.entries.iter();
+        for entry in
+            entries.filter(|entry| matches!(entry.status, Status::Blocked | Status::Queued))
+        {
+            entry.runner.work.mark_slow();
+        }
     }
 
     /// Demotes `work` if `cpu_time` exhausts a budget of the normal priority.
@@ -194,6 +210,9 @@ mod tests {
         );
         queue.remove_runner(&other_user);
         assert_eq!(queue.find_entry(&same_user).unwrap().status, Status::Queued);
+        assert!(queue.has_slow_read());
+        queue.mark_waiting_works_slow();
+        assert!(same_user.work.is_slow() && !other_user.work.is_slow());
         queue.add_disk_wait(&reader, MAX_COUNTED_DISK_WAIT / 2);
         assert_eq!(
             queue.find_entry(&same_user).unwrap().status,

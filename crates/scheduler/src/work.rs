@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 /// A work is slow after this much time in reads that each took over 10 ms.
-const SLOW_DISK_WAIT: Duration = Duration::from_millis(30);
+pub(crate) const SLOW_DISK_WAIT: Duration = Duration::from_millis(30);
 
 /// In increasing order of nice value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

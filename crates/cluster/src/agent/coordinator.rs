@@ -54,6 +54,13 @@ pub(crate) async fn serve_client(
             return wire.writer.send(&message).await.unwrap_or_default();
         }
     };
+    if hedge.may_decline && agent.peers.is_own_host_saturated() {
+        return wire
+            .writer
+            .send(&ToClient::Saturated)
+            .await
+            .unwrap_or_default();
+    }
     if let Some(version) = client_inventory {
         match synchronize_inventory(agent, &mut wire, version).await {
             Ok(true) => interrupt.cancel(),

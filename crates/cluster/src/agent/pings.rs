@@ -268,7 +268,9 @@ async fn exchange_ping<'a>(
     let pong: Pong = wire.reader.receive().await?;
     let received = agent.runtime.get_time();
     agent.services.set_services(peer, pong.services);
-    agent.peers.add_round_trip(peer, sent_instant.elapsed());
+    agent
+        .peers
+        .add_pong(peer, sent_instant.elapsed(), pong.host_load);
     agent
         .clock_history
         .lock()
@@ -296,6 +298,7 @@ pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
                 time,
                 services,
                 gossip,
+                host_load: agent.peers.add_own_load(agent.runtime.get_host_load()),
             })
             .await
             .is_err()

@@ -26,6 +26,8 @@ pub(super) enum Event {
     Rejected(String),
     /// The same, because its release is too old.
     Outdated(String),
+    /// See [`ToClient::Saturated`].
+    Saturated,
     Failed(WireError),
 }
 
@@ -108,6 +110,7 @@ impl Connection {
                 return Ok(Some(Event::Timelines(page, lines)));
             }
             ToClient::Error(cause) => return Ok(Some(Event::Rejected(cause))),
+            ToClient::Saturated => return Ok(Some(Event::Saturated)),
             ToClient::Outdated(cause) => return Ok(Some(Event::Outdated(cause))),
             ToClient::Frame { header, group } => {
                 let frame = Frame::receive(header, &mut self.wire.reader).await?;

@@ -37,6 +37,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A later attempt gets the rest of the timeout, but at least this.
 const MIN_RETRY_TIMEOUT: Micros = SECOND;
 const MAX_REJECTIONS: usize = 3;
+/// After this many saturated coordinators, the next one has to accept the query.
+const MAX_DECLINES: usize = 2;
 /// After the query's timeout, the client fails once this many polls have been answered without a part of the result.
 /// That takes about 20 s. A count stands still while the client is suspended or its output is blocked.
 const MAX_OVERDUE_HEARTBEATS: u32 = 200;
@@ -56,6 +58,7 @@ pub(super) struct Failover {
     /// Each coordinator gets a second try, since a pooled connection may be stale.
     failed_coordinators: HashSet<usize>,
     rejection_count: usize,
+    decline_count: usize,
     overdue_heartbeat_count: u32,
     last_error: Option<String>,
     /// The names of the coordinators that have another protocol version.
@@ -94,6 +97,7 @@ impl Failover {
             dial_count,
             failed_coordinators: HashSet::new(),
             rejection_count: 0,
+            decline_count: 0,
             overdue_heartbeat_count: 0,
             last_error: None,
             incompatible_coordinators: BTreeSet::new(),
@@ -145,6 +149,11 @@ impl Failover {
             Event::Rejected(cause) => {
                 self.rejection_count += 1;
                 self.remove_rejected_attempt(index, &cause)?;
+            }
+            Event::Saturated => {
+                self.decline_count += 1;
+                let attempt = self.race.attempts.remove(index).key;
+                self.candidates.push_back(attempt.coordinator_index);
             }
             Event::Outdated(cause) => self.remove_rejected_attempt(index, &cause)?,
             Event::Failed(cause) => self.remove_failed_attempt(index, &cause),
@@ -270,6 +279,10 @@ impl Failover {
                     .map(|attempt| client.coordinators[attempt.coordinator_index].0.clone())
                     .collect(),
                 elapsed: to_micros(self.started.elapsed()),
+                may_decline: !self.candidates.is_empty()
+                    && self.race.attempts.is_empty()
+                    && self.failed_coordinators.is_empty()
+                    && self.decline_count < MAX_DECLINES,
             },
             inventory: client.inventory.as_ref().map(|inventory| inventory.version),
         }

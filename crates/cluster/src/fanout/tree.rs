@@ -7,7 +7,7 @@ use super::routes::{Detour, Search, list_first_routes, search_route};
 use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::{MIN_POLL_PERIOD, SLOW_LINK_DELAY};
+use crate::liveness::timeouts::MIN_POLL_PERIOD;
 use crate::protocol::{Call, NodeIndex, RouteFailure, Target, Update};
 use crate::runtime::to_micros;
 use futures::StreamExt;
@@ -245,29 +245,19 @@ impl Tree {
             .unwrap_or_default()
     }
 
-    /// Whether `node` is a peer whose round trip is much longer than those of three quarters of its region's peers. So a
-    /// node whose own link is slow blames no peer, and neither does a fleet that spans data centres without labels.
-    pub(super) fn has_slow_link(&self, node: NodeIndex) -> bool {
-        let peers = self.host.get_peers();
-        let Some(excess) = peers.get_round_trip(node).checked_sub(SLOW_LINK_DELAY) else {
-            return false;
-        };
-        let mut others = peers.list_responsive_peers();
-        others.retain(|&other| {
-            other != node
-                && (other as usize) < self.topology.get_node_count()
+    /// See [`crate::liveness::Peers::has_slow_link`].
+    fn has_slow_link(&self, node: NodeIndex) -> bool {
+        self.host.get_peers().has_slow_link(node, |other| {
+            (other as usize) < self.topology.get_node_count()
                 && self.topology.share_region(node, other)
-        });
-        let faster = others
-            .iter()
-            .filter(|&&other| peers.get_round_trip(other) <= excess);
-        4 * faster.count() > 3 * others.len()
+        })
     }
 
     fn is_eligible(&self, node: NodeIndex) -> bool {
         self.host.get_nodes()[node as usize].retired.is_none()
             && self.host.get_peers().is_responsive(node)
             && !self.has_slow_link(node)
+            && !self.host.get_peers().is_saturated(node)
             && !self.has_detour(node)
             && !self.ineligible_nodes.lock().contains(&node)
     }

@@ -4,22 +4,27 @@
 //! called on other routes. It gets no role, and is pinged until it answers. A *stalled* node was silent on every route,
 //! and a call waits for it only briefly.
 
-use super::timeouts::{MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD};
+use super::timeouts::{MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD, SLOW_LINK_DELAY};
 use crate::config::Metrics;
 use crate::protocol::{End, NodeIndex};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
 
 /// A pause of either node lengthens one ping, and a slow link all of them.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
+/// A host is saturated if its load exceeds that of most others by 2.5 threads per core.
+const SATURATED_EXCESS_LOAD: u32 = 250;
+/// A sample of the own host's load has this small a weight in the average.
+const LOAD_SAMPLE_COUNT: u32 = 4;
 
 pub(crate) struct Peers {
     states: Mutex<BTreeMap<NodeIndex, PeerState>>,
     stalled_nodes: Mutex<BTreeSet<NodeIndex>>,
+    own_load: AtomicU32,
     metrics: Arc<Metrics>,
 }
 
@@ -29,6 +34,8 @@ struct PeerState {
     silence: Duration,
     /// Of the latest pings.
     round_trips: VecDeque<Duration>,
+    /// See [`crate::protocol::Pong::host_load`].
+    host_load: u32,
     /// Makes the peer's ping task ping now.
     wakeup: Arc<Notify>,
 }
@@ -44,6 +51,7 @@ impl Peers {
         Peers {
             states: Mutex::default(),
             stalled_nodes: Mutex::default(),
+            own_load: AtomicU32::new(0),
             metrics,
         }
     }
@@ -88,16 +96,70 @@ impl Peers {
         }
     }
 
-    /// A `sample` that is much longer than the estimate is checked by another ping at once.
-    pub fn add_round_trip(&self, node: NodeIndex, sample: Duration) {
+    /// A `round_trip` that is much longer than the estimate is checked by another ping at once.
+    pub fn add_pong(&self, node: NodeIndex, round_trip: Duration, host_load: u32) {
         if let Some(state) = self.states.lock().get_mut(&node) {
-            let sample = sample.min(MAX_ROUND_TRIP);
+            state.host_load = host_load;
+            let sample = round_trip.min(MAX_ROUND_TRIP);
             state.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
             state.round_trips.push_front(sample);
             if sample > 2 * (state.get_round_trip() + MIN_POLL_PERIOD) {
                 state.wakeup.notify_one();
             }
         }
+    }
+
+    /// Returns the average load of this node's host, with `sample`.
+    pub fn add_own_load(&self, sample: u32) -> u32 {
+        let load =
+            (self.own_load.load(Relaxed) * (LOAD_SAMPLE_COUNT - 1) + sample) / LOAD_SAMPLE_COUNT;
+        self.own_load.store(load, Relaxed);
+        load
+    }
+
+    /// Whether `node` is a peer whose round trip is much longer than that of most peers that pass `is_compared`. So a
+    /// node whose own link is slow blames no peer, and neither does a fleet that spans data centres without labels.
+    pub fn has_slow_link(&self, node: NodeIndex, is_compared: impl Fn(NodeIndex) -> bool) -> bool {
+        let limit = self.get_round_trip(node).checked_sub(SLOW_LINK_DELAY);
+        limit.is_some_and(|limit| {
+            self.test_most_peers(
+                |other| other != node && is_compared(other),
+                |state| state.get_round_trip() <= limit,
+            )
+        })
+    }
+
+    /// Whether `node` is a peer whose host is much busier than those of most peers.
+    pub fn is_saturated(&self, node: NodeIndex) -> bool {
+        let load = self
+            .states
+            .lock()
+            .get(&node)
+            .map_or(0, |state| state.host_load);
+        self.is_excess_load(load)
+    }
+
+    /// Like [`Peers::is_saturated`], for this node.
+    pub fn is_own_host_saturated(&self) -> bool {
+        self.is_excess_load(self.own_load.load(Relaxed))
+    }
+
+    fn is_excess_load(&self, load: u32) -> bool {
+        let limit = load.checked_sub(SATURATED_EXCESS_LOAD);
+        limit.is_some_and(|limit| self.test_most_peers(|_| true, |state| state.host_load <= limit))
+    }
+
+    /// Whether `test` holds for over half of the responsive peers that pass `is_compared`.
+    fn test_most_peers(
+        &self,
+        is_compared: impl Fn(NodeIndex) -> bool,
+        test: impl Fn(&PeerState) -> bool,
+    ) -> bool {
+        let states = self.states.lock();
+        let compared =
+            (states.iter()).filter(|(node, state)| state.silence.is_zero() && is_compared(**node));
+        let (passing, failing): (Vec<_>, Vec<_>) = compared.partition(|(_, state)| test(state));
+        passing.len() > failing.len()
     }
 
     /// Has the round trip to `node` measured now, if it is a peer.

@@ -69,10 +69,13 @@ pub(crate) struct ClientHedge {
     pub silent_coordinators: Vec<String>,
     /// The time since the query started.
     pub elapsed: Micros,
+    /// The client has another coordinator to turn to after [`ToClient::Saturated`].
+    pub may_decline: bool,
 }
 tag_struct!(ClientHedge {
     1: silent_coordinators,
-    2: elapsed
+    2: elapsed,
+    3: may_decline
 });
 
 /// What a user signs.
@@ -179,6 +182,8 @@ pub(crate) enum ToClient {
     Outdated(String),
     /// In a resumed query, the fingerprints of matches that are not behind the cursor. The user should have them.
     PrecedingMatches(Vec<[u8; 8]>),
+    /// The query has not started, since most other nodes would run it sooner.
+    Saturated,
 }
 tag_enum!(ToClient {
     1: Heartbeat,
@@ -195,6 +200,7 @@ tag_enum!(ToClient {
     9: NeedInventory,
     10: Outdated(value),
     11: PrecedingMatches(value),
+    12: Saturated,
 });
 
 /// What a coordinator queues for its client.
@@ -327,11 +333,14 @@ pub(crate) struct Pong {
     /// Of the sender's logs.
     pub services: Vec<String>,
     pub gossip: Gossip,
+    /// The average of the sender's [`crate::Runtime::get_host_load`] at its last pongs.
+    pub host_load: u32,
 }
 tag_struct!(Pong {
     1: time,
     2: services,
-    3: gossip
+    3: gossip,
+    4: host_load
 });
 
 /// The entry point of the fuzz target. A message that decodes must encode and decode again.

@@ -338,6 +338,45 @@ fn node_that_waits_for_a_core_is_awaited_by_every_query() {
 }
 
 #[test]
+fn saturated_host_gets_no_role_unless_all_are_saturated() {
+    simulate(async {
+        let fleet = Fleet::start(3, 70, 100).await;
+        let request = &list_requests()[0];
+        let count_queries = |node| {
+            fleet
+                .get_metrics(node)
+                .coordinated_query_count
+                .load(Relaxed)
+        };
+        let saturate = async |nodes: Vec<usize>| {
+            nodes
+                .into_iter()
+                .for_each(|node| *fleet.get_process(node).host_load.lock() = 500);
+            sleep(Duration::from_secs(40)).await;
+        };
+        // Node 3 is the usual relay of node 1 for its group.
+        let measure_relayed_bytes = async || {
+            fleet.switch.state.lock().received_bytes.clear();
+            fleet.run_query(1, &build_traces_request(FLAGSHIP)).await;
+            fleet.switch.state.lock().received_bytes[&3]
+        };
+        let relayed_bytes = measure_relayed_bytes().await;
+        saturate(vec![0, 3]).await;
+        assert!(measure_relayed_bytes().await < relayed_bytes / 2);
+        for _ in 0..4 {
+            assert_eq!(run_with_revisions(&fleet, 0, request).await.len(), 1);
+        }
+        assert_eq!(count_queries(0), 0);
+        let only_coordinator = fleet.create_client("alice", [0]).run(request.clone());
+        read_revisions(&fleet, request, only_coordinator).await;
+        assert_eq!(count_queries(0), 1);
+        saturate(Vec::from_iter(0..70)).await;
+        run_with_revisions(&fleet, 0, request).await;
+        assert_eq!(count_queries(0), 2);
+    });
+}
+
+#[test]
 fn slow_coordinator_admits_queries_that_wait_for_it() {
     simulate(async {
         let fleet = &Fleet::start(6, 6, 50).await;

@@ -53,6 +53,7 @@ pub struct Process {
     pub store_latency: Mutex<Duration>,
     /// Whether the disk causes `store_latency`, and not the processor.
     pub has_slow_disk: AtomicBool,
+    pub host_load: Mutex<u32>,
     /// While set, new tasks are discarded.
     pub discards_tasks: AtomicBool,
     epoch: Instant,
@@ -67,6 +68,7 @@ impl Process {
             disk: Arc::default(),
             killed: CancellationToken::new(),
             has_slow_disk: AtomicBool::new(false),
+            host_load: Mutex::default(),
             store_latency: Mutex::new(Duration::from_millis(2)),
             discards_tasks: AtomicBool::new(false),
             epoch,
@@ -83,6 +85,10 @@ impl Runtime for Process {
 
     fn get_random(&self) -> u64 {
         self.rng.lock().random()
+    }
+
+    fn get_host_load(&self) -> u32 {
+        *self.host_load.lock()
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
