@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::Instant;
 
 /// What the node half of an operator works with.
 #[derive(Clone)]
@@ -117,6 +118,7 @@ struct RunningCall {
     has_reported_slowness: bool,
     reservations: Vec<Reservation>,
     store_watch: StoreWatch,
+    started: Instant,
     ticker: Ticker,
     detector: Detector,
     _activity: Activity,
@@ -175,6 +177,7 @@ fn start_call(
         has_reported_slowness: false,
         reservations: Vec::new(),
         store_watch: session.agent.store_calls.watch(session.leaf.work.clone()),
+        started: Instant::now(),
         ticker: Ticker::new(MIN_POLL_PERIOD),
         detector: Detector::new(session.stall_timeout, Duration::ZERO),
         _activity: Activity::new(&session),
@@ -230,7 +233,12 @@ impl RunningCall {
 
     fn observe_store(&mut self, elapsed: Duration) -> Option<Update> {
         let observation = self.store_watch.observe(elapsed);
-        self.ticker.adapt_to_silence(observation.silence);
+        // A node with a backlog has a hundred calls, whose timers would otherwise take its core.
+        self.ticker
+            .adapt_to_silence(match observation.silence.is_zero() {
+                true => 2 * self.started.elapsed(),
+                false => observation.silence,
+            });
         let liveness = self.detector.observe(observation)?;
         if liveness == Liveness::Stalled {
             self.store_watch.mark_hung(observation);
