@@ -55,8 +55,12 @@ impl Budget {
 
     /// A user stops once its usage equals the remaining balance, so a heavy user leaves some for each lighter one.
     pub fn allows_normal_priority(&self, work: &Work) -> bool {
+        let reserved_seconds = match work.urgency_end.is_some_and(|end| end <= self.decay_time) {
+            true => MAX_BALANCE_SECONDS / 2.0,
+            false => 0.0,
+        };
         work.get_cpu_time() < WORK_BUDGET
-            && self.get_usage(work).average_seconds < self.balance_seconds
+            && self.get_usage(work).average_seconds < self.balance_seconds - reserved_seconds
     }
 
     /// The work with the lower rank runs first.
@@ -121,6 +125,25 @@ mod tests {
             }
             assert!((900..=1100).contains(&allowed_count), "{allowed_count}");
         }
+    }
+
+    #[test]
+    fn old_queries_of_many_users_leave_half_the_budget_to_new_ones() {
+        let works =
+            Vec::from_iter((0..200).map(|index| {
+                Work::for_user(&format!("user-{index}")).limit_urgency(Duration::ZERO)
+            }));
+        let now = Instant::now();
+        let mut budget = Budget::new(now);
+        for work in &works {
+            if budget.allows_normal_priority(work) {
+                budget.charge_work(work, QUERY_TIME, now);
+            }
+        }
+        let allowed_count = (0..200)
+            .filter(|index| offer_query(&mut budget, &format!("new-{index}"), now))
+            .count();
+        assert!((49..=51).contains(&allowed_count), "{allowed_count}");
     }
 
     #[test]

@@ -4,7 +4,7 @@ use crate::runner::end_expired_slice;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A work is slow after this much time in reads that each took over 10 ms.
 pub(crate) const SLOW_DISK_WAIT: Duration = Duration::from_millis(30);
@@ -51,6 +51,8 @@ pub struct Work {
     /// cause. The query takes the entries when it reports them.
     pub log_read_causes: Mutex<BTreeMap<String, u64>>,
     pub(crate) user: String,
+    /// See [`Work::limit_urgency`].
+    pub(crate) urgency_end: Option<Instant>,
     cpu_nanos: AtomicU64,
     disk_wait_nanos: AtomicU64,
     priority: SharedPriority,
@@ -63,6 +65,14 @@ impl Work {
         Work {
             user: user.to_owned(),
             ..Work::default()
+        }
+    }
+
+    /// After `duration`, the work leaves half of the normal priority's budget to others.
+    pub fn limit_urgency(self, duration: Duration) -> Work {
+        Work {
+            urgency_end: Some(Instant::now() + duration),
+            ..self
         }
     }
 

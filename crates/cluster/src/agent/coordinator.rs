@@ -198,6 +198,7 @@ async fn start_session(
         started,
         user_share,
         stall_timeout,
+        client_elapsed: elapsed,
     };
     let clock_offset = get_offset_window(&verified, started).map(|window| ClockOffset {
         periods: vec![OffsetPeriod {

@@ -247,7 +247,13 @@ impl Tree {
 
     /// See [`crate::liveness::Peers::has_slow_link`].
     fn has_slow_link(&self, node: NodeIndex) -> bool {
-        self.host.get_peers().has_slow_link(node, |other| {
+        let peers = self.host.get_peers();
+        let round_trip = match self.find_detour(node) {
+            // A detour has two hops.
+            Some(detour) => detour.round_trip / 2,
+            None => peers.get_round_trip(node),
+        };
+        peers.has_slow_link(node, round_trip, |other| {
             (other as usize) < self.topology.get_node_count()
                 && self.topology.share_region(node, other)
         })

@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use insitu_model::coverage::GapReason;
-use insitu_model::store::SnapshotReport;
+use insitu_model::store::{Priority, SnapshotReport};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::sync::Arc;
@@ -192,10 +192,9 @@ fn start_call(
 impl RunningCall {
     async fn receive_event(&mut self) -> Option<LocalEvent> {
         loop {
+            let is_slow = self.is_slow();
             let result = self.result.as_mut()?;
-            if self.session.leaf.work.is_slow()
-                && !std::mem::replace(&mut self.has_reported_slowness, true)
-            {
+            if is_slow && !std::mem::replace(&mut self.has_reported_slowness, true) {
                 return Some(LocalEvent::Update(Box::new(Update::from_slow(
                     self.session.own_node,
                 ))));
@@ -215,6 +214,14 @@ impl RunningCall {
                 return Some(LocalEvent::Update(Box::new(update)));
             }
         }
+    }
+
+    /// At the low priority, a saturated host gives a query a fiftieth of a core.
+    fn is_slow(&self) -> bool {
+        let work = &self.session.leaf.work;
+        work.is_slow()
+            || (work.get_priority() == Priority::Low
+                && self.session.agent.peers.is_own_host_saturated())
     }
 
     fn accept_notification(&mut self, notification: Notification) -> Option<Update> {

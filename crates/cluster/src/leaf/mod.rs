@@ -28,9 +28,11 @@ pub(crate) use store_calls::StoreCalls;
 pub(crate) use trace_lines::TraceSet;
 
 use crate::agent::Agent;
+use crate::liveness::timeouts::URGENT_PERIOD;
 use crate::operators::Reply;
 use crate::operators::read_partition::PendingPass;
 use crate::protocol::{Block, CallMode, LeafReport, NodeIndex, Start, Usage, Value, encode};
+use crate::runtime::to_duration;
 use crate::statement::{Statement, get_timeline_window};
 use insitu_join::get_step_scans;
 use insitu_model::coverage::GapReason;
@@ -83,13 +85,18 @@ impl Leaf {
         start: Start,
         user: &str,
     ) -> Leaf {
+        let parameters = start.parameters;
+        let age = (agent.runtime.get_time().saturating_sub(parameters.started))
+            .saturating_add(parameters.client_elapsed);
+        let work =
+            Work::for_user(user).limit_urgency(URGENT_PERIOD.saturating_sub(to_duration(age)));
         Leaf {
             agent: agent.clone(),
             start,
             node,
             request,
             statement,
-            work: Arc::new(Work::for_user(user)),
+            work: Arc::new(work),
             snapshot: Mutex::default(),
             readable_paths: OnceLock::new(),
             reported_bytes: Mutex::default(),

@@ -117,10 +117,15 @@ impl Peers {
         load
     }
 
-    /// Whether `node` is a peer whose round trip is much longer than that of most peers that pass `is_compared`. So a
+    /// Whether the `round_trip` to `node` is much longer than that of most peers that pass `is_compared`. So a
     /// node whose own link is slow blames no peer, and neither does a fleet that spans data centres without labels.
-    pub fn has_slow_link(&self, node: NodeIndex, is_compared: impl Fn(NodeIndex) -> bool) -> bool {
-        let limit = self.get_round_trip(node).checked_sub(SLOW_LINK_DELAY);
+    pub fn has_slow_link(
+        &self,
+        node: NodeIndex,
+        round_trip: Duration,
+        is_compared: impl Fn(NodeIndex) -> bool,
+    ) -> bool {
+        let limit = round_trip.checked_sub(SLOW_LINK_DELAY);
         limit.is_some_and(|limit| {
             self.test_most_peers(
                 |other| other != node && is_compared(other),

@@ -267,6 +267,8 @@ pub(crate) struct Parameters {
     /// The number of queries that the user had running when this one started.
     pub user_share: u32,
     pub stall_timeout: Micros,
+    /// See [`ClientHedge::elapsed`].
+    pub client_elapsed: Micros,
 }
 tag_struct!(Parameters {
     1: coordinator,
@@ -275,6 +277,7 @@ tag_struct!(Parameters {
     4: started,
     5: user_share,
     6: stall_timeout,
+    7: client_elapsed,
 });
 
 pub(crate) enum ToCallee {
