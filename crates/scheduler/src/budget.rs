@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 /// The CPU time that one work gets at normal priority.
 const WORK_BUDGET: Duration = Duration::from_millis(100);
 /// The share of one core that all works together get at normal priority, on average over `AVERAGING_SECONDS`.
-const NODE_CORE_SHARE: f64 = 0.1;
+const NODE_CORE_SHARE: f64 = 0.2;
 const AVERAGING_SECONDS: f64 = 10.0;
 const MAX_BALANCE_SECONDS: f64 = NODE_CORE_SHARE * AVERAGING_SECONDS;
 /// The time constant of the usage that orders users. A user who joins runs alone for at most 0.7 times as long.
@@ -109,7 +109,7 @@ mod tests {
     }
 
     #[test]
-    fn flood_gets_a_tenth_of_a_core_and_leaves_a_light_user_its_priority() {
+    fn flood_gets_a_fifth_of_a_core_and_leaves_a_light_user_its_priority() {
         for flooding_user_count in [1, 4] {
             let start = Instant::now();
             let mut budget = Budget::new(start);
@@ -123,7 +123,7 @@ mod tests {
                     allowed_count += 1;
                 }
             }
-            assert!((900..=1100).contains(&allowed_count), "{allowed_count}");
+            assert!((1800..=2200).contains(&allowed_count), "{allowed_count}");
         }
     }
 
@@ -143,7 +143,7 @@ mod tests {
         let allowed_count = (0..200)
             .filter(|index| offer_query(&mut budget, &format!("new-{index}"), now))
             .count();
-        assert!((49..=51).contains(&allowed_count), "{allowed_count}");
+        assert!((99..=101).contains(&allowed_count), "{allowed_count}");
     }
 
     #[test]

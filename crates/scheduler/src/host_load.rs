@@ -28,7 +28,11 @@ mod tests {
         let is_done = AtomicBool::new(false);
         let loads = std::thread::scope(|scope| {
             for _ in 0..4 {
-                scope.spawn(|| while !is_done.load(Relaxed) {});
+                scope.spawn(|| {
+                    while !is_done.load(Relaxed) {
+                        std::hint::spin_loop()
+                    }
+                });
             }
             let loads = Vec::from_iter((0..1_000).map(|_| read_host_load()));
             is_done.store(true, Relaxed);

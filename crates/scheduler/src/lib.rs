@@ -11,7 +11,7 @@
 //!   nice value again, so a demoted thread joins the low-priority `threads`.
 //! - **Liveness.** The `monitor` counts CPU time, and waiting for a core or a slot, as progress. So a work stands still
 //!   only while all its runners are blocked. A blocked runner loses its slot.
-//! - **Slow disks.** The monitor marks a work whose reads take long, and a user with a slow read per slot gets no slot.
+//! - **Slow disks.** The monitor counts the time that a work waits for slow reads, and a user with a slow read per slot gets no slot.
 //!
 //! Code that runs in a job calls [`Work::report_progress`] about every millisecond, and [`start_wait`] before it waits
 //! for another thread. On other threads, both only count.

@@ -17,6 +17,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// The low-priority holder of a queue's lock may wait long for a core.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 
+/// The time constant of the disk's busy share, in samples.
+const DISK_SAMPLE_COUNT: f64 = 50.0;
+const SLOW_DISK_SHARE: f64 = 0.6;
+
 pub(crate) struct Monitor(SyncSender<()>);
 
 impl Monitor {
@@ -38,6 +42,7 @@ fn run_monitor(queues: &Queues, wakeups: &Receiver<()>) {
     while wakeups.recv().is_ok() {
         let mut runner_lists = Priority::ALL.map(|_| Vec::new());
         let mut is_active = true;
+        let mut disk_busy_share = 0.0;
         while std::mem::take(&mut is_active) {
             std::thread::sleep(SAMPLE_INTERVAL);
             for (queue, runners) in queues.iter().zip(&mut runner_lists) {
@@ -48,19 +53,22 @@ fn run_monitor(queues: &Queues, wakeups: &Receiver<()>) {
                 is_active |= !runners.is_empty();
                 sample_runners(queue, runners);
             }
-            mark_slow_works(queues);
+            sample_disk(queues, &mut disk_busy_share);
         }
     }
 }
 
-/// The indexer's reads do not count, since its `fsync` is slow on a healthy disk too.
-fn mark_slow_works(queues: &Queues) {
+/// Adds a sample to `busy_share`, the share of the recent time in which some query waited for a slow read. While that is
+/// high, the queries that wait for each other wait for the disk too. The indexer's `fsync` is slow on a healthy disk as well.
+fn sample_disk(queues: &Queues, busy_share: &mut f64) {
     let lock_queues = || {
         let priorities = [Priority::Normal, Priority::Low].into_iter();
         priorities.filter_map(|priority| queues[priority as usize].try_lock())
     };
-    if lock_queues().any(|queue| queue.has_slow_read()) {
-        lock_queues().for_each(|queue| queue.mark_waiting_works_slow());
+    let is_busy = lock_queues().any(|queue| queue.has_disk_wait());
+    *busy_share += (f64::from(is_busy) - *busy_share) / DISK_SAMPLE_COUNT;
+    if *busy_share > SLOW_DISK_SHARE {
+        lock_queues().for_each(|queue| queue.add_indirect_disk_wait(SAMPLE_INTERVAL));
     }
 }
 

@@ -60,6 +60,8 @@ impl OsThread {
 pub struct ThreadWatch {
     thread: OsThread,
     cpu_time: Duration,
+    /// It has waited for a core since it had `cpu_time`, which it cannot stop without running.
+    is_queued: bool,
 }
 
 impl ThreadWatch {
@@ -67,6 +69,7 @@ impl ThreadWatch {
         ThreadWatch {
             thread: OsThread::get_current(),
             cpu_time: Duration::ZERO,
+            is_queued: false,
         }
     }
 
@@ -77,10 +80,13 @@ impl ThreadWatch {
 
     pub(crate) fn sample_state(&mut self) -> ThreadState {
         let cpu_time = self.thread.read_cpu_time();
-        match std::mem::replace(&mut self.cpu_time, cpu_time) < cpu_time {
+        let has_run = std::mem::replace(&mut self.cpu_time, cpu_time) < cpu_time;
+        let state = match has_run || self.is_queued {
             true => ThreadState::Running,
             false => self.thread.read_state(),
-        }
+        };
+        self.is_queued = !has_run && state == ThreadState::Running;
+        state
     }
 
     /// Whether the thread has a higher nice value than the calling thread.

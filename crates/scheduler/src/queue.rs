@@ -2,7 +2,7 @@
 
 use crate::budget::Budget;
 use crate::runner::Runner;
-use crate::work::{Priority, SLOW_DISK_WAIT, Work};
+use crate::work::{Priority, Work};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -99,27 +99,32 @@ impl Queue {
         self.set_status(runner, Status::WaitingForDisk(earlier_duration + duration));
     }
 
-    /// Whether some read has taken over [`SLOW_DISK_WAIT`] by itself.
-    pub fn has_slow_read(&self) -> bool {
-        let is_slow = |entry: &Entry| matches!(entry.status, Status::WaitingForDisk(duration) if duration >= SLOW_DISK_WAIT);
-        self.entries.iter().any(is_slow)
+    pub fn has_disk_wait(&self) -> bool {
+        (self.entries.iter()).any(|entry| matches!(entry.status, Status::WaitingForDisk(_)))
     }
 
-    /// Marks the works that do not run. Beside a slow read, they wait for that read, or for a slot that such reads hold.
-    pub fn mark_waiting_works_slow(&self) {
+    /// Adds `duration` to the disk wait of the runners that wait for another runner or for a slot.
+    pub fn add_indirect_disk_wait(&self, duration: Duration) {
         let entries = self.entries.iter();
         for entry in
             entries.filter(|entry| matches!(entry.status, Status::Blocked | Status::Queued))
         {
-            entry.runner.work.mark_slow();
+            entry.runner.work.add_disk_wait(duration);
         }
+    }
+
+    /// Gives `work` the normal priority again if its budgets allow that now.
+    pub fn review_budget(&mut self, work: &Work) {
+        self.budget
+            .charge_work(work, Duration::ZERO, Instant::now());
+        (work.is_over_budget).store(!self.budget.allows_normal_priority(work), Relaxed);
     }
 
     /// Demotes `work` if `cpu_time` exhausts a budget of the normal priority.
     pub fn charge_work(&mut self, work: &Work, cpu_time: Duration) {
         self.budget.charge_work(work, cpu_time, Instant::now());
         if self.priority == Priority::Normal && !self.budget.allows_normal_priority(work) {
-            work.demote(Priority::Low);
+            work.is_over_budget.store(true, Relaxed);
         }
     }
 
@@ -210,9 +215,11 @@ mod tests {
         );
         queue.remove_runner(&other_user);
         assert_eq!(queue.find_entry(&same_user).unwrap().status, Status::Queued);
-        assert!(queue.has_slow_read());
-        queue.mark_waiting_works_slow();
-        assert!(same_user.work.is_slow() && !other_user.work.is_slow());
+        assert!(queue.has_disk_wait());
+        queue.add_indirect_disk_wait(Duration::from_millis(10));
+        assert!(
+            !same_user.work.get_disk_wait().is_zero() && other_user.work.get_disk_wait().is_zero()
+        );
         queue.add_disk_wait(&reader, MAX_COUNTED_DISK_WAIT / 2);
         assert_eq!(
             queue.find_entry(&same_user).unwrap().status,

@@ -97,7 +97,7 @@ impl Context {
     fn wait_for_slice(&mut self) {
         let runner = &self.runner;
         let mut queue = self.charge_slice();
-        let priority = runner.work.get_priority();
+        let priority = runner.work.get_priority().max(self.priority);
         if priority != self.priority {
             queue.remove_runner(runner);
             drop(queue);

@@ -2,13 +2,12 @@
 
 use crate::monitor::Monitor;
 use crate::queue::{Queue, Status};
-use crate::runner::Runner;
+use crate::runner::{Runner, get_current_work};
 use crate::threads::Threads;
 use crate::work::{Priority, Work};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 use std::{fmt, io};
 
 /// A handle that is cheap to clone. Its threads end some seconds after the last job and the last handle.
@@ -55,9 +54,9 @@ impl Scheduler {
 
     /// Starts `job` at once on a thread of its own. Fails, and drops `job`, if no thread can be started.
     pub fn spawn(&self, work: Arc<Work>, job: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        if work.get_priority() == Priority::Normal {
-            let mut queue = self.get_queue(Priority::Normal).lock();
-            queue.charge_work(&work, Duration::ZERO);
+        // A helper has the priority of its job, whose thread may not take this lock.
+        if get_current_work().is_none() {
+            self.get_queue(Priority::Normal).lock().review_budget(&work);
         }
         let priority = work.get_priority();
         let runner = Runner::new(work, self.0.threads.take_worker(priority)?);

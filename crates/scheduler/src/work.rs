@@ -6,9 +6,6 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// A work is slow after this much time in reads that each took over 10 ms.
-pub(crate) const SLOW_DISK_WAIT: Duration = Duration::from_millis(30);
-
 /// In increasing order of nice value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
@@ -56,7 +53,9 @@ pub struct Work {
     cpu_nanos: AtomicU64,
     disk_wait_nanos: AtomicU64,
     priority: SharedPriority,
-    is_slow: AtomicBool,
+    /// Gives the work the low priority until its next job starts within the budget.
+    pub(crate) is_over_budget: AtomicBool,
+    is_unindexed: AtomicBool,
 }
 
 impl Work {
@@ -88,27 +87,32 @@ impl Work {
         self.priority.lower_to(priority);
     }
 
-    /// Records that the work has to wait for a slow disk or for the index. Waiting for a core does not count.
-    pub fn mark_slow(&self) {
-        self.is_slow.store(true, Relaxed);
+    /// Records that the work needs content which has no index yet.
+    pub fn mark_unindexed(&self) {
+        self.is_unindexed.store(true, Relaxed);
     }
 
-    /// See [`Work::mark_slow`].
-    pub fn is_slow(&self) -> bool {
-        self.is_slow.load(Relaxed)
+    /// See [`Work::mark_unindexed`].
+    pub fn is_unindexed(&self) -> bool {
+        self.is_unindexed.load(Relaxed)
     }
 
-    pub(crate) fn add_disk_wait(&self, duration: Duration) {
-        let earlier_nanos = self
-            .disk_wait_nanos
+    /// See [`Work::get_disk_wait`].
+    pub fn add_disk_wait(&self, duration: Duration) {
+        self.disk_wait_nanos
             .fetch_add(duration.as_nanos() as u64, Relaxed);
-        if Duration::from_nanos(earlier_nanos) + duration >= SLOW_DISK_WAIT {
-            self.mark_slow();
-        }
+    }
+
+    /// The time in reads that each took over 10 ms, or behind those of other works.
+    pub fn get_disk_wait(&self) -> Duration {
+        Duration::from_nanos(self.disk_wait_nanos.load(Relaxed))
     }
 
     pub fn get_priority(&self) -> Priority {
-        self.priority.get()
+        match self.is_over_budget.load(Relaxed) {
+            true => Priority::Low,
+            false => self.priority.get(),
+        }
     }
 
     /// The CPU time of its finished slices.

@@ -8,6 +8,7 @@ use super::Agent;
 use super::session::Session;
 use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
+use crate::liveness::timeouts::SLOW_DISK_WAIT;
 use crate::protocol::NodeIndex;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
@@ -294,7 +295,9 @@ impl Drop for Activity {
 impl Entry {
     fn is_active(&self) -> bool {
         // A query that waits for this node's disk or index says nothing of the fleet's load.
-        let is_working = self.activity_count > 0 && !self.work.is_slow();
+        let is_working = self.activity_count > 0
+            && !self.work.is_unindexed()
+            && self.work.get_disk_wait() < SLOW_DISK_WAIT;
         self.attachment_count > 0 && (is_working || self.last_activity.elapsed() < ACTIVITY_TIMEOUT)
     }
 

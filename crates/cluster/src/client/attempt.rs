@@ -1,6 +1,7 @@
 //! One run of a query on one coordinator.
 
 use super::ClientState;
+use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use crate::liveness::{Signal, watch};
 use crate::protocol::{Frame, FromClient, Hello, Losses, ToClient, Wire, WireError};
 use crate::timelines::{PageLines, ReceivedLines, TimelinePage};
@@ -75,7 +76,9 @@ pub(super) fn start_attempt(
                 ))
             });
             let connected = stream::iter([Signal::Message(Event::Connected)]);
-            connected.chain(watch(events.boxed(), poll_due)).boxed()
+            connected
+                .chain(watch(events.boxed(), poll_due, MAX_POLL_PERIOD))
+                .boxed()
         }
         Signal::Message(Err(error)) => {
             stream::iter([Signal::Message(Event::Failed(WireError::from(error)))]).boxed()
@@ -83,9 +86,13 @@ pub(super) fn start_attempt(
         Signal::Silence(silence) => stream::iter([Signal::Silence(silence)]).boxed(),
         Signal::Message(Ok(_)) | Signal::Heartbeat => stream::empty().boxed(),
     };
-    watch(stream::once(connect).boxed(), Arc::default())
-        .flat_map(continue_attempt)
-        .boxed()
+    watch(
+        stream::once(connect).boxed(),
+        Arc::default(),
+        MAX_POLL_PERIOD,
+    )
+    .flat_map(continue_attempt)
+    .boxed()
 }
 
 impl Connection {

@@ -8,6 +8,7 @@ use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::fanout::{Tree, Updates};
 use crate::liveness::Contact;
+use crate::liveness::timeouts::ROUND_TIMEOUT;
 use crate::operators::Operator;
 use crate::operators::probe::Probe;
 use crate::protocol::{Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update};
@@ -69,6 +70,8 @@ struct NodeRequests {
     has_answered: bool,
     /// See [`Update::slow`].
     is_slow: bool,
+    /// It has stopped being slow once, after a prompt reply.
+    has_had_retry: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -272,7 +275,12 @@ impl Calls {
         }
         for node in update.list_finished_nodes() {
             let state = &mut self.nodes[node as usize];
-            state.find_request(number)?;
+            let is_prompt = state.find_request(number)?.due.elapsed() < ROUND_TIMEOUT;
+            // One slow read of a healthy node must not leave it to the passes that wait for all slow nodes.
+            if is_prompt && state.is_slow && !std::mem::replace(&mut state.has_had_retry, true) {
+                state.is_slow = false;
+                self.slow_count -= 1;
+            }
             state
                 .outstanding
                 .retain(|request| request.call_number != number);

@@ -6,7 +6,9 @@
 use super::link::{Signals, call_route};
 use super::routes::{Detour, Search, SearchResult};
 use super::{Route, Tree, Updates};
-use crate::liveness::timeouts::{MAX_HEDGE_DELAY, REFUSAL_TIMEOUT, ROUTE_HEDGE_DELAY};
+use crate::liveness::timeouts::{
+    MAX_HEDGE_DELAY, MAX_LEAF_POLL_PERIOD, REFUSAL_TIMEOUT, ROUTE_HEDGE_DELAY,
+};
 use crate::liveness::{Contact, Detector, Observation, Signal, watch};
 use crate::protocol::{Call, Liveness, NodeIndex, RouteFailure, Update};
 use crate::runtime::{to_duration, to_micros};
@@ -104,7 +106,11 @@ pub(super) fn call_leaf(
 }
 
 fn create_silence() -> Signals {
-    watch(stream::pending().boxed(), Arc::default())
+    watch(
+        stream::pending().boxed(),
+        Arc::default(),
+        MAX_LEAF_POLL_PERIOD,
+    )
 }
 
 impl Leaf {
@@ -230,7 +236,7 @@ impl Leaf {
 
     fn use_route(&mut self, Detour { route, round_trip }: Detour) {
         self.route = Some(route);
-        self.signals = call_route(&self.tree, route, self.call.clone());
+        self.signals = call_route(&self.tree, route, self.call.clone(), MAX_LEAF_POLL_PERIOD);
         self.round_trip = round_trip * self.call.count_round_trips();
         self.detector = Detector::new(self.tree.host.get_stall_timeout(), self.round_trip);
         self.disk_liveness = Liveness::Responsive;

@@ -49,7 +49,12 @@ enum Part {
 }
 
 /// Makes `call` on an idle link for `route`, or else on a new one.
-pub(super) fn call_route(tree: &Arc<Tree>, route: Route, call: Call) -> Signals {
+pub(super) fn call_route(
+    tree: &Arc<Tree>,
+    route: Route,
+    call: Call,
+    max_poll_period: Duration,
+) -> Signals {
     let poll_due = Arc::new(Notify::new());
     let exchange = Exchange {
         tree: tree.clone(),
@@ -73,7 +78,7 @@ pub(super) fn call_route(tree: &Arc<Tree>, route: Route, call: Call) -> Signals 
         }
         Some((message, Some(exchange)))
     });
-    watch(messages.boxed(), poll_due)
+    watch(messages.boxed(), poll_due, max_poll_period)
 }
 
 impl Exchange {

@@ -2,7 +2,7 @@
 
 use super::link::call_route;
 use super::{Route, Tree, Updates};
-use crate::liveness::timeouts::{OWNER_HEDGE_DELAY, RELAY_HEDGE_DELAY};
+use crate::liveness::timeouts::{MAX_POLL_PERIOD, OWNER_HEDGE_DELAY, RELAY_HEDGE_DELAY};
 use crate::liveness::{Contact, Race, Signal};
 use crate::protocol::{Call, Liveness, NodeIndex, Update};
 use futures::{StreamExt, stream};
@@ -119,7 +119,7 @@ impl HedgedRole {
         };
         self.remote_attempt_count += 1;
         let round_trip = tree.estimate_round_trip(route.node) * call.count_round_trips();
-        let signals = call_route(tree, route, call);
+        let signals = call_route(tree, route, call, MAX_POLL_PERIOD);
         self.race
             .start_attempt(Some(route), hedge_delay + round_trip, signals);
     }

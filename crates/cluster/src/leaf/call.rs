@@ -6,7 +6,7 @@ use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::agent::sessions::Activity;
 use crate::fanout::Updates;
-use crate::liveness::timeouts::MIN_POLL_PERIOD;
+use crate::liveness::timeouts::{MAX_LEAF_POLL_PERIOD, MIN_POLL_PERIOD, SLOW_DISK_WAIT};
 use crate::liveness::{Contact, Detector, Ticker};
 use crate::operators::{Operator, Reply, decode_task};
 use crate::protocol::{Block, Call, CallMode, FeatureLevel, Frame, Liveness, Update, Value};
@@ -119,6 +119,8 @@ struct RunningCall {
     reservations: Vec<Reservation>,
     store_watch: StoreWatch,
     started: Instant,
+    /// Of the query when the call started.
+    earlier_disk_wait: Duration,
     ticker: Ticker,
     detector: Detector,
     _activity: Activity,
@@ -178,6 +180,7 @@ fn start_call(
         reservations: Vec::new(),
         store_watch: session.agent.store_calls.watch(session.leaf.work.clone()),
         started: Instant::now(),
+        earlier_disk_wait: session.leaf.work.get_disk_wait(),
         ticker: Ticker::new(MIN_POLL_PERIOD),
         detector: Detector::new(session.stall_timeout, Duration::ZERO),
         _activity: Activity::new(&session),
@@ -219,7 +222,8 @@ impl RunningCall {
     /// At the low priority, a saturated host gives a query a fiftieth of a core.
     fn is_slow(&self) -> bool {
         let work = &self.session.leaf.work;
-        work.is_slow()
+        work.is_unindexed()
+            || work.get_disk_wait() >= self.earlier_disk_wait + SLOW_DISK_WAIT
             || (work.get_priority() == Priority::Low
                 && self.session.agent.peers.is_own_host_saturated())
     }
@@ -240,12 +244,12 @@ impl RunningCall {
 
     fn observe_store(&mut self, elapsed: Duration) -> Option<Update> {
         let observation = self.store_watch.observe(elapsed);
-        // A node with a backlog has a hundred calls, whose timers would otherwise take its core.
-        self.ticker
-            .adapt_to_silence(match observation.silence.is_zero() {
-                true => 2 * self.started.elapsed(),
-                false => observation.silence,
-            });
+        match observation.silence.is_zero() {
+            true => self
+                .ticker
+                .adapt_to_age(self.started.elapsed() / 4, MAX_LEAF_POLL_PERIOD),
+            false => self.ticker.adapt_to_silence(observation.silence),
+        }
         let liveness = self.detector.observe(observation)?;
         if liveness == Liveness::Stalled {
             self.store_watch.mark_hung(observation);

@@ -186,7 +186,7 @@ impl<O: Operator> Scan<O> {
         let slicer = self.slicer.get_or_insert_with(|| {
             let extents = leaf.get_snapshot().list_extents(window);
             if !leaf.statement.has_regex() && lacks_index(&extents) {
-                leaf.work.mark_slow();
+                leaf.work.mark_unindexed();
             }
             let past = Window {
                 since: Micros::MIN,

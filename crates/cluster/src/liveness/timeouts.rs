@@ -13,6 +13,8 @@ const fn from_millis(count: u64) -> Duration {
 /// A call that takes less time costs no poll. The period then grows with the call's age.
 pub const MIN_POLL_PERIOD: Duration = from_millis(10);
 pub const MAX_POLL_PERIOD: Duration = from_millis(100);
+/// A node that calls no other is polled less often in a call that takes many seconds, since it may have a hundred.
+pub const MAX_LEAF_POLL_PERIOD: Duration = Duration::from_secs(1);
 /// Without a poll for this long, an agent may itself be cut off, and finds no node stalled.
 pub const CONTACT_TIMEOUT: Duration = from_millis(250);
 /// A longer ping measures a pause, not the network.
@@ -22,6 +24,8 @@ pub const MAX_ROUND_TRIP: Duration = from_millis(400);
 pub const SILENCE_TIMEOUT: Duration = from_millis(50);
 /// How long a suspect or a slow node has to show that it has recovered.
 pub const SUSPECT_TIMEOUT: Duration = from_millis(20);
+/// A node is slow after a call has waited this long for its disk.
+pub const SLOW_DISK_WAIT: Duration = from_millis(50);
 /// The most by which the wait for a silent coordinator shortens the `stall_timeout` on the next one.
 pub const MAX_STALL_CREDIT: Duration = from_millis(200);
 /// The least `stall_timeout`.

@@ -40,6 +40,12 @@ impl Ticker {
         (self.last_tick - previous_tick).min(self.period + Self::MAX_LATENESS)
     }
 
+    /// Sets the period for a call of `age` that has shown a sign of life.
+    pub fn adapt_to_age(&mut self, age: Duration, max_period: Duration) {
+        let period = (age / 4).clamp(MIN_POLL_PERIOD, MAX_POLL_PERIOD);
+        self.period = period.max(age / 32).min(max_period);
+    }
+
     /// Sets the period for timing a `silence`, to within about 3%.
     pub fn adapt_to_silence(&mut self, silence: Duration) {
         self.period = (silence / 32).clamp(MIN_POLL_PERIOD, MAX_POLL_PERIOD);
@@ -49,6 +55,7 @@ impl Ticker {
 struct Watch<T> {
     messages: BoxStream<'static, Option<T>>,
     poll_due: Arc<Notify>,
+    max_poll_period: Duration,
     ticker: Ticker,
     started: Instant,
     /// `None` between an answer and the next poll.
@@ -61,10 +68,12 @@ struct Watch<T> {
 pub(crate) fn watch<T: Send + 'static>(
     messages: BoxStream<'static, Option<T>>,
     poll_due: Arc<Notify>,
+    max_poll_period: Duration,
 ) -> BoxStream<'static, Signal<T>> {
     let watch = Watch {
         messages,
         poll_due,
+        max_poll_period,
         ticker: Ticker::new(MIN_POLL_PERIOD),
         started: Instant::now(),
         silence: Some(Duration::ZERO),
@@ -82,8 +91,8 @@ impl<T> Watch<T> {
             biased;
             message = self.messages.next() => {
                 if self.silence.take().is_some() {
-                    let period = self.started.elapsed() / 4;
-                    self.ticker = Ticker::new(period.clamp(MIN_POLL_PERIOD, MAX_POLL_PERIOD));
+                    self.ticker = Ticker::new(MIN_POLL_PERIOD);
+                    self.ticker.adapt_to_age(self.started.elapsed(), self.max_poll_period);
                 }
                 self.is_polled = false;
                 return Some(message?.map_or(Signal::Heartbeat, Signal::Message));

@@ -301,6 +301,24 @@ fn no_query_waits_for_a_slow_disk_until_it_has_recovered() {
 }
 
 #[test]
+fn one_slow_read_does_not_make_a_node_wait_for_the_slow_nodes() {
+    simulate(async {
+        let fleet = Fleet::start(3, 70, 100).await;
+        make_sick(&fleet, 43, Sickness::SlowDisk);
+        make_sick(&fleet, 44, Sickness::LossyLink);
+        fleet.slow_down_disk(20, Duration::from_millis(150));
+        let recover = async {
+            sleep(Duration::from_millis(50)).await;
+            fleet.slow_down_disk(20, Duration::from_millis(2));
+        };
+        let (revisions, ()) =
+            join(run_with_revisions(&fleet, 0, &list_requests()[0]), recover).await;
+        let useful_time = get_useful_time(&revisions, &[43, 44]);
+        assert!(useful_time < Duration::from_millis(300), "{useful_time:?}");
+    });
+}
+
+#[test]
 fn node_behind_a_slow_link_is_not_awaited_in_any_role() {
     // A relay, a leaf of the coordinator, and a leaf of that relay.
     for node in [3, 8, 67] {

@@ -19,8 +19,6 @@ use tokio_util::sync::CancellationToken;
 pub const START_TIME: Micros = 1_800_000_000 * SECOND;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(10);
-/// The time that the scheduler takes to notice a slow disk.
-const SLOW_DISK_DELAY: Duration = Duration::from_millis(40);
 
 /// Blocks the futures that pass through it while it is closed.
 #[derive(Default)]
@@ -106,9 +104,7 @@ impl Runtime for Process {
 
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
         let (disk, mut latency) = (self.disk.clone(), *self.store_latency.lock());
-        let slow_latency = latency
-            .checked_sub(SLOW_DISK_DELAY)
-            .filter(|_| self.has_slow_disk.load(Relaxed));
+        let has_slow_disk = self.has_slow_disk.load(Relaxed);
         self.spawn(Box::pin(async move {
             while let JobKind::Store(work) = &kind
                 && !latency.is_zero()
@@ -117,8 +113,8 @@ impl Runtime for Process {
                 disk.run(sleep(latency.min(PROGRESS_PERIOD))).await;
                 work.progress.fetch_add(1, Relaxed);
                 latency = latency.saturating_sub(PROGRESS_PERIOD);
-                if Some(latency) <= slow_latency {
-                    work.mark_slow();
+                if has_slow_disk {
+                    work.add_disk_wait(PROGRESS_PERIOD);
                 }
             }
             job();

@@ -139,7 +139,7 @@ impl Control {
             state.pass_count
         };
         self.woken.notify_one();
-        work.mark_slow();
+        work.mark_unindexed();
         while let Some(next_count) = self.wait_for_pass(pass_count, work) {
             pass_count = next_count;
             let is_closed = demand.is_closed.load(Relaxed);
