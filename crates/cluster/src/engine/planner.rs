@@ -27,8 +27,11 @@ const MIN_OWNER_TUPLES: u64 = 64_000;
 /// Each owner calls every sender, so beyond this many they are only added to bound their bytes.
 const USUAL_MAX_OWNERS: u64 = 48;
 const USUAL_OWNER_TUPLES: u64 = 250_000;
-/// With more, a one-core sender answers its polls too late, and the hedges make it scan again and again.
+/// Each owner costs every sender a call, so only a large fleet with a large join gets up to twice as many.
 const MAX_PLANNED_OWNERS: u64 = 64;
+const MIN_NODES_PER_FURTHER_OWNER: u64 = 4;
+/// As presence sets, this many take under 4 MB.
+const FURTHER_OWNER_TUPLES: u64 = 730_000;
 const MAX_OWNERS: u64 = 256;
 /// What one pass may hold on an owner, and on a sender.
 const MAX_OWNER_TUPLES: u64 = 1_500_000;
@@ -313,7 +316,10 @@ pub(super) fn plan_shuffle(
                 .div_ceil(MIN_OWNER_TUPLES)
                 .min(USUAL_MAX_OWNERS)
                 .max(total.div_ceil(USUAL_OWNER_TUPLES));
-            count.min(node_count.max(1) as u64).min(MAX_PLANNED_OWNERS)
+            let further_count = (total / FURTHER_OWNER_TUPLES)
+                .min(node_count as u64 / MIN_NODES_PER_FURTHER_OWNER)
+                .min(2 * MAX_PLANNED_OWNERS);
+            (count.min(node_count.max(1) as u64)).min(MAX_PLANNED_OWNERS.max(further_count))
         }
     };
     let owner_count = owner_count.min(MAX_OWNERS);
@@ -381,7 +387,8 @@ mod tests {
         assert_eq!(plan(&[4_000; 30], 1_000), None);
         assert_eq!(plan(&[900_000; 8], 8), Some((8, 1)));
         assert_eq!(plan(&[10_000; 1_000], 1_000), Some((48, 1)));
-        assert_eq!(plan(&[100_000; 1_000], 1_000), Some((64, 2)));
+        assert_eq!(plan(&[100_000; 1_000], 1_000), Some((128, 1)));
+        assert_eq!(plan(&[1_000_000; 100], 100), Some((64, 2)));
         assert_eq!(plan(&[20_000_000], 1_000), Some((64, 7)));
         assert_eq!(plan(&[6_000_000], 1), Some((1, 4)));
     }
