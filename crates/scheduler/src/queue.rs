@@ -29,6 +29,8 @@ pub(crate) struct Entry {
     pub status: Status,
     /// The CPU time of the current slice, as far as the monitor has seen it.
     pub slice_cpu_time: Duration,
+    /// Orders the runners of one work, so that a short call does not wait for the end of a long scan.
+    slice_count: u64,
 }
 
 pub(crate) struct Queue {
@@ -58,6 +60,7 @@ impl Queue {
             runner,
             status,
             slice_cpu_time: Duration::ZERO,
+            slice_count: 0,
         });
     }
 
@@ -178,7 +181,7 @@ impl Queue {
                 entry.status == Status::Queued && !self.has_max_disk_waits(&entry.runner.work)
             })
             .map(|(index, entry)| (index, self.get_rank(&entry.runner.work)))
-            .min_by_key(|(_, rank)| *rank)
+            .min_by_key(|&(index, rank)| (rank, self.entries[index].slice_count))
     }
 
     fn grant_slots(&mut self) {
@@ -186,6 +189,7 @@ impl Queue {
             && let Some((index, _)) = self.find_first_queued()
         {
             self.entries[index].status = Status::Slotted;
+            self.entries[index].slice_count += 1;
             self.entries[index].runner.slot_granted.notify_one();
         }
     }
@@ -195,6 +199,22 @@ impl Queue {
 mod tests {
     use super::*;
     use crate::threads::Threads;
+
+    #[test]
+    fn new_runner_goes_before_an_older_one_of_its_work() {
+        let threads = Arc::new(Threads::new(0).unwrap());
+        let mut queue = Queue::new(Priority::Normal, 1);
+        let work = Arc::<Work>::default();
+        let [scan, fetch] = [(); 2].map(|()| {
+            let runner = Runner::new(work.clone(), threads.take_worker(Priority::Normal).unwrap());
+            queue.add_runner(runner.clone(), Status::Starting);
+            runner
+        });
+        queue.set_status(&scan, Status::Queued);
+        queue.set_status(&fetch, Status::Queued);
+        queue.set_status(&scan, Status::Queued);
+        assert_eq!(queue.find_entry(&fetch).unwrap().status, Status::Slotted);
+    }
 
     #[test]
     fn slow_read_holds_up_only_its_own_user_and_not_for_long() {
