@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// A batch that grows by doubling copies its tuples, and touches twice their pages.
-const MAX_RESERVED_TUPLES: usize = 8 << 10;
+const MAX_RESERVED_TUPLES: usize = 25 << 10;
 
 /// The keys or the details of a plan's stored lists.
 #[derive(Default)]
