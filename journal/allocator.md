@@ -43,3 +43,9 @@ about half was freed pages. Each cell is the highest peak of 8 agents in one run
 
 The timer's purge was probably late on the busy host. After the switch, the thread that frees also purges. No decay time at all would make every query pay its
 page faults again; that cost was not measured. The watching thread takes 0.04% of a core on an idle agent.
+
+## The decay time
+
+With the switch above in place, the decay time only trades page faults against how soon an idle agent shrinks. Page faults per flagship on a payment node with a realistic hour,
+at two queries a second, one run each: 408 with 1 s, 63 with 5 s (chosen), and 20 with 10 s. With 1 s, faults and `madvise` were 9% of the node's profile. With 10 s, an agent
+still held 72 MB 15 s after a load, since its idle threads also take 10 s to end. With 5 s it held 57 MB.

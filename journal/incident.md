@@ -27,6 +27,5 @@ What is left is about 100 ms, estimated from the healthy count round, or 20% of 
 
 ## Not tried
 
-- A list of shapes per template, so that a rare word does not visit every shape ([segment-summaries.md](segment-summaries.md)).
 - Keeping a step's tuples per segment across queries: the users' filters repeat, and a segment never changes.
 - Serving the newest queries first on an overloaded node. Fair slices make all of them late.

@@ -51,5 +51,4 @@ lists of choices no longer share one zstd frame. In the live test parsing fell t
 The flagship's count round takes 5 ms of its 25 at best. The rest fetches 100 traces: two link rounds of 5 ms together, and 7,000 lines that
 are located, read, parsed and encoded. Its profile is flat, with no function over 5%. Choices still count towards the 4 MiB that stop a merge,
 so nodes with long lists have a segment per 35-55 MB of log, and each segment that may match costs about a millisecond.
-Generated wide events have 7,000 shapes of 45 templates per 70 MB, so the 23 tables above do not all fit the cache, and a rare word still visits
-every shape. A list of shapes for each template, with the shapes' templates in pages like their texts, would remove both costs. It is not built.
+[candidate-shapes.md](candidate-shapes.md) removes the visit of every shape, and has the later costs.

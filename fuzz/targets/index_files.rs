@@ -82,7 +82,8 @@ fn create_fixture() -> Fixture {
     let segment_path = paths
         .find(|path| path.extension().is_some_and(|name| name == "segment"))
         .unwrap();
-    let filters = ["level:error", "paid ms>400", "o7"].map(|text| parse_filter(text).unwrap());
+    let filters = ["level:error", "paid ms>400", "o7", "\"error failed\""]
+        .map(|text| parse_filter(text).unwrap());
     let steps = filters
         .map(|filter| StepScan {
             filter,
@@ -119,6 +120,8 @@ libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     let snapshot = store.open_snapshot(Arc::default());
     snapshot.count_steps(steps, 0);
     snapshot.read_tuples(steps, Some("order"), &|_| ControlFlow::Continue(()));
+    snapshot.count_steps(&steps[..1], u64::MAX);
+    snapshot.read_sample_tuples(steps, &|_| ControlFlow::Continue(()));
     let fingerprint = fingerprint_trace_id(1, b"0000000000000001").unwrap();
     snapshot.read_traces(&[fingerprint], Window::ALL, steps, &|_| {
         ControlFlow::Continue(())

@@ -172,12 +172,11 @@ impl Index {
     /// it, so that no query waits for a whole directory.
     pub fn build_key_filters(&self, work: &Work) {
         let ids = std::mem::take(&mut *self.unfiltered_ids.lock());
+        // A segment keeps its ID when its directory moves to a shared one.
+        let is_needed =
+            |file: &&Arc<Segment>| ids.contains(&file.id) && file.header.traces.has_pages();
         let segments = self.get_segments();
-        for file in segments
-            .segments
-            .iter()
-            .filter(|file| ids.contains(&file.id))
-        {
+        for file in segments.segments.iter().filter(is_needed) {
             let size = KeyFilter::get_size(file);
             if size <= MAX_KEY_FILTER_BYTES && self.cache.lock().make_room(size, Instant::now()) {
                 // A query that reads a damaged page reports it.
