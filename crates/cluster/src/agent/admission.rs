@@ -31,7 +31,7 @@ pub(crate) struct Budgets {
     pub partition_scans: Arc<Budget>,
     /// One unit for each read of all pairs of a window.
     pub link_scans: Arc<Budget>,
-    /// For the IDs and links that a node keeps to link its tuples. Nothing waits for it.
+    /// For the IDs and links that a node keeps to link its tuples. A wait for it has a timeout.
     pub link_memory: Arc<Budget>,
     /// For the input of joins, and for timelines.
     pub working_memory: Arc<Budget>,
@@ -209,6 +209,16 @@ impl Budget {
 }
 
 impl Reservation {
+    /// Moves up to `amount` into a reservation of its own.
+    pub fn split_off(&mut self, amount: u64) -> Reservation {
+        let amount = amount.min(self.amount);
+        self.amount -= amount;
+        Reservation {
+            amount,
+            budget: self.budget.clone(),
+        }
+    }
+
     /// Changes the amount without waiting. Returns false, and changes nothing, if the budget lacks the difference.
     pub fn try_resize(&mut self, amount: u64) -> bool {
         match amount.checked_sub(self.amount) {

@@ -20,6 +20,7 @@ use futures::stream::{BoxStream, Fuse};
 use insitu_model::coverage::GapReason;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -298,7 +299,10 @@ impl Callee<'_> {
             };
             let session = session.clone();
             async move {
-                session.wait_for_send_rate(byte_count).await;
+                let sent_bytes = session.sent_bytes.fetch_add(byte_count as u64, Relaxed);
+                (session.agent)
+                    .wait_for_send_rate(sent_bytes, byte_count as u64)
+                    .await;
                 event
             }
         };

@@ -22,6 +22,7 @@ use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, Window};
 use insitu_trust::QuerySecret;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -121,7 +122,7 @@ pub(crate) async fn serve_client(
     let write_timeout = to_duration(request.options.timeout).max(MIN_WRITE_TIMEOUT);
     let polled = Notify::new();
     let write = run_with(
-        write_messages(&mut writer, receiver, &polled, write_timeout),
+        write_messages(agent, &mut writer, receiver, &polled, write_timeout),
         admit_and_run,
     );
     run_until(
@@ -263,13 +264,23 @@ async fn read_messages(
 
 /// Returns after the last message, or when the client has gone or stopped reading.
 async fn write_messages(
+    agent: &Agent,
     writer: &mut WireWriter,
     mut messages: mpsc::Receiver<Outgoing>,
     polled: &Notify,
     write_timeout: Duration,
 ) -> Option<()> {
     let is_sent = |result| matches!(result, Ok(Ok::<(), WireError>(()))).then_some(());
+    let mut paced_bytes = writer.byte_count;
     loop {
+        let byte_count = writer.byte_count - paced_bytes;
+        if !writer.is_loopback() {
+            let mut pause = pin!(agent.wait_for_send_rate(paced_bytes, byte_count));
+            while run_until(&mut pause, polled.notified()).await.is_none() {
+                is_sent(timeout(write_timeout, writer.send(&ToClient::Heartbeat)).await)?;
+            }
+        }
+        paced_bytes += byte_count;
         let heartbeat = Some(Outgoing::Message(ToClient::Heartbeat));
         match run_until(messages.recv(), polled.notified())
             .await

@@ -1,8 +1,7 @@
 //! Bounds the rate at which an agent sends replies, so that no query crowds a service off its network link.
 
-use super::session::Session;
+use super::Agent;
 use parking_lot::Mutex;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
@@ -29,15 +28,14 @@ impl Pacer {
     }
 }
 
-impl Session {
-    /// Returns once this query may send `byte_count` to another machine.
-    pub(super) async fn wait_for_send_rate(&self, byte_count: usize) {
-        let Some(rate) = self.agent.config.limits.borrow().send_bytes_per_second else {
+impl Agent {
+    /// Returns once a query that has sent `sent_bytes` to other machines may send `byte_count` more.
+    pub(super) async fn wait_for_send_rate(&self, sent_bytes: u64, byte_count: u64) {
+        let Some(rate) = self.config.limits.borrow().send_bytes_per_second else {
             return;
         };
         let now = Instant::now();
-        let time = (self.agent.pacer).schedule_bytes(byte_count as u64, rate.get(), now);
-        let sent_bytes = self.sent_bytes.fetch_add(byte_count as u64, Relaxed);
+        let time = self.pacer.schedule_bytes(byte_count, rate.get(), now);
         if time > now && byte_count > 0 && sent_bytes >= UNDELAYED_BYTES {
             sleep_until(time).await;
         }

@@ -1,10 +1,12 @@
 //! Charges the IDs and links that a node keeps to its `link_memory`.
 
-use super::{Leaf, NodeCall};
+use super::{Leaf, NodeCall, SelectionKey};
 use crate::agent::admission::Reservation;
 use insitu_join::links::{KeylessCollector, KeylessTuples, LinkGraph, SortedIds};
 use insitu_model::coverage::GapReason;
 use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::time::timeout;
 
 /// The most IDs that a node links for one selection.
 const MAX_ID_COUNT: usize = 2_000_000;
@@ -12,6 +14,8 @@ const MAX_ID_COUNT: usize = 2_000_000;
 const BYTES_PER_ID: usize = SortedIds::BYTES_PER_ID + LinkGraph::MAX_BYTES_PER_LINK;
 /// This many are not charged, so that a broad query cannot make a narrow one fail.
 const UNCHARGED_ID_COUNT: usize = 2_048;
+/// Two queries may each hold the memory of a node that the other waits for. After this, a query takes what is left.
+const LINK_MEMORY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A part of the budget.
 pub(super) struct LinkMemory {
@@ -24,16 +28,24 @@ pub(crate) struct HeldIds {
     pub tuples: KeylessTuples,
     /// The limit on their IDs, which is lower while other queries hold a part of the budget.
     pub max_count: u64,
-    _memory: LinkMemory,
+    _memory: Reservation,
     /// For one link of each ID, until a link set takes it.
     pub(super) link_memory: Mutex<Option<LinkMemory>>,
+}
+
+fn get_charged_bytes(byte_count: usize) -> u64 {
+    byte_count.saturating_sub(UNCHARGED_ID_COUNT * BYTES_PER_ID) as u64
+}
+
+/// The limit on the IDs of `tuple_count` tuples. An event with several IDs may have been counted as one tuple.
+fn get_max_id_count(tuple_count: u64) -> usize {
+    MAX_ID_COUNT.min(2 * tuple_count as usize + UNCHARGED_ID_COUNT)
 }
 
 impl LinkMemory {
     /// Returns false, and changes nothing, if the budget has no room for `byte_count`.
     pub fn try_resize(&mut self, byte_count: usize) -> bool {
-        let charged_bytes = byte_count.saturating_sub(UNCHARGED_ID_COUNT * BYTES_PER_ID);
-        let is_resized = self.reservation.try_resize(charged_bytes as u64);
+        let is_resized = self.reservation.try_resize(get_charged_bytes(byte_count));
         if is_resized {
             self.byte_count = byte_count;
         }
@@ -46,6 +58,29 @@ impl LinkMemory {
 }
 
 impl NodeCall {
+    /// Waits for other queries to free the memory that the IDs of the selection `key` may need.
+    pub async fn wait_for_link_memory(&self, key: SelectionKey) {
+        if let Some(selection) = self.session.leaf.find_latest_selection(key)
+            && selection.keyless.get().is_none()
+        {
+            let reserve = || self.reserve_link_memory(selection.tuple_count);
+            selection.memory_wait.get_or_init(reserve).await;
+        }
+    }
+
+    async fn reserve_link_memory(&self, tuple_count: u64) {
+        let leaf = &self.session.leaf;
+        let budget = &self.session.agent.budgets.link_memory;
+        let byte_count = get_charged_bytes(get_max_id_count(tuple_count) * BYTES_PER_ID);
+        let mut reservation = budget.try_reserve(byte_count);
+        if reservation.is_none() {
+            leaf.drop_large_links();
+            let reserve = budget.reserve_at_most(self.session.get_rank(), byte_count);
+            reservation = (timeout(LINK_MEMORY_TIMEOUT, reserve).await.ok()).and_then(Result::ok);
+        }
+        *leaf.links.awaited_memory.lock() = reservation;
+    }
+
     /// Waits for the permit to read all pairs of a window.
     pub async fn reserve_link_scan(&self) -> Result<Reservation, GapReason> {
         let budget = &self.session.agent.budgets.link_scans;
@@ -68,8 +103,10 @@ impl Leaf {
         add_runs: impl FnOnce(&Mutex<KeylessCollector>),
     ) -> HeldIds {
         let mut link_memory = self.create_link_memory();
-        // An event with several IDs may have been counted as one tuple.
-        let mut max_count = MAX_ID_COUNT.min(2 * tuple_count as usize + UNCHARGED_ID_COUNT);
+        if let Some(reservation) = self.links.awaited_memory.lock().take() {
+            link_memory.reservation = reservation;
+        }
+        let mut max_count = get_max_id_count(tuple_count);
         if !link_memory.try_resize(max_count * BYTES_PER_ID) {
             self.drop_large_links();
         }
@@ -80,10 +117,9 @@ impl Leaf {
         add_runs(&collector);
         let tuples = collector.into_inner().finish();
         let id_count = tuples.ids.as_ref().map_or(0, |_| tuples.id_count as usize);
+        let id_bytes = get_charged_bytes(id_count * SortedIds::BYTES_PER_ID);
+        let memory = link_memory.reservation.split_off(id_bytes);
         link_memory.try_resize(id_count * LinkGraph::MAX_BYTES_PER_LINK);
-        let mut memory = self.create_link_memory();
-        // This fails only if another query has just taken what `link_memory` has released.
-        memory.try_resize(id_count * SortedIds::BYTES_PER_ID);
         HeldIds {
             tuples,
             max_count: max_count as u64,

@@ -2,6 +2,7 @@
 
 use super::Leaf;
 use super::link_memory::{HeldIds, LinkMemory};
+use crate::agent::admission::Reservation;
 use crate::protocol::tag_struct;
 use bytes::Bytes;
 use insitu_join::links::{
@@ -56,6 +57,8 @@ pub(crate) struct LinkState {
     /// The owners' pulls wait here, and not on a thread each, while the first one packs the links.
     pub packing: tokio::sync::Mutex<()>,
     packs: Mutex<Vec<LinkPacks>>,
+    /// For the next list of IDs.
+    pub(super) awaited_memory: Mutex<Option<Reservation>>,
 }
 
 /// This node's links of one rank.

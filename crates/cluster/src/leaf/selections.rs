@@ -77,7 +77,9 @@ pub(crate) struct Selection {
     scans: Vec<StepScan>,
     graph: Option<Arc<HeldGraph>>,
     filter: Option<(StepMask, IdFilter)>,
-    keyless: OnceLock<HeldIds>,
+    pub(super) keyless: OnceLock<HeldIds>,
+    /// Set once a call has waited for the memory of `keyless`, so that a hedge does not wait again.
+    pub(super) memory_wait: tokio::sync::OnceCell<()>,
     pub step_counts: Vec<u64>,
     /// An upper bound.
     pub tuple_count: u64,
@@ -146,6 +148,12 @@ impl Leaf {
         }
     }
 
+    /// The latest one with `key`, in any range.
+    pub(super) fn find_latest_selection(&self, key: SelectionKey) -> Option<Arc<Selection>> {
+        let selections = self.selections.lock();
+        (selections.iter().rfind(|selection| selection.key == key)).cloned()
+    }
+
     pub(super) fn drop_selections(&self, is_dropped: impl Fn(&Selection) -> bool) {
         (self.selections.lock()).retain(|selection| !is_dropped(selection));
     }
@@ -182,6 +190,7 @@ impl Leaf {
                 .map(|id| self.get_link_graph(id, range))
                 .transpose()?,
             keyless: OnceLock::new(),
+            memory_wait: tokio::sync::OnceCell::new(),
             filter: filter.map(decode_filter).transpose()?,
             step_counts: Vec::new(),
             tuple_count: 0,

@@ -166,7 +166,10 @@ pub(super) async fn select_within_budget(
         let volume = counted.measure_volume(pass, pattern);
         estimate_count(pass, pattern, &counted, &volume).await;
     }
-    let until = window.until.min(pass.session.start.parameters.started);
+    // A range after the end of the logs would cost the search its recounts.
+    let ends = (counted.by_node.values()).filter_map(|tuples| Some(tuples.extent?.until));
+    let until = (window.until.min(pass.session.start.parameters.started))
+        .min(ends.max().unwrap_or(Micros::MAX));
     let mut length = until.saturating_sub(pass.manifest.get_oldest_log_time());
     let mut search = BudgetSearch::new(max_count);
     while length > 0
