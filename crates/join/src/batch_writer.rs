@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 /// The slots of the table that finds repeated tuples. A trace's events are near each other in a file.
-const RECENT_TRACE_SLOTS: usize = 1 << 12;
+pub(crate) const RECENT_TRACE_SLOTS: usize = 1 << 12;
 /// A smaller slice would cost more to find than to decode.
 const MIN_SLICE_TUPLES: usize = 32;
 /// A run with fewer tuples for each partition is deferred, to be concatenated with its neighbours.

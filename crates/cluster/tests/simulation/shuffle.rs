@@ -6,7 +6,7 @@ use futures::future::join;
 use insitu_cluster::Limits;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Status;
-use insitu_model::request::{Request, SemiJoin};
+use insitu_model::request::SemiJoin;
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use rand::rngs::StdRng;
@@ -40,17 +40,10 @@ async fn start_fleet_with_limits(limits: Limits) -> Fleet {
         .await
 }
 
-/// With this many winners, every tuple keeps its time, and none waits for a presence set.
-fn build_streamed_request() -> Request {
-    let mut request = build_traces_request("{ok}");
-    request.options.limit = Some(200);
-    request
-}
-
 #[test]
 fn streamed_tuples_reach_their_owner_once() {
     simulate(async {
-        let (fleet, request) = (start_fleet().await, build_streamed_request());
+        let (fleet, request) = (start_fleet().await, build_traces_request("{ok}"));
         // Each query has another assignment of partitions to nodes.
         for coordinator in (0..FLEET_SIZE as usize).cycle().take(6) {
             let summary = fleet.run_query(coordinator, &request).await.summary;
@@ -67,7 +60,7 @@ fn sender_that_fails_after_some_batches_contributes_none() {
     simulate(async {
         let fleet = start_fleet().await;
         fleet.nodes[1].logs.panics_in_last_run.store(true, Relaxed);
-        let answer = fleet.run_query(0, &build_streamed_request()).await;
+        let answer = fleet.run_query(0, &build_traces_request("{ok}")).await;
         assert_eq!(answer.list_losses(), [(1, GapReason::Failed)]);
         assert_eq!(
             answer.summary.count.total,
@@ -149,7 +142,7 @@ fn broad_join_keeps_to_the_send_rate_and_delays_no_narrow_query() {
             ..Limits::default()
         };
         let fleet = start_fleet_with_limits(limits).await;
-        let broad_request = build_streamed_request();
+        let broad_request = build_traces_request("{ok}");
         let run_narrow = async {
             sleep(Duration::from_millis(500)).await;
             let request = build_search_request("ok", Some(100));

@@ -27,14 +27,22 @@ fn newest_range_and_estimate_precede_the_exact_count() {
         ];
         for (pattern, plan) in patterns.into_iter().flat_map(|pattern| {
             [
-                ["--plan-sample-bits=0", "--explain"],
-                ["--plan-sample-bits=3", "--plan-owner-count=3"],
+                [
+                    "--plan-sample-bits=0",
+                    "--explain",
+                    "--plan-direct-shuffle=true",
+                ],
+                [
+                    "--plan-sample-bits=3",
+                    "--plan-owner-count=3",
+                    "--plan-direct-shuffle=false",
+                ],
             ]
             .map(|plan| (pattern, plan))
         }) {
             let mut query = Query::traces(pattern, window.clone())
                 .with_clock_skew(SECOND / 2)
-                .with_arguments(&["--plan-broad-tuple-count=2000", plan[0], plan[1]]);
+                .with_arguments(&["--plan-broad-tuple-count=2000", plan[0], plan[1], plan[2]]);
             query.revisions = true;
             query.limit = Some(5);
             let answer = fixture.check_query(&query);

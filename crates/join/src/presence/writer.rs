@@ -1,6 +1,7 @@
 //! A sender's work: moves the tuples whose times do not matter from its runs into sets.
 
 use super::{Class, Set, encode_set};
+use crate::batch_writer::RECENT_TRACE_SLOTS;
 use crate::{BatchWriter, filter_run, scale_hash};
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::store::{MAX_RUN_TUPLES, Tuple, TupleRun};
@@ -41,13 +42,13 @@ pub struct PresenceWriter<'a> {
     batches: BatchWriter<'a>,
     partition_count: usize,
     partitions: Range<usize>,
-    state: Mutex<State<'a>>,
+    state: Mutex<State>,
 }
 
-struct State<'a> {
+struct State {
     newest: Edge,
     oldest: Edge,
-    sets: Sets<'a>,
+    sets: Sets,
 }
 
 /// Keeps the tuples with the highest or the lowest times.
@@ -61,11 +62,15 @@ struct Edge {
     min_product: Micros,
 }
 
-struct Sets<'a> {
-    spec: PresenceSpec<'a>,
-    /// Consecutive tuples are usually in one cell, and this is the last one's.
+#[derive(Default)]
+struct Sets(BTreeMap<Class, Set>);
+
+/// The tuples of one run that are in one class.
+struct Piece {
+    class: Class,
+    /// Contains the time of every tuple of the class.
     cell: Window,
-    by_class: BTreeMap<Class, Set>,
+    set: Set,
 }
 
 impl Edge {
@@ -96,50 +101,72 @@ impl Edge {
 }
 
 impl PresenceSpec<'_> {
-    /// Whether the time of `tuple` can be a match time.
-    fn is_timed(&self, tuple: &Tuple) -> bool {
-        tuple.steps & self.positive_steps != 0 && tuple.time >= self.since
+    /// The class of `tuple`, and a range of times around its own that have the same.
+    fn classify_tuple(&self, tuple: &Tuple) -> (Class, Window) {
+        let is_positive = tuple.steps & self.positive_steps != 0;
+        let unsettled_since = self.settled_until.saturating_add(1);
+        let (since, until) = match tuple.time {
+            _ if !is_positive => (Micros::MIN, Micros::MAX),
+            time if time < self.since => (Micros::MIN, self.since),
+            time if time < unsettled_since => (self.since, unsettled_since),
+            _ => (self.since.max(unsettled_since), Micros::MAX),
+        };
+        let is_timed = is_positive && tuple.time >= self.since;
+        let spec = self.aggregate.filter(|_| is_timed);
+        let bucket = spec.and_then(|spec| spec.get_bucket_window(tuple.time));
+        let cell = Window { since, until }.intersect(bucket.unwrap_or(Window::ALL));
+        let class = Class {
+            steps: tuple.steps,
+            rank: tuple.origin.rank,
+            cell_start: is_timed.then_some(cell.since),
+        };
+        (class, cell)
     }
 
-    /// The cell of a tuple that [`Self::is_timed`].
-    fn find_cell(&self, time: Micros) -> Window {
-        let bucket = self.aggregate.and_then(|spec| spec.get_bucket_window(time));
-        let unsettled_since = self.settled_until.saturating_add(1);
-        let (since, until) = match time < unsettled_since {
-            true => (self.since, unsettled_since),
-            false => (self.since.max(unsettled_since), Micros::MAX),
-        };
-        Window { since, until }.intersect(bucket.unwrap_or(Window::ALL))
+    /// Splits `tuples` by class, and drops most repeated fingerprints. It needs no lock.
+    fn split_tuples<'t>(&self, tuples: impl Iterator<Item = &'t Tuple>) -> Vec<Piece> {
+        let mut pieces = Vec::<Piece>::new();
+        // By a fingerprint's low bits, its index in the set that it was last added to.
+        let mut recent = [0u32; RECENT_TRACE_SLOTS];
+        let mut index = 0;
+        for tuple in tuples {
+            let is_of_piece = |piece: &Piece| {
+                (piece.class.steps, piece.class.rank) == (tuple.steps, tuple.origin.rank)
+                    && piece.cell.contains(tuple.time)
+            };
+            if !pieces.get(index).is_some_and(is_of_piece) {
+                index = pieces.iter().rposition(is_of_piece).unwrap_or_else(|| {
+                    let (class, cell) = self.classify_tuple(tuple);
+                    let set = Set {
+                        times: Window::at(tuple.time),
+                        fingerprints: Vec::new(),
+                    };
+                    pieces.push(Piece { class, cell, set });
+                    pieces.len() - 1
+                });
+            }
+            let set = &mut pieces[index].set;
+            set.times = set.times.unite(Window::at(tuple.time));
+            let slot = &mut recent[tuple.fingerprint as usize % RECENT_TRACE_SLOTS];
+            if set.fingerprints.get(*slot as usize) != Some(&tuple.fingerprint) {
+                *slot = set.fingerprints.len() as u32;
+                set.fingerprints.push(tuple.fingerprint);
+            }
+        }
+        pieces
     }
 }
 
-impl Sets<'_> {
-    fn add_tuples(&mut self, mut tuples: &[Tuple]) {
-        while let Some(first) = tuples.first() {
-            let is_timed = self.spec.is_timed(first);
-            if is_timed && !self.cell.contains(first.time) {
-                self.cell = self.spec.find_cell(first.time);
-            }
-            let is_of_class = |tuple: &&Tuple| {
-                (tuple.steps, tuple.origin.rank) == (first.steps, first.origin.rank)
-                    && self.spec.is_timed(tuple) == is_timed
-                    && (!is_timed || self.cell.contains(tuple.time))
-            };
-            let length = 1 + tuples[1..].iter().take_while(is_of_class).count();
-            let class = Class {
-                steps: first.steps,
-                rank: first.origin.rank,
-                cell_start: is_timed.then_some(self.cell.since),
-            };
-            let set = self.by_class.entry(class).or_insert(Set {
-                times: Window::at(first.time),
+impl Sets {
+    fn add_pieces(&mut self, pieces: Vec<Piece>) {
+        for Piece { class, set, .. } in pieces {
+            let times = set.times;
+            let known = self.0.entry(class).or_insert(Set {
+                times,
                 fingerprints: Vec::new(),
             });
-            for tuple in &tuples[..length] {
-                set.times = set.times.unite(Window::at(tuple.time));
-                set.fingerprints.push(tuple.fingerprint);
-            }
-            tuples = &tuples[length..];
+            known.times = known.times.unite(times);
+            known.fingerprints.extend(set.fingerprints);
         }
     }
 }
@@ -153,11 +180,7 @@ impl<'a> PresenceWriter<'a> {
         let state = State {
             newest: Edge::new(1, edge_count),
             oldest: Edge::new(-1, edge_count),
-            sets: Sets {
-                spec,
-                cell: Window { since: 0, until: 0 },
-                by_class: BTreeMap::new(),
-            },
+            sets: Sets::default(),
         };
         PresenceWriter {
             batches,
@@ -175,17 +198,31 @@ impl<'a> PresenceWriter<'a> {
         if !run.tuples.iter().all(is_present) {
             (self.batches).push_run(&filter_run(run, |_, tuple| !is_present(tuple)));
         }
-        let mut tuples = filter_run(run, |_, tuple| {
+        let (newest_time, oldest_product) = {
+            let state = self.state.lock();
+            (state.newest.min_product, state.oldest.min_product)
+        };
+        let mut edge_tuples = Vec::new();
+        let inner_tuples = run.tuples.iter().filter(|tuple| {
             let partition = scale_hash(tuple.fingerprint, self.partition_count);
-            is_present(tuple) & self.partitions.contains(&partition)
-        })
-        .tuples;
-        let untimed = Vec::from_iter(tuples.extract_if(.., |tuple| !spec.is_timed(tuple)));
-        let state = &mut *self.state.lock();
-        state.newest.exchange_tuples(&mut tuples);
-        state.oldest.exchange_tuples(&mut tuples);
-        state.sets.add_tuples(&tuples);
-        state.sets.add_tuples(&untimed);
+            if !(is_present(tuple) & self.partitions.contains(&partition)) {
+                return false;
+            }
+            let is_at_edge = (tuple.time > newest_time
+                || tuple.time.saturating_neg() > oldest_product)
+                && tuple.steps & spec.positive_steps != 0
+                && tuple.time >= spec.since;
+            edge_tuples.extend(is_at_edge.then_some(**tuple));
+            !is_at_edge
+        });
+        let pieces = spec.split_tuples(inner_tuples);
+        let mut state = self.state.lock();
+        state.sets.add_pieces(pieces);
+        state.newest.exchange_tuples(&mut edge_tuples);
+        state.oldest.exchange_tuples(&mut edge_tuples);
+        drop(state);
+        let pieces = spec.split_tuples(edge_tuples.iter());
+        self.state.lock().sets.add_pieces(pieces);
     }
 
     /// Passes each set to `emit` with its partition, and finishes the batches.
@@ -209,7 +246,7 @@ impl<'a> PresenceWriter<'a> {
         }
         self.batches.finish();
         let get_partition = |fingerprint: u64| scale_hash(fingerprint, self.partition_count);
-        for (class, mut set) in sets.by_class {
+        for (class, mut set) in sets.0 {
             set.fingerprints.sort_unstable();
             set.fingerprints.dedup();
             let partitions = (set.fingerprints)

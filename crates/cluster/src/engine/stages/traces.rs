@@ -238,6 +238,12 @@ fn plan_presence(
     shuffle: Shuffle,
     winner_count: Option<u64>,
 ) -> StepMask {
+    // Sets take twice the CPU of batches, which pays only where tuples cross the network twice or leave their region.
+    let topology = pass.session.get_topology();
+    let is_direct = pass.request.options.plan.direct_shuffle;
+    if !topology.has_relays(pass.session.own_node, is_direct) && topology.get_region_count() == 1 {
+        return 0;
+    }
     let statement = &pass.session.leaf.statement;
     let Some(pattern) = statement
         .get_pattern()
