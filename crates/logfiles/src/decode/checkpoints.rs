@@ -1,7 +1,7 @@
 //! The file that holds a gzip file's checkpoints, laid out so that finding one takes two small reads.
 //!
 //! ```text
-//! record*  checksum u64, content offset u64, bit offset u64, zstd frame of the window
+//! record*  checksum u64, content offset u64, bit offset u64, bit offset of the block u64, zstd frame of the window
 //! slot*    content offset u64, record position u64, record length u64
 //! ```
 //!
@@ -21,27 +21,29 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The content bytes between two checkpoints. See journal/gzip-checkpoints.md.
 pub(crate) const SPACING: u64 = 1 << 20;
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
 const WINDOW_COMPRESSION_LEVEL: i32 = 3;
-const HEADER_LENGTH: usize = 24;
+const HEADER_LENGTH: usize = 32;
 const SLOT_LENGTH: usize = 24;
 
-/// A file with a longer deflate block, in units of [`SPACING`], is not worth reading in parallel.
+/// A file with a longer distance between checkpoints, in units of [`SPACING`], is not worth reading in parallel.
 const MAX_DENSE_DISTANCE: usize = 32;
 
 /// Which checkpoints are stored for a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Checkpoints {
     Absent,
-    /// A checkpoint needs a block boundary, and some encoders write a whole file as one block.
+    /// Some are over [`MAX_DENSE_DISTANCE`] apart.
     Sparse,
     Dense,
 }
 
-/// The state that an inflater needs to start at a block boundary.
+/// The state that an inflater needs to start at a block, or at a symbol inside one.
 pub(super) struct Checkpoint {
     pub content_offset: u64,
     pub bit_offset: u64,
+    /// Equal to `bit_offset` at the start of a block.
+    pub block_bit_offset: u64,
     pub window: Vec<u8>,
 }
 
@@ -60,11 +62,11 @@ struct Slot {
     record_length: u64,
 }
 
-fn encode_integers(integers: [u64; 3]) -> Vec<u8> {
+fn encode_integers<const N: usize>(integers: [u64; N]) -> Vec<u8> {
     integers.into_iter().flat_map(u64::to_le_bytes).collect()
 }
 
-fn decode_integers(bytes: &[u8]) -> [u64; 3] {
+fn decode_integers<const N: usize>(bytes: &[u8]) -> [u64; N] {
     std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
 }
 
@@ -90,7 +92,7 @@ impl CheckpointFile {
         file.read_exact_at(slots.as_flattened_mut(), position)?;
         let slot = slots
             .iter()
-            .map(|bytes| decode_integers(bytes))
+            .map(|bytes| decode_integers::<3>(bytes))
             .rfind(|slot| slot[0] <= offset);
         let [content_offset, record_position, record_length] =
             slot.ok_or(io::ErrorKind::InvalidData)?;
@@ -112,7 +114,7 @@ impl CheckpointFile {
         let mut record =
             vec![0; (slot.record_length as usize).clamp(HEADER_LENGTH, 2 * WINDOW_LENGTH)];
         file.read_exact_at(&mut record, slot.record_position)?;
-        let [checksum, content_offset, bit_offset] = decode_integers(&record);
+        let [checksum, content_offset, bit_offset, block_bit_offset] = decode_integers(&record);
         if checksum != self.compute_checksum(&record) || content_offset != slot.content_offset {
             return Err(io::ErrorKind::InvalidData.into());
         }
@@ -120,6 +122,7 @@ impl CheckpointFile {
         Ok(Checkpoint {
             content_offset,
             bit_offset,
+            block_bit_offset,
             window,
         })
     }
@@ -179,7 +182,12 @@ impl CheckpointWriter {
     }
 
     fn write_record(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
-        let mut record = encode_integers([0, checkpoint.content_offset, checkpoint.bit_offset]);
+        let mut record = encode_integers([
+            0,
+            checkpoint.content_offset,
+            checkpoint.bit_offset,
+            checkpoint.block_bit_offset,
+        ]);
         record.extend(zstd::bulk::compress(
             &checkpoint.window,
             WINDOW_COMPRESSION_LEVEL,

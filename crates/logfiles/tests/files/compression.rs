@@ -370,3 +370,26 @@ fn unwritable_cache_directory_costs_only_time() {
     assert!(!list_generations(&catalog)[0].is_seekable());
     check_random_reads(&list_generations(&catalog)[0], content.as_bytes(), 5);
 }
+
+#[test]
+fn long_deflate_blocks_have_checkpoints_inside() {
+    // Level 1 writes one block with the fixed code. Level 9 gives repeated text long blocks with their own codes.
+    let contents = [
+        (generate_lines(0..120_000), 1),
+        (generate_lines(0..40).repeat(9_000), 9),
+    ];
+    for (content, level) in contents {
+        let logs = LogDirectory::new();
+        logs.write("a.log.1.gz", compress_gzip_at(content.as_bytes(), level));
+        let catalog = logs.open_catalog();
+        list_generations(&catalog)[0].build_checkpoints().unwrap();
+        let generation = list_generations(&catalog).remove(0);
+        for offset in ((3 << 20) / 2..content.len() as u64).step_by(1 << 20) {
+            let mut reader = generation.open_reader();
+            let mut steps =
+                std::iter::from_fn(|| reader.step_toward(offset).unwrap().then_some(()));
+            assert!(steps.nth(1).is_none(), "offset {offset} at level {level}");
+        }
+        check_random_reads(&generation, content.as_bytes(), 200);
+    }
+}
