@@ -58,9 +58,12 @@ pub(super) struct Slicer {
 
 /// Whether more of `extents` has no index than the first slice takes.
 pub(super) fn lacks_index(extents: &[Extent]) -> bool {
+    count_unindexed_bytes(extents) as f64 > FIRST_SLICE_COST * MAX_LAST_SLICE_FACTOR
+}
+
+pub(super) fn count_unindexed_bytes(extents: &[Extent]) -> u64 {
     let unindexed = extents.iter().filter(|extent| !extent.is_indexed);
-    let byte_count: u64 = unindexed.map(|extent| extent.byte_count).sum();
-    byte_count as f64 > FIRST_SLICE_COST * MAX_LAST_SLICE_FACTOR
+    unindexed.map(|extent| extent.byte_count).sum()
 }
 
 impl Slicer {
