@@ -6,7 +6,7 @@
 //! A second run with the same `--logs` and `--state` only measures, so the disk can be throttled in between.
 
 use crate::dataset::{Dataset, Layout};
-use crate::model::ModelQuery;
+use crate::model::{ModelQuery, Step};
 use crate::observation::Observation;
 use crate::statistics::format_bytes;
 use crate::system;
@@ -75,8 +75,12 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     let request = (0..100)
         .map(|selector| model.find_checkout(middle, selector))
         .find(is_on_node);
+    let search_phrase =
+        |phrase| ModelQuery::search(Step::new("payment", phrase), model.history.clone());
     let queries = [
         ("flagship", ModelQuery::flagship(model.history.clone())),
+        ("absent word", search_phrase("zeppelin")),
+        ("phrase", search_phrase("gateway timeout")),
         (
             "trace by ID",
             ModelQuery::trace(
