@@ -141,6 +141,13 @@ impl<'a> Constants<'a> {
         self.choices[index].get_or_init(read_choices).as_deref()
     }
 
+    /// Whether some predicate is unknown for a masked choice that has been decided so far.
+    pub fn has_unknown_choices(&self) -> bool {
+        let lists = self.choice_outcomes.lock();
+        let mut outcomes = lists.values().flat_map(|outcomes| &**outcomes);
+        outcomes.any(|outcome| matches!(outcome, Outcome::Unknown(_)))
+    }
+
     /// Fails if a list that was needed so far is damaged.
     pub fn check_choices(&self) -> Result<()> {
         let mut lists = self.choices.iter().filter_map(OnceLock::get);

@@ -276,7 +276,8 @@ impl<'a> SegmentPlan<'a> {
         task.is_counted(&self.blocks[task.block]) && task.window.since >= self.first_match_bound
     }
 
-    fn estimate_cost(&self, task: &BlockTask<'_>) -> Cost {
+    /// With `has_unknown_choices`, a column may leave a row unknown.
+    fn estimate_cost(&self, task: &BlockTask<'_>, has_unknown_choices: bool) -> Cost {
         let block = &self.blocks[task.block];
         if !task.needs_rows {
             return 0;
@@ -302,17 +303,19 @@ impl<'a> SegmentPlan<'a> {
             true => task.log_row_count,
             false => task.row_count,
         };
-        let inflates = log_row_count > 0 && task.file.content.generation.is_compressed;
+        let may_read_log = log_row_count > 0 || task.needs_numbers && has_unknown_choices;
+        let inflates = may_read_log && task.file.content.generation.is_compressed;
         row_cost
             + Cost::from(log_row_count) * LOG_ROW_COST
             + if inflates { COMPRESSED_BLOCK_COST } else { 0 }
     }
 
     fn group_tasks(&mut self, sink: &dyn Sink) {
+        let has_unknown_choices = self.decider.constants.has_unknown_choices();
         let costs: Vec<Cost> = self
             .tasks
             .iter()
-            .map(|task| self.estimate_cost(task))
+            .map(|task| self.estimate_cost(task, has_unknown_choices))
             .collect();
         let min_cost = sink
             .get_task_cost()

@@ -12,6 +12,8 @@ const ANONYMOUS_TEMPLATE: u32 = 0;
 /// With more shapes than this and two per message, fields multiply them. Every query then pays for each combination,
 /// and a merged segment has ever more.
 const PREFERRED_SHAPE_COUNT: usize = 256;
+/// A field in at most this share of the rows may have as many templates as the message.
+const RARE_FIELD_DIVISOR: usize = 24;
 const MAX_PATTERN_SLOTS: usize = 1 << 13;
 
 pub struct Shapes {
@@ -38,7 +40,14 @@ impl Shapes {
             budget.column_bytes + address_column_bytes.min(budget.address_column_bytes);
         let mut free_column_bytes = limit_columns(&mut plans, column_bytes);
         for plan in &mut plans {
-            let max_count = MAX_FIELD_TEMPLATES + if plan.is_message { row_count / 16 } else { 0 };
+            // The templates of a rare field, such as an error's text, add at most one shape for each of its rows.
+            let is_rare = plan.row_count as usize <= row_count / RARE_FIELD_DIVISOR;
+            let max_count = MAX_FIELD_TEMPLATES
+                + if plan.is_message || is_rare {
+                    row_count / 16
+                } else {
+                    0
+                };
             let mut try_masked_choices = |plan: &mut FieldPlan| {
                 plan.try_masked_choices(collector, budget.template_bytes, &mut free_column_bytes)
             };
