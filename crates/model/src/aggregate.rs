@@ -144,7 +144,8 @@ impl Aggregate {
         self.add_matches(spec, time, key, count, summand);
     }
 
-    /// Like [`Aggregate::add`], with the numbers of all `count` events. No value of `key` is an array.
+    /// Like [`Aggregate::add`], with the numbers of all `count` events. No value of `key` is an array. The caller
+    /// updates `value_kinds`.
     pub fn add_sketch(
         &mut self,
         spec: &AggregateSpec,
@@ -179,7 +180,7 @@ impl Aggregate {
             Summand::Sketch(sketch) => (None, None, Some(sketch)),
         };
         let mut kinds = self.value_kinds;
-        kinds.has_numbers |= number.is_some() || sketch.is_some();
+        kinds.has_numbers |= number.is_some();
         if key
             .iter()
             .chain([&text])

@@ -16,8 +16,16 @@ pub struct ValueKinds {
     pub has_durations: bool,
 }
 
+impl AggregateSpec {
+    /// The length in nanoseconds of the unit in which a logged duration counts.
+    pub fn get_duration_unit(&self) -> f64 {
+        (self.value.as_deref().and_then(get_field_unit)).unwrap_or(DEFAULT_UNIT)
+    }
+}
+
 impl ValueKinds {
-    pub(super) fn merge(&mut self, other: ValueKinds) {
+    /// Adds the kinds of `other`.
+    pub fn merge(&mut self, other: ValueKinds) {
         self.has_numbers |= other.has_numbers;
         self.has_durations |= other.has_durations;
     }
@@ -35,8 +43,7 @@ impl ValueKinds {
             }
             let nanoseconds = parse_nanoseconds(str::from_utf8(element).ok()?)?;
             self.has_durations = true;
-            let unit = spec.value.as_deref().and_then(get_field_unit);
-            Some(nanoseconds / unit.unwrap_or(DEFAULT_UNIT))
+            Some(nanoseconds / spec.get_duration_unit())
         })
     }
 

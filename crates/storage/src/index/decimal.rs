@@ -1,16 +1,28 @@
-//! Numbers and IPv4 addresses whose exact text a numeric column can restore.
+//! Numbers, durations and IPv4 addresses whose exact text a numeric column can restore.
 
 use std::net::Ipv4Addr;
 
-/// The digits without the decimal point, above 1 bit for the sign and 4 for the number of decimals.
+/// The digits without the decimal point, above 3 bits for the unit, 1 for the sign and 4 for the number of decimals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Decimal(pub u64);
 
-pub const FORMAT_BITS: u32 = 5;
+pub const FORMAT_BITS: u32 = 8;
 pub const FORMAT_COUNT: usize = 1 << FORMAT_BITS;
 const NEGATIVE: u64 = 1 << 4;
 /// The format of an address, whose bits are the mantissa. No number has this many decimals.
 const ADDRESS_FORMAT: u64 = NEGATIVE - 1;
+const UNIT_SHIFT: u32 = 5;
+/// What may follow the digits, each with its length in nanoseconds. A spelling comes before those that it ends with.
+const UNITS: [(&str, f64); 8] = [
+    ("", 0.0),
+    ("ns", 1.0),
+    ("us", 1e3),
+    ("µs", 1e3),
+    (" ms", 1e6),
+    ("ms", 1e6),
+    (" s", 1e9),
+    ("s", 1e9),
+];
 const MAX_DIGITS: usize = 15;
 const POWERS_OF_TEN: [f64; 16] = [
     1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15,
@@ -32,7 +44,7 @@ impl Decimal {
         self.0 >> FORMAT_BITS
     }
 
-    /// The sign and the number of decimals, or that it is an address. It is below [`FORMAT_COUNT`].
+    /// The unit, the sign and the number of decimals, or that it is an address. It is below [`FORMAT_COUNT`].
     #[inline]
     pub fn get_format(self) -> usize {
         self.0 as usize % FORMAT_COUNT
@@ -43,11 +55,24 @@ impl Decimal {
         (self.0 % NEGATIVE) as u32
     }
 
+    /// Whether it has a unit.
+    #[inline]
+    pub fn is_duration(self) -> bool {
+        self.get_format() >> UNIT_SHIFT != 0
+    }
+
+    /// What `parse_nanoseconds` gives for its text.
+    #[inline]
+    pub fn to_nanoseconds(self) -> Option<f64> {
+        let (_, length) = UNITS[self.get_format() >> UNIT_SHIFT];
+        (self.is_duration() && !self.is_negative()).then(|| (self.to_f64() * length).round())
+    }
+
     pub fn is_negative(self) -> bool {
         self.0 & NEGATIVE != 0
     }
 
-    /// The value of a non-negative integer, and at least 2^59 for any other number.
+    /// The value of a non-negative integer, and at least 2^56 for any other number.
     #[inline]
     pub fn to_index(self) -> usize {
         usize::try_from(self.0.rotate_right(FORMAT_BITS)).unwrap_or(usize::MAX)
@@ -83,6 +108,19 @@ impl Decimal {
     /// `None` unless [`Decimal::format`] gives `text` back.
     #[inline]
     pub fn parse(text: &[u8]) -> Option<Decimal> {
+        if text.last() != Some(&b's') {
+            return Decimal::parse_number(text);
+        }
+        let strip_unit = |unit: usize| Some((unit, text.strip_suffix(UNITS[unit].0.as_bytes())?));
+        text[0].is_ascii_digit().then_some(())?;
+        let (unit, number) = (1..UNITS.len()).find_map(strip_unit)?;
+        Some(Decimal(
+            Decimal::parse_number(number)?.0 | (unit as u64) << UNIT_SHIFT,
+        ))
+    }
+
+    #[inline]
+    fn parse_number(text: &[u8]) -> Option<Decimal> {
         let (sign, digits) = text
             .strip_prefix(b"-")
             .map_or((0, text), |digits| (NEGATIVE, digits));
@@ -120,6 +158,8 @@ impl Decimal {
             }
             return &buffer[start + 1..];
         }
+        let (unit, _) = UNITS[self.get_format() >> UNIT_SHIFT];
+        unit.bytes().rev().for_each(&mut prepend);
         let mut digit_count = 0;
         while mantissa > 0 || digit_count <= scale {
             if digit_count == scale && scale > 0 {
@@ -152,6 +192,27 @@ mod tests {
     }
 
     #[test]
+    fn a_duration_keeps_its_text_and_length() {
+        for text in [
+            "0s",
+            "12ms",
+            "12 ms",
+            "0.0015 s",
+            "870.25µs",
+            "3us",
+            "999999999999999ns",
+        ] {
+            let duration = Decimal::parse(text.as_bytes()).expect(text);
+            assert_eq!(
+                duration.format(&mut DecimalText::default()),
+                text.as_bytes()
+            );
+            let expected = insitu_query::duration::parse_nanoseconds(text);
+            assert_eq!(duration.to_nanoseconds(), expected);
+        }
+    }
+
+    #[test]
     fn accepts_only_text_that_it_restores() {
         for text in [
             "0",
@@ -176,7 +237,11 @@ mod tests {
             "+1",
             "1e3",
             "1.2.3",
-            "12ms",
+            "12m",
+            "s",
+            "-1s",
+            "012ms",
+            "1m3s",
             "1234567890123456",
         ] {
             assert_eq!(Decimal::parse(text.as_bytes()), None, "{text}");

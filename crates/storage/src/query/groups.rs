@@ -43,6 +43,8 @@ struct Counters {
 pub struct Groups<'a> {
     spec: &'a AggregateSpec,
     value_counts: Option<&'a ValueCounts>,
+    /// See [`AggregateSpec::get_duration_unit`].
+    duration_unit: f64,
     bucket: Window,
     /// The oldest time in the bucket so far, which all its groups report.
     min_time: Micros,
@@ -66,6 +68,7 @@ impl<'a> Groups<'a> {
         Some(Groups {
             spec: projection.aggregate?,
             value_counts: projection.value_counts,
+            duration_unit: projection.aggregate?.get_duration_unit(),
             bucket: Window { since: 0, until: 0 },
             min_time: Micros::MAX,
             class_counters: Vec::new(),
@@ -243,7 +246,11 @@ impl<'a> Groups<'a> {
         if projector.classes[class].columns.len() > MAX_GROUP_NUMBERS {
             projector.add_values(class, numbers, &mut batch.values);
             if let Some(column) = projector.classes[class].sample_column {
-                add_sketch(&[projector.get_number(column, row)], batch);
+                add_sketch(
+                    &[projector.get_number(column, row)],
+                    self.duration_unit,
+                    batch,
+                );
             }
             batch.add_group(self.min_time, 1);
             return None;
@@ -293,7 +300,7 @@ impl<'a> Groups<'a> {
             if counters.sample_column != 0 {
                 let range = std::mem::replace(&mut sample_start, count as usize)..count as usize;
                 count = range.len() as u64;
-                add_sketch(&samples[range], batch);
+                add_sketch(&samples[range], self.duration_unit, batch);
             }
             projector.add_values(class, numbers.into_iter(), &mut batch.values);
             batch.add_group(self.min_time, count);
@@ -325,10 +332,14 @@ impl<'a> Groups<'a> {
 }
 
 /// Gives the next group of `batch` the sketch of `samples`. An address is no number.
-fn add_sketch(samples: &[Decimal], batch: &mut Batch) {
-    let numbers = samples.iter().filter(|sample| !sample.is_address());
+fn add_sketch(samples: &[Decimal], duration_unit: f64, batch: &mut Batch) {
     let mut values = Vec::with_capacity(samples.len());
-    values.extend(numbers.map(|number| number.to_f64()));
+    for sample in samples.iter().filter(|sample| !sample.is_address()) {
+        let length = sample.to_nanoseconds();
+        batch.value_kinds.has_durations |= length.is_some();
+        batch.value_kinds.has_numbers |= length.is_none();
+        values.push(length.map_or_else(|| sample.to_f64(), |length| length / duration_unit));
+    }
     batch.sketches.resize(batch.tuples.len(), None);
     batch.sketches.push(Sketch::from_values(&values));
 }

@@ -8,7 +8,7 @@ use insitu_query::number::Number;
 use std::ops::{Bound, Range, RangeBounds};
 
 /// Above every mantissa.
-const MANTISSA_END: u64 = 1 << 58;
+const MANTISSA_END: u64 = 1 << 55;
 const ALL: Range<u64> = 0..MANTISSA_END;
 const NONE: Range<u64> = 0..0;
 
@@ -32,16 +32,16 @@ impl NumberRanges {
         let select_value = |value: Option<Decimal>| {
             value.map_or(NONE, |value| value.get_mantissa()..value.get_mantissa() + 1)
         };
-        let find_range = |zero: Decimal| match test {
+        let find_mantissas = |zero: Decimal| match test {
             Test::Compare(_) if zero.is_address() => NONE,
             Test::Compare(compare) => find_passing_range(compare, zero),
             Test::Subnet(subnet) => match subnet.get_ipv4_range() {
                 Some(range) if zero.is_address() => range,
                 _ => NONE,
             },
-            // A number has at most two words, and an address four.
+            // Only an address has four numbers.
             _ if let Some(address) = address => select_value(address.filter(|_| zero.is_address())),
-            _ if zero.is_address() => ALL,
+            _ if zero.is_address() || zero.is_duration() => ALL,
             _ => match (integer, zero.get_scale()) {
                 (Some(integer), 0) => select_value(integer),
                 // The first word of a whole value is its integer part.
@@ -56,7 +56,7 @@ impl NumberRanges {
         };
         NumberRanges {
             spans: std::array::from_fn(|format| {
-                let range = find_range(Decimal(format as u64));
+                let range = find_mantissas(Decimal(format as u64));
                 (range.start, range.end.saturating_sub(range.start))
             }),
             is_exact: matches!(test, Test::Compare(_) | Test::Subnet(_)),
@@ -84,19 +84,33 @@ impl NumberRanges {
     }
 }
 
-/// The mantissas of the numbers in the format of `zero` that pass `compare`.
+/// The mantissas of the values in the format of `zero` that pass `compare`.
 fn find_passing_range(compare: &Compare, zero: Decimal) -> Range<u64> {
-    let Some((lower, upper)) = compare.numbers else {
-        return NONE;
-    };
+    let create_value = |mantissa: u64| Decimal(Decimal::from_integer(mantissa).0 | zero.0);
+    match (compare.numbers, compare.durations) {
+        (Some(numbers), _) if !zero.is_duration() => {
+            let get_number = |mantissa| Number::Float(create_value(mantissa).to_f64());
+            find_range(numbers, zero.is_negative(), get_number)
+        }
+        (_, Some(durations)) if zero.to_nanoseconds().is_some() => {
+            let get_length = |mantissa| create_value(mantissa).to_nanoseconds().unwrap_or(0.0);
+            find_range(durations, false, get_length)
+        }
+        _ => NONE,
+    }
+}
+
+/// The mantissas for which `get_value`, which is monotone, lies between the bounds.
+fn find_range<T: PartialOrd>(
+    (lower, upper): (Bound<T>, Bound<T>),
+    is_descending: bool,
+    get_value: impl Fn(u64) -> T,
+) -> Range<u64> {
     let mut halves = [(lower, Bound::Unbounded), (Bound::Unbounded, upper)];
-    if zero.is_negative() {
+    if is_descending {
         halves.reverse();
     }
-    let is_within = |half: usize, mantissa: u64| {
-        let value = Decimal(Decimal::from_integer(mantissa).0 | zero.0);
-        halves[half].contains(&Number::Float(value.to_f64()))
-    };
+    let is_within = |half: usize, mantissa: u64| halves[half].contains(&get_value(mantissa));
     find_first(|mantissa| is_within(0, mantissa))..find_first(|mantissa| !is_within(1, mantissa))
 }
 
@@ -106,7 +120,10 @@ fn find_first(is_reached: impl Fn(u64) -> bool) -> u64 {
     if is_reached(0) {
         return 0;
     }
-    while !range.is_empty() && is_reached(MANTISSA_END - 1) {
+    if !is_reached(MANTISSA_END - 1) {
+        return MANTISSA_END;
+    }
+    while !range.is_empty() {
         let middle = range.start.midpoint(range.end);
         match is_reached(middle) {
             true => range.end = middle,
@@ -123,8 +140,8 @@ mod tests {
 
     #[test]
     fn ranges_have_every_value_that_passes() {
-        let values = "0 -0 5 -5 50 5.0 5.50 -5.5 0.05 0.5 12.5 499 500 500.000 999999999999999 10.1.2.3 10.1.2.5 5.5.5.5 11.0.0.0";
-        let filters = "a>5 a>=5 a<5.5 a<=-5 a>-0.1 a:5..500 a>1e30 a<1e30 a>5s a:5 a:5.5 a:-5.5 a:5* a:*5 a:*.5 a:05 \
+        let values = "0 -0 5 -5 50 5.0 5.50 -5.5 0.05 0.5 12.5 499 500 500.000 999999999999999 10.1.2.3 10.1.2.5 5.5.5.5 11.0.0.0 5s 5.5s 5001ms 5ms 0.5µs";
+        let filters = "a>5 a>=5 a<5.5 a<=-5 a>-0.1 a:5..500 a>1e30 a<1e30 a>5s a_ms<=5 a:5ms 5s a:5 a:5.5 a:-5.5 a:5* a:*5 a:*.5 a:05 \
             a:10.1.2.3 a:10.0.0.0/8 a:::/0 a:10.1.* 5 05 5.5 10.1.2.3 10.1.2.03 1.2.3 *.1.2.3 word a~\"5\"";
         for filter in filters.split_whitespace() {
             for predicate in parse_filter(filter).unwrap().get_predicates() {

@@ -15,7 +15,7 @@ use crate::index::dictionary::Attributes;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
-use insitu_model::aggregate::{AggregateSpec, GroupBy, Sketch, pack_elements};
+use insitu_model::aggregate::{AggregateSpec, GroupBy, Sketch, ValueKinds, pack_elements};
 use insitu_model::facts::FactSpec;
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{StepScan, Tuple};
@@ -97,6 +97,8 @@ pub struct Batch {
     pub values: Vec<Value>,
     /// By tuple: the numbers that an aggregate sums for it, in place of its value. The tuples past its end have none.
     pub sketches: Vec<Option<Sketch>>,
+    /// Those of the numbers in all sketches so far.
+    pub value_kinds: ValueKinds,
     /// Further matches have gone to the projection's value counts.
     pub has_counted_matches: bool,
 }

@@ -347,6 +347,7 @@ impl Sink for AggregateSink<'_> {
     fn accept(&self, _file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         self.limit_value_counts();
         let mut aggregate = self.idle_aggregates.lock().pop().unwrap_or_default();
+        aggregate.value_kinds.merge(batch.value_kinds);
         let width = self.projection.get_width();
         let mut key = Vec::new();
         let (mut counted_texts, mut counted_time) = (Vec::new(), Micros::MAX);

@@ -145,6 +145,35 @@ fn a_part_of_a_word_reads_only_the_blocks_whose_variables_have_it() {
 }
 
 #[test]
+fn durations_and_long_ids_of_short_lines_are_indexed() {
+    let mut random = StdRng::seed_from_u64(8);
+    let mut log = String::new();
+    let mut slow_count = 0;
+    for index in 0..5 * EVENT_COUNT {
+        let number = if index == 0 {
+            1
+        } else {
+            random.random_range(2..900_000)
+        };
+        let (unit, length) = [(" s", 1e9), ("ms", 1e6), ("µs", 1e3)][index % 3];
+        slow_count += u64::from(f64::from(number) * length > 0.5e9);
+        let job: u128 = random.random();
+        let padding = "-".repeat(80);
+        writeln!(
+            log,
+            r#"time=2023-11-15T01:00:00Z msg={padding} took="{number}{unit}" job=j{job:x}"#
+        )
+        .unwrap();
+    }
+    let (store, _root) = open_store(&log);
+    assert_eq!(count_matches(&*store, "took>500ms"), (slow_count, 0));
+    assert_eq!(count_matches(&*store, r#"took:"1 s""#), (1, 0));
+    let (_, last_job) = log.trim_end().rsplit_once('=').unwrap();
+    let (count, log_bytes) = count_matches(&*store, last_job);
+    assert!(count == 1 && log_bytes < 1_500_000, "{log_bytes} bytes");
+}
+
+#[test]
 fn a_fixed_start_before_free_text_reads_no_log() {
     let mut random = StdRng::seed_from_u64(6);
     let mut log = String::new();

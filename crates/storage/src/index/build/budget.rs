@@ -18,7 +18,9 @@ const TEMPLATE_SHARE: u64 = 300;
 const ADDRESS_SHARE: u64 = 120;
 /// The same for grams, which would otherwise displace words where most of them are variables.
 const GRAM_SHARE: u64 = 40;
-/// The same for columns of addresses, which serve subnets and the busiest clients.
+/// The same for long IDs, such as a job's, which is one per line where there is no trace ID.
+const LONG_ID_SHARE: u64 = 170;
+/// The same for columns of addresses and of durations, whose ranges no word can find.
 const ADDRESS_COLUMN_SHARE: u64 = 200;
 /// Estimates of what is always stored, in bits.
 const ROW_BITS: u64 = 24;
@@ -37,6 +39,7 @@ pub struct Budget {
     pub column_bytes: u64,
     pub address_bytes: u64,
     pub gram_bytes: u64,
+    pub long_id_bytes: u64,
     pub address_column_bytes: u64,
     total_bytes: u64,
 }
@@ -64,6 +67,7 @@ impl Budget {
             template_bytes: log_bytes * TEMPLATE_SHARE / 10_000 + BASE_BYTES,
             column_bytes: (total_bytes - required_bytes) * 3 / 4 + BASE_BYTES,
             address_bytes: log_bytes * ADDRESS_SHARE / 10_000,
+            long_id_bytes: log_bytes * LONG_ID_SHARE / 10_000,
             gram_bytes: log_bytes * GRAM_SHARE / 10_000,
             address_column_bytes: log_bytes * ADDRESS_COLUMN_SHARE / 10_000,
             total_bytes,

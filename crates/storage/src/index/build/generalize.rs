@@ -425,6 +425,10 @@ impl FieldPlan {
         };
         (mapping.covered_length, mapping.min_word_count) =
             (text.len(), detail.get_min_word_count());
+        if mapping.number.is_some() {
+            // The unit of a duration is not in the template either.
+            mapping.min_word_count = u32::MAX;
+        }
         let mut has_variable = false;
         if detail < Detail::Words && mapping.number.is_none() {
             let is_variable = |word: &&Word| {

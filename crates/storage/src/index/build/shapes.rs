@@ -33,7 +33,7 @@ impl Shapes {
         let row_count = collector.rows.len();
         let mut plans = FieldPlan::create_all(collector);
         let address_column_bytes: u64 = (plans.iter())
-            .filter(|plan| collector.fields[plan.index].has_addresses)
+            .filter(|plan| collector.fields[plan.index].has_addresses_or_durations)
             .map(|plan| plan.column_bytes)
             .sum();
         let column_bytes =

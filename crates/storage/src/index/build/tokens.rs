@@ -17,6 +17,8 @@ const MAX_COMMON_NUMBER_LENGTH: usize = 3;
 const MAX_SHORT_WORD_LENGTH: u32 = 4;
 /// Longer numbers are usually IDs, which filters search for. Shorter ones in a column are mostly compared.
 const MAX_MEASURE_LENGTH: u32 = 6;
+/// Words from this length on are IDs and hashes, for which a search is otherwise a scan.
+const MIN_LONG_ID_LENGTH: u32 = 20;
 const BLOCK_BITS: u32 = 14;
 pub const MAX_BLOCK_COUNT: usize = 1 << BLOCK_BITS;
 const LENGTH_BITS: u32 = 6;
@@ -165,8 +167,8 @@ impl Tokens {
         size_of_val(self.tokens.as_slice())
     }
 
-    /// Leaves out the classes that cost most for their use until the rest fits in about `max_bytes`. Addresses
-    /// and grams may take their shares of `budget` more. `has_columns` is by field. Returns the sorted entries, and for each field the
+    /// Leaves out the classes that cost most for their use until the rest fits in about `max_bytes`. Addresses,
+    /// grams and long IDs may take their shares of `budget` more. `has_columns` is by field. Returns the sorted entries, and for each field the
     /// mask of the classes that were left out.
     pub fn finish(
         mut self,
@@ -176,17 +178,23 @@ impl Tokens {
     ) -> (Vec<Entry>, Vec<u64>) {
         sort_by_directory_key(&mut self.tokens, Token::get_key);
         let mut dropped_lengths = vec![0u64; has_columns.len()];
-        let get_excess_bits = |tokens: &Tokens| {
-            let (mut address_bits, mut gram_bits) = (0, 0);
-            let total_bits = tokens.estimate_bits(|class, bits| {
-                address_bits += bits * u64::from(class % (1 << LENGTH_BITS) == ADDRESS_CLASS);
-                gram_bits += bits * u64::from(class % (1 << LENGTH_BITS) == GRAM_CLASS);
+        let shares = [
+            budget.address_bytes,
+            budget.gram_bytes,
+            budget.long_id_bytes,
+        ];
+        loop {
+            let mut share_bits = [0; 3];
+            let total_bits = self.estimate_bits(|class, bits| {
+                if let Some(share) = find_share(class) {
+                    share_bits[share] += bits;
+                }
             });
-            let further_bits =
-                address_bits.min(8 * budget.address_bytes) + gram_bits.min(8 * budget.gram_bytes);
-            total_bits.saturating_sub(8 * max_bytes + further_bits)
-        };
-        while let excess_bits @ 1.. = get_excess_bits(&self) {
+            let get_free_bits = |share: usize| share_bits[share].min(8 * shares[share]);
+            let free_bits: u64 = (0..shares.len()).map(get_free_bits).sum();
+            let excess_bits @ 1.. = total_bits.saturating_sub(8 * max_bytes + free_bits) else {
+                break;
+            };
             let mut class_bits: HashMap<u32, u64> = HashMap::default();
             self.estimate_bits(|class, bits| *class_bits.entry(class).or_default() += bits);
             let mut classes: Vec<(u64, u32)> = class_bits
@@ -194,7 +202,12 @@ impl Tokens {
                 .map(|(class, bits)| (bits, class))
                 .collect();
             classes.sort_unstable_by_key(|&(bits, class)| {
-                (bits * get_cost_factor(class, has_columns), class)
+                let is_free =
+                    find_share(class).is_some_and(|share| share_bits[share] <= 8 * shares[share]);
+                (
+                    bits * get_cost_factor(class, has_columns) * u64::from(!is_free),
+                    class,
+                )
             });
             // Classes can share words, so the saving may be smaller than their sum, and the loop repeats.
             let mut saved_bits = 0;
@@ -238,6 +251,17 @@ impl Tokens {
     }
 }
 
+/// The index of the share of the budget that `class` has beside that of all words: for addresses, grams or long IDs.
+#[inline]
+fn find_share(class: u32) -> Option<usize> {
+    match class % (1 << LENGTH_BITS) {
+        ADDRESS_CLASS => Some(0),
+        GRAM_CLASS => Some(1),
+        MIN_LONG_ID_LENGTH..GRAM_CLASS => Some(2),
+        _ => None,
+    }
+}
+
 /// The factor on the size of `class` when classes are ranked. It is high if filters lose little without the class.
 fn get_cost_factor(class: u32, has_columns: &[bool]) -> u64 {
     match class % (1 << LENGTH_BITS) {
@@ -246,6 +270,7 @@ fn get_cost_factor(class: u32, has_columns: &[bool]) -> u64 {
         1..=MAX_SHORT_WORD_LENGTH => 32,
         length_class if length_class == SPAN_ID_CLASSES[1] => 32,
         length_class if length_class == SPAN_ID_CLASSES[0] => 6,
+        MIN_LONG_ID_LENGTH.. => 1,
         _ => 4,
     }
 }

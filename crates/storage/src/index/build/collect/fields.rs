@@ -31,8 +31,8 @@ pub struct Field {
     pub vocabulary: Option<Box<Vocabulary>>,
     /// The union of the bits of the field's numbers.
     pub number_bits: u64,
-    /// Some of those numbers are addresses.
-    pub has_addresses: bool,
+    /// Some of those numbers are addresses or durations.
+    pub has_addresses_or_durations: bool,
     pub(super) value_ids: HashTable<u32>,
     pub(super) text_id: u32,
     pub(super) number_id: u32,
@@ -122,7 +122,7 @@ impl Collector {
             has_only_words: profile.is_some_and(|profile| profile.has_only_words),
             vocabulary: profile.and_then(|profile| profile.create_vocabulary()),
             number_bits: 0,
-            has_addresses: false,
+            has_addresses_or_durations: false,
             value_ids: HashTable::new(),
             text_id,
             number_id,

@@ -198,8 +198,9 @@ impl Collector {
         {
             id
         } else if let Some(number) = self.fields[index].parse_number(text) {
+            self.fields[index].has_addresses_or_durations |=
+                number.is_address() || number.is_duration();
             if number.is_address() {
-                self.fields[index].has_addresses = true;
                 self.add_addresses(index, self.fields[index].number_id, text, event);
             }
             self.add_number(index, number, padded, event)
