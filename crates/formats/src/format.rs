@@ -142,6 +142,11 @@ impl Format {
         self.with_context(FileContext::detect(head))
     }
 
+    /// Whether a line that starts with `{` is read as JSON.
+    pub fn detects_json(&self) -> bool {
+        matches!(self.syntax, Syntax::Auto)
+    }
+
     pub fn get_context(&self) -> &FileContext {
         &self.context
     }

@@ -13,6 +13,7 @@ mod equal_shapes;
 mod far_future;
 mod field_counts;
 mod groups;
+mod json_member;
 mod line_page;
 mod lines;
 mod locate;

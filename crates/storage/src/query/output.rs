@@ -2,6 +2,7 @@
 
 use super::blocks::{BlockView, RowMatch};
 use super::groups::Groups;
+use super::json_member::MemberReader;
 use super::plan::SegmentPlan;
 use super::projector::Projector;
 use super::select::{Batch, Selection};
@@ -23,6 +24,7 @@ pub struct Output<'a> {
     groups: Option<Groups<'a>>,
     /// By projection: it has occurred in a posting, and its values differ between rows.
     pub is_varying: Vec<bool>,
+    pub member_reader: Option<MemberReader<'a>>,
     pub batch: Batch,
 }
 
@@ -34,6 +36,8 @@ impl<'a> Output<'a> {
             projector: (!projection.is_empty()).then(|| Projector::new(plan, file.get_fields())),
             groups: Groups::new(projection),
             is_varying: vec![false; plan.projections.first_shapes.len()],
+            member_reader: MemberReader::new(&plan.decider, plan.projections.first_shapes.len())
+                .filter(|_| file.content.format.detects_json()),
             batch: Batch::default(),
         }
     }

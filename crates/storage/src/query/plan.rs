@@ -7,6 +7,7 @@ use super::constants::Constants;
 use super::decide::Decider;
 use super::equal_projections::Projections;
 use super::predicates::{Predicates, is_target};
+use super::projector::Projector;
 use super::pruning::SegmentWords;
 use super::scan::get_task_bytes;
 use super::select::{Demand, Sink};
@@ -34,6 +35,8 @@ const COLUMN_READ_COST: Cost = 1_500;
 /// Decoding a row's number or choice, and adding it to a group.
 const PROJECTED_VALUE_COST: Cost = 8;
 const LOG_ROW_COST: Cost = 100;
+/// Reading and parsing a row for its projected values.
+const PARSED_ROW_COST: Cost = 1_000;
 const MAX_GROUPS_PER_SEGMENT: Cost = 256;
 
 struct CandidateExtent<'a> {
@@ -312,11 +315,19 @@ impl<'a> SegmentPlan<'a> {
 
     fn group_tasks(&mut self, sink: &dyn Sink) {
         let has_unknown_choices = self.decider.constants.has_unknown_choices();
-        let costs: Vec<Cost> = self
-            .tasks
-            .iter()
-            .map(|task| self.estimate_cost(task, has_unknown_choices))
-            .collect();
+        // A file's own fields change no projection from needing the log to not needing it.
+        let mut projector = Projector::new(self, self.tasks[0].file.get_fields());
+        let estimate_cost = |task: &BlockTask<'_>| {
+            let postings = self.postings[task.postings.clone()].iter();
+            let parsed = postings.filter(|posting| projector.find_class(posting.shape).is_none());
+            // The rows that the filter leaves unknown may all be ruled out.
+            let parsed_count = (parsed
+                .map(|posting| Cost::from(posting.row_count))
+                .sum::<Cost>())
+            .saturating_sub(task.unknown_count.into());
+            self.estimate_cost(task, has_unknown_choices) + parsed_count * PARSED_ROW_COST
+        };
+        let costs = Vec::from_iter(self.tasks.iter().map(estimate_cost));
         let min_cost = sink
             .get_task_cost()
             .max(costs.iter().sum::<Cost>() / MAX_GROUPS_PER_SEGMENT);

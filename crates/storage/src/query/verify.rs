@@ -5,6 +5,7 @@
 
 use super::blocks::{BlockView, RowMatch, select_rows};
 use super::decide::PredicateMask;
+use super::json_member::MemberReader;
 use super::output::Output;
 use super::read_causes::ReadCauses;
 use super::select::Value;
@@ -14,6 +15,7 @@ use crate::index::codec::{IndexError, Result};
 use crate::located::{group_frames, parse_located_events};
 use insitu_formats::{EventReader, ReadState};
 use insitu_logfiles::ReadError;
+use insitu_model::aggregate::pack_elements;
 use insitu_model::store::Tuple;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -47,7 +49,8 @@ pub struct Verifier {
     log: Option<(Reader, EventReader)>,
     buffer: Vec<u8>,
     pub read_causes: ReadCauses,
-    /// The rows that matched when they were parsed, in file order, and their tuples with their projected values.
+    /// The rows that matched when they were parsed, and their tuples with their projected values. They are in file
+    /// order, except for an aggregate.
     pub parsed_matches: Vec<RowMatch>,
     pub parsed_tuples: Vec<Tuple>,
     pub parsed_values: Vec<Value>,
@@ -196,7 +199,25 @@ impl Verifier {
                 .partition_point(|pending| (pending.candidate.row as usize) < row)
         });
         let candidates = list_candidates(view, &self.pending[pending[0]..pending[1]], &self.hits)?;
-        let parsed_rows = apply_misses(view, candidates, (searched, &self.hits), matches, output);
+        let mut parsed_rows =
+            apply_misses(view, candidates, (searched, &self.hits), matches, output);
+        if let Some(reader) = output
+            .member_reader
+            .as_mut()
+            .filter(|_| !block.has_shared_frames)
+        {
+            parsed_rows.retain(|&row| {
+                let Some((tuple, value)) =
+                    read_member(view, reader, row as usize, bytes, first.start)
+                else {
+                    return true;
+                };
+                self.parsed_matches.push(RowMatch { row, steps: 1 });
+                self.parsed_tuples.push(tuple);
+                self.parsed_values.push(value);
+                false
+            });
+        }
         let get_locator = |&row: &u32| {
             view.get_rows()
                 .get_locator(row as usize, block, decider.get_shapes())
@@ -225,6 +246,31 @@ impl Verifier {
             },
         )?)
     }
+}
+
+/// The tuple and the value of `row`, if it certainly matches and `reader` finds that value. `bytes` start at `offset`.
+#[inline]
+fn read_member(
+    view: &mut BlockView<'_>,
+    reader: &mut MemberReader<'_>,
+    row: usize,
+    bytes: &[u8],
+    offset: u64,
+) -> Option<(Tuple, Value)> {
+    let id = view.get_rows().shapes[row] as usize;
+    (view.table.verdicts[id].matched != 0 || view.decide_row(row, 0).matched != 0).then_some(())?;
+    let (rows, shape) = (view.get_rows(), &view.plan.decider.get_shapes()[id]);
+    let frames = rows.get_frames(row, view.block);
+    let line = &bytes[(frames.start - offset) as usize..(frames.end - offset) as usize];
+    let value = reader.read_value(shape, view.plan.projections.indexes[id] as usize, line)?;
+    let tuple = Tuple {
+        fingerprint: 0,
+        time: rows.times[row],
+        steps: 1,
+        resolution: shape.attributes.resolution,
+        origin: Default::default(),
+    };
+    Some((tuple, pack_elements(std::iter::once(value))))
 }
 
 /// `pending` and the prefiltered rows among `hits`, in file order.

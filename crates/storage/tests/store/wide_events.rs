@@ -1,9 +1,15 @@
 //! Filters on events with many varied fields read few of the log's bytes.
 
-use crate::support::{count_matches, create_index_config, find_lines, open_indexed, write_log};
+use crate::support::{
+    Query, assert_same_answer, count_matches, create_index_config, find_lines, open_indexed,
+    open_scanning, run_query, write_log,
+};
+use insitu_model::aggregate::{AggregateSpec, GroupBy};
 use insitu_model::store::{LogStore, Work};
+use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use rand::prelude::*;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -171,6 +177,29 @@ fn durations_and_long_ids_of_short_lines_are_indexed() {
     let (_, last_job) = log.trim_end().rsplit_once('=').unwrap();
     let (count, log_bytes) = count_matches(&*store, last_job);
     assert!(count == 1 && log_bytes < 1_500_000, "{log_bytes} bytes");
+}
+
+#[test]
+fn groups_by_a_field_without_a_column_have_its_values() {
+    let mut log = create_log();
+    log += r#"{"ts":"2023-11-15T02:00:00Z","msg":"nested","a":{"job":"inner"},"job":"outer-1"}"#;
+    log += "\n";
+    let (store, root) = open_store(&log);
+    let query = Query::new("*", "job");
+    let expected = run_query(&*open_scanning(&root.path().join("logs")), &query);
+    assert_same_answer(&run_query(&*store, &query), &expected, "job");
+    let spec = AggregateSpec {
+        by: GroupBy::Fields(vec!["job".into()]),
+        ..AggregateSpec::default()
+    };
+    let snapshot = store.open_snapshot(Arc::default());
+    let aggregate = snapshot.aggregate(&Filter::And(Vec::new()), Window::ALL, &spec);
+    let values = BTreeSet::from_iter(aggregate.list_first_values());
+    let get_job = |line: &str| {
+        let rest = line.rsplit_once(r#""job":""#).unwrap().1;
+        Box::from(rest.split('"').next().unwrap().as_bytes())
+    };
+    assert!(values == log.lines().map(get_job).collect());
 }
 
 #[test]

@@ -161,13 +161,17 @@ impl Ripgrep {
         Ok(Ripgrep { binary })
     }
 
-    /// Counts matching lines, which is ripgrep's fastest mode. Memory maps would make it slower.
+    /// Counts matching lines, which is ripgrep's fastest mode. Memory maps would make it slower. It uses all cores of
+    /// this process, and does not run without `arguments`.
     pub fn count_lines(
         &self,
         arguments: &[String],
-        thread_count: usize,
         log_directory: &Path,
-    ) -> Result<PeerResult> {
+    ) -> Result<Option<PeerResult>> {
+        if arguments.is_empty() {
+            return Ok(None);
+        }
+        let thread_count = std::thread::available_parallelism()?;
         let mut command = Command::new(&self.binary);
         command.args([
             "--no-config",
@@ -196,11 +200,11 @@ impl Ripgrep {
             .lines()
             .map(str::parse::<u64>)
             .sum::<Result<u64, _>>()?;
-        Ok(PeerResult {
+        Ok(Some(PeerResult {
             peer: Ripgrep::NAME.to_owned(),
             elapsed_ms,
             count,
             lines: None,
-        })
+        }))
     }
 }

@@ -147,7 +147,6 @@ fn list_scan_cases(dataset: &Dataset) -> Vec<Case> {
 struct Peers {
     sql_engines: Vec<Worker>,
     ripgrep: Ripgrep,
-    thread_count: usize,
 }
 
 pub fn run(mut arguments: Arguments) -> Result<()> {
@@ -212,7 +211,6 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     let mut peers = Peers {
         sql_engines: Vec::new(),
         ripgrep,
-        thread_count,
     };
     if !arguments.no_sql {
         for name in ["clickhouse", "duckdb"] {
@@ -315,13 +313,10 @@ impl Peers {
                 results.push(engine.run_query(case.name, argument)?);
             }
         }
-        if !case.ripgrep_arguments.is_empty() {
-            results.push(self.ripgrep.count_lines(
-                &case.ripgrep_arguments,
-                self.thread_count,
-                &dataset.log_directory,
-            )?);
-        }
+        results.extend(
+            self.ripgrep
+                .count_lines(&case.ripgrep_arguments, &dataset.log_directory)?,
+        );
         Ok(results)
     }
 }

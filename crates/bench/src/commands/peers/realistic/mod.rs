@@ -213,13 +213,10 @@ impl Peers {
         if let Some(worker) = &mut self.victorialogs {
             results.push(worker.run_query(case.kind, &case.logsql)?);
         }
-        if !case.ripgrep_arguments.is_empty() {
-            results.push(self.ripgrep.count_lines(
-                &case.ripgrep_arguments,
-                self.thread_count,
-                &dataset.log_directory,
-            )?);
-        }
+        results.extend(
+            self.ripgrep
+                .count_lines(&case.ripgrep_arguments, &dataset.log_directory)?,
+        );
         Ok(results)
     }
 }
