@@ -55,9 +55,9 @@ impl Budget {
 
     /// A user stops once its usage equals the remaining balance, so a heavy user leaves some for each lighter one.
     pub fn allows_normal_priority(&self, work: &Work) -> bool {
-        let reserved_seconds = match work.urgency_end.is_some_and(|end| end <= self.decay_time) {
-            true => MAX_BALANCE_SECONDS / 2.0,
-            false => 0.0,
+        let reserved_seconds = match work.is_urgent(self.decay_time) {
+            true => 0.0,
+            false => MAX_BALANCE_SECONDS / 2.0,
         };
         work.get_cpu_time() < WORK_BUDGET
             && self.get_usage(work).average_seconds < self.balance_seconds - reserved_seconds

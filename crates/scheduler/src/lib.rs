@@ -3,7 +3,7 @@
 //! [`Scheduler::spawn`] runs a blocking *job* for a [`Work`], which is a query or the indexer, and
 //! [`Scheduler::run_tasks`] spreads a job over more threads. Each such thread is a *runner*.
 //!
-//! - **Slices.** A runner's first slice of 3 ms starts at once. For each further slice it needs one of a fixed number
+//! - **Slices.** A new query's first slice of 3 ms starts at once. For each further slice it needs one of a fixed number
 //!   of *slots*, which it passes on in [`Work::report_progress`]. `queue` grants a slot to the user with the least
 //!   recent CPU time, and then to that user's work with the least CPU time.
 //! - **Priorities.** Each has its own threads, slots and lock. The indexer has the medium one. A query starts at the process's nice

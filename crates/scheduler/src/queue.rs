@@ -10,6 +10,12 @@ use std::time::{Duration, Instant};
 /// A read that takes longer may hang, and no longer holds up its user's other runners.
 const MAX_COUNTED_DISK_WAIT: Duration = Duration::from_secs(1);
 
+/// A saturated host gives each thread its own share of a core, so a few new queries need not take turns. Their budget bounds
+/// the CPU time.
+const MIN_URGENT_SLOT_COUNT: usize = 3;
+/// Added to the rank of a work at the normal priority that is not urgent.
+const OLD_WORK_RANK: u64 = 1 << 62;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Status {
     /// Runs without a slot until its slice expires.
@@ -159,7 +165,11 @@ impl Queue {
     fn get_rank(&self, work: &Work) -> (u64, Duration) {
         match work.is_cancelled.load(Relaxed) {
             true => (0, Duration::ZERO),
-            false => self.budget.get_rank(work),
+            false => {
+                let (user_rank, cpu_time) = self.budget.get_rank(work);
+                let is_old = self.priority == Priority::Normal && !work.is_urgent(Instant::now());
+                (user_rank + u64::from(is_old) * OLD_WORK_RANK, cpu_time)
+            }
         }
     }
 
@@ -185,8 +195,14 @@ impl Queue {
     }
 
     fn grant_slots(&mut self) {
-        while self.count_entries(Status::Slotted) < self.slot_count
-            && let Some((index, _)) = self.find_first_queued()
+        let max_count = match self.priority {
+            Priority::Normal => self.slot_count.max(MIN_URGENT_SLOT_COUNT),
+            Priority::Medium | Priority::Low => self.slot_count,
+        };
+        while let slotted_count = self.count_entries(Status::Slotted)
+            && slotted_count < max_count
+            && let Some((index, (rank, _))) = self.find_first_queued()
+            && (slotted_count < self.slot_count || rank < OLD_WORK_RANK)
         {
             self.entries[index].status = Status::Slotted;
             self.entries[index].slice_count += 1;
@@ -217,9 +233,36 @@ mod tests {
     }
 
     #[test]
-    fn slow_read_holds_up_only_its_own_user_and_not_for_long() {
+    fn new_queries_run_side_by_side_and_before_old_ones() {
         let threads = Arc::new(Threads::new(0).unwrap());
         let mut queue = Queue::new(Priority::Normal, 1);
+        let runners = [0, 0, 60, 60, 60].map(|urgent_seconds| {
+            let work = Work::for_user("a").limit_urgency(Duration::from_secs(urgent_seconds));
+            let runner = Runner::new(
+                Arc::new(work),
+                threads.take_worker(Priority::Normal).unwrap(),
+            );
+            queue.add_runner(runner.clone(), Status::Starting);
+            queue.set_status(&runner, Status::Queued);
+            runner
+        });
+        let list_slotted = |queue: &Queue| {
+            Vec::from_iter(
+                queue
+                    .entries
+                    .iter()
+                    .map(|entry| entry.status == Status::Slotted),
+            )
+        };
+        assert_eq!(list_slotted(&queue), [true, false, true, true, false]);
+        queue.set_status(&runners[0], Status::Queued);
+        assert_eq!(list_slotted(&queue), [false, false, true, true, true]);
+    }
+
+    #[test]
+    fn slow_read_holds_up_only_its_own_user_and_not_for_long() {
+        let threads = Arc::new(Threads::new(0).unwrap());
+        let mut queue = Queue::new(Priority::Low, 1);
         let [reader, same_user, other_user] = ["a", "a", "b"].map(|user| {
             let worker = threads.take_worker(Priority::Normal).unwrap();
             let runner = Runner::new(Arc::new(Work::for_user(user)), worker);

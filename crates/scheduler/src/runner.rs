@@ -62,12 +62,17 @@ impl Runner {
         job: impl FnOnce() + Send + 'static,
     ) {
         self.worker.clone().start_job(Box::new(move || {
+            // A node that resumes makes dozens of old queries start a job at once.
+            let needs_slot = priority == Priority::Normal && !self.work.is_urgent(Instant::now());
             CONTEXT.set(Some(Context {
                 scheduler,
                 runner: self,
                 priority,
                 slice_end: Instant::now() + SLICE_DURATION,
             }));
+            if needs_slot {
+                access_context(Context::wait_for_slice);
+            }
             // The panic hook has printed the message, and the job's owner sees its channel closed.
             let _ = catch_unwind(AssertUnwindSafe(job));
             if let Some(context) = CONTEXT.take() {

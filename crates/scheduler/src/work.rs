@@ -49,7 +49,7 @@ pub struct Work {
     pub log_read_causes: Mutex<BTreeMap<String, u64>>,
     pub(crate) user: String,
     /// See [`Work::limit_urgency`].
-    pub(crate) urgency_end: Option<Instant>,
+    urgency_end: Option<Instant>,
     cpu_nanos: AtomicU64,
     disk_wait_nanos: AtomicU64,
     priority: SharedPriority,
@@ -67,12 +67,16 @@ impl Work {
         }
     }
 
-    /// After `duration`, the work leaves half of the normal priority's budget to others.
+    /// After `duration`, the work leaves half of the normal priority's budget to others, and its slots if they want them.
     pub fn limit_urgency(self, duration: Duration) -> Work {
         Work {
             urgency_end: Some(Instant::now() + duration),
             ..self
         }
+    }
+
+    pub(crate) fn is_urgent(&self, now: Instant) -> bool {
+        self.urgency_end.is_none_or(|end| now < end)
     }
 
     /// Counts one unit of progress. If the calling thread's slice has expired, it waits for its next one, so the
