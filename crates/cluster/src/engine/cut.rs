@@ -124,7 +124,7 @@ impl CutRule {
                 // A later round of a node with a frontier may repeat its scan.
                 let allowance = query_age / if node.has_frontier { 1 } else { 2 };
                 node.duration < allowance.max(timeout)
-                    || !(round.is_half_answered && round.is_delaying_late_node)
+                    || !(round.is_delaying_late_node && (round.is_half_answered || node.is_slow))
             }
             CutRule::Prompt => node.duration < timeout || !(round.is_half_answered || node.is_slow),
         }
@@ -168,6 +168,23 @@ mod tests {
             };
             assert_eq!(list_waits(node, false, false), expected);
         }
+    }
+
+    #[test]
+    fn round_of_only_slow_nodes_does_not_delay_a_late_node() {
+        let node = NodeWait {
+            duration: 2 * ROUND_TIMEOUT,
+            is_slow: true,
+            ..NodeWait::default()
+        };
+        let round = RoundWait {
+            is_delaying_late_node: true,
+            ..RoundWait::default()
+        };
+        assert_eq!(
+            RULES.map(|rule| rule.is_awaited(node, round)),
+            [false, false, true]
+        );
     }
 
     #[test]
