@@ -69,11 +69,13 @@ impl TestbedArguments {
             .unwrap_or_else(|| dataset.scratch_directory.path().join("state"));
         let is_index_reused = state_directory.try_exists()?;
         let start = Instant::now();
-        let cluster = LocalCluster::start_with(
+        // These benchmarks repeat their queries, which must not reuse an earlier run's work.
+        let cluster = LocalCluster::start_with_environment(
             &self.binary,
             &dataset.log_directory,
             Some(&state_directory),
             &[],
+            &[("INSITU_NO_RESULT_CACHE", "1")],
         )?;
         let status = cluster
             .client

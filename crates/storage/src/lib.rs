@@ -33,6 +33,7 @@ mod source;
 mod store;
 mod stream;
 mod tail_cache;
+mod tuple_cache;
 
 pub use config::{IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;

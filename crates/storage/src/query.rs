@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod blocks;
+mod cached_tuples;
 mod candidates;
 mod causes;
 mod columns;

@@ -13,6 +13,7 @@ use crate::query::NodeSnapshot;
 use crate::scan_cache::ScanCache;
 use crate::source::Source;
 use crate::tail_cache::TailCache;
+use crate::tuple_cache::TupleCache;
 use insitu_logfiles::{Catalog, Listing, Stream};
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::Micros;
@@ -35,6 +36,7 @@ pub struct Shared {
     pub access_groups: AccessGroups,
     pub scan_cache: ScanCache,
     pub tail_cache: TailCache,
+    pub tuple_cache: TupleCache,
     pub index: Index,
     pub pool: Pool,
     /// `None` without an index.
@@ -92,6 +94,7 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
         access_groups: AccessGroups::new(&config.sources)?,
         scan_cache: ScanCache::default(),
         tail_cache: TailCache::default(),
+        tuple_cache: TupleCache::default(),
         index: Index::default(),
         indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
         pool: Pool {

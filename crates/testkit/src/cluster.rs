@@ -59,6 +59,23 @@ impl LocalCluster {
         state_directory: Option<&Path>,
         arguments: &[&str],
     ) -> Result<LocalCluster> {
+        LocalCluster::start_with_environment(
+            binary,
+            logs_directory,
+            state_directory,
+            arguments,
+            &[],
+        )
+    }
+
+    /// Like [`Self::start_with`], and sets the environment `variables` for the agents that it starts.
+    pub fn start_with_environment(
+        binary: impl AsRef<Path>,
+        logs_directory: impl AsRef<Path>,
+        state_directory: Option<&Path>,
+        arguments: &[&str],
+        variables: &[(&str, &str)],
+    ) -> Result<LocalCluster> {
         let scratch_directory = tempfile::Builder::new()
             .prefix("insitu-cluster-")
             .tempdir()?;
@@ -71,7 +88,8 @@ impl LocalCluster {
             .arg(logs_directory.as_ref())
             .arg("--state")
             .arg(&state_directory)
-            .args(arguments);
+            .args(arguments)
+            .envs(variables.iter().copied());
         let supervisor = spawn_logged(&mut command, scratch_directory.path())?;
         let mut cluster = LocalCluster {
             client,

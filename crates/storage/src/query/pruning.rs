@@ -67,13 +67,13 @@ struct Pruner<'a> {
     summary: &'a Summary,
 }
 
-/// Whether the summary of `used` leaves any candidate. Reads nothing.
-pub fn may_have_matches(
+/// The steps for which the summary of `used` leaves any candidate. Reads nothing.
+pub fn find_possible_steps(
     snapshot: &NodeSnapshot,
     used: &SegmentUse,
     predicates: &Predicates<'_>,
-) -> bool {
-    Pruner::new(snapshot, used, predicates).find_steps(&SegmentWords::default(), StepMask::MAX) != 0
+) -> StepMask {
+    Pruner::new(snapshot, used, predicates).find_steps(&SegmentWords::default(), StepMask::MAX)
 }
 
 impl<'a> Pruner<'a> {

@@ -22,6 +22,8 @@ const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 pub struct Findings {
     gaps: Vec<Gap>,
     notices: BTreeSet<String>,
+    /// Some listed file could not be read.
+    pub has_read_error: bool,
     /// The indexes of the files whose unread content a call has skipped.
     pub assumed_files: BTreeSet<usize>,
 }
@@ -49,6 +51,7 @@ impl Findings {
 
     /// Records that events of `file` in `window` could not be read.
     pub fn add_error(&mut self, file: &LogFile, mut window: Window, error: &ReadError) {
+        self.has_read_error = true;
         if window == Window::ALL {
             let modified = file.content.generation.modified;
             window.until = modified

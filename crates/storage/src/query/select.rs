@@ -2,9 +2,10 @@
 
 use super::NodeSnapshot;
 use super::blocks::{BlockView, RowMatch};
+use super::cached_tuples::{CachedSelection, Recorder};
 use super::plan::{SegmentPlan, TaskGroup};
 use super::predicates::Predicates;
-use super::pruning::may_have_matches;
+use super::pruning::find_possible_steps;
 use super::scan::ScanTask;
 use super::sinks::DiscardingSink;
 use super::tail::TailFilter;
@@ -436,9 +437,13 @@ impl NodeSnapshot {
             .segments
             .iter()
             .filter(|used| {
-                used.window.overlaps(window) && may_have_matches(self, used, &predicates)
+                used.window.overlaps(window) && find_possible_steps(self, used, &predicates) != 0
             })
             .collect();
+        let cached = CachedSelection::new(self, &predicates, sink);
+        let ControlFlow::Continue(segments) = cached.replay_segments(segments) else {
+            return;
+        };
         let mut scan_tasks = self.list_scan_tasks(window);
         let _running = RunningSelection::start();
         let mut unplanned_segments = segments.as_slice();
@@ -451,23 +456,29 @@ impl NodeSnapshot {
                 .copied()
                 .map(estimate_plan_cost)
                 .sum();
-            let results = self.shared.pool.map(planned_segments, cost, |used| {
+            let create_input = |&used| (used, cached.create_recorder(used));
+            let inputs = Vec::from_iter(planned_segments.iter().map(create_input));
+            let results = self.shared.pool.map(&inputs, cost, |(used, recorder)| {
                 // A visitor would see the events of a damaged block twice.
                 if selection.visit.is_some() && used.segment.is_damaged() {
                     return Err(IndexError::Stale);
                 }
-                SegmentPlan::create(self, used, &predicates, sink)
+                SegmentPlan::create(self, used, &predicates, recorder)
             });
             let mut plans = Vec::new();
-            for (used, result) in planned_segments.iter().zip(results) {
+            for ((used, recorder), result) in inputs.iter().zip(results) {
                 match result {
-                    Ok(plan) => plans.extend(plan),
+                    Ok(plan) => plans.extend(plan.map(|plan| (plan, recorder))),
                     Err(error) => scan_tasks.extend(self.replace_by_scans(used, window, &error)),
                 }
             }
             if self.run_plans(&plans, selection, sink).is_break() {
                 return;
             }
+            drop(plans);
+            inputs
+                .into_iter()
+                .for_each(|(_, recorder)| recorder.store_tuples());
         }
         let cost = scan_tasks.iter().map(ScanTask::estimate_cost).sum();
         let _ = self.shared.pool.run(&scan_tasks, cost, |task| {
@@ -477,17 +488,18 @@ impl NodeSnapshot {
 
     fn run_plans(
         &self,
-        plans: &[SegmentPlan<'_>],
+        plans: &[(SegmentPlan<'_>, &Recorder<'_>)],
         selection: &Selection<'_>,
         sink: &dyn Sink,
     ) -> ControlFlow<()> {
         let groups: Vec<_> = plans
             .iter()
-            .flat_map(|plan| plan.groups.iter().map(move |group| (plan, group)))
+            .flat_map(|plan| plan.0.groups.iter().map(move |group| (plan, group)))
             .collect();
-        let run_group = |(plan, group): &(&SegmentPlan<'_>, &TaskGroup)| {
-            self.select_from_blocks(plan, group, sink)
-        };
+        let run_group =
+            |((plan, recorder), group): &(&(SegmentPlan<'_>, &Recorder<'_>), &TaskGroup)| {
+                self.select_from_blocks(plan, group, *recorder)
+            };
         // The newest blocks usually fill a page of lines. The postings then count the rest, which needs no threads.
         let (mut rest, mut spent_cost) = (groups.as_slice(), 0);
         while let [first @ (_, group), others @ ..] = rest

@@ -15,5 +15,6 @@ mod random;
 mod sample;
 mod shared_directories;
 mod support;
+mod tuple_cache;
 mod unindexed;
 mod wide_events;

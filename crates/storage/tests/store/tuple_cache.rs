@@ -1,0 +1,69 @@
+//! A step's tuples are kept per segment, which changes no answer.
+
+use crate::indexer::{Node, create_content};
+use crate::support::*;
+use insitu_model::store::{LogStore, StepScan, Work};
+use insitu_query::syntax::parse_filter;
+use insitu_query::time::Window;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+/// The sorted time, fingerprint and steps of each tuple, and the bytes of index and log that were read.
+fn read_steps(
+    store: &dyn LogStore,
+    filters: [&str; 2],
+    window: Window,
+) -> (Vec<(i64, u64, u16)>, u64) {
+    let work = Arc::new(Work::default());
+    let snapshot = store.open_snapshot(work.clone());
+    let count_bytes = || {
+        work.index_bytes_read.load(Ordering::Relaxed) + work.log_bytes_read.load(Ordering::Relaxed)
+    };
+    let initial_bytes = count_bytes();
+    let steps = filters.map(|filter| StepScan {
+        filter: parse_filter(filter).unwrap(),
+        window,
+    });
+    let runs = snapshot.count_steps(&steps, u64::MAX).runs.unwrap();
+    let tuples = runs.iter().flat_map(|run| &run.tuples);
+    let mut tuples =
+        Vec::from_iter(tuples.map(|tuple| (tuple.time, tuple.fingerprint, tuple.steps)));
+    tuples.sort_unstable();
+    (tuples, count_bytes() - initial_bytes)
+}
+
+#[test]
+fn a_repeated_step_reads_nothing_and_other_steps_and_windows_stay_right() {
+    let node = Node::new(0);
+    write_log(&node.logs.join("app.log"), &create_content(0..20_000));
+    let store = open_indexed(&node.logs, node.index.clone());
+    let scanning = open_scanning(&node.logs);
+    let (all, _) = read_steps(&*scanning, ["retrying", "retrying"], Window::ALL);
+    let get_window = |first: usize, last: usize| Window {
+        since: all[first].0,
+        until: all[last].0,
+    };
+    for (filters, window, is_cached) in [
+        (["retrying", "level:fatal"], get_window(100, 300), false),
+        (["retrying", "level:fatal"], get_window(150, 250), true),
+        (["retrying", "node:other"], get_window(100, 300), true),
+        (["retrying", "level:fatal"], get_window(99, 300), false),
+        (["retrying", "level:fatal"], get_window(99, 301), false),
+        (["level:fatal", "retrying"], get_window(150, 250), false),
+        (["not retrying", "level:fatal"], get_window(150, 250), false),
+        (["~\"retry\"", "retrying"], Window::ALL, false),
+        (["~\"retry\"", "retrying"], get_window(7, 8), true),
+        (["~\"retrx\"", "retrying"], get_window(7, 8), false),
+        (["retry*", "retrying"], get_window(7, 8), false),
+        (["*etry*", "retrying"], get_window(7, 8), false),
+    ] {
+        let (tuples, byte_count) = read_steps(&*store, filters, window);
+        assert!(!tuples.is_empty());
+        assert_eq!(
+            tuples,
+            read_steps(&*scanning, filters, window).0,
+            "{filters:?}"
+        );
+        assert_eq!(byte_count == 0, is_cached, "{filters:?} {window:?}");
+    }
+}
