@@ -49,10 +49,21 @@ With a margin shorter than the window, each link carries its own times.
 | `trace` with a request ID | | 6 ms; 39 KB |
 | `{retrying} and duration>1s`, with 7,009 matches | 0.3 s; 125 MB of log | 0.6 s; 143 MB |
 
+## Memory
+
+A proxy with 2.5 million IDs peaked at 485 MB. It held each ID in 16 bytes and each link twice in 48, and a node with pairs collected up to 3 million in 56.
+
+- An ID now takes 8 bytes, and a link 24, or 40 with times of its own. All queries share one budget for them, which holds 2 million.
+- Pairs are collected 262,144 links at a time, by a range of children that shrinks as they arrive. Each range reads the pairs again.
+- With 1.9 million IDs on one proxy, and four fifths of their pairs on one backend, no agent went over 167 MB, and with three such queries at once 177 MB.
+- At first a query took whatever memory was left. Two of three were then cut to an empty range. They now wait, and ended after 3.4, 6.8 and 10.3 s.
+
+A link's own times were two LEB128 integers, with the length relative to the shortest, which is one that the window has clipped. The start now has a fixed width, and the length
+is relative to the median. On those 4 agents, `--margin 1m` takes 62 MB against 47. The table's 543 MB were not measured again.
+
 ## Open
 
 - `duration` parses every event of the traces that the other steps leave, since the index has no column for logged durations.
-- The links of one query have a limit, but are not charged to a memory budget. A proxy with 2.5 million IDs peaked at 485 MB.
 - A shared line is written once, but crosses the network once for each trace.
 
 ## Placeholders in early revisions

@@ -4,7 +4,7 @@
 //! The first revision covers only the newest range, the second adds an estimate from a sample, and then the whole
 //! window is joined.
 
-use super::cut::{CutRule, PendingNodes};
+use super::cut::CutRule;
 use insitu_model::record::Estimate;
 use insitu_model::request::PlanOverrides;
 use insitu_model::sample::TraceSample;
@@ -32,6 +32,10 @@ const RANGE_FACTOR: f64 = 8.0;
 const MAX_RANGE_ATTEMPTS: u32 = 7;
 /// A join of unfinished ranges is repeated, so it waits for the scans until the query is this many times as old.
 const SCAN_WAIT_FACTOR: u32 = 4;
+/// While more than one node in this many still scans, they are no stragglers.
+const NODES_PER_STRAGGLER: usize = 4;
+/// Only a node with a range gives a sample, so the estimate waits this long for the others.
+const MAX_ESTIMATE_DELAY: Duration = Duration::from_secs(1);
 
 /// What the passes of a pattern query have shown so far.
 #[derive(Clone, Copy, Default)]
@@ -40,7 +44,7 @@ pub(super) struct EarlyRevisions {
     /// The start of the newest range, once a revision has covered it.
     pub frontier: Option<Micros>,
     pub estimate: Option<Estimate>,
-    /// The counted nodes that gave no sample.
+    /// The nodes that gave no sample.
     pub unsampled_node_count: usize,
 }
 
@@ -99,19 +103,53 @@ pub(super) fn is_long_window(window: Window, now: Micros) -> bool {
     window.until.min(now).saturating_sub(window.since) > LONG_WINDOW_LENGTH
 }
 
-/// The age of the query at which the pass after a revision of the newest range starts, and its rule. That revision
-/// has ended at `last_revision`, and the query is `elapsed` old.
-pub(super) fn plan_pass_after_newest_range(
-    next_step: EarlyStep,
-    pending: PendingNodes,
+/// The pending nodes that are responsive and not slow.
+#[derive(Clone, Copy, Default)]
+pub(super) struct WorkingNodes {
+    pub count: usize,
+    /// Of those, the ones that have finished no range yet.
+    pub rangeless_count: usize,
+    /// Of the whole fleet.
+    pub node_count: usize,
+}
+
+/// Decides when the pass after a revision of the newest range starts. All times are ages of the query.
+pub(super) struct NextPass {
+    early_revisions: EarlyRevisions,
     last_revision: Duration,
-    elapsed: Duration,
-) -> (Option<Duration>, CutRule) {
-    let rule = CutRule::Responsive { query_age: elapsed };
-    match next_step {
-        EarlyStep::Estimate => (Some(last_revision), CutRule::Prompt),
-        _ if pending.has_working_fast_node => (Some(last_revision * SCAN_WAIT_FACTOR), rule),
-        _ => (Some(last_revision), rule),
+    /// When many nodes were last seen working.
+    last_busy_time: Duration,
+}
+
+impl NextPass {
+    pub fn new(early_revisions: EarlyRevisions, last_revision: Duration) -> NextPass {
+        NextPass {
+            early_revisions,
+            last_revision,
+            last_busy_time: Duration::ZERO,
+        }
+    }
+
+    /// The pass's start and its rule, as of `elapsed`.
+    pub fn plan_pass(&mut self, nodes: WorkingNodes, elapsed: Duration) -> (Duration, CutRule) {
+        if self.early_revisions.next_step == EarlyStep::Estimate {
+            let delay = match nodes.rangeless_count {
+                0 => Duration::ZERO,
+                _ => MAX_ESTIMATE_DELAY,
+            };
+            return (self.last_revision + delay, CutRule::Prompt);
+        }
+        // Beside an estimate, a join of unfinished ranges shows little, and takes the disks from their scans.
+        if self.early_revisions.estimate.is_some()
+            && nodes.count * NODES_PER_STRAGGLER > nodes.node_count
+        {
+            self.last_busy_time = elapsed;
+        }
+        let time = match nodes.count {
+            0 => self.last_revision,
+            _ => (self.last_revision * SCAN_WAIT_FACTOR).max(self.last_busy_time * 2),
+        };
+        (time, CutRule::Responsive { query_age: elapsed })
     }
 }
 

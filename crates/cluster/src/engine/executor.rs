@@ -1,6 +1,6 @@
 //! Runs a plan's passes until one leaves no node pending.
 
-use super::broad::plan_pass_after_newest_range;
+use super::broad::{NextPass, WorkingNodes};
 use super::calls::Calls;
 use super::cut::{CutRule, PendingNodes};
 use super::manifest::build_refused_coverage;
@@ -85,15 +85,19 @@ async fn wait_for_next_pass(
     last: &LastRevision,
 ) -> CutRule {
     let last_revision = context.started.elapsed();
+    let mut next_pass = NextPass::new(*context.early_revisions.lock(), last_revision);
     while !context.is_due() {
         let elapsed = context.started.elapsed();
         let state = PendingNodes {
             was_mostly_empty: last.was_mostly_empty,
             ..calls.summarize_late_nodes()
         };
-        let step = context.early_revisions.lock().next_step;
         let (next_time, rule) = match last.is_narrowed {
-            true => plan_pass_after_newest_range(step, state, last_revision, elapsed),
+            true => {
+                let (time, rule) =
+                    next_pass.plan_pass(count_working_nodes(context, calls), elapsed);
+                (Some(time), rule)
+            }
             false => (
                 state.get_next_pass_time(last_revision, last.number),
                 state.choose_rule(elapsed, last.number),
@@ -116,6 +120,19 @@ async fn wait_for_next_pass(
         }
     }
     CutRule::Complete
+}
+
+fn count_working_nodes(context: &Context<'_>, calls: &Calls) -> WorkingNodes {
+    let is_working = |&&node: &&NodeIndex| {
+        calls.is_pending(node) && !calls.is_silent(node) && !calls.is_slow(node)
+    };
+    let working = calls.late_nodes.iter().filter(is_working);
+    let waits = working.filter_map(|&node| calls.get_wait(node, true));
+    WorkingNodes {
+        count: waits.clone().count(),
+        rangeless_count: waits.filter(|wait| !wait.has_frontier).count(),
+        node_count: context.plan.scopes.len(),
+    }
 }
 
 /// The summary of a query that was not admitted.

@@ -370,11 +370,9 @@ impl Manifest {
         (self.nodes.iter()).any(|state| state.reported_frontier.is_some())
     }
 
-    /// The same nodes without their frontiers, for rounds that read only a sample.
-    pub fn extend_to_whole_window(&self) -> Manifest {
-        let mut manifest = self.clone();
-        (manifest.nodes.iter_mut()).for_each(|state| state.frontier = None);
-        manifest
+    /// Gives each counted node the whole window, for rounds that read only a sample.
+    pub fn clear_frontiers(&mut self) {
+        (self.nodes.iter_mut()).for_each(|state| state.frontier = None);
     }
 
     pub fn is_whole_window_searched(&self) -> bool {

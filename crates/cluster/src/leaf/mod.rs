@@ -4,12 +4,13 @@
 //! | --- | --- |
 //! | `call` | Runs one operator, and reports the disk's liveness meanwhile |
 //! | `first_round`, `slicer` | Scan newest first, and keep what is finished |
-//! | `selections`, `trace_lines` | The tuples of a pattern, and the lines of traces |
+//! | `selections`, `encoding`, `trace_lines` | The tuples of a pattern, their batches, and the lines of traces |
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
 //! | `pull` | An owner's call to the senders of its partition |
 //! | `store_calls` | The blocking calls of all queries |
 
 mod call;
+mod encoding;
 mod first_round;
 mod link_memory;
 mod links;

@@ -1,15 +1,13 @@
-//! The tuples that a node contributes to a join: selects them, keeps small sets, and encodes them for their owners.
+//! The tuples that a node contributes to a join: selects them, and keeps small sets.
 
 use super::link_memory::HeldIds;
 use super::links::{HeldGraph, MAX_COORDINATOR_IDS};
 use super::{Leaf, narrow_window};
 use crate::agent::admission::Reservation;
-use crate::operators::read_partition::Presence;
 use crate::operators::select_tuples::SemiJoinFilter;
-use crate::protocol::{Frame, FrameKind, tag_struct};
+use crate::protocol::tag_struct;
 use crate::statement::Statement;
-use insitu_join::presence::{PresenceSpec, PresenceWriter};
-use insitu_join::{BatchWriter, IdFilter, filter_run, get_existence_steps, get_positive_steps};
+use insitu_join::{IdFilter, filter_run};
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
 use insitu_model::sample::TraceSample;
@@ -22,7 +20,7 @@ use insitu_query::pattern::{MAX_STEPS, StepMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::borrow::Cow;
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
 pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
@@ -72,7 +70,7 @@ impl SelectionKey {
 }
 
 pub(crate) struct Selection {
-    key: SelectionKey,
+    pub(super) key: SelectionKey,
     range: Window,
     scans: Vec<StepScan>,
     graph: Option<Arc<HeldGraph>>,
@@ -224,7 +222,7 @@ impl Leaf {
     }
 
     /// What the tuples of `key` carry. A sample is only counted, so it needs no groups.
-    fn get_facts(&self, key: SelectionKey) -> Cow<'_, FactSpec> {
+    pub(super) fn get_facts(&self, key: SelectionKey) -> Cow<'_, FactSpec> {
         let facts = &self.statement.facts;
         match key.sample.is_some() && !facts.needs_durations {
             true => Cow::Owned(FactSpec::default()),
@@ -326,7 +324,7 @@ impl Leaf {
 
     /// The only way by which runs pass from the snapshot to a filter or an encoder. Held runs have all their facts,
     /// and others those of `facts`. A tuple without one of `steps` may be left out.
-    fn visit_runs(
+    pub(super) fn visit_runs(
         &self,
         selection: &Selection,
         steps: StepMask,
@@ -419,60 +417,5 @@ impl Leaf {
         (counts.into_iter().enumerate()).fold(0, |steps, (step, count)| {
             steps | StepMask::from(count > 0) << step
         })
-    }
-
-    /// The selected tuples that have one of `steps`, for a single owner.
-    pub fn encode_steps(&self, selection: &Selection, steps: StepMask) -> Vec<Frame> {
-        let batches = Mutex::new(Vec::new());
-        self.encode_tuples(selection, (1, 0..1), steps, None, |_, batch| {
-            batches.lock().push(batch)
-        });
-        batches.into_inner()
-    }
-
-    /// Emits the batches of `partitions`, with the selected tuples that have one of `steps`. Those that `presence`
-    /// names go into sets.
-    pub fn encode_tuples(
-        &self,
-        selection: &Selection,
-        (partition_count, partitions): (u32, Range<u32>),
-        steps: StepMask,
-        presence: Option<Presence>,
-        emit: impl Fn(u32, Frame) + Sync,
-    ) {
-        let pattern = self.statement.get_pattern();
-        let existence_steps = pattern.map_or(0, |pattern| get_existence_steps(&pattern.root));
-        let emit_frame = |partition: usize, kind, bytes: Vec<u8>| {
-            emit(partition as u32, Frame::new(self.node, kind, bytes))
-        };
-        let emit_batch = |partition, bytes| emit_frame(partition, FrameKind::Binary, bytes);
-        let partitions = partitions.start as usize..partitions.end as usize;
-        let writer = BatchWriter::new(
-            partition_count as usize,
-            partitions,
-            existence_steps,
-            &emit_batch,
-        );
-        let facts = self.get_facts(selection.key);
-        let visit_selected = |push_run: &(dyn Fn(&TupleRun) + Sync)| {
-            self.visit_runs(selection, steps, &facts, &|run| match steps {
-                StepMask::MAX => push_run(run),
-                _ => push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
-            })
-        };
-        let Some(presence) = presence.filter(|_| facts.is_empty()) else {
-            visit_selected(&|run| writer.push_run(run));
-            return writer.finish();
-        };
-        let spec = PresenceSpec {
-            steps: presence.steps & existence_steps,
-            positive_steps: pattern.map_or(0, get_positive_steps),
-            since: selection.key.since,
-            settled_until: presence.settled_until,
-            aggregate: self.request.operation.get_aggregate(),
-        };
-        let writer = PresenceWriter::new(spec, writer, selection.tuple_count);
-        visit_selected(&|run| writer.push_run(run));
-        writer.finish(|partition, bytes| emit_frame(partition, FrameKind::PresenceSet, bytes));
     }
 }

@@ -214,3 +214,28 @@ fn interrupted_join_ends_with_the_newest_range_and_the_estimate() {
         assert_eq!(last.list_losses()[0], (0, GapReason::Deadline));
     });
 }
+
+#[test]
+fn estimate_waits_for_a_late_node() {
+    simulate(async {
+        let window = Window {
+            since: WINDOW.until - DAY,
+            ..WINDOW
+        };
+        let fleet = start_fleet(6, window, Limits::default()).await;
+        for node in 0..NODE_COUNT {
+            let slice_ms = if node == 0 { 500 } else { 100 };
+            fleet.remove_index(node, 400 << 20, Duration::from_millis(slice_ms));
+        }
+        let mut request = build_broad_request("{ok}");
+        request.window = window;
+        request.options.plan.broad_tuple_count = Some(1);
+        request.options.plan.sample_bits = Some(0);
+        let revisions = run_with_revisions(&fleet, 3, &request).await;
+        let total = revisions.last().unwrap().summary.count.total;
+        let estimated = revisions
+            .iter()
+            .find_map(|answer| answer.summary.count.estimate);
+        assert_eq!(estimated.unwrap().value, total);
+    });
+}

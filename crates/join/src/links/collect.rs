@@ -127,3 +127,47 @@ impl<'a> LinkCollector<'a> {
         self.compacted_length = self.links.len();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_query::ids::IdFields;
+
+    #[test]
+    fn many_links_come_in_bounded_parts_without_a_constant() {
+        const CHILD_COUNT: u64 = 700_000;
+        let context = LinkContext {
+            fields: &IdFields::default(),
+            fingerprint_seed: 0,
+            margin: HOUR,
+            window: Window::ALL,
+            frontier: Micros::MIN,
+        };
+        let build_id = |rank, number: u64| Id {
+            rank,
+            fingerprint: number.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+        };
+        // Every third pair has the child 1, which is a constant.
+        let build_pair = |number: u64| Pair {
+            child: build_id(2, if number.is_multiple_of(3) { 1 } else { number }),
+            parent: build_id(0, number),
+            time: 0,
+        };
+        let mut children = Vec::new();
+        let mut next_child = Some(build_id(0, 0));
+        while let Some(first_child) = next_child {
+            let mut collector = LinkCollector::new(context, MAX_PARENT_COUNT, first_child);
+            for start in (0..CHILD_COUNT).step_by(1_000) {
+                collector.add_pairs((start..start + 1_000).map(build_pair));
+                assert!(collector.links.len() < 2 * MAX_COLLECTED_LINKS);
+            }
+            let links;
+            (links, next_child) = collector.finish().unwrap();
+            children.extend(links.iter().map(|link| link.child));
+        }
+        let numbers = (2..CHILD_COUNT).filter(|number| !number.is_multiple_of(3));
+        let mut expected = Vec::from_iter(numbers.map(|number| build_id(2, number)));
+        expected.sort_unstable();
+        assert!(children == expected);
+    }
+}

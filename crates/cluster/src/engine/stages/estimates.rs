@@ -1,10 +1,11 @@
 //! Estimates a pattern's count in the whole window from a sample of the traces.
 
+use super::joins::count_matches;
 use super::links::{Links, has_linked_tuples, link_tuples};
 use super::selections::{Selections, build_operator, reduce_by_semi_join};
-use super::traces::count_matches;
 use crate::engine::broad::Volume;
 use crate::engine::cut::CutRule;
+use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
 use crate::engine::planner::MAX_COORDINATOR_TUPLES;
 use crate::leaf::SelectionKey;
@@ -13,12 +14,12 @@ use insitu_join::choose_source_steps;
 use insitu_model::record::Estimate;
 use insitu_query::pattern::Pattern;
 
-/// Records the estimate for this pass and the later ones. `counted` has the tuples of the first round, and `volume` is
-/// theirs. The manifest of `pass` stays as it is, so a node that gives no sample keeps its range.
+/// Records the estimate for this pass and the later ones. `counted` has the tuples of the first round, and `manifest`
+/// and `volume` are theirs. The manifest of `pass` stays as it is, so a node that gives no sample keeps its range.
 pub(super) async fn estimate_count(
     pass: &mut Pass<'_>,
     pattern: &Pattern,
-    counted: &Selections,
+    (counted, mut manifest): (&Selections, Manifest),
     volume: &Volume,
 ) {
     let context = pass.context;
@@ -28,17 +29,16 @@ pub(super) async fn estimate_count(
             query_age: 2 * SAMPLE_TIMEOUT,
         },
     };
-    let is_scanning = pass.manifest.has_unfinished_node();
-    let live_count = pass.manifest.list_live_nodes().len();
+    let is_scanning = manifest.has_unfinished_node();
+    manifest.clear_frontiers();
     let mut sample_pass = Pass::new(context, pass.calls, rule);
-    sample_pass.manifest = pass.manifest.extend_to_whole_window();
+    sample_pass.manifest = manifest;
     sample_pass.has_first_round = true;
     sample_pass.round_timeout = (rule != CutRule::Complete).then_some(SAMPLE_TIMEOUT);
     let estimate = count_sample(&mut sample_pass, pattern, counted, volume, is_scanning).await;
     let mut early_revisions = context.early_revisions.lock();
     early_revisions.estimate = estimate;
-    early_revisions.unsampled_node_count =
-        live_count - sample_pass.manifest.list_live_nodes().len();
+    early_revisions.unsampled_node_count = sample_pass.manifest.list_losses().len();
 }
 
 /// `is_scanning` says that `counted` lacks some node's older tuples.
@@ -97,8 +97,7 @@ pub(super) fn add_estimate(pass: &mut Pass<'_>) {
     });
     pass.summary.count.estimate = estimate;
     if let (Some(_), count @ 1..) = (estimate, early_revisions.unsampled_node_count) {
-        let notice =
-            format!("the estimate lacks the logs of {count} nodes that sent no sample in time");
+        let notice = format!("the estimate lacks the logs of {count} nodes that sent no sample");
         pass.summary.notices.push(notice);
     }
 }

@@ -6,6 +6,7 @@ mod comparison;
 mod estimates;
 mod first_errors;
 mod incremental_fetch;
+mod joins;
 mod line_merger;
 mod lines;
 mod links;

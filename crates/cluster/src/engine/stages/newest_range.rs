@@ -1,8 +1,8 @@
 //! The early revisions of a broad pattern, which cover only the end of the window.
 
 use super::estimates::estimate_count;
+use super::joins::{JoinPage, join_selections};
 use super::selections::{Selections, prepare_join, select_from_nodes, select_within_budget};
-use super::traces::{JoinPage, join_selections};
 use crate::engine::broad::{EarlyRevisions, EarlyStep, RangeSearch};
 use crate::engine::cut::CutRule;
 use crate::engine::pass::Pass;
@@ -69,9 +69,11 @@ async fn join_early_range(
     if pass.rule == CutRule::Complete {
         // No later pass would cover the rest.
     } else if let Some(frontier) = frontier {
+        // A node that misses the rounds of the newest range may still give a sample.
+        let manifest = pass.manifest.clone();
         let selections = select_range(pass, counted, frontier).await;
         joined = Some(join_range(pass, pattern, selections).await);
-        estimate_count(pass, pattern, counted, &volume).await;
+        estimate_count(pass, pattern, (counted, manifest), &volume).await;
     } else if let Some(search) = volume.start_range_search(context.plan.has_long_window) {
         (frontier, joined) = Some(search_range(pass, pattern, counted, search).await).unzip();
         if volume.is_worth_estimating() {

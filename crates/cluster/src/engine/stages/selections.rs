@@ -164,7 +164,8 @@ pub(super) async fn select_within_budget(
     let has_estimate = pass.context.early_revisions.lock().estimate.is_some();
     if selections.count_tuples() > max_count && !has_estimate && !pass.context.is_due() {
         let volume = counted.measure_volume(pass, pattern);
-        estimate_count(pass, pattern, &counted, &volume).await;
+        let manifest = pass.manifest.clone();
+        estimate_count(pass, pattern, (&counted, manifest), &volume).await;
     }
     // A range after the end of the logs would cost the search its recounts.
     let ends = (counted.by_node.values()).filter_map(|tuples| Some(tuples.extent?.until));

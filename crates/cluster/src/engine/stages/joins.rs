@@ -1,0 +1,290 @@
+//! Joins the selected tuples, on the coordinator or on owners.
+
+use super::selections::{Selections, select_again};
+use super::timelines::build_matcher;
+use crate::engine::owners::ManifestChanged;
+use crate::engine::pass::Pass;
+use crate::engine::plan::{Decision, Shuffle};
+use crate::engine::planner::plan_shuffle;
+use crate::engine::presence::{PresenceCase, choose_presence_steps};
+use crate::leaf::ENCODED_TUPLE_BYTES;
+use crate::operators::join_partition::{
+    Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory, join_batches,
+};
+use crate::operators::read_partition::{Presence, ReadPartition, SelectedTuples};
+use crate::operators::read_tuples::ReadTuples;
+use insitu_join::JoinResult;
+use insitu_join::presence::has_exact_times;
+use insitu_model::coverage::{GapReason, Round};
+use insitu_query::Micros;
+use insitu_query::pattern::{Pattern, StepMask};
+use tokio::time::Instant;
+
+/// The winners that all owners together return from one join. An export joins again for each such page.
+const WINNERS_PER_JOIN: u64 = 200_000;
+
+/// The result of one join. Only the winners down to `min_match_time` are all known.
+#[derive(Default)]
+pub(super) struct JoinPage {
+    pub result: JoinResult,
+    pub min_match_time: Option<Micros>,
+    pub has_failed_partition: bool,
+}
+
+/// The winners of one join, without those of earlier pages.
+#[derive(Clone, Copy)]
+struct PageBounds {
+    /// For each partition.
+    limit: u64,
+    max_match_time: Micros,
+}
+
+impl JoinPage {
+    fn add_partition(&mut self, result: JoinResult, limit: u64) {
+        if result.winners.len() as u64 >= limit {
+            let last_time = result.winners.last().map(|winner| winner.match_time);
+            self.min_match_time = self.min_match_time.max(last_time);
+        }
+        self.result.merge(result, usize::MAX);
+        self.result
+            .winners
+            .retain(|winner| Some(winner.match_time) >= self.min_match_time);
+    }
+}
+
+/// The first page of the matches of `selections`, which are selected again if their links have changed meanwhile.
+pub(super) async fn join_selections(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    mut selections: Selections,
+) -> (Selections, JoinPage) {
+    loop {
+        let page = join_tuples(pass, &mut selections, Micros::MAX).await;
+        // A node that has left the manifest takes its pairs with it.
+        if (selections.links.sources.iter()).all(|&node| pass.manifest.is_counted(node)) {
+            return (selections, page);
+        }
+        selections = select_again(pass, pattern, selections.key.since).await;
+    }
+}
+
+/// The number of matches of `selections`, or `None` if a partition has failed.
+pub(super) async fn count_matches(pass: &mut Pass<'_>, selections: &mut Selections) -> Option<u64> {
+    let page = join_page(pass, selections, Micros::MIN, Some(0)).await;
+    (!page.has_failed_partition).then(|| page.result.match_counts.iter().sum())
+}
+
+/// The matches up to `max_match_time`, and the count of all.
+pub(super) async fn join_tuples(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    max_match_time: Micros,
+) -> JoinPage {
+    // A comparison and an export need the times of all matches, and a later page those of older ones.
+    let options = &pass.request.options;
+    let winner_count =
+        (options.limit).filter(|_| options.analysis.is_none() && max_match_time == Micros::MAX);
+    let page = join_page(pass, selections, max_match_time, winner_count).await;
+    match has_exact_times(&page.result, winner_count.unwrap_or(0) as usize) {
+        true => page,
+        false => join_page(pass, selections, max_match_time, None).await,
+    }
+}
+
+/// `winner_count` is [`PresenceCase::winner_count`].
+async fn join_page(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    max_match_time: Micros,
+    winner_count: Option<u64>,
+) -> JoinPage {
+    let (results, bounds) = loop {
+        selections.retain_counted(&pass.manifest);
+        if selections.by_node.is_empty() {
+            return JoinPage::default();
+        }
+        let tuple_counts =
+            Vec::from_iter(selections.by_node.values().map(|tuples| tuples.tuple_count));
+        let node_count = pass.manifest.list_live_nodes().len();
+        let shuffle = plan_shuffle(&pass.request.options.plan, &tuple_counts, node_count);
+        pass.summary
+            .decisions
+            .retain(|decision| !matches!(decision, Decision::Join(_) | Decision::PresenceSets));
+        pass.summary.decisions.push(Decision::Join(shuffle));
+        let partition_count = shuffle.map_or(1, |shuffle| shuffle.owner_count * shuffle.pass_count);
+        let max_limit =
+            WINNERS_PER_JOIN.div_ceil(u64::from(partition_count) * pass.get_page_divisor() as u64);
+        let bounds = PageBounds {
+            // A comparison samples from all matches, and its limit counts rows.
+            limit: match pass.request.options.analysis {
+                Some(_) => max_limit,
+                // A resumed query also lists the matches that precede its cursor.
+                None => pass
+                    .request
+                    .options
+                    .limit
+                    .unwrap_or(u64::MAX)
+                    .min(max_limit),
+            },
+            max_match_time,
+        };
+        let Some(shuffle) = shuffle else {
+            break (
+                vec![join_on_coordinator(pass, selections, bounds).await],
+                bounds,
+            );
+        };
+        let presence_steps = plan_presence(pass, selections, shuffle, winner_count);
+        (pass.summary.decisions).extend((presence_steps != 0).then_some(Decision::PresenceSets));
+        if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle, presence_steps).await
+        {
+            break (results, bounds);
+        }
+    };
+    let mut page = JoinPage::default();
+    for result in results {
+        match result {
+            Ok(result) => {
+                if result.winners.len() >= bounds.limit as usize + MAX_TIED_WINNERS {
+                    pass.truncate("too many traces have the same match time to list them all");
+                }
+                page.add_partition(result, bounds.limit);
+            }
+            Err(reason) => {
+                page.has_failed_partition = true;
+                pass.manifest
+                    .add_gaps(selections.by_node.keys().copied(), reason, Round::Join);
+                pass.truncate_for(reason);
+            }
+        }
+    }
+    page
+}
+
+/// The steps that travel as presence sets.
+fn plan_presence(
+    pass: &Pass<'_>,
+    selections: &Selections,
+    shuffle: Shuffle,
+    winner_count: Option<u64>,
+) -> StepMask {
+    // Sets take twice the CPU of batches, which pays only where tuples cross the network twice or leave their region.
+    let topology = pass.session.get_topology();
+    let is_direct = pass.request.options.plan.direct_shuffle;
+    if !topology.has_relays(pass.session.own_node, is_direct) && topology.get_region_count() == 1 {
+        return 0;
+    }
+    let statement = &pass.session.leaf.statement;
+    let Some(pattern) = statement
+        .get_pattern()
+        .filter(|_| statement.facts.is_empty())
+    else {
+        return 0;
+    };
+    let until = (pass.request.window.until).min(pass.session.start.parameters.started);
+    let length = until.saturating_sub(
+        selections
+            .key
+            .since
+            .max(pass.manifest.get_oldest_log_time()),
+    );
+    let step = pass
+        .request
+        .operation
+        .get_aggregate()
+        .and_then(|spec| spec.step);
+    let estimate = pass.context.early_revisions.lock().estimate;
+    let case = PresenceCase {
+        shuffle,
+        tuple_count: selections.count_tuples(),
+        sender_count: selections.by_node.len() as u64,
+        bucket_count: step.map_or(1, |step| (length / step.max(1)).unsigned_abs()),
+        winner_count,
+        estimated_match_count: (estimate.filter(|_| !pass.manifest.is_narrowed()))
+            .map(|estimate| estimate.low),
+    };
+    choose_presence_steps(pattern, &case)
+}
+
+fn build_join(pass: &Pass<'_>, selections: &Selections, bounds: PageBounds) -> Join {
+    let nodes = Vec::from_iter(selections.by_node.keys().copied());
+    Join {
+        matcher: build_matcher(pass, selections.key.since, Some(&nodes)),
+        limit: bounds.limit,
+        max_match_time: bounds.max_match_time,
+    }
+}
+
+async fn join_on_coordinator(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    bounds: PageBounds,
+) -> Result<JoinResult, GapReason> {
+    let memory = get_join_memory(selections.count_tuples() * ENCODED_TUPLE_BYTES);
+    let _reservation = pass.reserve_memory(memory).await?;
+    let remote = selections
+        .by_node
+        .values()
+        .filter(|tuples| !tuples.is_inline);
+    let senders = selections.list_keys(&Vec::from_iter(remote.map(|tuples| tuples.node)));
+    let mut batches = pass
+        .gather(
+            ReadTuples {
+                steps: StepMask::MAX,
+            },
+            senders,
+        )
+        .await
+        .frames;
+    selections.retain_counted(&pass.manifest);
+    batches.extend(selections.batches.iter().cloned());
+    let started = Instant::now();
+    let result = join_batches(pass.session, build_join(pass, selections, bounds), batches).await;
+    pass.calls.usage.add_elapsed(Round::Join, started.elapsed());
+    result
+}
+
+/// Returns the result of each partition.
+async fn join_on_owners(
+    pass: &mut Pass<'_>,
+    selections: &Selections,
+    bounds: PageBounds,
+    shuffle: Shuffle,
+    presence_steps: StepMask,
+) -> Result<Vec<Result<JoinResult, GapReason>>, ManifestChanged> {
+    let senders = pass.build_senders(selections.by_node.values().map(|tuples| {
+        let selected = SelectedTuples {
+            key: tuples.key,
+            tuple_count: tuples.tuple_count,
+        };
+        (tuples.node, selected)
+    }));
+    let join = build_join(pass, selections, bounds);
+    let count = shuffle.pass_count * shuffle.owner_count;
+    let build_operator = |index| JoinPartition {
+        partition: ReadPartition {
+            index,
+            count,
+            count_per_pass: shuffle.owner_count,
+            presence: (presence_steps != 0).then_some(Presence {
+                steps: presence_steps,
+                settled_until: join.matcher.settled_until,
+            }),
+        },
+        senders: senders.clone(),
+        expected_bytes: selections.count_tuples() * ENCODED_TUPLE_BYTES / u64::from(count),
+        join: join.clone(),
+    };
+    let mut results = Vec::new();
+    for first_index in (0..count).step_by(shuffle.owner_count as usize) {
+        if first_index > 0 && !pass.may_start_page() {
+            results.push(Err(GapReason::Deadline));
+            break;
+        }
+        let operators = (first_index..first_index + shuffle.owner_count)
+            .map(build_operator)
+            .collect();
+        results.extend(pass.gather_from_owners(operators, &senders).await?);
+    }
+    Ok(results)
+}

@@ -1,0 +1,68 @@
+//! Encodes a selection's tuples for their owners.
+
+use super::{Leaf, Selection};
+use crate::operators::read_partition::Presence;
+use crate::protocol::{Frame, FrameKind};
+use insitu_join::presence::{PresenceSpec, PresenceWriter};
+use insitu_join::{BatchWriter, filter_run, get_existence_steps, get_positive_steps};
+use insitu_model::store::TupleRun;
+use insitu_query::pattern::StepMask;
+use parking_lot::Mutex;
+use std::ops::Range;
+
+impl Leaf {
+    /// The selected tuples that have one of `steps`, for a single owner.
+    pub fn encode_steps(&self, selection: &Selection, steps: StepMask) -> Vec<Frame> {
+        let batches = Mutex::new(Vec::new());
+        self.encode_tuples(selection, (1, 0..1), steps, None, |_, batch| {
+            batches.lock().push(batch)
+        });
+        batches.into_inner()
+    }
+
+    /// Emits the batches of `partitions`, with the selected tuples that have one of `steps`. Those that `presence`
+    /// names go into sets.
+    pub fn encode_tuples(
+        &self,
+        selection: &Selection,
+        (partition_count, partitions): (u32, Range<u32>),
+        steps: StepMask,
+        presence: Option<Presence>,
+        emit: impl Fn(u32, Frame) + Sync,
+    ) {
+        let pattern = self.statement.get_pattern();
+        let existence_steps = pattern.map_or(0, |pattern| get_existence_steps(&pattern.root));
+        let emit_frame = |partition: usize, kind, bytes: Vec<u8>| {
+            emit(partition as u32, Frame::new(self.node, kind, bytes))
+        };
+        let emit_batch = |partition, bytes| emit_frame(partition, FrameKind::Binary, bytes);
+        let partitions = partitions.start as usize..partitions.end as usize;
+        let writer = BatchWriter::new(
+            partition_count as usize,
+            partitions,
+            existence_steps,
+            &emit_batch,
+        );
+        let facts = self.get_facts(selection.key);
+        let visit_selected = |push_run: &(dyn Fn(&TupleRun) + Sync)| {
+            self.visit_runs(selection, steps, &facts, &|run| match steps {
+                StepMask::MAX => push_run(run),
+                _ => push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
+            })
+        };
+        let Some(presence) = presence.filter(|_| facts.is_empty()) else {
+            visit_selected(&|run| writer.push_run(run));
+            return writer.finish();
+        };
+        let spec = PresenceSpec {
+            steps: presence.steps & existence_steps,
+            positive_steps: pattern.map_or(0, get_positive_steps),
+            since: selection.key.since,
+            settled_until: presence.settled_until,
+            aggregate: self.request.operation.get_aggregate(),
+        };
+        let writer = PresenceWriter::new(spec, writer, selection.tuple_count);
+        visit_selected(&|run| writer.push_run(run));
+        writer.finish(|partition, bytes| emit_frame(partition, FrameKind::PresenceSet, bytes));
+    }
+}
