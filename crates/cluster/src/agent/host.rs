@@ -6,8 +6,8 @@ use crate::leaf::run_call;
 use crate::liveness::{Contact, Peers};
 use crate::protocol::{Call, Delegation, Hello, NodeIndex, Open, ToCallee, Wire};
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use insitu_model::coverage::GapReason;
 use insitu_trust::Node;
 use std::sync::Arc;
@@ -92,7 +92,13 @@ impl Host for Session {
     }
 
     fn run_locally(self: Arc<Self>, call: Call, contact: Arc<Contact>) -> Updates {
-        run_call(self, call, contact)
+        let start_call = async move {
+            // The connections first write the calls to other nodes. On a shared core, this node's own read would
+            // preempt them.
+            tokio::task::yield_now().await;
+            run_call(self, call, contact)
+        };
+        start_call.flatten_stream().boxed()
     }
 
     fn count_hedge(&self) {
