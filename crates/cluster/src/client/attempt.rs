@@ -6,6 +6,7 @@ use crate::liveness::{Signal, watch};
 use crate::protocol::{Frame, FromClient, Hello, Losses, ToClient, Wire, WireError};
 use crate::timelines::{PageLines, ReceivedLines, TimelinePage};
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use insitu_model::record::{Progress, Record};
 use std::sync::Arc;
@@ -22,7 +23,10 @@ pub(super) enum Event {
     /// A part of a large message, or a frame.
     Part,
     Records(Vec<Record>),
-    Timelines(Box<TimelinePage>, PageLines),
+    Timelines(
+        Box<TimelinePage>,
+        BoxFuture<'static, Result<PageLines, WireError>>,
+    ),
     /// The coordinator does not accept the query.
     Rejected(String),
     /// The same, because its release is too old.
@@ -60,13 +64,13 @@ pub(super) fn start_attempt(
         Signal::Message(Ok(channel)) if let Some((client, hello, interrupt)) = start.take() => {
             let poll_due = Arc::new(Notify::new());
             let connection = Connection {
+                lines: ReceivedLines::new(client.runtime.clone()),
                 client,
                 wire: Wire::new(channel),
                 hello: Some(hello),
                 poll_due: poll_due.clone(),
                 interrupt,
                 is_interrupt_sent: false,
-                lines: ReceivedLines::default(),
             };
             let events = stream::unfold(connection, async |mut connection| {
                 let event = connection.receive_event().await;
@@ -113,7 +117,7 @@ impl Connection {
             }
             ToClient::Records(records) => return Ok(Some(Event::Records(records))),
             ToClient::Timelines(page) => {
-                let lines = self.lines.take_lines(&page)?;
+                let lines = self.lines.take_lines(&page);
                 return Ok(Some(Event::Timelines(page, lines)));
             }
             ToClient::Error(cause) => return Ok(Some(Event::Rejected(cause))),
@@ -121,7 +125,7 @@ impl Connection {
             ToClient::Outdated(cause) => return Ok(Some(Event::Outdated(cause))),
             ToClient::Frame { header, group } => {
                 let frame = Frame::receive(header, &mut self.wire.reader).await?;
-                self.lines.add_frame(group, frame)?;
+                self.lines.add_frame(group, frame);
             }
             ToClient::Inventory(signed) => inventory
                 .ok_or(WireError::Malformed)?

@@ -278,6 +278,9 @@ impl Pass<'_> {
             let Some((number, block)) = reply else {
                 continue;
             };
+            if self.calls.has_early_calls {
+                context.output.offer_lines(&block.frames);
+            }
             let is_expected = |node: &&NodeIndex| expected.get(node) == Some(&number);
             let nodes = Vec::from_iter(block.nodes.iter().filter(is_expected));
             if nodes.len() == block.nodes.len() {

@@ -37,8 +37,9 @@ pub(crate) async fn build_traces(
     request: &Request,
     statement: Arc<Statement>,
     page: TimelinePage,
-    mut lines: PageLines,
+    lines: impl Future<Output = Result<PageLines, WireError>>,
 ) -> Result<Vec<(u64, Trace)>, WireError> {
+    let mut lines = lines.await?;
     let trace_id = match &request.operation {
         Operation::Trace { trace_id } => statement.fields.ids.normalize_key(trace_id.as_bytes()),
         _ => None,
@@ -55,11 +56,15 @@ pub(crate) async fn build_traces(
         (*winner, own_lines.unwrap_or_default())
     };
     let winners = builder.page.winners.iter().map(take_lines).collect();
-    let shares = split_into_shares(winners, MIN_LINES_PER_THREAD, |(_, lines)| lines.len());
+    let shares = split_into_shares(winners, MIN_LINES_PER_THREAD, |(_, parts)| {
+        count_lines(parts)
+    });
     let builder = Arc::new(builder);
     let share_builder = builder.clone();
-    let build_share = move |winners: Vec<(Winner, Vec<Line>)>| {
-        let traces = winners.into_iter().flat_map(|(winner, lines)| {
+    let build_share = move |winners: Vec<(Winner, Vec<Vec<Line>>)>| {
+        let traces = winners.into_iter().flat_map(|(winner, parts)| {
+            let mut lines = Vec::with_capacity(count_lines(&parts));
+            parts.into_iter().for_each(|part| lines.extend(part));
             repeat(winner.fingerprint).zip(share_builder.build_winner(winner, lines))
         });
         traces.collect::<Vec<_>>()
@@ -82,6 +87,10 @@ pub(crate) async fn build_traces(
     }
     traces.truncate(builder.page.max_count as usize);
     Ok(traces)
+}
+
+fn count_lines(parts: &[Vec<Line>]) -> usize {
+    parts.iter().map(Vec::len).sum()
 }
 
 /// Runs the last share on this thread, and each other on one of its own. The results are in the same order.

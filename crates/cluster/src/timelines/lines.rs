@@ -65,11 +65,8 @@ impl LineWriter {
     }
 }
 
-pub(super) fn visit_lines(
-    frame: &Frame,
-    mut visit: impl FnMut(TraceLine),
-) -> Result<(), WireError> {
-    let text = frame.clone().into_decompressed()?;
+pub(super) fn visit_lines(frame: Frame, mut visit: impl FnMut(TraceLine)) -> Result<(), WireError> {
+    let text = frame.into_decompressed()?;
     let mut rest = &text[..];
     while !rest.is_empty() {
         visit(TraceLine {
