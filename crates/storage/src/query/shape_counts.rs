@@ -1,14 +1,21 @@
 //! Reads the postings of a plan's candidate shapes, and gives their row counts to its tasks.
 
 use super::plan::{SegmentPlan, group_by_task};
+use super::task::BlockTask;
+use crate::index::block::BlockReader;
 use crate::index::codec::Result;
 use crate::index::postings::read_postings;
+use crate::index::section::Section;
 use foldhash::HashMap;
 use insitu_model::store::Work;
 use std::collections::BTreeSet;
 
 /// Bounds the memory of the sums. The shapes of further kinds are added one by one.
 const MAX_SUM_COUNT: usize = 1 << 18;
+/// Each block is a further read on a cold disk.
+const MAX_COUNTED_BLOCKS: usize = 64;
+/// Postings of this size take as long to read as one row's shape.
+const POSTING_BYTES_PER_ROW: u64 = 3;
 
 /// The rows in one block of `shape` and of the shapes that have its verdict and its projection.
 pub struct TaskPosting {
@@ -24,13 +31,68 @@ impl SegmentPlan<'_> {
         task_indexes: &[u32],
         work: &Work,
     ) -> Result<BTreeSet<u32>> {
+        let shape_ids = self.list_possible_shapes();
+        let postings = &self.decider.table.lists.postings;
+        let sections = Vec::from_iter(shape_ids.iter().map(|&id| postings[id]));
+        self.counts = vec![0; self.tasks.len() * self.decider.predicates.selection.steps.len()];
+        let list_ids = match self.has_few_rows(&sections) {
+            true => self.count_block_shapes(work)?,
+            false => self.sum_postings(&shape_ids, &sections, task_indexes, work)?,
+        };
+        for (index, range) in group_by_task(&mut self.postings, |posting| posting.task) {
+            let task = &mut self.tasks[index];
+            task.postings = range;
+            if task.is_counted(&self.blocks[task.block]) {
+                self.first_match_bound = self.first_match_bound.min(task.window.until);
+            }
+        }
+        Ok(BTreeSet::from_iter(list_ids))
+    }
+
+    /// Whether the shapes of the tasks' blocks take less time to read than the postings in `sections`, as after a lookup
+    /// of an ID.
+    fn has_few_rows(&self, sections: &[Section]) -> bool {
+        let get_size = |section: &Section| u64::from(section.end.saturating_sub(section.start));
+        let count_rows = |task: &BlockTask<'_>| u64::from(self.blocks[task.block].row_count);
+        self.tasks.len() <= MAX_COUNTED_BLOCKS
+            && self.tasks.iter().map(count_rows).sum::<u64>() * POSTING_BYTES_PER_ROW
+                < sections.iter().map(get_size).sum()
+    }
+
+    /// Returns the stored lists of the shapes that may match.
+    fn count_block_shapes(&mut self, work: &Work) -> Result<Vec<u32>> {
+        let table = self.decider.table.clone();
+        let shapes = &table.dictionary.shapes;
+        let (mut reader, mut row_counts) = (BlockReader::default(), vec![0; shapes.len()]);
+        let mut list_ids = Vec::new();
+        for task in 0..self.tasks.len() {
+            let block = &self.blocks[self.tasks[task].block];
+            reader.rows.clear();
+            reader.load_columns(&self.segment.reader, work, block, shapes, &[])?;
+            let row_shapes = || reader.rows.shapes.iter().map(|&shape| shape as usize);
+            row_shapes().for_each(|shape| row_counts[shape] += 1);
+            for shape in row_shapes() {
+                let row_count = std::mem::take(&mut row_counts[shape]);
+                if row_count > 0 && self.add_task_rows(task, shape, row_count).is_some() {
+                    list_ids.extend(shapes[shape].stored_list);
+                }
+            }
+        }
+        Ok(list_ids)
+    }
+
+    /// `sections` has the postings of each of `shape_ids`. Returns the stored lists of those that occur in a task.
+    fn sum_postings(
+        &mut self,
+        shape_ids: &[usize],
+        sections: &[Section],
+        task_indexes: &[u32],
+        work: &Work,
+    ) -> Result<Vec<u32>> {
         let table = self.decider.table.clone();
         let (shapes, task_count) = (&table.dictionary.shapes, self.tasks.len());
-        let shape_ids = self.list_possible_shapes();
-        let sections = Vec::from_iter(shape_ids.iter().map(|&id| table.lists.postings[id]));
-        let verdict_kinds = self.list_verdict_kinds(&shape_ids);
+        let verdict_kinds = self.list_verdict_kinds(shape_ids);
         let mut list_ids = Vec::new();
-        self.counts = vec![0; task_count * self.decider.predicates.selection.steps.len()];
         // A segment has thousands of shapes but few kinds, so a task takes the sum of each kind. A last sum is for the
         // blocks without a task.
         let mut sums: Vec<(usize, Vec<u32>)> = Vec::new();
@@ -38,7 +100,7 @@ impl SegmentPlan<'_> {
         let segment = self.segment;
         segment
             .reader
-            .read_sections(&sections, work, |index, bytes| {
+            .read_sections(sections, work, |index, bytes| {
                 let shape = shape_ids[index];
                 let kind = (
                     verdict_kinds[index],
@@ -63,7 +125,7 @@ impl SegmentPlan<'_> {
                         *sum = sum.saturating_add(row_count);
                     })?,
                     None => read_postings(bytes, task_indexes.len(), |block, row_count| {
-                        self.add_task_rows(get_task(block), shape, row_count)
+                        self.add_task_rows(get_task(block), shape, row_count);
                     })?,
                 }
                 list_ids.extend(shapes[shape].stored_list.filter(|_| occurs));
@@ -74,14 +136,7 @@ impl SegmentPlan<'_> {
                 self.add_task_rows(task, *shape, sums[task]);
             }
         }
-        for (index, range) in group_by_task(&mut self.postings, |posting| posting.task) {
-            let task = &mut self.tasks[index];
-            task.postings = range;
-            if task.is_counted(&self.blocks[task.block]) {
-                self.first_match_bound = self.first_match_bound.min(task.window.until);
-            }
-        }
-        Ok(BTreeSet::from_iter(list_ids))
+        Ok(list_ids)
     }
 
     /// The shapes that may match in some task, in the order of their postings.
@@ -119,15 +174,11 @@ impl SegmentPlan<'_> {
         kinds
     }
 
-    /// Does nothing if `index` is that of no task.
+    /// `None` if `index` is that of no task, or if no row of `shape` can match in it.
     #[inline]
-    fn add_task_rows(&mut self, index: usize, shape: usize, row_count: u32) {
-        let Some(task) = self.tasks.get_mut(index) else {
-            return;
-        };
-        let Some(steps) = task.add_rows(&self.tables[task.table], shape, row_count) else {
-            return;
-        };
+    fn add_task_rows(&mut self, index: usize, shape: usize, row_count: u32) -> Option<()> {
+        let task = self.tasks.get_mut(index)?;
+        let steps = task.add_rows(&self.tables[task.table], shape, row_count)?;
         task.needs_columns |= self.decider.get_shapes()[shape].stored_list.is_none();
         let selection = self.decider.predicates.selection;
         let step_count = selection.steps.len();
@@ -142,5 +193,6 @@ impl SegmentPlan<'_> {
                 row_count,
             });
         }
+        Some(())
     }
 }

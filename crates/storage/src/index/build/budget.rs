@@ -20,7 +20,9 @@ const ADDRESS_SHARE: u64 = 120;
 const GRAM_SHARE: u64 = 40;
 /// The same for long IDs, such as a job's, which is one per line where there is no trace ID.
 const LONG_ID_SHARE: u64 = 170;
-/// The same for columns of addresses and of durations, whose ranges no word can find.
+/// Span IDs up to this share are never left out, since one build without them makes every search for one a scan.
+const SPAN_ID_SHARE: u64 = 160;
+/// On top of the target too: for columns of addresses and of durations, whose ranges no word can find.
 const ADDRESS_COLUMN_SHARE: u64 = 200;
 /// Estimates of what is always stored, in bits.
 const ROW_BITS: u64 = 24;
@@ -39,6 +41,7 @@ pub struct Budget {
     pub column_bytes: u64,
     pub address_bytes: u64,
     pub gram_bytes: u64,
+    pub span_id_bytes: u64,
     pub long_id_bytes: u64,
     pub address_column_bytes: u64,
     total_bytes: u64,
@@ -68,6 +71,7 @@ impl Budget {
             column_bytes: (total_bytes - required_bytes) * 3 / 4 + BASE_BYTES,
             address_bytes: log_bytes * ADDRESS_SHARE / 10_000,
             long_id_bytes: log_bytes * LONG_ID_SHARE / 10_000,
+            span_id_bytes: log_bytes * SPAN_ID_SHARE / 10_000,
             gram_bytes: log_bytes * GRAM_SHARE / 10_000,
             address_column_bytes: log_bytes * ADDRESS_COLUMN_SHARE / 10_000,
             total_bytes,

@@ -183,6 +183,8 @@ impl Tokens {
             budget.gram_bytes,
             budget.long_id_bytes,
         ];
+        // The span IDs that are kept although they were next to be left out.
+        let mut spared_bits = 0;
         loop {
             let mut share_bits = [0; 3];
             let total_bits = self.estimate_bits(|class, bits| {
@@ -191,7 +193,7 @@ impl Tokens {
                 }
             });
             let get_free_bits = |share: usize| share_bits[share].min(8 * shares[share]);
-            let free_bits: u64 = (0..shares.len()).map(get_free_bits).sum();
+            let free_bits = (0..shares.len()).map(get_free_bits).sum::<u64>() + spared_bits;
             let excess_bits @ 1.. = total_bits.saturating_sub(8 * max_bytes + free_bits) else {
                 break;
             };
@@ -214,6 +216,13 @@ impl Tokens {
             while saved_bits < excess_bits
                 && let Some((bits, class)) = classes.pop()
             {
+                if class % (1 << LENGTH_BITS) == SPAN_ID_CLASSES[0]
+                    && bits <= 8 * budget.span_id_bytes
+                {
+                    saved_bits += bits.saturating_sub(spared_bits);
+                    spared_bits = spared_bits.max(bits);
+                    continue;
+                }
                 dropped_lengths[(class >> LENGTH_BITS) as usize] |=
                     1 << (class % (1 << LENGTH_BITS));
                 saved_bits += bits;

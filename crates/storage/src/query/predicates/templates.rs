@@ -170,11 +170,12 @@ impl PredicateInfo<'_> {
             return Outcome::False;
         }
         let variables = &constants.get_dictionary().variables[id];
-        let may_have_words = self.may_have_words(constants, id);
-        let has_digits = self
-            .list_required_words()
-            .any(|word| word.alphabet & DIGITS != 0);
-        if may_have_words && !has_digits && self.can_test_text(kind) && test.matches(get_text()) {
+        let has_no_digit = |word: &Word| word.alphabet & DIGITS == 0;
+        if self.list_required_words().all(has_no_digit)
+            && self.can_test_text(kind)
+            && self.may_have_words(constants, id)
+            && test.matches(get_text())
+        {
             return Outcome::True;
         }
         let is_constant = |word: &Word| {
