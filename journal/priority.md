@@ -39,6 +39,23 @@ The gains of slices and of the normal priority were measured apart only as the t
 **Wrong guesses.** The indexer derived its interval from the wall time of a listing, which on a busy host stretched it to 30 s just when it fell behind; it now uses the number of files.
 A first measurement gave 1.5 s beside busy loops: its newest hour was gzip, each flagship took far more CPU time, and one user sent two a second. Such a load gets the low priority.
 
+## On saturated machines
+
+The incident workload on 100 one-core machines changed four rules. [incident.md](incident.md) has the runs.
+
+- **The indexer runs at nice 5, with slots of its own.** At nice 10 it shared 2% of the core with the scans, got 1.2%, and needed about 2.5%. Its lag reached 55 MB in two minutes, each query
+  scanned that, and the node collapsed. At nice 5 it can get 6%. Running only its live passes at the normal priority was rejected: a thread cannot return from a low one, and
+  one merge at nice 10 would hold up the live files for minutes.
+- **The budget is 20% of a core, not 10%.** A payment host used 8 to 10% at two queries a second, so any burst fell from a share of 17% to one of 2%. Beside four busy loops one thread
+  gets less than 20% anyway. The cost is that a flood takes a fifth of one core from the host. The budget is also reviewed for each job, so one bad moment no longer demotes a query's later rounds.
+- **Queries older than 1.5 s come second.** When a paused node resumes, or a paused coordinator's queries fail over, 12 to 40 old queries start a pass at once. Fairness between users then
+  gave a new query a twentieth of the slot: 3.5 s. Old ones now leave half of the budget, wait for a slot before their first slice, and get it last.
+- **Three new queries may run side by side,** since the kernel shares a saturated core by thread.
+
+A user has at most one read per slot waiting on a slow disk. Before, eight scans put eight reads ahead of each query's. That was not measured by itself.
+
+With the kernel's autogroups, as with systemd's `CPUWeight`, the agent gets half of the core whatever its nice values, and its scans took 36%. The runs turn autogroups off.
+
 ## The log writer
 
 A writer appends a line each millisecond to a log of the payment agent, on the agent's core, for 4 s. The agent is either stopped or serves 8 scans and 8 clients that send flagships without a pause.

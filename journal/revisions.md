@@ -1,7 +1,8 @@
 # Revisions: when a round stops waiting
 
 A query must give a useful answer within 500 ms while some nodes are paused, slow or behind lossy links. *Useful* means that every healthy node is covered.
-[docs/protocol.md](../docs/protocol.md) has the rules that are in the code. This entry has those that were tried.
+[docs/protocol.md](../docs/protocol.md) has the rules that are in the code. This entry has those that were tried. The memory of slow nodes in it was
+later replaced: see [slow-nodes.md](slow-nodes.md).
 
 ## The simulated incident
 
@@ -60,6 +61,4 @@ On 100 real machines with all incident faults (8306d3e), the useful answer took 
 
 ## Open
 
-- The client gets all lines again with each revision.
 - A round on owners waits without limit for a responsive sender.
-- The first queries of an incident each wait 300 ms for a slow node, and so does one every 30 s. A node could announce that itself.
