@@ -155,6 +155,7 @@ impl Indexer {
         self.shared.index.release_expired_tables();
         self.shared.tail_cache.remove_expired();
         self.shared.tuple_cache.evict_entries();
+        self.shared.id_row_cache.evict_entries();
         self.shared.index.build_key_filters(&self.control.work);
         let layout = Layout::create(&self.shared, None, &self.control.work);
         self.disk.update_cache(&layout.listing);

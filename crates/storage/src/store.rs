@@ -5,6 +5,7 @@ mod identities;
 use crate::access::AccessGroups;
 use crate::config::{OpenError, StoreConfig};
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
+use crate::id_row_cache::IdRowCache;
 use crate::index::Index;
 use crate::indexer::{Control, IndexerHandle};
 use crate::layout::{Layout, LogFile, Part};
@@ -13,7 +14,7 @@ use crate::query::NodeSnapshot;
 use crate::scan_cache::ScanCache;
 use crate::source::Source;
 use crate::tail_cache::TailCache;
-use crate::tuple_cache::TupleCache;
+use crate::tuple_cache::{TUPLE_CACHE_BYTES, TupleCache};
 use insitu_logfiles::{Catalog, Listing, Stream};
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::Micros;
@@ -37,6 +38,7 @@ pub struct Shared {
     pub scan_cache: ScanCache,
     pub tail_cache: TailCache,
     pub tuple_cache: TupleCache,
+    pub id_row_cache: IdRowCache,
     pub index: Index,
     pub pool: Pool,
     /// `None` without an index.
@@ -94,7 +96,8 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
         access_groups: AccessGroups::new(&config.sources)?,
         scan_cache: ScanCache::default(),
         tail_cache: TailCache::default(),
-        tuple_cache: TupleCache::default(),
+        tuple_cache: TupleCache::new(TUPLE_CACHE_BYTES),
+        id_row_cache: IdRowCache::default(),
         index: Index::default(),
         indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
         pool: Pool {

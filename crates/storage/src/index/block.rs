@@ -1,11 +1,13 @@
 //! A block: the rows of about 1 MB of a log, one per event, stored as columns.
 
+mod id_rows;
 mod ids;
 mod lookup;
 mod numbers;
 mod reader;
 mod writer;
 
+pub use id_rows::{IdRows, PairRow, list_pairs};
 pub use ids::IdColumn;
 pub use lookup::{FingerprintSet, TraceLookup};
 pub use numbers::NumberColumns;

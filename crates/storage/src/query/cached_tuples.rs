@@ -123,7 +123,7 @@ impl<'a> CachedSelection<'a> {
     /// The cached matches of `used`, if they were searched in windows that contain the selection's.
     fn find_tuples(&self, used: &SegmentUse) -> Option<Arc<SegmentTuples>> {
         let (key, steps) = self.compute_key(used)?;
-        let tuples = self.snapshot.shared.tuple_cache.get(key)?;
+        let tuples = self.snapshot.shared.tuple_cache.get(&key)?;
         let is_searched = |(step, (_, window)): (usize, &(_, Window))| {
             let needed = window.intersect(used.window);
             steps >> step & 1 == 0 || tuples.windows[step].intersect(needed) == needed
@@ -175,7 +175,8 @@ impl Recorder<'_> {
                 windows: steps.map(|(_, window)| *window).collect(),
                 batches: self.batches.into_inner(),
             };
-            snapshot.shared.tuple_cache.insert(key, tuples);
+            let size = tuples.get_size();
+            snapshot.shared.tuple_cache.insert(key, tuples, size);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::NodeSnapshot;
 use super::scan::{ScanTask, get_task_bytes};
-use crate::index::block::Block;
+use crate::index::block::{Block, IdRows};
 use crate::index::codec::Result;
 use crate::index::directory::{Entry, get_key};
 use crate::index::segment::Segment;
@@ -21,6 +21,8 @@ const KEY_COST: Cost = 1_000;
 const BLOCK_COST: Cost = 120_000;
 /// Each group opens its file and trains a parser.
 const GROUP_COST: Cost = 8 * BLOCK_COST;
+/// A decoded row takes about 35 bytes. The blocks of a larger lookup would evict each other before their next use.
+const MAX_CACHED_ROW_COUNT: u64 = 250_000;
 
 /// Blocks of one file that the trace directory names, in file order.
 pub struct BlockGroup<'a> {
@@ -28,6 +30,8 @@ pub struct BlockGroup<'a> {
     pub shapes: Arc<Vec<ShapeHead>>,
     pub file: &'a LogFile,
     pub blocks: Vec<Block>,
+    /// The lookup has so few blocks that the cache of decoded IDs can hold them.
+    is_cacheable: bool,
 }
 
 /// The content that a lookup must search.
@@ -52,6 +56,18 @@ impl BlockGroup<'_> {
 }
 
 impl NodeSnapshot {
+    /// The decoded IDs of `block`, if recent lookups have visited it often.
+    pub(super) fn load_id_rows(
+        &self,
+        group: &BlockGroup<'_>,
+        block: &Block,
+    ) -> Result<Option<Arc<IdRows>>> {
+        if !group.is_cacheable {
+            return Ok(None);
+        }
+        (self.shared.id_row_cache).load_rows(group.segment, (block, &group.shapes), &self.work)
+    }
+
     /// Passes the indexed content that `lookup` selects to `search_blocks`, and the rest to `scan`.
     pub(super) fn run_lookup(
         &self,
@@ -72,6 +88,11 @@ impl NodeSnapshot {
                 Ok(segment_groups) => groups.extend(segment_groups),
                 Err(error) => scan_tasks.extend(self.replace_by_scans(used, lookup.window, &error)),
             }
+        }
+        let row_counts = groups.iter().flat_map(|group| &group.blocks);
+        let row_count: u64 = row_counts.map(|block| u64::from(block.row_count)).sum();
+        for group in &mut groups {
+            group.is_cacheable = row_count <= MAX_CACHED_ROW_COUNT;
         }
         let cost = groups.iter().map(BlockGroup::estimate_cost).sum();
         if pool.run(&groups, cost, search_blocks).is_continue() {
@@ -173,6 +194,7 @@ impl NodeSnapshot {
                     shapes: shapes.clone(),
                     file,
                     blocks: vec![block.clone()],
+                    is_cacheable: false,
                 }),
             }
         }

@@ -5,7 +5,7 @@ use super::lookup::{BlockGroup, IdLookup};
 use super::scan::ScanTask;
 use super::tail::TailFilter;
 use crate::content::{LocatedEvent, TimeRange};
-use crate::index::block::{Block, BlockReader, FingerprintSet};
+use crate::index::block::{Block, BlockReader, FingerprintSet, PairRow, list_pairs};
 use crate::index::codec::Result;
 use crate::layout::LogFile;
 use crate::tail_cache::TailRow;
@@ -172,39 +172,30 @@ impl PairSearch<'_> {
         block: &Block,
         reader: &mut BlockReader,
     ) -> Result<()> {
-        let shapes = &group.shapes;
-        reader.load_id_columns(
-            &group.segment.reader,
-            &self.snapshot.work,
-            block,
-            shapes.len(),
-        )?;
-        let rows = &reader.rows;
-        let is_child = Vec::from_iter(
-            rows.requests
-                .fingerprints
-                .iter()
-                .map(|&child| self.is_child(child)),
-        );
-        let requests = rows.requests.indexes.iter().enumerate();
-        let found = requests.filter(|&(row, &index)| {
-            index != 0 && is_child[index as usize] && self.window.contains(rows.times[row])
-        });
-        let pairs = found.map(|(row, _)| {
-            let kinds = shapes[rows.shapes[row] as usize].attributes.get_id_kinds();
-            Pair {
+        let create_pair = |row: &PairRow| {
+            (self.is_child(row.request) && self.window.contains(row.time)).then(|| Pair {
                 child: Id {
                     rank: self.rank,
-                    fingerprint: rows.requests.get_fingerprint(row),
+                    fingerprint: row.request,
                 },
                 parent: Id {
-                    rank: self.fields.get_primary_rank(kinds),
-                    fingerprint: rows.get_fingerprint(row),
+                    rank: self.fields.get_primary_rank(row.attributes.get_id_kinds()),
+                    fingerprint: row.trace,
                 },
-                time: rows.times[row],
+                time: row.time,
+            })
+        };
+        let pairs = match self.snapshot.load_id_rows(group, block)? {
+            Some(rows) => Vec::from_iter(rows.pairs.iter().filter_map(create_pair)),
+            None => {
+                let work = &self.snapshot.work;
+                reader.load_id_columns(&group.segment.reader, work, block, group.shapes.len())?;
+                Vec::from_iter(
+                    list_pairs(reader, &group.shapes).filter_map(|row| create_pair(&row)),
+                )
             }
-        });
-        (self.visit)(&Vec::from_iter(pairs));
+        };
+        (self.visit)(&pairs);
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use super::scan::ScanTask;
 use super::select::{Projection, Selection};
 use super::tail::TailFilter;
 use crate::content::LocatedEvent;
-use crate::index::block::{FingerprintSet, TraceLookup};
+use crate::index::block::{FingerprintSet, IdRows, TraceLookup};
 use crate::layout::LogFile;
 use crate::located::LocatedReader;
 use crate::tail_cache::TailRow;
@@ -20,6 +20,7 @@ use insitu_query::ids::{Id, IdField, IdFields, IdKinds, KEY_RANK};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 struct EventSearch<'a> {
@@ -95,11 +96,15 @@ impl EventSearch<'_> {
                 self.scan(&ScanTask::from_block(file, block))?;
                 continue;
             }
-            match lookup.find_events(
-                (&group.segment.reader, work),
-                (block, &group.shapes),
-                (&self.fingerprints, self.kinds),
-            ) {
+            let find_events = |rows: Option<Arc<IdRows>>| match rows {
+                Some(rows) => Ok(rows.find_events(block, &self.fingerprints, self.kinds)),
+                None => lookup.find_events(
+                    (&group.segment.reader, work),
+                    (block, &group.shapes),
+                    (&self.fingerprints, self.kinds),
+                ),
+            };
+            match (self.snapshot.load_id_rows(group, block)).and_then(find_events) {
                 Ok(mut locators) => {
                     locators.retain(|locator| {
                         locator.offset >= file.visible_start && self.window.contains(locator.time)

@@ -1,10 +1,13 @@
-//! A step's tuples are kept per segment, which changes no answer.
+//! The tuples of steps and the IDs of blocks are kept for later queries, which changes no answer.
 
-use crate::indexer::{Node, create_content};
+use crate::indexer::{Node, create_content, get_trace_id};
 use crate::support::*;
+use insitu_formats::fingerprint_trace_id;
 use insitu_model::store::{LogStore, StepScan, Work};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
+use parking_lot::Mutex;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -66,4 +69,33 @@ fn a_repeated_step_reads_nothing_and_other_steps_and_windows_stay_right() {
         );
         assert_eq!(byte_count == 0, is_cached, "{filters:?} {window:?}");
     }
+}
+
+#[test]
+fn repeated_fetches_stop_reading_their_blocks_columns() {
+    let node = Node::new(0);
+    write_log(&node.logs.join("app.log"), &create_content(0..20_000));
+    let store = open_indexed(&node.logs, node.index.clone());
+    let scanning = open_scanning(&node.logs);
+    let fetch = |store: &dyn LogStore, first_number: u64| {
+        let numbers = [first_number, first_number + 9_000, 19_999];
+        let get_fingerprint = |number| fingerprint_trace_id(SEED, get_trace_id(number).as_bytes());
+        let fingerprints = numbers.map(|number| get_fingerprint(number).unwrap());
+        let work = Arc::new(Work::default());
+        let lines = Mutex::new(Vec::new());
+        let snapshot = store.open_snapshot(work.clone());
+        snapshot.read_traces(&fingerprints, Window::ALL, &[], &|found| {
+            lines.lock().extend(found);
+            ControlFlow::Continue(())
+        });
+        let mut lines = lines.into_inner();
+        lines.sort_by_key(|(_, line)| line.position);
+        (lines, work.index_bytes_read.load(Ordering::Relaxed))
+    };
+    let byte_counts = [0, 10, 20, 30, 40, 0].map(|first_number| {
+        let (lines, byte_count) = fetch(&*store, first_number);
+        assert!(lines.len() >= 3 && lines == fetch(&*scanning, first_number).0);
+        byte_count
+    });
+    assert!(byte_counts[5] < byte_counts[1] / 3, "{byte_counts:?}");
 }
