@@ -47,8 +47,27 @@ constants names the templates of a word, and a group's variables say whether the
   all shapes. The words must meet in one template, unless the phrase can span values, which JSON rules out.
 - **The sets are built when the table is loaded.** Storing them would save a part of the 1 ms that a load takes, and cost a read.
 
+## Reuse across queries
+
+All figures above are without it. On the test fleet each millisecond of CPU on a saturated host cost 6.5 ms, and idle pages left the page cache within a minute, so two caches
+followed. The 12 combinations have 7 distinct steps, and a segment's key has only the steps that its summary leaves. Three alternating runs each, with `INSITU_NO_RESULT_CACHE` and without:
+
+| Cache | Payment, ms | Checkout, ms | The payment log of only warnings and errors, ms |
+| --- | --- | --- | --- |
+| None | 7.6, 7.9, 8.2 | 6.3, 6.6, 6.6 | 18, 19, 17 |
+| A step's tuples per segment | 7.4, 6.3, 6.0 | 6.5, 5.5, 5.2 | 6.0, 5.9, 5.3 |
+| None, at a higher load | 9.7, 9.3, 9.1 | 8.0, 6.9, 7.3 | 22, 22, 20 |
+| The tuples, and the decoded IDs of blocks after three lookups | 5.9, 7.0, 5.6 | 4.5, 4.9, 4.3 | 5.7, 6.0, 5.6 |
+
+With both, a count read no index instead of 2 MB, and a fetch 1.0 MB instead of 3.0, over all nodes. They took up to 11 MB. These runs had no live writer: its segments are
+replaced every few seconds to minutes, and each replacement starts without entries.
+
+The tuples are recorded while a query runs, for its own windows. Filling a whole segment for a narrow window would make a costly step's first run many times slower.
+One selection records at most 131,072 tuples, and a lookup of over 250,000 rows decodes no block, since either would only evict what is useful.
+
 ## Wrong guesses
 
+- I first left reuse out, since planning and decoding tuples were only a quarter of the profile. That is its gain here, but the saved reads count for more on real machines.
 - I expected the table's decoding, zstd and 10 to 20 MB of log reads to lead. Those were the costs of the earlier, smaller cache and of older templates. Warm, the count read no log.
 - I expected frequent errors to be a cliff, since they leave the stored lists. With 20 and 100 times the failures, no step read the log. A log of nothing but
   warnings and errors does: `"gateway timeout"` read all its 29 MB, because some of its messages lose those words to variables.
@@ -58,13 +77,13 @@ constants names the templates of a word, and a group's variables say whether the
 
 | Design | Why not |
 | --- | --- |
-| Keeping a step's verdicts or tuples per segment across queries | Planning is now 12 to 18% of a payment node's time, and decoding tuples 10%. That bounds the gain, and only for steps that repeat |
+| Keeping the lines of recent traces | An edit in place must take effect with the next query, so lines are always read from the log |
 | One segment per hour instead of 7 to 13 | Lists of choices stop the merges. Lifting that limit would save about a tenth, but a search in those lists would hold 28 MB per segment and plan on one thread |
 | Tables read in place | A table now takes about 0.5 MB and 1 ms to load, and the cache holds four hours in 32 MiB |
 
 ## What is left
 
-The profile is flat. On a payment node the fetch has 35%, planning 18%, tuples 15%, and the network and the threads the rest. On the amplified logs a shop node takes 16 ms, of which the
+Without the caches, the profile is flat. On a payment node the fetch has 35%, planning 18%, tuples 15%, and the network and the threads the rest. On the amplified logs a shop node takes 16 ms, of which the
 count has 2 and its 3,500 returned lines 10. The nodes with wide events take 6 ms, and the others 2 to 3.
 
 A first query with a cold cache makes 48 reads of 1.7 MB for the count of an hour in 7 segments, and a later one 36. The fetch adds 140 reads of the index and 500 of the newest log.
