@@ -90,7 +90,7 @@ impl Default for IndexTable {
         IndexTable {
             enabled: true,
             directory: None,
-            max_size: ByteSize::gib(16),
+            max_size: ByteSize::gib(24),
             min_free_space: ByteSize::gib(1),
             backfill_per_second: ByteSize::mib(100),
         }

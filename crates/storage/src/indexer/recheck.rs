@@ -37,6 +37,11 @@ const STOP_TIME: Micros = 2 * SECOND;
 const MAX_FILE_SHARE: f64 = 0.25;
 /// The least time between two rechecks of a file that keeps growing.
 const MIN_GROWING_INTERVAL: Duration = Duration::from_secs(60);
+/// A step ends once it has waited this long in slow reads. Rechecks then pause for a multiple of that wait, so that a
+/// slow disk serves queries.
+const MAX_STEP_DISK_WAIT: Duration = Duration::from_millis(200);
+const DISK_PAUSE_FACTOR: u32 = 50;
+const MAX_DISK_PAUSE: Duration = Duration::from_secs(300);
 /// In the index directory. It saves reading every file again after a restart.
 const STATE_FILE_NAME: &str = "rechecks.state";
 
@@ -104,7 +109,8 @@ impl Recheck {
         }
     }
 
-    /// Compares the next ranges while `budget_bytes` is above `min_budget_bytes`, or all of a compressed file.
+    /// Compares the next ranges while `budget_bytes` is above `min_budget_bytes` and the disk is fast, or all of a
+    /// compressed file.
     fn advance(
         &mut self,
         content: &Content,
@@ -121,8 +127,10 @@ impl Recheck {
         };
         let mut reader = content.open_reader(work);
         let mut buffer = Vec::new();
+        let max_disk_wait = work.get_disk_wait() + MAX_STEP_DISK_WAIT;
         while let Some(IndexedRange { range, .. }) = self.ranges.last_mut()
-            && (is_compressed || *budget_bytes > min_budget_bytes)
+            && (is_compressed
+                || *budget_bytes > min_budget_bytes && work.get_disk_wait() < max_disk_wait)
             && !work.is_cancelled.load(Ordering::Relaxed)
         {
             let end = range.end.min(range.start + READ_BYTES as u64);
@@ -199,6 +207,8 @@ pub struct Rechecker {
     is_state_changed: bool,
     queues: [Queue; 2],
     refill_time: Instant,
+    /// The end of the pause after slow reads.
+    resume_time: Instant,
 }
 
 impl Rechecker {
@@ -215,6 +225,7 @@ impl Rechecker {
                 Queue::new(true, GROWING_BUDGET_BYTES),
             ],
             refill_time: Instant::now(),
+            resume_time: Instant::now(),
         }
     }
 
@@ -228,6 +239,11 @@ impl Rechecker {
             .collect();
         let segments = index.get_segments();
         self.update_files(&contents, &segments);
+        if Instant::now() < self.resume_time {
+            return false;
+        }
+        let earlier_disk_wait = work.get_disk_wait();
+        let get_disk_wait = || work.get_disk_wait() - earlier_disk_wait;
         let elapsed = std::mem::replace(&mut self.refill_time, Instant::now()).elapsed();
         let mut has_work = false;
         for queue in &mut self.queues {
@@ -250,6 +266,7 @@ impl Rechecker {
                 ))
             });
             while queue.budget_bytes > min_budget_bytes
+                && get_disk_wait() < MAX_STEP_DISK_WAIT
                 && let Some(mut recheck) = queue
                     .running
                     .take()
@@ -279,6 +296,10 @@ impl Rechecker {
                 }
             }
             has_work |= min_budget_bytes > 0.0 && queue.budget_bytes <= min_budget_bytes;
+        }
+        if get_disk_wait() >= MAX_STEP_DISK_WAIT {
+            self.resume_time =
+                Instant::now() + MAX_DISK_PAUSE.min(get_disk_wait() * DISK_PAUSE_FACTOR);
         }
         has_work
     }
