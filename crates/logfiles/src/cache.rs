@@ -1,4 +1,4 @@
-//! The cache directory: one file with all fingerprints and IDs, and one of checkpoints for each gzip file.
+//! The cache directory: one file with all fingerprints and IDs, and one of checkpoints for each gzip or zstd file.
 //!
 //! Everything in it can be computed again, so nothing is synced, and a file that fails its checksum is absent.
 
@@ -107,10 +107,11 @@ impl Cache {
     }
 
     pub fn get_checkpoint_file(&self, fingerprint: &Fingerprint) -> Option<CheckpointFile> {
-        let directory = self
-            .directory
-            .as_ref()
-            .filter(|_| fingerprint.compression == Some(Compression::Gzip))?;
+        let directory = self.directory.as_ref().filter(|_| {
+            fingerprint
+                .compression
+                .is_some_and(Compression::allows_checkpoints)
+        })?;
         let key = fingerprint.get_archive_key();
         Some(CheckpointFile {
             path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")),

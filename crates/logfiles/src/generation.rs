@@ -89,7 +89,9 @@ impl Generation {
     /// Whether [`Generation::build_checkpoints`] would read the file.
     pub fn needs_checkpoints(&self) -> bool {
         let end = self.fingerprint.decoded_end.lock();
-        self.fingerprint.compression == Some(Compression::Gzip)
+        self.fingerprint
+            .compression
+            .is_some_and(Compression::allows_checkpoints)
             && self.cache.is_enabled()
             && end.as_ref().is_none_or(|end| {
                 end.checkpoints == Checkpoints::Absent && end.mark.offset > SPACING
@@ -110,7 +112,7 @@ impl Generation {
             })
     }
 
-    /// Makes a gzip file seekable, by one pass over it. Does nothing for other files, or without a cache directory.
+    /// Stores the checkpoints of a gzip or zstd file, by one pass over it. Does nothing for other files, or without a cache directory.
     pub fn build_checkpoints(self: &Arc<Self>) -> Result<(), ReadError> {
         self.run_checkpoint_pass(&|| ())
     }

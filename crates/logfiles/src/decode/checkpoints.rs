@@ -1,15 +1,15 @@
-//! The file that holds a gzip file's checkpoints, laid out so that finding one takes two small reads.
+//! The file that holds an archive's checkpoints, laid out so that finding one takes two small reads.
 //!
 //! ```text
-//! record*  checksum u64, content offset u64, bit offset u64, bit offset of the block u64, zstd frame of the window
+//! record*  checksum u64, content offset u64, bit offset u64, bit offset of the block u64, has checksum u64,
+//!          zstd frame of the window
 //! slot*    content offset u64, record position u64, record length u64
 //! ```
 //!
 //! There is one slot per [`SPACING`] bytes of content, and slot `i` names the last checkpoint before
 //! `(i + 1) * SPACING`, or is zero if there is none. Integers are little-endian. A checksum is seeded with the
-//! format version and the gzip file's key, so a record of another version or file fails it too.
+//! format version and the archive's key, so a record of another version or file fails it too.
 
-use super::inflate::WINDOW_LENGTH;
 use crate::cache::{Quota, create_temporary_file};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -21,13 +21,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The content bytes between two checkpoints. See journal/gzip-checkpoints.md.
 pub(crate) const SPACING: u64 = 1 << 20;
-const FORMAT_VERSION: u64 = 2;
+/// That of `zstd -19`.
+pub(super) const MAX_WINDOW_LENGTH: usize = 8 << 20;
+const FORMAT_VERSION: u64 = 3;
 const WINDOW_COMPRESSION_LEVEL: i32 = 3;
-const HEADER_LENGTH: usize = 32;
+const HEADER_LENGTH: usize = 40;
 const SLOT_LENGTH: usize = 24;
 
 /// A file with a longer distance between checkpoints, in units of [`SPACING`], is not worth reading in parallel.
-const MAX_DENSE_DISTANCE: usize = 32;
+const MAX_DENSE_DISTANCE: usize = 4;
 
 /// Which checkpoints are stored for a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,16 +40,18 @@ pub(crate) enum Checkpoints {
     Dense,
 }
 
-/// The state that an inflater needs to start at a block, or at a symbol inside one.
+/// The state that a decoder needs to start at a block, or at a symbol inside a deflate block.
 pub(super) struct Checkpoint {
     pub content_offset: u64,
     pub bit_offset: u64,
-    /// Equal to `bit_offset` at the start of a block.
+    /// Of the block whose tables apply. Equal to `bit_offset` at the start of a deflate block.
     pub block_bit_offset: u64,
+    /// The zstd frame ends in a checksum.
+    pub has_checksum: bool,
     pub window: Vec<u8>,
 }
 
-/// Where the checkpoints of one gzip file are, or will be.
+/// Where the checkpoints of one archive are, or will be.
 #[derive(Clone)]
 pub(crate) struct CheckpointFile {
     pub path: PathBuf,
@@ -112,17 +116,29 @@ impl CheckpointFile {
 
     fn read_record(&self, file: &File, slot: Slot) -> io::Result<Checkpoint> {
         let mut record =
-            vec![0; (slot.record_length as usize).clamp(HEADER_LENGTH, 2 * WINDOW_LENGTH)];
+            vec![0; (slot.record_length as usize).clamp(HEADER_LENGTH, 2 * MAX_WINDOW_LENGTH)];
         file.read_exact_at(&mut record, slot.record_position)?;
-        let [checksum, content_offset, bit_offset, block_bit_offset] = decode_integers(&record);
+        let [
+            checksum,
+            content_offset,
+            bit_offset,
+            block_bit_offset,
+            has_checksum,
+        ] = decode_integers(&record);
         if checksum != self.compute_checksum(&record) || content_offset != slot.content_offset {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let window = zstd::bulk::decompress(&record[HEADER_LENGTH..], WINDOW_LENGTH)?;
+        let frame = &record[HEADER_LENGTH..];
+        let length = zstd::zstd_safe::get_frame_content_size(frame)
+            .ok()
+            .flatten();
+        let window =
+            zstd::bulk::decompress(frame, MAX_WINDOW_LENGTH.min(length.unwrap_or(0) as usize))?;
         Ok(Checkpoint {
             content_offset,
             bit_offset,
             block_bit_offset,
+            has_checksum: has_checksum != 0,
             window,
         })
     }
@@ -187,6 +203,7 @@ impl CheckpointWriter {
             checkpoint.content_offset,
             checkpoint.bit_offset,
             checkpoint.block_bit_offset,
+            checkpoint.has_checksum.into(),
         ]);
         record.extend(zstd::bulk::compress(
             &checkpoint.window,

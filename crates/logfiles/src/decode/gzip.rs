@@ -141,6 +141,7 @@ impl GzipDecoder {
             content_offset: self.content_offset,
             bit_offset: self.get_bit_offset(bit_count),
             block_bit_offset: self.block_start.1,
+            has_checksum: false,
             window: self.inflater.get_window(),
         };
         clear_unreferenced(&mut checkpoint, self.input.get_ref())?;

@@ -15,6 +15,11 @@ const CAPACITY_BYTES: u64 = 64 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(15);
 
+/// What a decoder needs beside its window.
+pub(super) const OVERHEAD_BYTES: u64 = 1 << 20;
+/// A window's pages become resident only as it fills, so a decoder needs no reservation for this much content.
+pub(super) const UNRESERVED_BYTES: u64 = 1 << 20;
+
 pub(super) static DECODER_MEMORY: MemoryLimit = MemoryLimit::new(CAPACITY_BYTES);
 
 pub(super) struct MemoryLimit {

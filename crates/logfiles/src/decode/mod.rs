@@ -5,6 +5,8 @@ mod gzip;
 mod inflate;
 mod memory;
 mod sequential;
+mod zstd;
+mod zstd_frames;
 
 pub(crate) use checkpoints::{CheckpointFile, Checkpoints, SPACING};
 
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::sync::Arc;
+use zstd::ZstdDecoder;
 
 /// The bytes that [`Compression::detect`] needs.
 pub(crate) const MAGIC_LENGTH: usize = 5;
@@ -27,7 +30,7 @@ const INPUT_BUFFER_LENGTH: usize = 128 << 10;
 /// About a millisecond of inflating.
 const STEP_LENGTH: u64 = 1 << 20;
 const SKIP_BUFFER_LENGTH: usize = 256 << 10;
-/// Decoded content that is kept for short steps backward. Without checkpoints, the last read is kept as well.
+/// Decoded content that is kept for short steps backward. Without dense checkpoints, the last read is kept as well.
 const HISTORY_LENGTH: usize = 64 << 10;
 const MAX_HISTORY_LENGTH: usize = 8 << 20;
 
@@ -40,6 +43,10 @@ pub(crate) enum Compression {
 }
 
 impl Compression {
+    pub fn allows_checkpoints(self) -> bool {
+        matches!(self, Compression::Gzip | Compression::Zstd)
+    }
+
     /// Recognises a file by its first bytes. An error names a format that is known but not supported.
     pub fn detect(first_bytes: &[u8]) -> Result<Option<Compression>, &'static str> {
         match first_bytes {
@@ -89,7 +96,18 @@ pub(crate) struct Archive {
 
 enum Decoder {
     Gzip(Box<GzipDecoder>),
+    Zstd(Box<ZstdDecoder>),
     Sequential(SequentialDecoder),
+}
+
+impl Decoder {
+    fn take_checkpoint_writer(&mut self) -> Option<CheckpointWriter> {
+        match self {
+            Decoder::Gzip(decoder) => decoder.checkpoint_writer.take(),
+            Decoder::Zstd(decoder) => decoder.checkpoint_writer.take(),
+            Decoder::Sequential(_) => None,
+        }
+    }
 }
 
 pub(crate) struct Decompressor {
@@ -130,7 +148,8 @@ impl Decompressor {
         if filled < buffer.len() {
             self.choose_decoder(offset + filled as u64, known_end.as_ref())?;
             self.skip_to(offset + filled as u64)?;
-            let kept_length = if has_checkpoints {
+            let is_dense = |end: &DecodedEnd| end.checkpoints == Checkpoints::Dense;
+            let kept_length = if known_end.as_ref().is_some_and(is_dense) {
                 0
             } else {
                 buffer.len().min(MAX_HISTORY_LENGTH)
@@ -179,15 +198,13 @@ impl Decompressor {
             return false;
         };
         let mut end = end.clone();
-        if let Decoder::Gzip(decoder) = decoder
-            && let Some(writer) = decoder
-                .checkpoint_writer
-                .take()
-                .filter(|_| end.mark.offset > SPACING)
+        if let Some(writer) = decoder
+            .take_checkpoint_writer()
+            .filter(|_| end.mark.offset > SPACING)
         {
             let result = writer.finish(end.mark.offset);
             end.checkpoints = result
-                .inspect_err(|error| tracing::warn!(%error, "cannot store gzip checkpoints"))
+                .inspect_err(|error| tracing::warn!(%error, "cannot store checkpoints"))
                 .unwrap_or(Checkpoints::Absent);
         }
         let mut known_end = self.archive.end.lock();
@@ -222,6 +239,8 @@ impl Decompressor {
                 known_end,
             );
             if checkpoint.is_some() || !can_continue {
+                // The old decoder's memory must not delay the new one.
+                self.decoder = None;
                 self.decoder = Some(self.create_decoder(checkpoint.as_ref())?);
                 self.position = checkpoint.map_or(0, |checkpoint| checkpoint.content_offset);
                 self.history.clear();
@@ -252,7 +271,7 @@ impl Decompressor {
         let length = known_end.filter(|end| end.has_checkpoints())?.mark.offset;
         let checkpoint_file = self.archive.checkpoint_file.as_ref()?;
         checkpoint_file.find(offset.min(length), floor, length).unwrap_or_else(|error| {
-            tracing::warn!(path = %checkpoint_file.path.display(), %error, "discarding gzip checkpoints");
+            tracing::warn!(path = %checkpoint_file.path.display(), %error, "discarding checkpoints");
             self.archive.end.lock().as_mut()?.checkpoints = Checkpoints::Absent;
             None
         })
@@ -271,17 +290,25 @@ impl Decompressor {
             position: 0,
             end: *file_size,
         };
+        let create_writer = || {
+            let has_checkpoints = end.lock().as_ref().is_some_and(|end| end.has_checkpoints());
+            checkpoint_file
+                .clone()
+                .filter(|_| !has_checkpoints)
+                .map(CheckpointWriter::new)
+        };
         Ok(match (compression, checkpoint) {
             (Compression::Gzip, Some(checkpoint)) => {
                 Decoder::Gzip(GzipDecoder::resume(input, checkpoint)?.into())
             }
             (Compression::Gzip, None) => {
-                let has_checkpoints = end.lock().as_ref().is_some_and(|end| end.has_checkpoints());
-                let writer = checkpoint_file
-                    .clone()
-                    .filter(|_| !has_checkpoints)
-                    .map(CheckpointWriter::new);
-                Decoder::Gzip(GzipDecoder::new(input, writer)?.into())
+                Decoder::Gzip(GzipDecoder::new(input, create_writer())?.into())
+            }
+            (Compression::Zstd, Some(checkpoint)) => {
+                Decoder::Zstd(ZstdDecoder::resume(input, checkpoint)?.into())
+            }
+            (Compression::Zstd, None) => {
+                Decoder::Zstd(ZstdDecoder::new(input, create_writer())?.into())
             }
             _ => Decoder::Sequential(SequentialDecoder::new(*compression, input)?),
         })
@@ -291,6 +318,7 @@ impl Decompressor {
     fn decode(&mut self, buffer: &mut [u8], history_length: usize) -> io::Result<usize> {
         let decoder: &mut dyn Read = match &mut self.decoder {
             Some(Decoder::Gzip(decoder)) if self.reached_end.is_none() => decoder,
+            Some(Decoder::Zstd(decoder)) if self.reached_end.is_none() => decoder,
             Some(Decoder::Sequential(decoder)) if self.reached_end.is_none() => decoder,
             _ => return Ok(0),
         };

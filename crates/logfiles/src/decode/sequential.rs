@@ -1,17 +1,13 @@
-//! The decoders that can only start at the beginning of a file: zstd, xz and bzip2.
+//! The decoders that can only start at the beginning of a file: xz and bzip2.
 
-use super::memory::{DECODER_MEMORY, Reservation};
+use super::memory::{DECODER_MEMORY, OVERHEAD_BYTES, Reservation, UNRESERVED_BYTES};
 use super::{Compression, INPUT_BUFFER_LENGTH};
 use crate::file::FileRange;
 use std::io::{self, BufReader, Read};
 use std::ops::RangeInclusive;
 
-/// The binary logarithms of the window sizes. The largest is enough for `xz -9`, and is zstd's default limit.
+/// The binary logarithms of the window sizes. The largest is enough for `xz -9`.
 const WINDOW_LOGS: RangeInclusive<u32> = 21..=27;
-/// What a decoder needs beside its window.
-const OVERHEAD_BYTES: u64 = 1 << 20;
-/// A window's pages become resident only as it fills, so a decoder needs no reservation for this much content.
-const UNRESERVED_BYTES: u64 = 1 << 20;
 
 pub(super) struct SequentialDecoder {
     decoder: Box<dyn Read + Send>,
@@ -63,11 +59,6 @@ fn create_decoder(
 ) -> io::Result<Box<dyn Read + Send>> {
     let input = BufReader::with_capacity(INPUT_BUFFER_LENGTH, input);
     Ok(match compression {
-        Compression::Zstd => {
-            let mut decoder = zstd::Decoder::with_buffer(input)?;
-            decoder.window_log_max(max_window_log)?;
-            Box::new(decoder)
-        }
         Compression::Xz => {
             use liblzma::stream::{CONCATENATED, Stream};
             let max_bytes = (1 << max_window_log) + OVERHEAD_BYTES;
@@ -75,6 +66,8 @@ fn create_decoder(
             Box::new(liblzma::bufread::XzDecoder::new_stream(input, stream))
         }
         Compression::Bzip2 => Box::new(bzip2::bufread::MultiBzDecoder::new(input)),
-        Compression::Gzip => unreachable!("gzip has a decoder with checkpoints"),
+        Compression::Gzip | Compression::Zstd => {
+            unreachable!("gzip and zstd have decoders with checkpoints")
+        }
     })
 }

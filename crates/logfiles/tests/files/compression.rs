@@ -4,7 +4,7 @@ use crate::support::*;
 use insitu_logfiles::{Generation, ReadError};
 use rand::prelude::*;
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -391,5 +391,52 @@ fn long_deflate_blocks_have_checkpoints_inside() {
             assert!(steps.nth(1).is_none(), "offset {offset} at level {level}");
         }
         check_random_reads(&generation, content.as_bytes(), 200);
+    }
+}
+
+#[test]
+fn zstd_frames_have_checkpoints_inside() {
+    let content = generate_lines(0..600_000);
+    let content = content.as_bytes();
+    let long = content.len() * 3 / 4;
+    for (level, has_checksum, frame_length) in [
+        (1, true, long),
+        (3, false, long),
+        (7, true, long),
+        (1, true, 700_000),
+    ] {
+        let mut archive = Vec::new();
+        for part in content.chunks(frame_length) {
+            let mut encoder = zstd::Encoder::new(&mut archive, level).unwrap();
+            encoder.include_checksum(has_checksum).unwrap();
+            encoder.write_all(part).unwrap();
+            encoder.finish().unwrap();
+            archive.extend(b"\x50\x2a\x4d\x18\x02\0\0\0ab");
+        }
+        let logs = LogDirectory::new();
+        logs.write("a.log.1.zst", archive);
+        let catalog = logs.open_catalog();
+        list_generations(&catalog)[0].build_checkpoints().unwrap();
+        let generation = list_generations(&catalog).remove(0);
+        for offset in (0..content.len()).step_by(7 << 20) {
+            let mut reader = generation.open_reader();
+            let steps =
+                std::iter::from_fn(|| reader.step_toward(offset as u64).unwrap().then_some(()));
+            let step_count = steps.count();
+            assert!(
+                step_count <= 22,
+                "{step_count} steps to {offset} at level {level}"
+            );
+            let mut rest = vec![0; content.len() - offset + 1];
+            assert_eq!(
+                reader.read_at(offset as u64, &mut rest),
+                Ok(content.len() - offset)
+            );
+            assert!(
+                rest.starts_with(&content[offset..]),
+                "from {offset} at level {level}"
+            );
+        }
+        check_random_reads(&generation, content, 20);
     }
 }
