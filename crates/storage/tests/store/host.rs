@@ -237,10 +237,13 @@ fn store_opens_on_a_read_only_disk_and_indexes_once_it_is_writable() {
 }
 
 #[test]
-fn fetch_from_a_gzip_file_of_one_block_reports_progress() {
+fn fetch_from_an_archive_without_checkpoints_reports_progress() {
     let node = Node::new(0);
-    // Level 1 writes one deflate block.
-    write_log(&node.logs.join("app.log.1.gz"), &create_content(0..600_000));
+    // A frame with a window of 16 MiB gets no checkpoints.
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.window_log(24).unwrap();
+    encoder.write_all(&create_content(0..600_000)).unwrap();
+    write_log(&node.logs.join("app.log.1.zst"), &encoder.finish().unwrap());
     let store = node.open();
     let work = Arc::new(Work::default());
     let snapshot = store.open_snapshot(work.clone());
