@@ -15,7 +15,7 @@ use insitu_query::time::Window;
 const MAX_GROUP_NUMBERS: usize = 2;
 const MAX_HASHED_GROUPS: usize = 1 << 15;
 /// A class with one column has a counter for each choice, or for each integer below this, while counters last.
-const INTEGER_COUNTERS: usize = 1 << 10;
+const INTEGER_COUNTERS: usize = 1 << 12;
 const MAX_COUNTERS: usize = 1 << 16;
 /// The number of samples, or of uncounted numbers, after which they are flushed.
 const MAX_BUFFER_LENGTH: usize = 1 << 16;
@@ -35,8 +35,29 @@ struct Counters {
     column: usize,
     /// The column of its samples, or 0.
     sample_column: usize,
-    /// Its numbers without a counter go to the value counts.
-    has_counted_numbers: bool,
+    overflow: Overflow,
+}
+
+/// What becomes of a row whose number has no counter.
+#[derive(Clone, Copy, PartialEq)]
+enum Overflow {
+    /// It gets one from the hash table.
+    Hashed,
+    /// The number goes to the value counts.
+    Counted,
+    /// The number is a sample of one further counter.
+    Sampled,
+}
+
+impl Counters {
+    /// The column of the samples of the counter at `index`, or 0.
+    #[inline]
+    fn get_sample_column(&self, index: usize) -> usize {
+        match self.overflow {
+            Overflow::Sampled if index == self.length => self.column,
+            _ => self.sample_column,
+        }
+    }
 }
 
 /// The groups of one time bucket.
@@ -141,11 +162,12 @@ impl<'a> Groups<'a> {
             let class = projector.get_class(shapes[row]);
             let counters = self.class_counters[class];
             let index = projector.get_number(counters.column, row).to_index();
-            let counter = match index < counters.length {
-                true => Some(self.increase_counter(class, index, 1)),
+            let counter = match index < counters.length || counters.overflow == Overflow::Sampled {
+                true => Some(self.increase_counter(class, index.min(counters.length), 1)),
                 false => self.add_hashed_row(class, row, projector, batch),
             };
-            if let (Some(counter), column @ 1..) = (counter, counters.sample_column) {
+            let column = counters.get_sample_column(index.min(counters.length));
+            if let Some(counter) = counter.filter(|_| column != 0) {
                 (self.samples).push((counter, projector.get_number(column, row)));
             }
             matches = &matches[position + 1..];
@@ -173,19 +195,26 @@ impl<'a> Groups<'a> {
             let row = found.row as usize;
             let counters = &class_counters[projector.get_class(shapes[row])];
             let number = projector.get_number(counters.column, row);
-            if number.to_index() >= counters.length {
-                if counters.has_counted_numbers {
-                    self.numbers.push(number);
+            let (mut index, mut sample_column) = (number.to_index(), counters.sample_column);
+            if index >= counters.length {
+                match counters.overflow {
+                    Overflow::Hashed => return true,
+                    Overflow::Counted => {
+                        self.numbers.push(number);
+                        return false;
+                    }
+                    Overflow::Sampled => {
+                        (index, sample_column) = (counters.length, counters.column)
+                    }
                 }
-                return !counters.has_counted_numbers;
             }
-            let counter = counters.start + number.to_index();
+            let counter = counters.start + index;
             if counts[counter] == 0 {
                 return true;
             }
             counts[counter] += 1;
-            if counters.sample_column != 0 {
-                (self.samples).push((counter, projector.get_number(counters.sample_column, row)));
+            if sample_column != 0 {
+                (self.samples).push((counter, projector.get_number(sample_column, row)));
             }
             false
         })
@@ -206,9 +235,13 @@ impl<'a> Groups<'a> {
                 length,
                 column: class.columns.first().map_or(0, |&column| column),
                 sample_column: class.sample_column.unwrap_or(0),
-                has_counted_numbers: self.value_counts.is_some() && choice_count.is_none(),
+                overflow: match self.value_counts {
+                    _ if class.has_only_summands => Overflow::Sampled,
+                    Some(_) if choice_count.is_none() => Overflow::Counted,
+                    _ => Overflow::Hashed,
+                },
             });
-            self.counts.resize(start + length, 0);
+            self.counts.resize(start + length + 1, 0);
         }
     }
 
@@ -297,7 +330,7 @@ impl<'a> Groups<'a> {
                     continue;
                 }
             }
-            if counters.sample_column != 0 {
+            if counters.get_sample_column(numbers[0].to_index()) != 0 {
                 let range = std::mem::replace(&mut sample_start, count as usize)..count as usize;
                 count = range.len() as u64;
                 add_sketch(&samples[range], self.duration_unit, batch);
@@ -318,7 +351,7 @@ impl<'a> Groups<'a> {
     fn sort_samples(&mut self) -> Vec<Decimal> {
         let mut start = 0;
         for &(key, counter) in &self.used_counters {
-            if self.class_counters[key.class].sample_column != 0 {
+            if self.class_counters[key.class].get_sample_column(key.numbers[0].to_index()) != 0 {
                 start += std::mem::replace(&mut self.counts[counter], start);
             }
         }

@@ -34,6 +34,8 @@ pub struct Class {
     pub columns: Vec<usize>,
     /// The same for the numbers that an aggregate sums, if its groups take them as samples. Their value is then absent.
     pub sample_column: Option<usize>,
+    /// Its only column is that of the summed numbers, so equal ones can be counted, and only the others are samples.
+    pub has_only_summands: bool,
 }
 
 impl Class {
@@ -123,18 +125,25 @@ impl<'a> Projector<'a> {
         let templates = &self.decider.table.dictionary.templates;
         let is_array =
             |value: &Projected| matches!(value, Projected::Constant(Some(text)) if is_packed(text));
-        let sample_column = match values.first() {
+        let summed_template = match values.first() {
             Some(&Projected::Column(template))
                 if spec
                     .is_some_and(|spec| spec.value.is_some() && spec.by != GroupBy::FieldName)
                     && templates[template as usize].kind == Kind::Number
                     && !values.iter().any(is_array) =>
             {
-                values[0] = Projected::Constant(None);
-                Some(self.add_column(template))
+                Some(template)
             }
             _ => None,
         };
+        let is_constant = |value: &Projected| matches!(value, Projected::Constant(_));
+        let has_only_summands = summed_template.is_some() && values[1..].iter().all(is_constant);
+        let sample_column = summed_template
+            .filter(|_| !has_only_summands)
+            .map(|template| {
+                values[0] = Projected::Constant(None);
+                self.add_column(template)
+            });
         let get_column = |value: &Projected| match value {
             Projected::Column(template) => Some(self.add_column(*template)),
             Projected::Constant(_) => None,
@@ -142,6 +151,7 @@ impl<'a> Projector<'a> {
         Class {
             columns: values.iter().filter_map(get_column).collect(),
             sample_column,
+            has_only_summands,
             values,
         }
     }
