@@ -57,6 +57,8 @@ A proxy with 2.5 million IDs peaked at 485 MB. It held each ID in 16 bytes and e
 - Pairs are collected 262,144 links at a time, by a range of children that shrinks as they arrive. Each range reads the pairs again.
 - With 1.9 million IDs on one proxy, and four fifths of their pairs on one backend, no agent went over 167 MB, and with three such queries at once 177 MB.
 - At first a query took whatever memory was left. Two of three were then cut to an empty range. They now wait, and ended after 3.4, 6.8 and 10.3 s.
+- A test with a `query_memory` of 2 MiB ran into its timeout of 60 s. The search for the longest window never accepted one that fitted, as its tuples were few for the tuple budget,
+  and each further try waited 15 s for memory that the same query held. A query now waits only for other queries' memory, and the search accepts 70% of the limit on IDs.
 
 A link's own times were two LEB128 integers, with the length relative to the shortest, which is one that the window has clipped. The start now has a fixed width, and the length
 is relative to the median. On those 4 agents, `--margin 1m` takes 62 MB against 47. The table's 543 MB were not measured again.

@@ -180,6 +180,10 @@ impl Budget {
             .await
     }
 
+    pub fn get_capacity(&self) -> u64 {
+        self.capacity.load(Relaxed)
+    }
+
     pub fn has_waiters(&self) -> bool {
         let state = self.state.lock();
         (state.waiting.values()).any(|(_, sender)| !sender.is_closed())

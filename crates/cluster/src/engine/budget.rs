@@ -19,6 +19,8 @@ pub(super) struct BudgetSearch {
     /// The shortest known length that does not.
     exceeding: Option<Sample>,
     recount_count: usize,
+    /// What a tuple counts as. Above 1 once the IDs to link have exceeded their limit before the tuples did.
+    tuple_weight: f64,
 }
 
 impl BudgetSearch {
@@ -28,7 +30,23 @@ impl BudgetSearch {
             fitting: (1, 0),
             exceeding: None,
             recount_count: 0,
+            tuple_weight: 1.0,
         }
+    }
+
+    /// The count for [`Self::choose_length`] of a window whose IDs to link are `excess_factor` times their limit.
+    ///
+    /// A later window that nears that limit is then accepted, and not linked again at every length.
+    pub fn charge_tuples(&mut self, tuple_count: u64, excess_factor: Option<f64>) -> u64 {
+        let charged_count = match excess_factor {
+            Some(factor) => {
+                let charged_count = (factor * self.max_count as f64).ceil();
+                self.tuple_weight = charged_count / tuple_count.max(1) as f64;
+                charged_count as u64
+            }
+            None => ((tuple_count as f64 * self.tuple_weight) as u64).min(self.max_count),
+        };
+        charged_count.max(tuple_count)
     }
 
     /// Takes the `count` of the last `length` of the window. Returns the length to count next, or `None` to keep this.

@@ -5,6 +5,8 @@ use crate::agent::admission::Reservation;
 use insitu_join::links::{KeylessCollector, KeylessTuples, LinkGraph, SortedIds};
 use insitu_model::coverage::GapReason;
 use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -21,6 +23,8 @@ const LINK_MEMORY_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) struct LinkMemory {
     reservation: Reservation,
     byte_count: usize,
+    /// The sum of all parts that this query has.
+    query_bytes: Arc<AtomicU64>,
 }
 
 /// The tuples without the key of one selection.
@@ -28,7 +32,7 @@ pub(crate) struct HeldIds {
     pub tuples: KeylessTuples,
     /// The limit on their IDs, which is lower while other queries hold a part of the budget.
     pub max_count: u64,
-    _memory: Reservation,
+    _memory: LinkMemory,
     /// For one link of each ID, until a link set takes it.
     pub(super) link_memory: Mutex<Option<LinkMemory>>,
 }
@@ -47,13 +51,26 @@ impl LinkMemory {
     pub fn try_resize(&mut self, byte_count: usize) -> bool {
         let is_resized = self.reservation.try_resize(get_charged_bytes(byte_count));
         if is_resized {
-            self.byte_count = byte_count;
+            self.set_size(byte_count);
         }
         is_resized
     }
 
+    fn set_size(&mut self, byte_count: usize) {
+        let [old_bytes, new_bytes] = [self.byte_count, byte_count].map(get_charged_bytes);
+        self.query_bytes.fetch_add(new_bytes, Relaxed);
+        self.query_bytes.fetch_sub(old_bytes, Relaxed);
+        self.byte_count = byte_count;
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.byte_count
+    }
+}
+
+impl Drop for LinkMemory {
+    fn drop(&mut self) {
+        self.set_size(0);
     }
 }
 
@@ -75,7 +92,11 @@ impl NodeCall {
         let mut reservation = budget.try_reserve(byte_count);
         if reservation.is_none() {
             leaf.drop_large_links();
-            let reserve = budget.reserve_at_most(self.session.get_rank(), byte_count);
+            drop(leaf.links.awaited_memory.lock().take());
+            // What this query still holds for earlier windows is not freed by waiting.
+            let query_bytes = leaf.links.query_bytes.load(Relaxed);
+            let byte_count = byte_count.min(budget.get_capacity().saturating_sub(query_bytes));
+            let reserve = budget.reserve(self.session.get_rank(), byte_count);
             reservation = (timeout(LINK_MEMORY_TIMEOUT, reserve).await.ok()).and_then(Result::ok);
         }
         *leaf.links.awaited_memory.lock() = reservation;
@@ -93,6 +114,7 @@ impl Leaf {
         LinkMemory {
             reservation: self.agent.budgets.link_memory.create_empty_reservation(),
             byte_count: 0,
+            query_bytes: self.links.query_bytes.clone(),
         }
     }
 
@@ -117,8 +139,10 @@ impl Leaf {
         add_runs(&collector);
         let tuples = collector.into_inner().finish();
         let id_count = tuples.ids.as_ref().map_or(0, |_| tuples.id_count as usize);
-        let id_bytes = get_charged_bytes(id_count * SortedIds::BYTES_PER_ID);
-        let memory = link_memory.reservation.split_off(id_bytes);
+        let id_bytes = id_count * SortedIds::BYTES_PER_ID;
+        let mut memory = self.create_link_memory();
+        memory.reservation = (link_memory.reservation).split_off(get_charged_bytes(id_bytes));
+        memory.set_size(id_bytes);
         link_memory.try_resize(id_count * LinkGraph::MAX_BYTES_PER_LINK);
         HeldIds {
             tuples,

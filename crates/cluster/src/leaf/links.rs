@@ -17,6 +17,7 @@ use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 /// The coordinator uses only those of its last two passes, and the third allows for a call that arrives late.
 const MAX_LINK_SETS: usize = 3;
@@ -59,6 +60,8 @@ pub(crate) struct LinkState {
     packs: Mutex<Vec<LinkPacks>>,
     /// For the next list of IDs.
     pub(super) awaited_memory: Mutex<Option<Reservation>>,
+    /// How much of the budget this query holds, without `awaited_memory`.
+    pub(super) query_bytes: Arc<AtomicU64>,
 }
 
 /// This node's links of one rank.

@@ -85,13 +85,6 @@ impl Selections {
         self.add_reply(reply);
     }
 
-    /// What the budget of `max_count` tuples is charged. A node's limit on IDs to link counts as the whole budget.
-    fn get_charged_count(&self, max_count: u64) -> u64 {
-        let scale = |factor: f64| (factor * max_count as f64).ceil() as u64;
-        self.count_tuples()
-            .max(self.links.excess_factor.map_or(0, scale))
-    }
-
     /// Drops the tuples of the nodes that have left `manifest` before the count, or that cannot send them any more.
     pub fn retain_counted(&mut self, manifest: &Manifest) {
         self.by_node.retain(|&node, tuples| {
@@ -173,10 +166,11 @@ pub(super) async fn select_within_budget(
         .min(ends.max().unwrap_or(Micros::MAX));
     let mut length = until.saturating_sub(pass.manifest.get_oldest_log_time());
     let mut search = BudgetSearch::new(max_count);
-    while length > 0
-        && let Some(next_length) =
-            search.choose_length(length, selections.get_charged_count(max_count))
-    {
+    while length > 0 {
+        let count = search.charge_tuples(selections.count_tuples(), selections.links.excess_factor);
+        let Some(next_length) = search.choose_length(length, count) else {
+            break;
+        };
         length = next_length;
         let since = until - length;
         pass.manifest.move_since(since);
