@@ -79,3 +79,6 @@ answer the engine was right, and the oracle had three faults.
   now take part in the bipartite matching of those without.
 - It required a line with a 64-bit ID although every event with the 128-bit ID was in a `fetch` gap. Those events are the link's pairs, and it already allowed the same loss for
   request IDs. The timeline is not `whole` then. Returning the winners' links from the owners would keep such lines, for more bytes in every shuffle, and is not built.
+
+So the oracle requires no line of an `unknown-` record, and only rejects lines that are not its trace's. Random pauses seldom reach that code: 24 seeds with pauses just before the fetch gave
+1 to 4 such records with events. `crates/testkit/tests/oracle.rs` therefore has right and wrong answers for each rule.

@@ -1,5 +1,6 @@
 //! The oracle on small logs whose answers follow from the rules for linked IDs and for coverage.
 
+use insitu_testkit::answer::{Line, Trace};
 use insitu_testkit::time::{Micros, SECOND, format_time};
 use insitu_testkit::{Answer, Linking, Query, Reference};
 use serde_json::{Value, json};
@@ -175,15 +176,17 @@ fn duration_is_the_longest_extent_on_one_node() {
     }
 }
 
+/// A range or a gap of a node's coverage. `from` and `to` are seconds after [`START`].
+fn create_range(from: i64, to: i64, reason: Option<&str>) -> Value {
+    let [from, to] = [from, to].map(|seconds| format_time(START + seconds * SECOND));
+    json!({ "from": from, "to": to, "reason": reason })
+}
+
 /// The `(certain, possible)` counts that the oracle accepts in a revision in which node `m` is complete, and node
 /// `n` has searched from `frontier` on.
 fn list_accepted_counts(events: &str, pattern: &str, frontier: i64) -> Vec<(u64, u64)> {
     let logs = write_logs(events);
     let reference = Reference::open(logs.path()).unwrap();
-    let create_range = |from: i64, to: i64, reason: Option<&str>| -> Value {
-        let [from, to] = [from, to].map(|seconds| format_time(START + seconds * SECOND));
-        json!({ "from": from, "to": to, "reason": reason })
-    };
     let nodes = json!([
         { "node": "m", "status": "complete", "ranges": [create_range(100, 200, None)], "gaps": [] },
         {
@@ -235,4 +238,133 @@ fn revision_is_evaluated_on_exactly_its_ranges() {
             "{pattern} on {events} from {frontier}"
         );
     }
+}
+
+/// Checks an answer to `{a}` in which node `m` is complete, and node `n` was counted and then lost in the fetch.
+///
+/// `traces` are `KEY=MESSAGES@MATCH_SECONDS`, newest first and separated by spaces. The key `?` is an `unknown-` ID.
+fn check_fetch_gap(events: &str, traces: &str) -> anyhow::Result<()> {
+    let logs = write_logs(events);
+    let reference = Reference::open(logs.path()).unwrap();
+    let search = Query::search("*", START..START + HOUR_SECONDS * SECOND);
+    let all_lines = reference.evaluate(&search).unwrap().lines;
+    let find_line = |message: char| {
+        let field = format!("msg={message}");
+        let mut lines = all_lines.iter().map(|event| &event.line);
+        let line = lines.find(|line| line.text.as_ref().unwrap().contains(&field));
+        Line {
+            matched: message == 'a',
+            ..line.unwrap().clone()
+        }
+    };
+    let parse_trace = |(index, text): (usize, &str)| {
+        let [key, messages, seconds] = text.split(['=', '@']).collect::<Vec<_>>()[..] else {
+            panic!("{text}")
+        };
+        Trace {
+            trace_id: match key.parse().unwrap() {
+                '?' => format!("unknown-{:016x}", usize::MAX - index),
+                name => format_id(name).split_once('=').unwrap().1.to_owned(),
+            },
+            match_time: START + seconds.parse::<i64>().unwrap() * SECOND,
+            whole: Some(false),
+            events: messages.chars().map(find_line).collect(),
+            ..Trace::default()
+        }
+    };
+    let mut fetch_gap = create_range(80, 220, Some("stalled"));
+    fetch_gap["round"] = "fetch".into();
+    let ranges = [create_range(100, 200, None)];
+    let mut answer = Answer {
+        exit_code: 3,
+        traces: traces.split(' ').enumerate().map(parse_trace).collect(),
+        ..Answer::default()
+    };
+    let trace_count = answer.traces.len();
+    answer.summary = serde_json::from_value(json!({
+        "revision": 1, "final": true, "status": "partial", "returned": trace_count, "notices": [],
+        "count": { "total": trace_count, "certain": trace_count, "possible": 0, "exact": true },
+        "coverage": { "nodes": [
+            { "node": "m", "status": "complete", "ranges": ranges, "gaps": [] },
+            { "node": "n", "status": "partial", "reason": "stalled", "ranges": ranges, "gaps": [fetch_gap] },
+        ] },
+        "stats": answer.summary.stats,
+    }))
+    .unwrap();
+    reference.check_claims(&build_query("{a}", None, &[]), &answer)
+}
+
+/// Each case is events, the timelines that the oracle must accept for them, and those that it must reject.
+fn assert_fetch_gap_verdicts(cases: &[(&str, &[&str], &[&str])]) {
+    for (events, right_answers, wrong_answers) in cases {
+        for traces in *right_answers {
+            let result = check_fetch_gap(events, traces);
+            assert!(result.is_ok(), "{traces} on {events}: {result:?}");
+        }
+        for traces in *wrong_answers {
+            let result = check_fetch_gap(events, traces);
+            assert!(result.is_err(), "{traces} on {events} is accepted");
+        }
+    }
+}
+
+#[test]
+fn linked_line_may_be_absent_only_if_all_its_pairs_are_in_a_fetch_gap() {
+    assert_fetch_gap_verdicts(&[
+        (
+            "n:a:T@110 m:b:t@111",
+            &["T=b@110", "?=b@110", "?=@110"],
+            &[],
+        ),
+        (
+            "n:a:T@110 m:b:t@111 m:c:T@112",
+            &["T=bc@110"],
+            &["T=c@110", "?=b@110", "?=@110"],
+        ),
+        ("m:a:T@110 m:b:t@111 n:c:U@112", &["T=ab@110"], &["T=a@110"]),
+        (
+            "n:p:Tr@109 m:a:T@110 m:b:r@111",
+            &["T=ab@110", "T=a@110"],
+            &[],
+        ),
+        (
+            "n:p:Tr@109 m:a:Tr@110 m:b:r@111",
+            &["T=ab@110"],
+            &["T=a@110"],
+        ),
+        // The loss of one link does not excuse the line of another.
+        (
+            "n:a:T@110 m:b:tr@111 m:c:r@112 m:d:T@113",
+            &["T=bcd@110"],
+            &["T=bd@110"],
+        ),
+    ]);
+}
+
+#[test]
+fn unknown_trace_has_only_the_lines_of_a_trace_of_its_own() {
+    assert_fetch_gap_verdicts(&[
+        (
+            "n:a:T@110 m:b:t@111 n:a:Ur@120 m:c:r@121",
+            &["?=c@120 ?=b@110", "?=@120 ?=@110"],
+            &[
+                "?=b@120 ?=c@110",
+                "?=bc@120 ?=@110",
+                "?=c@120 ?=b@111",
+                "?=c@120",
+            ],
+        ),
+        // Both records fit `T`, and neither fits `U`.
+        (
+            "n:a:Tr@110 n:a:U@110 m:b:t@111 m:c:r@112",
+            &["?=bc@110 ?=@110"],
+            &["?=b@110 ?=c@110"],
+        ),
+        // The first record fits both traces, and the second only `T`.
+        (
+            "n:a:Tr@110 n:a:Ur@110 m:b:t@111 m:c:r@112",
+            &["?=c@110 ?=b@110", "?=b@110 ?=c@110"],
+            &[],
+        ),
+    ]);
 }
