@@ -28,3 +28,10 @@ A saturated host gets no role either. Its signal is the number of runnable threa
 stall figures count the agent's own scans at low priority. These two were not measured apart.
 
 **Cost.** A node that is slow for another cause, such as a CPU quota, is awaited for 300 ms by every query, where the gossip spared most of them.
+In the simulation, one such node gives a useful answer after 303 to 321 ms in any role. The simulated incident, without a warm-up and with 96 queries, **misses 500 ms in half of them**
+if its two slow nodes cannot report the cause. The tests bound the two cases by 400 and 700 ms.
+
+| The two slow nodes | p50 | p90 | p95 | max (ms) |
+| --- | --- | --- | --- | --- |
+| Report their disks | 357 | 417 | 426 | 537 |
+| Report nothing | 499 | 559 | 568 | 683 |

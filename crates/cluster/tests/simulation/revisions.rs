@@ -22,6 +22,8 @@ use tokio::time::{Instant, sleep};
 #[derive(Clone, Copy, Debug)]
 enum Sickness {
     SlowDisk,
+    /// As slow as `SlowDisk`, for a cause that the node cannot report.
+    UnreportedDelay,
     /// Its first round takes many slices.
     Unindexed,
     /// As a relay, it delays its whole group.
@@ -31,6 +33,7 @@ enum Sickness {
 fn make_sick(fleet: &Fleet, node: usize, sickness: Sickness) {
     match sickness {
         Sickness::SlowDisk => fleet.slow_down_disk(node, Duration::from_millis(1_500)),
+        Sickness::UnreportedDelay => fleet.slow_down_scans(node, Duration::from_millis(1_500)),
         Sickness::Unindexed => {
             fleet.remove_index(node, 600 << 20, Duration::from_millis(150));
         }
@@ -142,7 +145,8 @@ fn list_requests() -> [Request; 4] {
     requests.map(with_revisions)
 }
 
-async fn run_seed(seed: u64, broad_tuple_count: Option<u64>) {
+/// `slow_sickness` is drawn as often as `Unindexed` and `LossyLink`.
+async fn run_seed(seed: u64, slow_sickness: Sickness, broad_tuple_count: Option<u64>) {
     let mut rng = StdRng::seed_from_u64(seed);
     let node_count = if seed.is_multiple_of(32) {
         70
@@ -156,7 +160,7 @@ async fn run_seed(seed: u64, broad_tuple_count: Option<u64>) {
     for &node in &sick_nodes[..rng.random_range(0..4)] {
         let sickness = choose(
             &mut rng,
-            &[Sickness::SlowDisk, Sickness::Unindexed, Sickness::LossyLink],
+            &[slow_sickness, Sickness::Unindexed, Sickness::LossyLink],
         );
         context += &format!(", {sickness:?} on {node}");
         make_sick(fleet, node, sickness);
@@ -207,12 +211,17 @@ async fn run_seed(seed: u64, broad_tuple_count: Option<u64>) {
 
 #[test]
 fn every_revision_is_right_for_its_coverage() {
-    run_seeds(|seed| simulate(run_seed(seed, None)));
+    run_seeds(|seed| simulate(run_seed(seed, Sickness::SlowDisk, None)));
+}
+
+#[test]
+fn every_revision_is_right_beside_nodes_that_do_not_report_their_delay() {
+    run_seeds(|seed| simulate(run_seed(seed, Sickness::UnreportedDelay, None)));
 }
 
 #[test]
 fn every_revision_of_a_broad_pattern_is_right_for_its_coverage() {
-    run_seeds(|seed| simulate(run_seed(seed, Some(16))));
+    run_seeds(|seed| simulate(run_seed(seed, Sickness::SlowDisk, Some(16))));
 }
 
 #[test]
@@ -298,6 +307,27 @@ fn no_query_waits_for_a_slow_disk_until_it_has_recovered() {
         fleet.slow_down_disk(43, Duration::from_millis(30));
         assert_eq!(run_with_revisions(&fleet, 5, request).await.len(), 1);
     });
+}
+
+#[test]
+fn unreported_delay_in_any_role_costs_each_query_one_round_timeout() {
+    // The coordinator, a relay, a leaf of the coordinator, and a leaf of that relay.
+    for node in [0, 3, 8, 67] {
+        simulate(async {
+            let fleet = Fleet::start(3, 70, 100).await;
+            make_sick(&fleet, node, Sickness::UnreportedDelay);
+            for request in list_requests() {
+                let revisions = run_with_revisions(&fleet, 0, &request).await;
+                assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
+                let useful_time = get_useful_time(&revisions, &[node]);
+                assert!(
+                    useful_time < Duration::from_millis(400),
+                    "node {node}, {:?}: {useful_time:?}",
+                    request.operation
+                );
+            }
+        });
+    }
 }
 
 #[test]
@@ -582,7 +612,11 @@ fn waiting_queries_hold_no_admission_slot() {
 
 /// Each query's useful time, its number of revisions, and its bytes as a multiple of a healthy query's. Eight of the
 /// 100 nodes are sick, among them a coordinator and relays.
-async fn measure_incident(seed: u64, query_count: u64) -> Vec<(Duration, usize, f64)> {
+async fn measure_incident(
+    seed: u64,
+    slow_sickness: Sickness,
+    query_count: u64,
+) -> Vec<(Duration, usize, f64)> {
     let mut rng = StdRng::seed_from_u64(seed);
     let fleet = &Fleet::start(seed, 100, 500).await;
     let mut request = list_requests()[0].clone();
@@ -602,7 +636,7 @@ async fn measure_incident(seed: u64, query_count: u64) -> Vec<(Duration, usize, 
     let sick_nodes = &index::sample(&mut rng, 100, 8).into_vec();
     for (&node, sickness) in sick_nodes[2..]
         .iter()
-        .zip([Sickness::SlowDisk, Sickness::Unindexed, Sickness::LossyLink].repeat(2))
+        .zip([slow_sickness, Sickness::Unindexed, Sickness::LossyLink].repeat(2))
     {
         make_sick(fleet, node, sickness);
     }
@@ -639,16 +673,31 @@ async fn measure_incident(seed: u64, query_count: u64) -> Vec<(Duration, usize, 
 
 #[test]
 fn incident_gets_a_useful_answer_within_half_a_second() {
-    for (useful_time, ..) in simulate(measure_incident(0, 4)) {
+    for (useful_time, ..) in simulate(measure_incident(0, Sickness::SlowDisk, 4)) {
         assert!(useful_time <= Duration::from_millis(500), "{useful_time:?}");
+    }
+}
+
+/// This misses the target of 500 ms, because no query knows such a node from an earlier one (journal/slow-nodes.md).
+#[test]
+fn incident_with_unreported_delays_gets_a_useful_answer_within_700_ms() {
+    for (useful_time, ..) in simulate(measure_incident(0, Sickness::UnreportedDelay, 4)) {
+        assert!(useful_time <= Duration::from_millis(700), "{useful_time:?}");
     }
 }
 
 #[test]
 #[ignore = "prints the table of journal/revisions.md"]
 fn print_incident_times() {
-    let threads =
-        (0..8).map(|seed| std::thread::spawn(move || simulate(measure_incident(seed, 12))));
+    [Sickness::SlowDisk, Sickness::UnreportedDelay]
+        .into_iter()
+        .for_each(print_useful_times);
+}
+
+fn print_useful_times(slow_sickness: Sickness) {
+    let threads = (0..8).map(|seed| {
+        std::thread::spawn(move || simulate(measure_incident(seed, slow_sickness, 12)))
+    });
     let mut results = Vec::from_iter(
         Vec::from_iter(threads)
             .into_iter()
@@ -660,7 +709,7 @@ fn print_incident_times() {
         results.iter().map(|result| result.1 as f64).sum::<f64>() / results.len() as f64;
     let byte_factor = results.iter().map(|result| result.2).sum::<f64>() / results.len() as f64;
     println!(
-        "p50, p90, p95, max: {times:?}; {revision_count:.1} revisions; {byte_factor:.1} times the bytes"
+        "{slow_sickness:?}: p50, p90, p95, max: {times:?}; {revision_count:.1} revisions; {byte_factor:.1} times the bytes"
     );
 }
 
