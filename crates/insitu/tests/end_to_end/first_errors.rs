@@ -144,3 +144,43 @@ fn only_a_proxy_is_taken_for_the_caller_of_the_traced_services() {
         assert_eq!(Vec::from_iter(first_errors), expected);
     }
 }
+
+#[test]
+fn a_proxys_error_follows_the_errors_that_it_encloses() {
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut logs = Logs::default();
+    // Only the second error of `payment` is later than those of the proxies by more than the clock skew.
+    for (payment_time_ms, index) in [300, 30_000].into_iter().zip(0..) {
+        let start = index * 100 * SECOND;
+        let create_event = |service: &str| {
+            json!({
+                "request_id": format!("request-{index}-abcdef"),
+                "case": format!("{service} with payment at {payment_time_ms} ms"),
+            })
+        };
+        for (service, time_ms, duration_ms) in [("edge", 100, 9), ("sidecar", 200, 8)] {
+            let mut event = create_event(service);
+            event["duration_ms"] = duration_ms.into();
+            logs.add_event(service, start + time_ms * MILLISECOND, "error", event);
+        }
+        let mut event = create_event("payment");
+        event["trace_id"] = format!("{:032x}", 0xdef_0000 + index).into();
+        event["span_id"] = format!("{:016x}", 0xabc0_0000 + index).into();
+        logs.add_event(
+            "payment",
+            start + payment_time_ms * MILLISECOND,
+            "error",
+            event,
+        );
+    }
+    logs.write_files(directory.path());
+    let cluster = start_cluster(directory.path());
+    let expected = [
+        "payment with payment at 300 ms",
+        "sidecar with payment at 30000 ms",
+    ];
+    for first_errors in list_first_errors(&cluster.client, "case", &[]) {
+        assert_eq!(Vec::from_iter(first_errors), expected);
+    }
+}

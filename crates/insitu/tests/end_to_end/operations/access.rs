@@ -378,12 +378,13 @@ async fn node_cannot_bring_a_query_to_a_node_that_lacks_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn coordinator_cannot_replay_a_query_that_has_ended() {
+async fn no_node_can_replay_a_query_that_has_ended() {
     const LATER_QUERY_COUNT: usize = 300;
     let mut installation = Installation::start(&["a", "b", "c"]);
     let search = RunningSearch::start(&mut installation, "*").await;
     installation.expect_audit_line("c", "queries", "search *");
     let message = search.redirect_call(0);
+    let original_message = search.message.clone();
     drop(search);
     for _ in 0..LATER_QUERY_COUNT {
         installation
@@ -391,8 +392,18 @@ async fn coordinator_cannot_replay_a_query_that_has_ended() {
             .run(&["search", "node:c", "--coordinator=a"])
             .unwrap();
     }
-    send_as_node(&installation, "a", "c", message).await;
-    installation.expect_audit_line("c", "refusals", "already ended");
+    for (caller, callee, message, cause) in [
+        ("b", "a", original_message, "not above this node"),
+        ("b", "c", message.clone(), "not above this node"),
+        ("a", "c", message, "already ended"),
+    ] {
+        let reply = send_as_node(&installation, caller, callee, message).await;
+        assert!(
+            reply.len() <= MAX_REFUSAL_BYTES,
+            "{caller} to {callee}: {reply:?}"
+        );
+        installation.expect_audit_line(callee, "refusals", cause);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
