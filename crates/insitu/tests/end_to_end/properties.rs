@@ -171,6 +171,10 @@ fn check_revisions(seed: u64, directory: &Path, workload: Workload) -> Result<u6
             query.operation,
             Operation::Fields { .. } | Operation::Values { .. }
         );
+        // Odd seeds plan every pattern as a broad one, which adds a revision for the newest range.
+        if seed % 2 == 1 && matches!(query.operation, Operation::Traces { .. }) {
+            query = query.with_arguments(&["--plan-broad-tuple-count=1"]);
+        }
         let paused_count = rng.random_range(1..=3).min(logs.node_names.len() - 1);
         let paused_nodes: Vec<_> = logs.node_names.sample(rng, paused_count).collect();
         let answer = std::thread::scope(|scope| {
