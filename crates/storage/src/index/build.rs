@@ -286,6 +286,7 @@ impl SegmentBuilder<'_> {
             let span_classes: u64 = SPAN_ID_CLASSES.iter().map(|class| 1 << class).sum();
             dropped_lengths
                 .iter_mut()
+                .flatten()
                 .for_each(|lengths| *lengths |= span_classes);
         }
         for (value, &template_id) in self.collector.values.iter().zip(&ids.templates) {
@@ -303,7 +304,7 @@ impl SegmentBuilder<'_> {
             Attributes::HAS_INDEXED_PARENT_SPAN_ID,
         ];
         for (class, flag) in SPAN_ID_CLASSES.into_iter().zip(span_flags) {
-            if dropped_lengths[ANONYMOUS_FIELD] >> class & 1 == 1 {
+            if dropped_lengths[ANONYMOUS_FIELD][0] >> class & 1 == 1 {
                 for shape in &mut writer.dictionary.shapes {
                     shape.attributes.flags &= !flag;
                 }

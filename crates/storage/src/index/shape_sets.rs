@@ -87,8 +87,8 @@ impl ShapeSets {
             if counts[id] as usize > max_count {
                 counts[id] = 0;
             } else {
-                let has_letter_words = [variables.indexed, variables.unindexed]
-                    .map(|words| words.has_word_without_digit());
+                let has_letter_words =
+                    [variables.indexed, variables.unindexed].map(|words| words.has_plain_word());
                 let field = Arc::as_ptr(&template.field).addr();
                 let key = (field, template.kind, has_letter_words);
                 index = *indexes.entry(key).or_insert(index);

@@ -23,6 +23,8 @@ pub const ADDRESS: Alphabet = 1 << 38;
 pub const SPAN_IDS: [Alphabet; 2] = [1 << 39, 1 << 40];
 /// Marks a set with a word whose grams the word directory may lack.
 const LACKS_GRAMS: Alphabet = 1 << 41;
+/// Marks a set with a plain word: one that has no digit and is not hex, so that it cannot be a part of a hex ID.
+const PLAIN_WORD: Alphabet = 1 << 42;
 /// The length of the span IDs that the word directory has.
 pub const SPAN_ID_BYTES: usize = 16;
 /// Longer words share this length class. The classes above it are for tokens that are chosen by their meaning.
@@ -134,6 +136,11 @@ pub fn get_length_class(word: &[u8], alphabet: Alphabet) -> u32 {
     }
 }
 
+#[inline(always)]
+fn is_plain_word(alphabet: Alphabet) -> bool {
+    alphabet & DIGITS == 0 && alphabet & (LETTERS & !HEX_DIGITS | NON_ASCII) != 0
+}
+
 /// A superset of some words.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WordSet {
@@ -147,7 +154,7 @@ impl WordSet {
     /// All words and addresses, except those with a letter that is not ASCII and folds to `i`.
     pub const ANY: WordSet = WordSet {
         lengths: u64::MAX,
-        alphabet: DIGITS | LETTERS | NON_ASCII | ADDRESS,
+        alphabet: DIGITS | LETTERS | NON_ASCII | ADDRESS | PLAIN_WORD,
         has_word_without_digit: true,
     };
 
@@ -161,7 +168,7 @@ impl WordSet {
     #[inline]
     pub fn insert_with_grams(&mut self, word: &[u8], alphabet: Alphabet) {
         self.lengths |= 1 << get_length_class(word, alphabet);
-        self.alphabet |= alphabet;
+        self.alphabet |= alphabet | (PLAIN_WORD * u64::from(is_plain_word(alphabet)));
         self.has_word_without_digit |= alphabet & DIGITS == 0;
     }
 
@@ -174,8 +181,8 @@ impl WordSet {
         self.alphabet & ADDRESS != 0
     }
 
-    pub fn has_word_without_digit(&self) -> bool {
-        self.has_word_without_digit
+    pub fn has_plain_word(&self) -> bool {
+        self.alphabet & PLAIN_WORD != 0
     }
 
     pub fn extend(&mut self, other: WordSet) {
@@ -191,6 +198,7 @@ impl WordSet {
             WordKind::Whole => {
                 (self.lengths >> class & 1 == 1 || self.alphabet & NON_ASCII_I != 0)
                     && (self.has_word_without_digit || alphabet & DIGITS != 0)
+                    && (self.alphabet & PLAIN_WORD != 0 || !is_plain_word(alphabet & !NON_ASCII))
             }
             _ => self.lengths >> class != 0 || self.lengths & 1 == 1,
         };
@@ -252,9 +260,10 @@ impl Variables {
         self.unindexed.extend(other.unindexed);
     }
 
-    /// Records that the tokens of the classes in the mask `lengths` are not in a directory. Returns whether
-    /// there are any.
-    pub fn unindex(&mut self, mut lengths: u64) -> bool {
+    /// Records that the tokens of the classes in the masks are not in a directory. `letter_lengths` is for words without a
+    /// digit. Returns whether there are any.
+    pub fn unindex(&mut self, [mut lengths, mut letter_lengths]: [u64; 2]) -> bool {
+        let has_plain_words = self.indexed.lengths & letter_lengths != 0;
         let has_grams = lengths >> GRAM_CLASS & 1 == 1;
         self.indexed.alphabet |= LACKS_GRAMS * u64::from(has_grams);
         let has_addresses = lengths >> ADDRESS_CLASS & 1 == 1 && self.indexed.has_address();
@@ -264,16 +273,23 @@ impl Variables {
         for (class, marker) in SPAN_ID_CLASSES.into_iter().zip(SPAN_IDS) {
             if lengths >> class & 1 == 1 && self.indexed.alphabet & marker != 0 {
                 lengths |= 1 << SPAN_ID_BYTES;
+                letter_lengths |= 1 << SPAN_ID_BYTES;
             }
         }
-        let has_words = self.indexed.lengths & lengths != 0;
+        if !self.indexed.has_word_without_digit {
+            letter_lengths = lengths;
+        }
+        let dropped_lengths = self.indexed.lengths & (lengths | letter_lengths);
+        let has_words = dropped_lengths != 0;
         if has_words {
             self.unindexed.extend(WordSet {
-                lengths: self.indexed.lengths & lengths,
-                alphabet: self.indexed.alphabet & !ADDRESS,
-                ..self.indexed
+                lengths: dropped_lengths,
+                alphabet: self.indexed.alphabet
+                    & !(ADDRESS | (PLAIN_WORD * u64::from(!has_plain_words))),
+                has_word_without_digit: self.indexed.has_word_without_digit
+                    && self.indexed.lengths & letter_lengths != 0,
             });
-            self.indexed.lengths &= !lengths;
+            self.indexed.lengths &= !(lengths & letter_lengths);
         }
         has_grams || has_addresses || has_words
     }

@@ -180,6 +180,25 @@ fn durations_and_long_ids_of_short_lines_are_indexed() {
 }
 
 #[test]
+fn a_plain_word_stays_indexed_where_ids_of_its_length_are_left_out() {
+    let mut random = StdRng::seed_from_u64(9);
+    let mut log = String::new();
+    for index in 0..5 * EVENT_COUNT {
+        log += "time=2023-11-15T01:00:00Z msg=moved ids=";
+        for _ in 0..12 {
+            write!(log, "x{:07x}/", random.random::<u32>() >> 4).unwrap();
+        }
+        log += if index == 7 { "zeppelin\n" } else { "\n" };
+    }
+    let (store, _root) = open_store(&log);
+    let (count, log_bytes) = count_matches(&*store, "zeppelin");
+    assert!(count == 1 && log_bytes < 1_500_000, "{log_bytes} bytes");
+    assert_eq!(count_matches(&*store, "deadlock"), (0, 0));
+    let last_id = log.rsplit('/').nth(1).unwrap();
+    assert_eq!(count_matches(&*store, last_id).0, 1);
+}
+
+#[test]
 fn groups_by_a_field_without_a_column_have_its_values() {
     let mut log = create_log();
     log += r#"{"ts":"2023-11-15T02:00:00Z","msg":"nested","a":{"job":"inner"},"job":"outer-1"}"#;

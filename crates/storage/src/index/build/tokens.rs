@@ -22,7 +22,9 @@ const MIN_LONG_ID_LENGTH: u32 = 20;
 const BLOCK_BITS: u32 = 14;
 pub const MAX_BLOCK_COUNT: usize = 1 << BLOCK_BITS;
 const LENGTH_BITS: u32 = 6;
-/// A class is a field and a length class: the unit in which words are left out of the directory.
+/// A class is a field, a bit for words without a digit, and a length class: the unit in which words are left out of
+/// the directory. The bit keeps a search for a plain word indexed where random IDs of its length are left out.
+const FIELD_SHIFT: u32 = LENGTH_BITS + 1;
 const CLASS_BITS: u32 = u64::BITS - KEY_BITS - BLOCK_BITS;
 const RECENT_COUNT: usize = 1 << 14;
 /// The approximate sizes of a key's first entry and of each further one.
@@ -37,7 +39,7 @@ impl Token {
     /// A token without a key.
     #[inline(always)]
     pub fn from_class(field: usize, length_class: u32) -> Token {
-        Token((field as u64) << LENGTH_BITS | u64::from(length_class))
+        Token((field as u64) << FIELD_SHIFT | u64::from(length_class))
     }
 
     /// The token of `address`, which is in a value of `field`.
@@ -123,13 +125,17 @@ impl Tokens {
         alphabet: Alphabet,
     ) -> Option<Token> {
         if word.len() <= MAX_COMMON_NUMBER_LENGTH && alphabet & !DIGITS == 0
-            || field >> (CLASS_BITS - LENGTH_BITS) != 0
+            || field >> (CLASS_BITS - FIELD_SHIFT) != 0
         {
             variables.unindexed.insert(word, alphabet);
             return None;
         }
         variables.indexed.insert_with_grams(word, alphabet);
-        Some(Token::from_class(field, get_length_class(word, alphabet)))
+        let digit_bit = u32::from(alphabet & DIGITS == 0) << LENGTH_BITS;
+        Some(Token::from_class(
+            field,
+            digit_bit | get_length_class(word, alphabet),
+        ))
     }
 
     /// Adds `id`, which is an event's span ID if `index` is 0 and its parent span ID if it is 1. Returns false for an
@@ -169,15 +175,16 @@ impl Tokens {
 
     /// Leaves out the classes that cost most for their use until the rest fits in about `max_bytes`. Addresses,
     /// grams and long IDs may take their shares of `budget` more. `has_columns` is by field. Returns the sorted entries, and for each field the
-    /// mask of the classes that were left out.
+    /// masks of the length classes that were left out: of words with a digit, and of those without.
     pub fn finish(
         mut self,
         has_columns: &[bool],
         max_bytes: u64,
         budget: &Budget,
-    ) -> (Vec<Entry>, Vec<u64>) {
+    ) -> (Vec<Entry>, Vec<[u64; 2]>) {
         sort_by_directory_key(&mut self.tokens, Token::get_key);
-        let mut dropped_lengths = vec![0u64; has_columns.len()];
+        let mut dropped_by_field = vec![[0u64; 2]; has_columns.len()];
+        let dropped_lengths = dropped_by_field.as_flattened_mut();
         let shares = [
             budget.address_bytes,
             budget.gram_bytes,
@@ -234,13 +241,13 @@ impl Tokens {
             });
         }
         let span_classes = SPAN_ID_CLASSES.iter().map(|class| 1 << class).sum::<u64>();
-        let dropped_span_classes = dropped_lengths[ANONYMOUS_FIELD] & span_classes;
-        for lengths in &mut dropped_lengths {
+        let dropped_span_classes = dropped_lengths[2 * ANONYMOUS_FIELD] & span_classes;
+        for lengths in dropped_lengths {
             *lengths |= dropped_span_classes;
         }
         (
             self.tokens.into_iter().map(Token::to_entry).collect(),
-            dropped_lengths,
+            dropped_by_field,
         )
     }
 
@@ -275,7 +282,9 @@ fn find_share(class: u32) -> Option<usize> {
 fn get_cost_factor(class: u32, has_columns: &[bool]) -> u64 {
     match class % (1 << LENGTH_BITS) {
         ADDRESS_CLASS | GRAM_CLASS => 1,
-        ..=MAX_MEASURE_LENGTH if has_columns[(class >> LENGTH_BITS) as usize] => 64,
+        // Words without a digit.
+        _ if class >> LENGTH_BITS & 1 == 1 => 1,
+        ..=MAX_MEASURE_LENGTH if has_columns[(class >> FIELD_SHIFT) as usize] => 64,
         1..=MAX_SHORT_WORD_LENGTH => 32,
         length_class if length_class == SPAN_ID_CLASSES[1] => 32,
         length_class if length_class == SPAN_ID_CLASSES[0] => 6,

@@ -79,12 +79,9 @@ impl OpaqueSummary {
 fn summarize_uuids(text: &[u8]) -> Variables {
     let mut variables = Variables::default();
     visit_words(text, |range, alphabet| {
-        variables
-            .unindexed
-            .insert(&text[range.clone()], alphabet | HEX_DIGITS);
-        variables
-            .unindexed
-            .insert(&text[range], HEX_DIGITS & !DIGITS);
+        for alphabet in [alphabet | HEX_DIGITS, (alphabet | HEX_DIGITS) & !DIGITS] {
+            variables.unindexed.insert(&text[range.clone()], alphabet);
+        }
     });
     variables
 }
