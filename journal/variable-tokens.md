@@ -54,7 +54,7 @@ give both, but needs aggregates that group by hash and read only the returned va
 
 ## What still reads much
 
-- A substring that fits in a random ID, such as `*NullPointer*`: 2.8 GB. It needs a vocabulary of the variable words.
+- A substring that fits in a random ID, such as `*NullPointer*`: 2.8 GB. [word-parts.md](word-parts.md) solved that later.
 - Grouping by a field with long or nearly unique text: all of that field's events.
 - A word that is a variable in many blocks, such as `failed` in rare messages (189 of 925 MB), and an address in free text (1 MB per match). These need finer postings.
 - Span IDs of services with short lines, where they exceed the budget: 101 MB.
