@@ -127,4 +127,4 @@ The CLI adds about 14 ms: 4 to start the process, 3 to 4 in page faults for its 
 
 The flagship went from 11 to 14 ms on an open connection, and from 28 to 37 ms in the CLI, while its rounds still add up to 8.3 ms. So the time is probably in
 the client, which now nests and corrects each timeline and writes more fields. Its profile is flat: copies 6%, JSON escaping 5%, page faults about 15%,
-`stitch_timeline` 1.2%. It is not fixed.
+`stitch_timeline` 1.2%. [fetch-pipeline.md](fetch-pipeline.md) continues from here.

@@ -23,3 +23,17 @@ for tuples that another core wrote.
 
 The Bloom filter needs no distinct keys, so its source is only decoded, with adjacent repeats dropped, and no longer sorted or grouped.
 A source of up to 400 kB is processed on the network thread, which saves two thread switches.
+
+## A coarse set
+
+At 1,000 nodes, 17 payment nodes with 6,000 tuples each get a filter of 20,000 IDs, through 17 relays. Filter and tuples both cross two hops, so
+the sum of their bytes decides. Computed for one node, with 12 bytes a tuple:
+
+| False positives | Filter | Tuples that pass in vain | Sum |
+| --- | --- | --- | --- |
+| 1 in 256 | 23.7 kB | 0.2 kB | 23.9 kB |
+| 1 in 32 | 16.2 | 1.7 | 17.9 |
+| 1 in 16 (chosen: two remainders fill a byte) | 13.7 | 3.4 | 17.1 |
+| 1 in 8 | 11.2 | 6.9 | 18.1 |
+
+The planner takes the coarse set if its targets have under 0.7 tuples per ID of the filter. On 1,000 local agents the filter had 13,958 bytes.
