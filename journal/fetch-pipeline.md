@@ -51,6 +51,21 @@ A node without matches took 1.8 to 1.9 ms of CPU per query, of which 0.2 is what
 and 0.1 in the scheduler's monitor. That was on 100 agents with `--limit 10`, which gives a node as many lines as it has among 1,000. No item stands out besides the signature's
 0.1 ms. The coordinator took 18.6 ms there, of which about 6 were its own work as a payment node.
 
+## Where it stands
+
+Release builds, `main-job --seed 5 --history 15m`, p50 on an open connection, in turns:
+
+| Load average | Current | 0.2.0 |
+| --- | --- | --- |
+| 26 to 36 | 13.9, 9.8, 9.6 ms | 10.0, 10.0, 14.6 |
+| 48 to 68 | 18.1, 18.4, 9.4, 19.2 | 11.4, 11.5, 12.6, 9.6 |
+
+So the good runs equal 0.2.0's, and beside other work this version had more bad ones. Their timelines have gaps of about 3 ms in which a thread waits for a core. My guess is that this version
+wakes more threads on the critical path, but I did not separate the causes. On 100 agents the CLI takes 30 to 50 ms more than the library, against a target of 25, at a load average of 80.
+
+On Linux 6.12 and later, an unprivileged thread can ask for a short time slice with `sched_setattr`, and then preempts others when it wakes. With 300 µs for all threads, and each payment agent
+on one core beside four busy loops, the p50 was 27 and 32 ms instead of 42 and 35. It is not built, since I did not measure what it does to a log writer's latency.
+
 ## What went wrong
 
 - **1,000 agents on one machine measure nothing but bytes.** Idle, they need about five cores. Once a round takes over 10 ms, each caller polls, and the polls make it longer: a query took
