@@ -60,7 +60,7 @@ followed. The 12 combinations have 7 distinct steps, and a segment's key has onl
 | The tuples, and the decoded IDs of blocks after three lookups | 5.9, 7.0, 5.6 | 4.5, 4.9, 4.3 | 5.7, 6.0, 5.6 |
 
 With both, a count read no index instead of 2 MB, and a fetch 1.0 MB instead of 3.0, over all nodes. They took up to 11 MB. These runs had no live writer: its segments are
-replaced every few seconds to minutes, and each replacement starts without entries.
+replaced every few seconds to minutes, and each replacement starts without entries. With live writers and four busy loops, the whole answer took 83 ms at the median and 189 at most.
 
 The tuples are recorded while a query runs, for its own windows. Filling a whole segment for a narrow window would make a costly step's first run many times slower.
 One selection records at most 131,072 tuples, and a lookup of over 250,000 rows decodes no block, since either would only evict what is useful.

@@ -123,9 +123,12 @@ libfuzzer_sys::fuzz_target!(|edits: &[u8]| {
     snapshot.count_steps(&steps[..1], u64::MAX);
     snapshot.read_sample_tuples(steps, &|_| ControlFlow::Continue(()));
     let fingerprint = fingerprint_trace_id(1, b"0000000000000001").unwrap();
-    snapshot.read_traces(&[fingerprint], Window::ALL, steps, &|_| {
-        ControlFlow::Continue(())
-    });
+    // The last lookup decodes the whole block.
+    for _ in 0..4 {
+        snapshot.read_traces(&[fingerprint], Window::ALL, steps, &|_| {
+            ControlFlow::Continue(())
+        });
+    }
     for StepScan { filter, window } in steps {
         let search = LineSearch {
             filter,
