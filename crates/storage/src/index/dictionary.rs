@@ -25,8 +25,6 @@ pub const PREFIX_END: u8 = 0;
 const RARE_MESSAGE_DIVISOR: u64 = 16;
 /// At most this share of all rows is stored twice.
 const STORED_ROWS_DIVISOR: u64 = 20;
-/// A stored row has all its numbers. With this many per row, messages below `warn` only fill half of that share.
-const WIDE_NUMBER_COUNT: u64 = 16;
 
 /// A field's name, and the filter targets that see its value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -211,15 +209,9 @@ impl Dictionary {
             .collect();
         groups.sort_unstable();
         let mut remaining_count = total_count / STORED_ROWS_DIVISOR;
-        let count_numbers = |shape: &Shape| shape.row_count * shape.number_templates.len() as u64;
-        let is_wide =
-            self.shapes.iter().map(count_numbers).sum::<u64>() >= WIDE_NUMBER_COUNT * total_count;
-        // What only warnings and errors may use.
-        let reserved_count = if is_wide { remaining_count / 2 } else { 0 };
         let mut shared_lists = HashMap::default();
         for (is_minor, (row_count, shape_indexes), (level, message)) in groups {
-            let free_count = remaining_count.saturating_sub(reserved_count * u64::from(is_minor));
-            if row_count > free_count.min(total_count / RARE_MESSAGE_DIVISOR) {
+            if row_count > remaining_count.min(total_count / RARE_MESSAGE_DIVISOR) {
                 continue;
             }
             remaining_count -= row_count;

@@ -16,10 +16,12 @@ use std::sync::Arc;
 const MAX_LOG_BYTES: u64 = 2200 << 20;
 const MAX_INDEX_BYTES: u64 = 128 << 20;
 const MAX_DICTIONARY_BYTES: u64 = 4 << 20;
+/// Inputs share most templates and choices, so beside the largest dictionary the others count with this share.
+const NEW_DICTIONARY_DIVISOR: u64 = 3;
 /// The upper ends of the tiers, in log bytes. A segment above the last is not merged again.
 const TIER_LIMITS: [u64; 4] = [1 << 20, 12 << 20, 128 << 20, 1100 << 20];
 const FAN_IN: usize = 8;
-/// A backfill goes from the third tier to full segments in one merge.
+/// A backfill merges as much of the third tier as fits, and does not merge the result again with each few new segments.
 const BACKFILL_FAN_IN: usize = 96;
 /// About a day of a busy node. Live files are not indexed while its directory is written, which takes seconds.
 const MAX_SHARED_LOG_BYTES: u64 = 48 << 30;
@@ -103,7 +105,12 @@ fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<
             (2..3, FAN_IN),
             (3..4, FAN_IN),
         ],
-        Phase::Backfill => vec![(0..1, FAN_IN), (1..2, FAN_IN), (2..4, BACKFILL_FAN_IN)],
+        Phase::Backfill => vec![
+            (0..1, FAN_IN),
+            (1..2, FAN_IN),
+            (2..3, BACKFILL_FAN_IN),
+            (3..4, FAN_IN),
+        ],
         Phase::AfterBackfill => vec![(0..1, FAN_IN), (1..4, 2)],
     };
     tiers.into_iter().find_map(|(tiers, min_count)| {
@@ -201,13 +208,20 @@ fn choose_directory_members(
 fn count_fitting(uses: &[&SegmentUse], quota: u64) -> usize {
     let max_index_bytes = MAX_INDEX_BYTES.min(get_max_input_bytes(quota));
     let (mut log_bytes, mut index_bytes, mut dictionary_bytes) = (0, 0, 0);
+    let mut largest_dictionary_bytes = 0;
     let fits = |used: &&&SegmentUse| {
         log_bytes += get_log_bytes(used);
         index_bytes += used.segment.reader.length;
         dictionary_bytes += used.segment.header.dictionary_size;
+        largest_dictionary_bytes = used
+            .segment
+            .header
+            .dictionary_size
+            .max(largest_dictionary_bytes);
+        let new_bytes = (dictionary_bytes - largest_dictionary_bytes) / NEW_DICTIONARY_DIVISOR;
         log_bytes <= MAX_LOG_BYTES
             && index_bytes <= max_index_bytes
-            && dictionary_bytes <= MAX_DICTIONARY_BYTES
+            && largest_dictionary_bytes + new_bytes <= MAX_DICTIONARY_BYTES
     };
     uses.iter().take_while(fits).count()
 }
