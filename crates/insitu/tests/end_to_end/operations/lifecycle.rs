@@ -7,6 +7,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{TryRecvError, channel};
+use std::time::Duration;
 
 fn read_tree(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     match fs::read_dir(path) {
@@ -247,6 +248,14 @@ fn status_warns_if_the_own_credential_expires_soon() {
     );
 }
 
+/// The name and nice value of the thread with `task_directory` in `/proc`. `None` if it has ended.
+fn read_thread_nice(task_directory: &Path) -> Option<(String, i32)> {
+    let stat = fs::read_to_string(task_directory.join("stat")).ok()?;
+    let (start, fields) = stat.rsplit_once(") ").unwrap();
+    let name = start.split_once('(').unwrap().1.to_owned();
+    Some((name, fields.split(' ').nth(16).unwrap().parse().unwrap()))
+}
+
 #[test]
 fn agent_reports_health_and_metrics_and_indexes_at_low_priority() {
     let installation = Installation::start(&["a"]);
@@ -282,27 +291,31 @@ fn agent_reports_health_and_metrics_and_indexes_at_low_priority() {
     let indexer_nice = (base_nice + 5).min(19);
     let mut has_indexer = false;
     for task in fs::read_dir(format!("/proc/{}/task", installation.get_agent_pid("a"))).unwrap() {
-        // The thread may have ended since the directory was read.
-        let Ok(stat) = fs::read_to_string(task.unwrap().path().join("stat")) else {
+        let task_directory = task.unwrap().path();
+        let Some((name, nice)) = read_thread_nice(&task_directory) else {
             continue;
         };
-        let (name, fields) = stat.rsplit_once(") ").unwrap();
-        let nice: i32 = fields.split(' ').nth(16).unwrap().parse().unwrap();
-        match name.split_once('(').unwrap().1 {
+        match name.as_str() {
             "worker" => {
                 assert!(
                     [base_nice, indexer_nice, low_nice].contains(&nice),
-                    "{stat}"
+                    "{name}: {nice}"
                 );
                 has_indexer |= nice == indexer_nice;
             }
             // These threads have the priority of the worker or blocking thread that starts them.
             "listing" | "mount-probe" => assert!(
                 [base_nice, indexer_nice, low_nice].contains(&nice),
-                "{stat}"
+                "{name}: {nice}"
             ),
-            "blocking" => assert_eq!(nice, low_nice, "{stat}"),
-            _ => assert_eq!(nice, base_nice, "{stat}"),
+            // A new thread has its name before it sets its nice value. An idle one ends after 10 s, so the timeout is shorter.
+            "blocking" => wait_until(
+                "a blocking thread has the low priority",
+                Duration::from_secs(5),
+                || Ok(read_thread_nice(&task_directory).is_none_or(|(_, nice)| nice == low_nice)),
+            )
+            .unwrap(),
+            _ => assert_eq!(nice, base_nice, "{name}"),
         }
     }
     assert!(has_indexer);
