@@ -261,8 +261,12 @@ mod tests {
 
     #[test]
     fn slow_read_holds_up_only_its_own_user_and_not_for_long() {
+        Priority::ALL.into_iter().for_each(check_slow_read);
+    }
+
+    fn check_slow_read(priority: Priority) {
         let threads = Arc::new(Threads::new(0).unwrap());
-        let mut queue = Queue::new(Priority::Low, 1);
+        let mut queue = Queue::new(priority, 1);
         let [reader, same_user, other_user] = ["a", "a", "b"].map(|user| {
             let worker = threads.take_worker(Priority::Normal).unwrap();
             let runner = Runner::new(Arc::new(Work::for_user(user)), worker);

@@ -38,6 +38,22 @@ const LINKED: Workload = Workload {
     create_logs: RandomLogs::create_linked,
     draw_query: draw_linked_query,
 };
+const BROAD: Workload = Workload {
+    draw_query: |rng, logs| plan_as_broad(draw_query(rng, logs)),
+    ..PLAIN
+};
+const BROAD_LINKED: Workload = Workload {
+    draw_query: |rng, logs| plan_as_broad(draw_linked_query(rng, logs)),
+    ..LINKED
+};
+
+/// Gives a pattern the plan of a broad one, which adds a revision for the newest range.
+fn plan_as_broad(query: Query) -> Query {
+    match query.operation {
+        Operation::Traces { .. } => query.with_arguments(&["--plan-broad-tuple-count=1"]),
+        _ => query,
+    }
+}
 
 fn get_seeds() -> Range<u64> {
     let text = read_variable("INSITU_TEST_SEEDS").unwrap_or_else(|| String::from("0..12"));
@@ -65,6 +81,16 @@ fn random_revisions_are_right_for_their_coverage() {
 #[test]
 fn random_linked_revisions_are_right_for_their_coverage() {
     check_seeds(|seed, directory| check_revisions(seed, directory, LINKED));
+}
+
+#[test]
+fn random_broad_revisions_are_right_for_their_coverage() {
+    check_seeds(|seed, directory| check_revisions(seed, directory, BROAD));
+}
+
+#[test]
+fn random_broad_linked_revisions_are_right_for_their_coverage() {
+    check_seeds(|seed, directory| check_revisions(seed, directory, BROAD_LINKED));
 }
 
 #[test]
@@ -171,10 +197,6 @@ fn check_revisions(seed: u64, directory: &Path, workload: Workload) -> Result<u6
             query.operation,
             Operation::Fields { .. } | Operation::Values { .. }
         );
-        // Odd seeds plan every pattern as a broad one, which adds a revision for the newest range.
-        if seed % 2 == 1 && matches!(query.operation, Operation::Traces { .. }) {
-            query = query.with_arguments(&["--plan-broad-tuple-count=1"]);
-        }
         let paused_count = rng.random_range(1..=3).min(logs.node_names.len() - 1);
         let paused_nodes: Vec<_> = logs.node_names.sample(rng, paused_count).collect();
         let answer = std::thread::scope(|scope| {
