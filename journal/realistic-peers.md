@@ -20,7 +20,7 @@ Times are from the idle machine. Bytes and CPU times are from a busy one. A floo
 | Flagship on gzip | 93; 38 | 560 ms of CPU against 95, for inflating 0.5 MB per line | 60 | Checkpoints every 256 KiB, for 0.7 points of size |
 
 On gzip files the mean is 0.84. Queries that return lines are bound by inflation. Aggregates that read no log were also up to 2.7 times as slow there, with about the
-same CPU time and bytes. The cause was not found.
+same CPU time and bytes. Run in turn with plain files on a busy machine they were within the noise, so that run may have been disturbed.
 
 ## A third kind of data
 
@@ -39,3 +39,9 @@ short substrings and prefixes of hex IDs still read the logs, in 190 to 420 ms.
 
 On 1.3 GB and a busy machine the mean was 1.5, with 13 queries slower than a peer, and 0.7 on gzip files. All answers agreed. The word directory
 would need about twice its budget there, so UUIDs, span IDs and other IDs are left out, and a search for one reads 0.3 to 1.2 GB. The index is 5.8% of those logs already, so the budget stayed.
+
+## The tidy logs, against 0.2.0
+
+`insitu-bench classes --seed 90210 --history 15m`, at a load of 15 to 35: two runs of 0.2.0's release build around one of a build with fewer optimizations.
+Most classes were slower than both runs of 0.2.0, the small ones by about 1 ms: a field under `not` took 3.7 ms against 2.2 and 2.4, the export 76 against 38 and 29,
+and the flagship 18 against 15 and 14. Runs differ too much to say how much of that is the code.
