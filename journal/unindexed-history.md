@@ -26,7 +26,7 @@ The two changes were not timed apart.
 
 ## On a busy host
 
-This is not solved. On real one-core machines, 60% busy and beside eight regex scans, two agents without an index gave no range within the timeout. Locally, in the same setting with a live file of 1.3 GB,
+[outlines.md](outlines.md) has the later work on this. On real one-core machines, 60% busy and beside eight regex scans, two agents without an index gave no range within the timeout. Locally, in the same setting with a live file of 1.3 GB,
 12 queries all had ranges after 25 s. Of 24, those that ended first had none in four of five runs. The live file must be indexed whole before the first range, and then all waiting queries run at once at low priority.
 
 Three changes followed, and the runs were too noisy to show a gain of any: the indexer gets up to three users' shares while queries wait, instead of one; a query waits until 2 MiB are left, instead of 32; and it waits
