@@ -57,4 +57,4 @@ The amplified logs take 3.8% in all and 6.7% on wide events, against targets of 
 | Train Ticket | 0.55 | 0.35 | 0.21 | 0.81 | 0.17 | 0.10 |
 | OpenStack, Kafka | 0.65 | 0.34 | 0.08 | 0.30 | 0.33 | 0.12 |
 
-Each remaining part serves a query that would otherwise read the log, so none was dropped. Request IDs, which linking needs, take 0.6 points and half of the directory on wide events.
+Each remaining part serves a query that would otherwise read the log, so none was dropped. Request IDs, which linking needs, take 0.6 points and half of the trace directory on wide events.
