@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
-use insitu_model::store::{Scheduler, Work, read_host_load};
+use insitu_model::store::{Scheduler, Work, read_host_load, read_process_cpu_time};
 use insitu_query::Micros;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -18,6 +18,9 @@ pub trait Runtime: Send + Sync {
 
     /// See [`read_host_load`].
     fn get_host_load(&self) -> u32;
+
+    /// See [`read_process_cpu_time`].
+    fn get_cpu_time(&self) -> Duration;
 
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
@@ -47,6 +50,10 @@ impl Runtime for SystemRuntime {
 
     fn get_host_load(&self) -> u32 {
         read_host_load()
+    }
+
+    fn get_cpu_time(&self) -> Duration {
+        read_process_cpu_time()
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -1,7 +1,9 @@
-//! How many threads compete for the host's cores.
+//! How many threads compete for the host's cores, and how much of them this process uses.
 
+use nix::time::{ClockId, clock_gettime};
 use nix::unistd::{SysconfVar, sysconf};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 static CORE_COUNT: LazyLock<u32> = LazyLock::new(|| {
     sysconf(SysconfVar::_NPROCESSORS_ONLN)
@@ -16,6 +18,11 @@ pub fn read_host_load() -> u32 {
     let field = text.split([' ', '/']).nth(3);
     let runnable_count: u32 = field.and_then(|field| field.parse().ok()).unwrap_or(0);
     100 * runnable_count.saturating_sub(1) / *CORE_COUNT
+}
+
+/// Of all threads, since the process started.
+pub fn read_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ mod tasks;
 mod threads;
 mod work;
 
-pub use host_load::read_host_load;
+pub use host_load::{read_host_load, read_process_cpu_time};
 pub use os_thread::ThreadWatch;
 pub use runner::{PinGuard, WaitGuard, get_current_work, pin_thread, start_wait};
 pub use scheduler::Scheduler;

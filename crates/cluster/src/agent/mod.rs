@@ -6,6 +6,7 @@ mod callee;
 mod clock_history;
 mod coordinator;
 mod host;
+pub(crate) mod overload;
 mod pacer;
 mod pings;
 mod route_checks;

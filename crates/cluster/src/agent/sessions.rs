@@ -5,6 +5,7 @@
 //! that only waits for other nodes is no load.
 
 use super::Agent;
+use super::overload::{Backlog, Overload};
 use super::session::Session;
 use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
@@ -45,6 +46,7 @@ pub(crate) struct Sessions {
 struct Table {
     entries: BTreeMap<u64, Entry>,
     used_queries: UsedQueries,
+    overload: Overload,
 }
 
 struct Entry {
@@ -52,6 +54,8 @@ struct Entry {
     work: Arc<Work>,
     user: String,
     coordinator: NodeIndex,
+    /// This node is the coordinator.
+    is_coordinated: bool,
     attachment_count: usize,
     activity_count: usize,
     last_activity: Instant,
@@ -151,17 +155,44 @@ impl Sessions {
     /// the limit. So no user can lock out the others.
     fn try_admit(&self, user: &str, is_stalled: &impl Fn(NodeIndex) -> bool) -> Option<u32> {
         let table = self.table.lock();
+        let is_own = |entry: &Entry| entry.is_coordinated && entry.user == user;
+        if table.overload.is_throttled(user) && table.entries.values().any(is_own) {
+            return None;
+        }
+        let (user_share, load) = self.count_load(&table, user, |entry| {
+            entry.is_active() && !is_stalled(entry.coordinator)
+        });
+        let max_count = self.limits.borrow().max_queries * if user_share == 0 { 2 } else { 1 };
+        (load < max_count).then_some(user_share as u32)
+    }
+
+    /// Of the entries that pass `is_load`, the number that `user` has, and the number that count against that user.
+    fn count_load(
+        &self,
+        table: &Table,
+        user: &str,
+        is_load: impl Fn(&Entry) -> bool,
+    ) -> (usize, usize) {
         let mut counts_by_user: BTreeMap<&str, usize> = BTreeMap::new();
-        for entry in table.entries.values() {
-            if entry.is_active() && !is_stalled(entry.coordinator) {
-                *counts_by_user.entry(&entry.user).or_default() += 1;
-            }
+        for entry in table.entries.values().filter(|entry| is_load(entry)) {
+            *counts_by_user.entry(&entry.user).or_default() += 1;
         }
         let user_share = counts_by_user.remove(user).unwrap_or(0);
         let other_loads =
             (counts_by_user.values()).map(|&count| count.min(self.get_max_user_load()));
-        let max_count = self.limits.borrow().max_queries * if user_share == 0 { 2 } else { 1 };
-        (user_share + other_loads.sum::<usize>() < max_count).then_some(user_share as u32)
+        (user_share, user_share + other_loads.sum::<usize>())
+    }
+
+    /// What a new query of `user` finds on this node, whose process has used `cpu_time`.
+    pub fn measure_backlog(&self, user: &str, cpu_time: Duration) -> Backlog {
+        let mut table = self.table.lock();
+        let (_, load) = self.count_load(&table, user, Entry::is_working);
+        (table.overload).classify_backlog(load, self.limits.borrow().max_queries, cpu_time)
+    }
+
+    /// Call when a node has reported a [`Backlog::Long`] to a query of `user` that this node coordinates.
+    pub fn throttle_user(&self, user: &str) {
+        self.table.lock().overload.throttle_user(user);
     }
 
     pub fn attach(&self, query_id: u64) -> Option<Attachment> {
@@ -198,6 +229,7 @@ impl Sessions {
             work: session.leaf.work.clone(),
             user: session.user.clone(),
             coordinator: session.start.parameters.coordinator,
+            is_coordinated: session.interrupt.is_some(),
             attachment_count: 1,
             activity_count: 0,
             last_activity: Instant::now(),
@@ -293,12 +325,16 @@ impl Drop for Activity {
 }
 
 impl Entry {
-    fn is_active(&self) -> bool {
-        // A query that waits for this node's disk or index says nothing of the fleet's load.
-        let is_working = self.activity_count > 0
+    /// A query that waits for this node's disk or index says nothing of the fleet's load.
+    fn is_working(&self) -> bool {
+        self.activity_count > 0
             && !self.work.is_unindexed()
-            && self.work.get_disk_wait() < SLOW_DISK_WAIT;
-        self.attachment_count > 0 && (is_working || self.last_activity.elapsed() < ACTIVITY_TIMEOUT)
+            && self.work.get_disk_wait() < SLOW_DISK_WAIT
+    }
+
+    fn is_active(&self) -> bool {
+        self.attachment_count > 0
+            && (self.is_working() || self.last_activity.elapsed() < ACTIVITY_TIMEOUT)
     }
 
     fn attach(&mut self) -> Option<Attachment> {

@@ -263,6 +263,12 @@ impl Calls {
                 self.tree.add_ineligible_node(node);
             }
         }
+        if update.is_overloaded {
+            self.session
+                .agent
+                .sessions
+                .throttle_user(&self.session.user);
+        }
         for &node in &update.slow {
             let was_slow = std::mem::replace(&mut self.nodes[node as usize].is_slow, true);
             self.slow_count += usize::from(!was_slow);

@@ -119,6 +119,7 @@ impl Relay {
         self.held.liveness.extend(update.liveness);
         self.held.advanced.extend(update.advanced);
         self.held.slow.extend(update.slow);
+        self.held.is_overloaded |= update.is_overloaded;
         self.held.usage.add(update.usage);
         if let Some(block) = update.block {
             self.add_block(block);

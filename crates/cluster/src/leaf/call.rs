@@ -3,6 +3,7 @@
 use super::Leaf;
 use super::store_calls::StoreWatch;
 use crate::agent::admission::Reservation;
+use crate::agent::overload::Backlog;
 use crate::agent::session::Session;
 use crate::agent::sessions::Activity;
 use crate::fanout::Updates;
@@ -10,6 +11,7 @@ use crate::liveness::timeouts::{MAX_LEAF_POLL_PERIOD, MIN_POLL_PERIOD, SLOW_DISK
 use crate::liveness::{Contact, Detector, Ticker};
 use crate::operators::{Operator, Reply, decode_task};
 use crate::protocol::{Block, Call, CallMode, FeatureLevel, Frame, Liveness, Update, Value};
+use crate::statement::is_administrative;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -40,6 +42,7 @@ pub(crate) struct NodeCall {
 enum Notification {
     Frame(Frame),
     Advanced,
+    Overloaded,
     Reservation(Reservation),
 }
 
@@ -154,7 +157,22 @@ fn start_call(
 ) -> BoxStream<'static, LocalEvent> {
     let (sender, notifications) = unbounded_channel();
     let call_session = session.clone();
+    let agent = &session.agent;
+    // An administrative request must reach a busy node, and a hedge joins a first round that runs already.
+    let is_new_scan = call.mode == CallMode::First
+        && session.leaf.first_round.get().is_none()
+        && !is_administrative(&session.get_request().operation);
+    let backlog = match is_new_scan {
+        true => (agent.sessions).measure_backlog(&session.user, agent.runtime.get_cpu_time()),
+        false => Backlog::Short,
+    };
+    if backlog != Backlog::Short {
+        sender.send(Notification::Overloaded).ok();
+    }
     let result = async move {
+        if backlog == Backlog::Full {
+            return Err(GapReason::Overloaded);
+        }
         let target = call.targets.pop().ok_or(GapReason::Failed)?;
         let node_call = NodeCall {
             session: call_session,
@@ -232,6 +250,12 @@ impl RunningCall {
         match notification {
             Notification::Frame(frame) => self.frames.push(frame),
             Notification::Reservation(reservation) => self.reservations.push(reservation),
+            Notification::Overloaded => {
+                return Some(Update {
+                    is_overloaded: true,
+                    ..Update::default()
+                });
+            }
             Notification::Advanced => {
                 return Some(Update {
                     advanced: vec![self.session.own_node],

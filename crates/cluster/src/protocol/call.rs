@@ -114,6 +114,8 @@ pub(crate) struct Update {
     pub usage: Usage,
     /// The targets that wait for a slow disk or for their index, or that are behind a slow link.
     pub slow: Vec<NodeIndex>,
+    /// Many queries wait for the processor of some target.
+    pub is_overloaded: bool,
 }
 tag_struct!(Update {
     1: block,
@@ -124,6 +126,7 @@ tag_struct!(Update {
     6: services,
     7: usage,
     8: slow,
+    9: is_overloaded,
 });
 
 #[derive(Clone, Copy)]

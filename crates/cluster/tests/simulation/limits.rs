@@ -20,6 +20,46 @@ async fn start_with_limits(node_count: usize, trace_count: u32, limits: Limits) 
         .await
 }
 
+/// The numbers of complete, refused and partial answers to 100 queries a second of `user_count` users, of which only
+/// node 5 has much work.
+async fn flood_one_node(user_count: usize) -> [usize; 3] {
+    let fleet = &Fleet::start(1, 6, 50).await;
+    let request = &build_traces_request(FLAGSHIP);
+    fleet.slow_down_scans(5, Duration::from_secs(2));
+    *fleet.get_process(5).computing_since.lock() = Some(tokio::time::Instant::now());
+    let answers = join_all((0..600).map(async |index: usize| {
+        sleep(Duration::from_millis(10 * index as u64)).await;
+        let user = index % user_count;
+        let client = fleet.create_client(&format!("user-{user}"), [user % 5]);
+        let answer = read_answer(client.run(request.clone())).await.unwrap();
+        if answer.summary.status == Status::Partial {
+            assert_eq!(answer.list_losses(), [(5, GapReason::Overloaded)]);
+            check_answer(fleet, request, &answer);
+        }
+        answer.summary.status
+    }));
+    let statuses = answers.await;
+    [Status::Complete, Status::Refused, Status::Partial]
+        .map(|status| statuses.iter().filter(|&&other| other == status).count())
+}
+
+#[test]
+fn backlog_of_one_node_makes_its_coordinators_refuse_queries() {
+    let [complete_count, refused_count, partial_count] = simulate(flood_one_node(5));
+    assert!((16..=100).contains(&complete_count), "{complete_count}");
+    assert_eq!((complete_count + refused_count, partial_count), (600, 0));
+}
+
+#[test]
+fn full_backlog_of_many_users_is_shed_by_its_node() {
+    let [complete_count, refused_count, partial_count] = simulate(flood_one_node(600));
+    assert!(
+        complete_count >= 64 && partial_count >= 200,
+        "{complete_count}, {partial_count}"
+    );
+    assert_eq!(complete_count + refused_count + partial_count, 600);
+}
+
 #[test]
 fn overload_refuses_whole_queries_and_admits_a_new_user() {
     simulate(async {

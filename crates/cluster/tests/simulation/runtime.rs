@@ -52,6 +52,8 @@ pub struct Process {
     /// Whether the disk causes `store_latency`, and not the processor.
     pub has_slow_disk: AtomicBool,
     pub host_load: Mutex<u32>,
+    /// The process has used a whole core since then.
+    pub computing_since: Mutex<Option<Instant>>,
     /// While set, new tasks are discarded.
     pub discards_tasks: AtomicBool,
     epoch: Instant,
@@ -67,6 +69,7 @@ impl Process {
             killed: CancellationToken::new(),
             has_slow_disk: AtomicBool::new(false),
             host_load: Mutex::default(),
+            computing_since: Mutex::default(),
             store_latency: Mutex::new(Duration::from_millis(2)),
             discards_tasks: AtomicBool::new(false),
             epoch,
@@ -87,6 +90,12 @@ impl Runtime for Process {
 
     fn get_host_load(&self) -> u32 {
         *self.host_load.lock()
+    }
+
+    fn get_cpu_time(&self) -> Duration {
+        self.computing_since
+            .lock()
+            .map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
