@@ -43,6 +43,11 @@ impl Model {
         observation: &Observation,
         nodes: &[usize],
     ) -> Result<()> {
+        ensure!(
+            observation.status != Status::Truncated,
+            "the status is Truncated: {:?}",
+            observation.reason
+        );
         let get_claim = |node| match nodes.contains(&node) {
             true => Claim::COMPLETE,
             false => Claim::MISSING,
@@ -118,8 +123,10 @@ impl Checker<'_> {
         );
         let result_count = observation.lines.len() + observation.traces.len();
         let expected_count = limit.min(observation.count as usize);
+        // A query that is interrupted between two pages has fewer results, which must still be the newest.
+        let is_cut_off = observation.status == Status::Truncated && result_count < expected_count;
         ensure!(
-            result_count == expected_count || !self.is_exact,
+            result_count == expected_count || is_cut_off || !self.is_exact,
             "{result_count} results, expected {expected_count}"
         );
 

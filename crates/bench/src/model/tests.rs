@@ -203,6 +203,30 @@ fn model_rejects_each_kind_of_wrong_answer() {
 }
 
 #[test]
+fn truncated_answer_may_lack_only_its_oldest_results() {
+    let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
+    let query = fixture.draw_query(QueryClass::Flagship, 1);
+    let right = fixture.observe_reference(&query, &["gateway-2"]);
+    assert!(right.traces.len() > 2);
+    for (status, removed_index, is_accepted) in [
+        (Status::Truncated, right.traces.len() - 1, true),
+        (Status::Truncated, 0, false),
+        (Status::Truncated, 1, false),
+        (Status::Partial, right.traces.len() - 1, false),
+    ] {
+        let mut observation = right.clone();
+        observation.status = status;
+        observation.traces.remove(removed_index);
+        let result = fixture.model.check(&query, &observation);
+        assert_eq!(
+            result.is_ok(),
+            is_accepted,
+            "{status:?} without result {removed_index}: {result:?}"
+        );
+    }
+}
+
+#[test]
 fn partial_node_may_contribute_any_of_its_events() {
     let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
     let query = fixture.draw_query(QueryClass::Flagship, 1);
