@@ -58,3 +58,9 @@ The amplified logs take 3.8% in all and 6.7% on wide events, against targets of 
 | OpenStack, Kafka | 0.65 | 0.34 | 0.08 | 0.30 | 0.33 | 0.12 |
 
 Each remaining part serves a query that would otherwise read the log, so none was dropped. Request IDs, which linking needs, take 0.6 points and half of the trace directory on wide events.
+
+## Long retention
+
+On 36 hours of wide events, an absent word reads 25 MB of index when cold, and a trace ID 0.2 MB. So the segments' summaries do not rule the word out. The likely cause,
+which was not checked, is that a summary has one union of the lengths and letters of all words that its directory lacks. That backfill ran at 42 MB/s per core, against 70 for
+38 minutes of gzip. It was not profiled, and it had the repeated merges that are now fewer.
