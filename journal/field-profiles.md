@@ -64,3 +64,7 @@ Each remaining part serves a query that would otherwise read the log, so none wa
 On 36 hours of wide events, an absent word reads 25 MB of index when cold, and a trace ID 0.2 MB. So the segments' summaries do not rule the word out. The likely cause,
 which was not checked, is that a summary has one union of the lengths and letters of all words that its directory lacks. That backfill ran at 42 MB/s per core, against 70 for
 38 minutes of gzip. It was not profiled, and it had the repeated merges that are now fewer.
+
+## Tidy logs
+
+A backfill of 0.9 GB of tidy JSON takes 2.9, 3.2 and 3.2 s of CPU time, against 2.6, 2.6 and 2.9 s in 0.2.0, in alternating runs. That covers all changes since, and was not split by cause.
