@@ -10,8 +10,9 @@ use tokio::time::Instant;
 const CPU_SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// A backlog with less use of one core waits for something else, which fewer queries would not speed up.
 const MIN_CPU_SHARE: f64 = 0.1;
-/// For this long after a report, a user runs one query at a time on this coordinator.
-const THROTTLE_DURATION: Duration = Duration::from_secs(3);
+/// For this long after a report, a user's next query on this coordinator waits until the previous one has ended or has
+/// run for this long.
+pub(super) const THROTTLE_DURATION: Duration = Duration::from_secs(3);
 
 /// The queries that wait for this node's processor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@
 //! that only waits for other nodes is no load.
 
 use super::Agent;
-use super::overload::{Backlog, Overload};
+use super::overload::{Backlog, Overload, THROTTLE_DURATION};
 use super::session::Session;
 use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
@@ -56,6 +56,7 @@ struct Entry {
     coordinator: NodeIndex,
     /// This node is the coordinator.
     is_coordinated: bool,
+    start_time: Instant,
     attachment_count: usize,
     activity_count: usize,
     last_activity: Instant,
@@ -155,8 +156,13 @@ impl Sessions {
     /// the limit. So no user can lock out the others.
     fn try_admit(&self, user: &str, is_stalled: &impl Fn(NodeIndex) -> bool) -> Option<u32> {
         let table = self.table.lock();
-        let is_own = |entry: &Entry| entry.is_coordinated && entry.user == user;
-        if table.overload.is_throttled(user) && table.entries.values().any(is_own) {
+        // An older query may only be waiting for a slow node, and must not block the user's next one.
+        let is_recent = |entry: &Entry| {
+            entry.is_coordinated
+                && entry.user == user
+                && entry.start_time.elapsed() < THROTTLE_DURATION
+        };
+        if table.overload.is_throttled(user) && table.entries.values().any(is_recent) {
             return None;
         }
         let (user_share, load) = self.count_load(&table, user, |entry| {
@@ -230,6 +236,7 @@ impl Sessions {
             user: session.user.clone(),
             coordinator: session.start.parameters.coordinator,
             is_coordinated: session.interrupt.is_some(),
+            start_time: Instant::now(),
             attachment_count: 1,
             activity_count: 0,
             last_activity: Instant::now(),

@@ -61,6 +61,26 @@ fn full_backlog_of_many_users_is_shed_by_its_node() {
 }
 
 #[test]
+fn backlog_of_one_node_delays_no_user_whose_earlier_queries_only_wait_for_it() {
+    simulate(async {
+        let fleet = &Fleet::start(1, 6, 50).await;
+        let request = &build_traces_request(FLAGSHIP);
+        fleet.slow_down_scans(5, Duration::from_secs(20));
+        *fleet.get_process(5).computing_since.lock() = Some(tokio::time::Instant::now());
+        // Each of 20 users sends three queries, 5 s apart.
+        let answers = join_all((0..60).map(async |index: usize| {
+            sleep(Duration::from_millis(250 * index as u64)).await;
+            let user = index % 20;
+            let client = fleet.create_client(&format!("user-{user}"), [user % 5]);
+            read_answer(client.run(request.clone())).await.unwrap()
+        }));
+        for answer in answers.await {
+            assert_eq!(answer.summary.status, Status::Complete);
+        }
+    });
+}
+
+#[test]
 fn overload_refuses_whole_queries_and_admits_a_new_user() {
     simulate(async {
         let (fleet, request) = (
