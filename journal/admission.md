@@ -58,3 +58,16 @@ for 2 s after a refusal. Building a refusal, with its entry for every node, was 
 With slices, 64 scans no longer slowed another user's flagship on a node, but on saturated hosts it was still queued for 1.5 s or refused at its coordinator. By the code, two coordinators can
 each admit 32 scans at once, and a user whose last query ended under 250 ms ago does not count as new. Now at most 8 queries of each other user count, and a user with fewer passes the queue.
 The simulation shows the refusals before the change and none after it. The run on real processes was not repeated.
+
+## A backlog on another node
+
+A coordinator counted the queries that work on its own node. Once a node without matches answered in 3 ms, that count stayed low while the two payment nodes
+queued everything. On 100 machines with tidy logs, overload gave about 10 right answers a second at a p50 of 37 to 51 s, and a payment agent reached 1.15 GB.
+
+Now a node reports a backlog of over half of `max_queries`, and refuses first rounds at twice as many. It does neither unless its process uses CPU time, since fewer queries do not help a hung disk.
+The coordinator throttles only the user whose query got the report, so one user's scans throttle no other.
+
+| A throttled user's next query waits for | Outcome |
+| --- | --- |
+| All of that user's running queries | 15 of 320 refused in the incident workload. A paused node resumes with a backlog, and each user has queries that wait 60 s for a node without an index |
+| Those that began in the last 3 s (chosen) | A person at a terminal is not refused. A script gets one query per answer, or per 3 s |

@@ -12,20 +12,26 @@
 | Realistic, incident | The same, and slow nodes are announced after the first revision | 62 of 100 useful, p50 61 s |
 | Realistic, incident | `limits.nice = 0` | 21 of 80 useful |
 
-## The payment nodes are the limit
+The later runs have `realistic,proxy` logs, 1,500-byte packets and no autogroups. The first five have 120 queries and builds without LTO.
 
-In the fourth row, a payment node used 256 ms of CPU per query. Its profile had zstd, `decode_shapes`, page faults and the dropping of tables
+| Change before it | Result in the incident |
+| --- | --- |
+| [Nodes report their own slowness](slow-nodes.md) | 78 of 120 useful, p50 2,360 ms. The indexer starved, and each query scanned its lag of 55 MB |
+| [The indexer at nice 5](priority.md#on-saturated-machines), and a payment node's query at 9 ms of CPU instead of 45 | p50 546, p99 3,818 ms |
+| The same, beside a profiler, with slow marks that lasted for the query | p50 711 ms, p99 37 s |
+| A budget of 20% at the normal priority | p50 528, p99 3,471 ms |
+| New queries before old ones; a step's tuples kept per segment | First revision p50 339, p99 609 ms. A machine was lost, so no answer counted as useful |
+| Release build, 320 queries; [overload reports](admission.md#a-backlog-on-another-node) | 305 useful, p50 295 ms. The throttle refused 15, and delayed 23 more to over 900 ms |
+
+## The payment nodes were the limit
+
+In the first table's fourth row, a payment node used 256 ms of CPU per query. Its profile had zstd, `decode_shapes`, page faults and the dropping of tables
 at the top: its 30 tables did not fit the cache. The fifth row's three changes were measured together, so the larger cache's own share is unknown. It costs up
 to 40 MB, so tables now expire after 10 minutes. The payment agents peaked at 283 and 344 MB with the incident's backlog, over the 256 MB target either way.
 
-What is left is about 100 ms, estimated from the healthy count round, or 20% of a core at two queries a second. A saturated host gives 10%, so the queue grows without bound.
+That left about 100 ms, estimated from the healthy count round, or 20% of a core at two queries a second. A saturated host gave 10%, so the queue grew without bound.
 
 ## Wrong guesses
 
 - The simulation has no CPU cost per segment, and showed a slowest useful answer of 691 ms.
 - I expected `limits.nice = 0` to lift the limit. Four busy loops leave a thread about a fifth of the core, and the scans probably take half of that.
-
-## Not tried
-
-- Keeping a step's tuples per segment across queries: the users' filters repeat, and a segment never changes.
-- Serving the newest queries first on an overloaded node. Fair slices make all of them late.

@@ -45,3 +45,8 @@ would need about twice its budget there, so UUIDs, span IDs and other IDs are le
 `insitu-bench classes --seed 90210 --history 15m`, at a load of 15 to 35: two runs of 0.2.0's release build around one of a build with fewer optimizations.
 Most classes were slower than both runs of 0.2.0, the small ones by about 1 ms: a field under `not` took 3.7 ms against 2.2 and 2.4, the export 76 against 38 and 29,
 and the flagship 18 against 15 and 14. Runs differ too much to say how much of that is the code.
+
+## The spread between runs
+
+A later release build gave means of 2.41, 1.71 and 2.18 in three runs, and 29.6, 27.7 and 12.2 ms for the flagship, while ClickHouse's stayed at 34 to 38 ms. The flagship's CPU time
+varied as much, from 46 to 112 ms. The 2.72 above is a single run. An alternating comparison of the two builds was not finished, so a regression is not ruled out.
