@@ -78,6 +78,8 @@ impl NodeSnapshot {
             rest.start = piece.end.clone();
             times = times.merge(piece.events.times);
         }
+        // `reader` may hold a permit for a long frame, which the scan would wait for.
+        drop(reader);
         file.oldest_scanned_time
             .fetch_min(times.min, Ordering::Relaxed);
         self.scan(&rest, visit)?;
