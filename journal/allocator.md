@@ -49,3 +49,15 @@ page faults again; that cost was not measured. The watching thread takes 0.04% o
 With the switch above in place, the decay time only trades page faults against how soon an idle agent shrinks. Page faults per flagship on a payment node with a realistic hour,
 at two queries a second, one run each: 408 with 1 s, 63 with 5 s (chosen), and 20 with 10 s. With 1 s, faults and `madvise` were 9% of the node's profile. With 10 s, an agent
 still held 72 MB 15 s after a load, since its idle threads also take 10 s to end. With 5 s it held 57 MB.
+
+## The period of the watching thread
+
+Eight queries on 11 MB lines took an idle agent from 14 to 250 MiB within the 100 ms between two checks; 175 MiB were live. The period is now 20 ms, with or without queries. I did not measure
+the idle cost again, which should be five times the 0.04%.
+
+| Change | Peaks, MiB |
+| --- | --- |
+| None | 230 to 258 |
+| Also purge all arenas at the switch | 183 to 248 |
+| That, and the switch at 120 MiB | 170 to 261 |
+| A period of 20 ms alone (chosen) | 187 to 232 |

@@ -4,36 +4,26 @@
 //! queries, or a backfill on several threads, those pages would double the resident size.
 
 use crate::allocator::set_immediate_purge;
-use insitu_cluster::{Limits, Metrics};
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use insitu_cluster::Limits;
 use std::time::Duration;
 use std::{fs, io, thread};
 use tokio::sync::watch;
 
-const ACTIVE_CHECK_PERIOD: Duration = Duration::from_millis(20);
-const IDLE_CHECK_PERIOD: Duration = Duration::from_millis(100);
+/// Even an idle agent can grow by 50 MB in this time, once queries or the indexer meet long lines.
+const CHECK_PERIOD: Duration = Duration::from_millis(20);
 
 /// Starts a thread that makes the allocator purge at once from when over `query_memory_bytes` are resident,
 /// until half as many are.
-pub fn start_purge_thread(
-    metrics: Arc<Metrics>,
-    limits: watch::Receiver<Limits>,
-) -> io::Result<()> {
+pub fn start_purge_thread(limits: watch::Receiver<Limits>) -> io::Result<()> {
     let watch_resident_size = move || {
         let mut is_purging = false;
         loop {
-            let is_active = metrics.active_query_count.load(Relaxed) > 0;
             let threshold = limits.borrow().query_memory_bytes / if is_purging { 2 } else { 1 };
             let must_purge = read_resident_bytes().is_some_and(|byte_count| byte_count > threshold);
             if std::mem::replace(&mut is_purging, must_purge) != must_purge {
                 set_immediate_purge(must_purge);
             }
-            thread::sleep(if is_active {
-                ACTIVE_CHECK_PERIOD
-            } else {
-                IDLE_CHECK_PERIOD
-            });
+            thread::sleep(CHECK_PERIOD);
         }
     };
     thread::Builder::new()

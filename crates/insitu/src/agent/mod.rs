@@ -53,7 +53,7 @@ pub fn run_daemon(
     let socket = socket.map_or_else(|| bind_socket(config, &node), Ok)?;
     let query_limits = watch::Sender::new(config.limits.get_query_limits());
     let agent_config = build_agent_config(config, &node, query_limits.subscribe());
-    memory::start_purge_thread(agent_config.metrics.clone(), query_limits.subscribe())?;
+    memory::start_purge_thread(query_limits.subscribe())?;
 
     let scheduler = Scheduler::new(config.limits.scan_threads.get(), config.limits.nice)?;
     let runtime = priority::start_runtime(&config.limits)?;
