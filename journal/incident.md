@@ -22,6 +22,15 @@ The later runs have `realistic,proxy` logs, 1,500-byte packets and no autogroups
 | A budget of 20% at the normal priority | p50 528, p99 3,471 ms |
 | New queries before old ones; a step's tuples kept per segment | First revision p50 339, p99 609 ms. A machine was lost, so no answer counted as useful |
 | Release build, 320 queries; [overload reports](admission.md#a-backlog-on-another-node) | 305 useful, p50 295 ms. The throttle refused 15, and delayed 23 more to over 900 ms |
+| The throttle counts only recent queries; other machines | All useful. p50 359, p99 3,835 ms beside a stuck `status --wait-indexed`, and 357 and 1,678 ms without it |
+
+## The tail that is left
+
+At p50 the rounds take about 70, 90 and 130 ms, and each mostly waits for a payment or checkout host. So a fifth of the queries are over 500 ms with no fault of their own.
+In most of the slowest 2%, the fetch took 400 to 700 ms, and the first revision was cut without the lines of one or two healthy nodes, mostly the same three. I did not find out why those were late.
+Each later pass took another 300 to 500 ms, and after 1.5 s the query counts as old and gets the saturated hosts' processor last. That is the likely cause of the 13 and 49 s.
+
+Not tried: keeping a query new until its first useful answer, and `sched_setattr` with slices of 300 µs on real machines, which gained about 25% beside local busy loops.
 
 ## The payment nodes were the limit
 

@@ -9,7 +9,7 @@ Times are from the idle machine. Bytes and CPU times are from a busy one. A floo
 
 | Query | Time; peer | Profile | Floor with this index | What would lower it |
 | --- | --- | --- | --- | --- |
-| Flagship | 13 ms; 38 | 14 MB of index, 2 MB of logs, three rounds | About 8 ms, which is the target | Fewer rounds |
+| Flagship | 13 ms; 38 | 14 MB of index, 2 MB of logs, three rounds | About 8 ms | Fewer rounds |
 | Pattern with a duration | 21; 33 | 23 MB of index, 130 ms of CPU | 10 | Tuples from the count round's columns |
 | Pattern with a common phrase | 76; 86 | 67 MB of index: its columns are read for the count and twice for the join | 30 | The same |
 | Top sessions | 505; 44 | 1.8 GB of logs | 100, for the kernel's copy | A column of hashes ([top-values.md](top-values.md)) |
@@ -49,4 +49,8 @@ and the flagship 18 against 15 and 14. Runs differ too much to say how much of t
 ## The spread between runs
 
 A later release build gave means of 2.41, 1.71 and 2.18 in three runs, and 29.6, 27.7 and 12.2 ms for the flagship, while ClickHouse's stayed at 34 to 38 ms. The flagship's CPU time
-varied as much, from 46 to 112 ms. The 2.72 above is a single run. An alternating comparison of the two builds was not finished, so a regression is not ruled out.
+varied as much, from 46 to 112 ms. The 2.72 above is a single run. On a second machine the means were 3.48, 1.90 and 2.20, and the flagship took 18.3, 15.5 and 17.8 ms.
+An alternating comparison of the two builds was not finished, so a regression is not ruled out.
+
+Release builds of 0.2.0 and of this version, twice in turn on an idle machine, confirm the slower classes: the export took 22 and 26 ms against 41 in the first new run, a regex on the message 2.7 and 2.4 against 4.6,
+and the flagship 7.0 and 11.2 against 12.4 and 11.2. The tidy flagship against ClickHouse was 2.1 times as fast in one noisy run (41 ms, from 15 to 71).
