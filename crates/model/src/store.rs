@@ -160,8 +160,27 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         None
     }
 
+    /// Every generation of the snapshot, without reading any.
+    fn list_files(&self) -> Vec<SnapshotFile> {
+        Vec::new()
+    }
+
     /// What the calls so far could not cover within `window`.
     fn get_report(&self, window: Window) -> SnapshotReport;
+}
+
+/// One generation of a [`Snapshot`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotFile {
+    /// See [`EventId::generation`].
+    pub generation: u64,
+    pub path: String,
+    /// Uncompressed. `None` for an archive that was never read to its end.
+    pub length: Option<u64>,
+    /// The times of its events, as far as they are known.
+    pub window: Window,
+    /// Some call has matched one of its events.
+    pub has_matches: bool,
 }
 
 /// An event as its source's format reads it.

@@ -35,6 +35,7 @@ mod search;
 mod select;
 mod shape_counts;
 mod sinks;
+mod snapshot_files;
 mod spanning;
 mod stored;
 mod tail;
@@ -56,8 +57,8 @@ use insitu_model::facts::FactSpec;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
-    Extent, FoundLines, LinePage, LineSearch, ParsedEvent, Snapshot, SnapshotReport, StepCounts,
-    StepScan, Tuple, TupleRun, Work,
+    Extent, FoundLines, LinePage, LineSearch, ParsedEvent, Snapshot, SnapshotFile, SnapshotReport,
+    StepCounts, StepScan, Tuple, TupleRun, Work,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
@@ -222,6 +223,10 @@ impl Snapshot for NodeSnapshot {
             filters,
             filtered_since,
         )?))
+    }
+
+    fn list_files(&self) -> Vec<SnapshotFile> {
+        Vec::from_iter(self.files.iter().map(|file| self.describe_file(file)))
     }
 
     fn get_report(&self, window: Window) -> SnapshotReport {

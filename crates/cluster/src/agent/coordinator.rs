@@ -112,8 +112,8 @@ pub(crate) async fn serve_client(
         };
         agent.record_refusal(user, &refusal.cause);
         let message = match refusal.reason {
-            GapReason::Overloaded => {
-                ToClient::Records(vec![build_refusal(agent, &request, refusal.cause)])
+            GapReason::Overloaded | GapReason::Deadline => {
+                ToClient::Records(vec![build_refusal(agent, &request, refusal)])
             }
             _ => ToClient::Error(refusal.cause),
         };
@@ -161,6 +161,12 @@ async fn start_session(
     interrupt: CancellationToken,
 ) -> Result<Attachment, Refusal> {
     let request = &verified.query.request;
+    if let Some(resume) = &verified.query.resume
+        && agent.cancelled_queries.contains(resume.lost.query_id)
+    {
+        let cause = "the query was cancelled";
+        return Err(Refusal::new(GapReason::Deadline, cause));
+    }
     let limits = agent.config.limits.borrow().clone();
     let is_stalled = |node| !agent.peers.is_responsive(node) || silent_nodes.contains(&node);
     // A resumed query was admitted by its first coordinator, and the user has a part of its result.

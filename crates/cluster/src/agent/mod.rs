@@ -3,6 +3,7 @@
 mod access;
 pub(crate) mod admission;
 mod callee;
+mod cancelled_queries;
 mod clock_history;
 mod coordinator;
 mod host;
@@ -17,7 +18,7 @@ mod used_queries;
 
 use crate::config::AgentConfig;
 use crate::fanout::{Routes, Topology};
-use crate::leaf::StoreCalls;
+use crate::leaf::{FileLists, StoreCalls};
 use crate::liveness::Peers;
 use crate::membership::Membership;
 use crate::protocol::{Hello, NodeIndex, ToCaller, ToClient, Wire, WireError};
@@ -58,6 +59,8 @@ pub(crate) struct Agent {
     pub budgets: Budgets,
     pacer: pacer::Pacer,
     pub store_calls: Arc<StoreCalls>,
+    pub file_lists: FileLists,
+    pub cancelled_queries: cancelled_queries::CancelledQueries,
     clock_history: Mutex<ClockHistory>,
     shutdown: CancellationToken,
 }
@@ -105,6 +108,8 @@ pub async fn run_agent_on(
         budgets: Budgets::new(&limits, metrics),
         pacer: pacer::Pacer::default(),
         store_calls: Arc::default(),
+        file_lists: FileLists::default(),
+        cancelled_queries: cancelled_queries::CancelledQueries::default(),
         clock_history: Mutex::new(
             config
                 .state_directory

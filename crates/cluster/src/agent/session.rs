@@ -125,7 +125,7 @@ impl Session {
             leaf: Arc::new(Leaf::new(
                 agent,
                 own_node,
-                query.request.clone(),
+                &query,
                 statement,
                 start.clone(),
                 &user,

@@ -2,14 +2,15 @@
 
 use crate::protocol::Resume;
 use insitu_model::coverage::{NodeStatus, Round};
-use insitu_model::record::{Record, Status, Summary};
+use insitu_model::record::{Certainty, Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
 
 /// What only the client knows of a revision's traces, since it builds them.
 #[derive(Default)]
 pub(super) struct TimelineNotes {
     trace_count: u64,
-    /// The matches of which no event could be fetched.
+    certain_count: u64,
+    /// The matches of which no event with the ID could be fetched.
     unknown_count: u64,
     truncation: Option<String>,
 }
@@ -22,7 +23,9 @@ impl TimelineNotes {
             };
             let event_count = trace.events.len();
             self.trace_count += 1;
-            self.unknown_count += u64::from(event_count == 0);
+            self.certain_count += u64::from(trace.certainty == Certainty::Certain);
+            let is_named = (trace.events.iter()).any(|line| line.get_trace_name().is_some());
+            self.unknown_count += u64::from(!is_named && trace.trace_id.starts_with("unknown-"));
             if trace.is_truncated && self.truncation.is_none() {
                 self.truncation = Some(format!(
                     "the timeline of {} is cut to {event_count} events",
@@ -35,15 +38,16 @@ impl TimelineNotes {
     pub fn amend_summary(self, summary: &mut Summary, request: &Request) {
         match request.operation {
             Operation::Traces { .. } if request.options.analysis.is_none() => {}
-            // Another ID may have had the same fingerprint.
-            Operation::Trace { .. } if request.options.limit != Some(0) => {
-                summary.count.total = self.trace_count;
-                summary.count.certain = self.trace_count;
-            }
             Operation::Trace { .. } => {}
             _ => return,
         }
         summary.returned = self.trace_count;
+        // Two IDs may share a fingerprint, and a trace from an earlier coordinator may no longer match.
+        if self.trace_count > summary.count.total {
+            summary.count.total = self.trace_count;
+            summary.count.certain = self.certain_count;
+            summary.count.possible = self.trace_count - self.certain_count;
+        }
         if let Some(reason) = self.truncation {
             summary.status = Status::Truncated;
             summary.reason.get_or_insert(reason);
@@ -65,28 +69,53 @@ pub(super) fn amend_summary(
     lacks_matches: bool,
 ) {
     if summary.status == Status::Refused {
-        return convert_refusal(summary, resume);
+        return convert_refusal(summary, request, resume);
     }
-    if let Operation::Traces { .. } = request.operation {
-        summary.returned = resume.returned_count;
-        if lacks_matches && summary.status != Status::Truncated {
-            summary.status = Status::Truncated;
-            summary.reason = Some(
-                "the coordinator failed or lost a node, and the order of the matches changed after the first were returned"
-                    .into(),
-            );
+    let truncation = match request.operation {
+        Operation::Traces { .. } | Operation::Trace { .. } => {
+            summary.returned = resume.returned_count;
+            lacks_matches.then_some(
+                "the coordinator failed or lost a node, and the order of the matches changed after the first were returned",
+            )
         }
+        _ => None,
+    };
+    let truncation = truncation.or_else(|| {
+        (summary.status == Status::Complete && has_known_loss(request, resume))
+            .then_some("the query was resumed, and lacks lines that were on disk when it started")
+    });
+    if let Some(reason) = truncation.filter(|_| summary.status != Status::Truncated) {
+        summary.status = Status::Truncated;
+        summary.reason = Some(reason.into());
     }
 }
 
+/// Whether `resume` alone shows that the records lack something. An agent of an earlier release does not check that,
+/// and no file is lost if a line's time moves past the cursor.
+fn has_known_loss(request: &Request, resume: &Resume) -> bool {
+    let lost = &resume.lost;
+    let expected_count = match request.operation {
+        Operation::Search { .. } => {
+            (lost.first_total).min(request.options.limit.unwrap_or(u64::MAX))
+        }
+        _ => 0,
+    };
+    resume.returned_count < expected_count || !lost.gaps.is_empty() || lost.truncation.is_some()
+}
+
 /// `refused` says that nothing ran, and `missing` that none of a node's data is in the result.
-fn convert_refusal(summary: &mut Summary, resume: &Resume) {
+fn convert_refusal(summary: &mut Summary, request: &Request, resume: &Resume) {
     let cause = summary.reason.take().unwrap_or_default();
     summary.reason = Some(format!(
-        "the coordinator failed, and the next one refused to continue: {cause}"
+        "the query lost its coordinator, and the next one refused to continue: {cause}"
     ));
     (summary.status, summary.retry_after_ms) = (Status::Truncated, None);
     summary.returned = resume.returned_count;
+    summary.count.total = resume.lost.first_total.max(resume.returned_count);
+    match request.operation {
+        Operation::Traces { .. } => summary.count.possible = summary.count.total,
+        _ => summary.count.certain = summary.count.total,
+    }
     for node in &mut summary.coverage.nodes {
         node.status = NodeStatus::Partial;
         node.gaps

@@ -9,7 +9,7 @@ use super::pass::{Context, Pass};
 use super::planner::plan_query;
 use super::stages::run_stage;
 use crate::agent::Agent;
-use crate::agent::session::Session;
+use crate::agent::session::{Refusal, Session};
 use crate::liveness::Contact;
 use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use crate::protocol::{NodeIndex, ToClient};
@@ -136,13 +136,13 @@ fn count_working_nodes(context: &Context<'_>, calls: &Calls) -> WorkingNodes {
 }
 
 /// The summary of a query that was not admitted.
-pub(crate) fn build_refusal(agent: &Agent, request: &Request, reason: String) -> Record {
+pub(crate) fn build_refusal(agent: &Agent, request: &Request, refusal: Refusal) -> Record {
     let inventory = agent.verifier.get_inventory();
     Record::Summary(Box::new(Summary {
         revision: 1,
         is_final: true,
         status: Status::Refused,
-        reason: Some(reason),
+        reason: Some(refusal.cause),
         retry_after_ms: Some(agent.config.limits.borrow().queue_timeout_ms),
         count: Count::default(),
         returned: 0,
@@ -150,7 +150,12 @@ pub(crate) fn build_refusal(agent: &Agent, request: &Request, reason: String) ->
         step_counts: Vec::new(),
         first_seen: None,
         groups: None,
-        coverage: build_refused_coverage(&inventory, request.window, agent.runtime.get_time()),
+        coverage: build_refused_coverage(
+            &inventory,
+            request.window,
+            agent.runtime.get_time(),
+            refusal.reason,
+        ),
         stats: Stats::default(),
         plan: None,
     }))

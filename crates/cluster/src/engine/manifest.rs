@@ -3,9 +3,11 @@
 //! Until the count is frozen, a node that misses a round leaves the pass with everything that it has sent. After that,
 //! it stays counted, and has a `fetch` gap.
 
+mod resumption;
+
 use super::plan::NodeScope;
 use crate::agent::session::Session;
-use crate::protocol::{BASE_LEVEL, FeatureLevel, LeafReport, Loss, NodeIndex};
+use crate::protocol::{BASE_LEVEL, FeatureLevel, FileDigest, LeafReport, Loss, NodeIndex};
 use crate::statement::{get_timeline_window, is_administrative};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
@@ -28,6 +30,8 @@ pub(super) struct Manifest {
     /// Later than the request's if a budget moved it.
     covered_since: Micros,
     is_count_frozen: bool,
+    /// See [`Manifest::freeze_certainty`].
+    frozen_tuple_gaps: Option<bool>,
     /// See [`Manifest::set_min_frontier`].
     is_narrowed: bool,
     /// `--nodes` or the user's access groups leave out logs, which is no gap.
@@ -54,7 +58,10 @@ struct NodeState {
     clock_offset: Option<ClockOffset>,
     ids: IdPresence,
     gaps: Vec<Gap>,
+    /// Those of the records from earlier coordinators.
+    earlier_gaps: Vec<Gap>,
     assumed: BTreeSet<String>,
+    file_digest: Option<FileDigest>,
 }
 
 impl Manifest {
@@ -83,22 +90,8 @@ impl Manifest {
                 .zip(scopes)
                 .map(get_initial_state),
         );
-        let node_count = nodes.len() as NodeIndex;
-        let earlier_losses = session.query.resume.iter().flat_map(|resume| {
-            let added = (resume.lost.node_count..node_count).map(|node| Loss {
-                node,
-                reason: GapReason::Inventory,
-                round: None,
-            });
-            resume.lost.nodes.iter().copied().chain(added)
-        });
-        for loss in earlier_losses {
-            if let Some(state) = nodes
-                .get_mut(loss.node as usize)
-                .filter(|state| !state.is_excluded)
-            {
-                state.loss = Some((loss.reason, loss.round));
-            }
+        if let Some(resume) = &session.query.resume {
+            resumption::restore_losses(&mut nodes, &resume.lost);
         }
         let is_limited = session.leaf.statement.groups.is_some();
         Manifest {
@@ -107,6 +100,7 @@ impl Manifest {
             notices: BTreeMap::new(),
             covered_since: request.window.since,
             is_count_frozen: false,
+            frozen_tuple_gaps: None,
             is_narrowed: false,
             has_hidden_lines: is_limited
                 || scopes
@@ -236,12 +230,24 @@ impl Manifest {
         self.is_count_frozen = true;
     }
 
+    /// Fixes [`Manifest::has_tuple_gaps`], so that the join of each later page judges absences as the first did.
+    pub fn freeze_certainty(&mut self) {
+        self.frozen_tuple_gaps = Some(self.has_tuple_gaps());
+    }
+
+    /// Whether a counted node has lost anything in a `fetch` round.
+    pub fn has_fetch_gaps(&self) -> bool {
+        let mut gaps = self.nodes.iter().flat_map(|state| &state.gaps);
+        self.has_lost_counted_node() || gaps.any(|gap| gap.round == Some(Round::Fetch))
+    }
+
     /// Takes `node` out of the later rounds.
     pub fn remove_node(&mut self, node: NodeIndex, reason: GapReason) {
         let state = &mut self.nodes[node as usize];
         if !self.is_count_frozen {
             *state = NodeState {
                 has_no_tuples: state.has_no_tuples,
+                earlier_gaps: std::mem::take(&mut state.earlier_gaps),
                 ..NodeState::default()
             };
         }
@@ -260,6 +266,7 @@ impl Manifest {
         state.reported_frontier = report.frontier;
         state.clock_offset.clone_from(&report.clock_offset);
         state.ids = report.ids;
+        state.file_digest = report.file_digest;
         let level = self
             .min_feature_level
             .get_or_insert(self.session.agent.config.feature_level);
@@ -391,7 +398,11 @@ impl Manifest {
     /// Whether a join that starts now lacks any tuples, so that it can prove no absence.
     pub fn has_tuple_gaps(&self) -> bool {
         let has_gap = |state: &NodeState| !state.has_no_tuples && !state.is_complete();
-        self.has_hidden_tuples || !self.is_whole_window_searched() || self.nodes.iter().any(has_gap)
+        self.frozen_tuple_gaps.unwrap_or_else(|| {
+            self.has_hidden_tuples
+                || !self.is_whole_window_searched()
+                || self.nodes.iter().any(has_gap)
+        })
     }
 
     /// Whether every loss and gap came after the matches were counted, or is on a node that can have none.
@@ -402,6 +413,7 @@ impl Manifest {
                 .loss
                 .is_none_or(|(_, round)| round == Some(Round::Fetch) && !is_resumed)
                 && state.frontier.is_none()
+                && state.earlier_gaps.is_empty()
                 && state
                     .gaps
                     .iter()
@@ -580,6 +592,7 @@ impl Manifest {
                 .iter()
                 .filter_map(|gap| clip_retention_gap(gap, window)),
         );
+        resumption::add_earlier_gaps(&mut gaps, &state.earlier_gaps);
         gaps
     }
 }
@@ -609,7 +622,7 @@ impl NodeState {
         let frontier = self.frontier.map(|frontier| frontier.1);
         loss.into_iter()
             .chain(frontier)
-            .chain(self.gaps.iter().map(|gap| gap.reason))
+            .chain((self.gaps.iter().chain(&self.earlier_gaps)).map(|gap| gap.reason))
     }
 
     fn is_complete(&self) -> bool {
@@ -627,6 +640,7 @@ pub(super) fn build_refused_coverage(
     inventory: &Inventory,
     window: Window,
     now: Micros,
+    reason: GapReason,
 ) -> Coverage {
     let build_node = |node: &Node| NodeCoverage {
         services: Vec::new(),
@@ -634,9 +648,9 @@ pub(super) fn build_refused_coverage(
         last_seen: None,
         node: node.name.clone(),
         status: NodeStatus::Missing,
-        reason: Some(GapReason::Overloaded),
+        reason: Some(reason),
         ranges: Vec::new(),
-        gaps: vec![build_gap(bound_window(window, now), GapReason::Overloaded)],
+        gaps: vec![build_gap(bound_window(window, now), reason)],
     };
     Coverage {
         window,

@@ -57,8 +57,8 @@ pub(super) struct Pass<'a> {
     pub manifest: Manifest,
     pub summary: SummaryDraft,
     pub has_first_round: bool,
-    /// The number of lost nodes that the client knows of.
-    announced_loss_count: Option<usize>,
+    /// Those that the client knows of.
+    announced_losses: Option<Losses>,
 }
 
 /// The stage's share of the summary.
@@ -185,7 +185,7 @@ impl<'a> Pass<'a> {
             manifest: Manifest::new(session, &context.plan.scopes),
             summary: SummaryDraft::default(),
             has_first_round: false,
-            announced_loss_count: None,
+            announced_losses: None,
         };
         pass.set_total(0);
         pass.summary.returned_count = resume.map_or(0, |resume| resume.returned_count);
@@ -287,15 +287,24 @@ impl<'a> Pass<'a> {
             .await;
     }
 
-    /// A client that resumes on another coordinator must know which nodes its records lack.
+    /// The count of the query's first coordinator.
+    pub fn get_first_total(&self) -> u64 {
+        let resume = self.session.query.resume.as_ref();
+        resume.map_or(self.summary.count.total, |resume| resume.lost.first_total)
+    }
+
+    /// A client that resumes on another coordinator must know what its records lack.
     async fn announce_losses(&mut self) {
-        let losses = self.manifest.list_losses();
-        let is_new = self.announced_loss_count.replace(losses.len()) != Some(losses.len());
-        if is_new && !self.context.plan.has_revisions {
-            let losses = Losses {
-                nodes: losses,
-                node_count: self.session.start.parameters.node_count,
-            };
+        if self.context.plan.has_revisions {
+            return;
+        }
+        let losses = Losses {
+            truncation: self.summary.truncation.clone(),
+            first_total: self.get_first_total(),
+            ..self.manifest.describe_losses()
+        };
+        if self.announced_losses.as_ref() != Some(&losses) {
+            self.announced_losses = Some(losses.clone());
             self.context.send(ToClient::Lost(losses)).await;
         }
     }
@@ -303,6 +312,10 @@ impl<'a> Pass<'a> {
     pub fn into_summary(mut self, revision: u32) -> Summary {
         if let Some(reason) = self.manifest.find_cut() {
             self.truncate_for(reason);
+        }
+        let resume = self.session.query.resume.as_ref();
+        if let Some(reason) = resume.and_then(|resume| resume.lost.truncation.as_ref()) {
+            self.truncate(reason);
         }
         let draft = self.summary;
         let status = match draft.truncation {

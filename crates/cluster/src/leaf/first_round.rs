@@ -234,9 +234,15 @@ impl<O: Operator> Scan<O> {
                 "an absence holds only within {margin} of the window, and there are logs beyond; `--margin all` searches them"
             ));
         }
+        let result_window = match leaf.statement.get_pattern() {
+            Some(_) => leaf.get_timeline_window(),
+            None => window,
+        };
+        (report.gaps).extend(leaf.list_lost_content(result_window, frontier.is_none()));
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;
+            report.file_digest = leaf.record_files(result_window);
             report.ids = leaf.get_id_presence(Window {
                 until: Micros::MAX,
                 ..slicer.get_range()

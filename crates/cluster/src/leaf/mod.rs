@@ -6,11 +6,13 @@
 //! | `first_round`, `slicer` | Scan newest first, and keep what is finished |
 //! | `selections`, `encoding`, `trace_lines` | The tuples of a pattern, their batches, and the lines of traces |
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
+//! | `file_lists` | What a resumed query has lost of its first snapshot |
 //! | `pull` | An owner's call to the senders of its partition |
 //! | `store_calls` | The blocking calls of all queries |
 
 mod call;
 mod encoding;
+mod file_lists;
 mod first_round;
 mod link_memory;
 mod links;
@@ -21,6 +23,7 @@ mod store_calls;
 mod trace_lines;
 
 pub(crate) use call::{LocalEvent, NodeCall, run_call, run_call_with_early_frames};
+pub(crate) use file_lists::FileLists;
 pub(crate) use links::{IdPartition, MAX_COORDINATOR_IDS};
 pub(crate) use pull::{OwnerOutput, Senders, is_pulled};
 pub(crate) use selections::{ENCODED_TUPLE_BYTES, Selection, SelectionKey};
@@ -32,7 +35,9 @@ use crate::agent::Agent;
 use crate::liveness::timeouts::URGENT_PERIOD;
 use crate::operators::Reply;
 use crate::operators::read_partition::PendingPass;
-use crate::protocol::{Block, CallMode, LeafReport, NodeIndex, Start, Usage, Value, encode};
+use crate::protocol::{
+    Block, CallMode, LeafReport, NodeIndex, Query, Resume, Start, Usage, Value, encode,
+};
 use crate::runtime::to_duration;
 use crate::statement::{Statement, get_timeline_window};
 use insitu_join::get_step_scans;
@@ -52,6 +57,7 @@ pub(crate) struct Leaf {
     start: Start,
     pub node: NodeIndex,
     pub request: Request,
+    resume: Option<Box<Resume>>,
     pub statement: Statement,
     pub work: Arc<Work>,
     /// Only store calls lock it, since opening the snapshot may hang.
@@ -81,7 +87,7 @@ impl Leaf {
     pub fn new(
         agent: &Arc<Agent>,
         node: NodeIndex,
-        request: Request,
+        query: &Query,
         statement: Statement,
         start: Start,
         user: &str,
@@ -95,7 +101,8 @@ impl Leaf {
             agent: agent.clone(),
             start,
             node,
-            request,
+            request: query.request.clone(),
+            resume: query.resume.clone(),
             statement,
             work: Arc::new(work),
             snapshot: Mutex::default(),

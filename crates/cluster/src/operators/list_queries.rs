@@ -34,9 +34,6 @@ impl Operator for ListQueries {
         let mut queries = Vec::new();
         for other in agent.sessions.list_sessions() {
             let query_id = other.query.id;
-            let Some(interrupt) = &other.interrupt else {
-                continue;
-            };
             let is_limited = call.session.leaf.statement.groups.is_some();
             if query_id == call.session.query.id
                 || (is_limited && other.user != call.session.user)
@@ -44,6 +41,12 @@ impl Operator for ListQueries {
             {
                 continue;
             }
+            if self.cancelled_id.is_some() {
+                agent.cancelled_queries.insert(query_id);
+            }
+            let Some(interrupt) = &other.interrupt else {
+                continue;
+            };
             if self.cancelled_id.is_some() {
                 interrupt.cancel();
             }

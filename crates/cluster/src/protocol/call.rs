@@ -168,6 +168,8 @@ pub(crate) struct LeafReport {
     pub ids: IdPresence,
     /// The node's own. Only the first round has it.
     pub feature_level: FeatureLevel,
+    /// Only the first round of a query that can be resumed has it, if the result depends on any file.
+    pub file_digest: Option<FileDigest>,
 }
 tag_struct!(LeafReport {
     1: store,
@@ -175,6 +177,22 @@ tag_struct!(LeafReport {
     3: clock_offset,
     4: ids,
     5: feature_level,
+    6: file_digest,
+});
+
+/// Identifies the files of one node's snapshot that a result depends on.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct FileDigest {
+    pub file_count: u64,
+    /// The wrapping sum of their generations' IDs.
+    pub generation_sum: u64,
+    /// The sum of their known lengths.
+    pub byte_count: u64,
+}
+tag_struct!(FileDigest {
+    1: file_count,
+    2: generation_sum,
+    3: byte_count,
 });
 
 /// In increasing order of silence. None is permanent: a node that answers again is responsive.

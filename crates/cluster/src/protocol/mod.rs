@@ -11,8 +11,8 @@ mod schema;
 mod wire;
 
 pub(crate) use call::{
-    Block, Call, CallMode, Delegation, LeafReport, Liveness, RouteFailure, Target, Task, Update,
-    Usage,
+    Block, Call, CallMode, Delegation, FileDigest, LeafReport, Liveness, RouteFailure, Target,
+    Task, Update, Usage,
 };
 pub(crate) use codec::{Value, decode, encode, tag_enum, tag_struct};
 pub(crate) use features::{BASE_LEVEL, describe_outdated_agent, get_required_level};
@@ -24,10 +24,11 @@ use crate::membership::{Gossip, InventoryVersion};
 use crate::timelines::TimelinePage;
 use bytes::Bytes;
 use insitu_join::ClockOffset;
-use insitu_model::coverage::{GapReason, Round};
+use insitu_model::coverage::{Gap, GapReason, Round};
 use insitu_model::record::{LineKey, Progress, Record};
 use insitu_model::request::Request;
 use insitu_query::Micros;
+use std::collections::BTreeMap;
 
 /// A node's index in the inventory.
 pub(crate) type NodeIndex = u32;
@@ -108,7 +109,7 @@ pub(crate) struct Resume {
     pub returned_count: u64,
     /// When the client started the query.
     pub started: Micros,
-    /// The nodes that the earlier records lack, which stay missing.
+    /// What the earlier records lack, which stays missing.
     pub lost: Losses,
 }
 tag_struct!(Resume {
@@ -118,19 +119,34 @@ tag_struct!(Resume {
     4: lost
 });
 
-/// The nodes that a coordinator's records lack.
-#[derive(Clone, Default)]
+/// What the records of a coordinator and of its predecessors lack, and what reveals further losses to a successor.
+#[derive(Clone, Default, PartialEq)]
 pub(crate) struct Losses {
     pub nodes: Vec<Loss>,
     /// Of the coordinator's inventory. The records also lack the nodes that a newer one adds.
     pub node_count: u32,
+    /// The gaps that are not the loss of a whole node.
+    pub gaps: Vec<(NodeIndex, Gap)>,
+    /// Why the result is truncated.
+    pub truncation: Option<String>,
+    /// Of the first coordinator's snapshots.
+    pub file_digests: BTreeMap<NodeIndex, FileDigest>,
+    /// The first coordinator's `count.total`.
+    pub first_total: u64,
+    /// That of this coordinator, which `cancel` names.
+    pub query_id: u64,
 }
 tag_struct!(Losses {
     1: nodes,
-    2: node_count
+    2: node_count,
+    3: gaps,
+    4: truncation,
+    5: file_digests,
+    6: first_total,
+    7: query_id,
 });
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Loss {
     pub node: NodeIndex,
     pub reason: GapReason,
@@ -163,7 +179,7 @@ tag_enum!(Cursor {
 pub(crate) enum ToClient {
     Heartbeat,
     Progress(Progress),
-    /// The nodes that are lost so far. It precedes the records that lack them.
+    /// What is lost so far. It precedes the records that lack it.
     Lost(Losses),
     /// The next frame holds lines, which a later [`ToClient::Timelines`] refers to by the number of their `group`.
     Frame {

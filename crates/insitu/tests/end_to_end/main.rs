@@ -24,6 +24,7 @@ mod partial_answers;
 mod promises;
 mod properties;
 mod rankings;
+mod resumption;
 mod sample_facts;
 mod samples;
 mod scale;

@@ -62,15 +62,26 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
         }
     }
     emit_merged(pass, merger.take_lines(Vec::new(), None)).await;
-    if cursor.is_some() && pass.get_remaining_count() > 0 && pass.summary.truncation.is_none() {
-        // This snapshot may count lines that were written after the first coordinator's. But a node that
-        // was lost after the count stays counted, with the lines that it did not return.
-        let counted = match pass.manifest.has_lost_counted_node() {
-            true => pass.summary.count.total,
-            false => 0,
-        };
-        pass.set_total(pass.summary.returned_count.max(counted));
+    if cursor.is_some() {
+        set_resumed_total(pass);
     }
+}
+
+/// These snapshots may count lines ahead of the cursor that were written after the first coordinator's, and may lack
+/// lines that it has counted.
+fn set_resumed_total(pass: &mut Pass<'_>) {
+    let is_exhausted = pass.get_remaining_count() > 0 && pass.summary.truncation.is_none();
+    // What is lost after the count stays counted, with the lines that were not returned.
+    let counted = match is_exhausted && !pass.manifest.has_fetch_gaps() {
+        true => 0,
+        false => pass.summary.count.total,
+    };
+    // The count includes nothing more of a node that has no range.
+    let first_total = match pass.manifest.has_lost_earlier_node() {
+        true => 0,
+        false => pass.get_first_total(),
+    };
+    pass.set_total(pass.summary.returned_count.max(counted).max(first_total));
 }
 
 pub(super) async fn read_context(pass: &mut Pass<'_>, key: &LineKey, context: u32) {

@@ -2,6 +2,7 @@
 
 use super::incremental_fetch::IncrementalFetch;
 use super::members::{Members, find_members, find_traces_of_id};
+use super::resumption::skip_preceding_matches;
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
 use crate::operators::fetch_step_events::FetchStepEvents;
@@ -95,8 +96,9 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
     let mut winners = Vec::from_iter(traces.iter().map(build_winner));
     if winners.len() > 1 {
         winners = fetch.order_lookup(&winners, &graph).await;
-        pass.set_total(winners.len() as u64);
-        emit_winners(pass, &winners, &matcher, &graph).await;
+        set_lookup_total(pass, winners.len().max(usize::from(has_own_lines)));
+        let winners = skip_preceding_matches(pass, &winners).await;
+        emit_winners(pass, winners, &matcher, &graph).await;
         return;
     }
     fetch.members = find_members(fetch.pass, &traces, &graph).await;
@@ -106,8 +108,16 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
         true => reply,
         false => fetch.fetch_page(&winners, None).await,
     };
-    fetch.pass.set_total(u64::from(reply.output.byte_count > 0));
+    let has_lines = has_own_lines || reply.output.byte_count > 0;
+    set_lookup_total(fetch.pass, usize::from(has_lines));
     fetch.emit_page(&winners, Some(reply)).await;
+}
+
+/// All rounds so far have determined `trace_count`, so it is exact only if none of them has lost anything.
+fn set_lookup_total(pass: &mut Pass<'_>, trace_count: usize) {
+    pass.set_total(trace_count as u64);
+    pass.summary.count.exact = pass.summary.truncation.is_none() && !pass.manifest.has_fetch_gaps();
+    pass.manifest.freeze_count();
 }
 
 /// Emits the timelines of `winners`, which are newest first, up to the limit. Returns whether it did so in time.

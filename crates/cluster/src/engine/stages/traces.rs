@@ -44,11 +44,13 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
     let Some(Joined {
         mut selections,
         mut page,
-        mut matcher,
+        matcher,
     }) = join_pattern(pass).await
     else {
         return;
     };
+    pass.manifest.freeze_certainty();
+    let counted = (selections.by_node.len(), page.result.match_counts);
     if let Some(spec) = aggregate {
         let context = (&matcher.clocks, &selections.links.graph);
         group_by_timelines(pass, &mut page.result, spec, context).await;
@@ -62,7 +64,13 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
         && pass.may_start_page()
     {
         page = join_tuples(pass, &mut selections, previous_min.saturating_sub(1)).await;
-        matcher.has_gaps = pass.manifest.has_tuple_gaps();
+        // A join without some of the counted tuples would skip matches, and invent others.
+        if (selections.by_node.len(), page.result.match_counts) != counted {
+            pass.truncate(
+                "a node or a log was lost after the count, so the remaining matches cannot be listed",
+            );
+            break;
+        }
     }
     if undecided_count > 0 {
         pass.truncate(format!(

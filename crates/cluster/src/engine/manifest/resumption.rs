@@ -1,0 +1,88 @@
+//! The part of a manifest that the client carries to the coordinator that resumes its query.
+
+use super::{Manifest, NodeState, build_gap, is_retention_gap};
+use crate::protocol::{Loss, Losses, NodeIndex};
+use insitu_model::coverage::{Gap, GapReason};
+use insitu_query::time::Window;
+use std::collections::HashMap;
+
+/// The signed query carries the gaps to every node. Past this many, each node has one gap that spans all its own.
+const MAX_CARRIED_GAPS: usize = 100;
+
+impl Manifest {
+    pub fn describe_losses(&self) -> Losses {
+        let resume = self.session.query.resume.as_ref();
+        let mut losses = Losses {
+            nodes: self.list_losses(),
+            query_id: self.session.query.id,
+            node_count: self.session.start.parameters.node_count,
+            file_digests: resume.map_or_else(Default::default, |it| it.lost.file_digests.clone()),
+            ..Losses::default()
+        };
+        for (node, state) in (0..).zip(&self.nodes) {
+            (losses.file_digests).extend(state.file_digest.map(|digest| (node, digest)));
+            let mut gaps = self.list_partial_gaps(node);
+            if losses.gaps.len() + gaps.len() > MAX_CARRIED_GAPS {
+                let window = gaps.iter().map(|gap| gap.window).reduce(Window::unite);
+                gaps = Vec::from_iter(window.map(|window| build_gap(window, gaps[0].reason)));
+            }
+            losses.gaps.extend(gaps.into_iter().map(|gap| (node, gap)));
+        }
+        losses
+    }
+
+    /// Whether a node that an earlier coordinator has counted is not counted now.
+    pub fn has_lost_earlier_node(&self) -> bool {
+        let is_lost = |state: &NodeState| {
+            state.snapshot_time.is_none() && matches!(state.loss, Some((_, Some(_))))
+        };
+        self.nodes.iter().any(is_lost)
+    }
+
+    /// The gaps that make `node` partial, apart from its loss.
+    fn list_partial_gaps(&self, node: NodeIndex) -> Vec<Gap> {
+        let state = &self.nodes[node as usize];
+        if state.is_complete() {
+            return Vec::new();
+        }
+        let node = &self.session.get_nodes()[node as usize];
+        let gaps = self.list_gaps(node, state, self.get_range(state));
+        let gaps = gaps.into_iter().skip(usize::from(state.loss.is_some()));
+        gaps.filter(|gap| !is_retention_gap(gap)).collect()
+    }
+}
+
+/// Gives `nodes` what the records of earlier coordinators have `lost`.
+pub(super) fn restore_losses(nodes: &mut [NodeState], lost: &Losses) {
+    let added = (lost.node_count..nodes.len() as NodeIndex).map(|node| Loss {
+        node,
+        reason: GapReason::Inventory,
+        round: None,
+    });
+    let is_included = |state: &&mut NodeState| !state.is_excluded;
+    for loss in lost.nodes.iter().copied().chain(added) {
+        if let Some(state) = nodes.get_mut(loss.node as usize).filter(is_included) {
+            state.loss = Some((loss.reason, loss.round));
+        }
+    }
+    for (node, gap) in &lost.gaps {
+        if let Some(state) = nodes.get_mut(*node as usize).filter(is_included) {
+            state.earlier_gaps.push(gap.clone());
+        }
+    }
+}
+
+/// Adds `earlier_gaps` to `gaps`. One that the node still reports, with the same reason and path, is listed once.
+pub(super) fn add_earlier_gaps(gaps: &mut Vec<Gap>, earlier_gaps: &[Gap]) {
+    if earlier_gaps.is_empty() {
+        return;
+    }
+    let get_key = |gap: &Gap| (gap.reason, gap.path.clone());
+    let indexes: HashMap<_, usize> = gaps.iter().map(get_key).zip(0..).collect();
+    for gap in earlier_gaps {
+        match indexes.get(&get_key(gap)) {
+            Some(&index) => gaps[index].window = gaps[index].window.unite(gap.window),
+            None => gaps.push(gap.clone()),
+        }
+    }
+}

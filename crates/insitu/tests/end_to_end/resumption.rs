@@ -1,0 +1,261 @@
+//! A resumed or paged result has what its first snapshots held, or names what it lacks.
+
+use crate::exports::{run_export, start_query};
+use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
+use insitu_testkit::answer::Status;
+use insitu_testkit::time::{MILLISECOND, format_time};
+use insitu_testkit::{Answer, LocalCluster, Query, ScriptedLogs, wait_until};
+use std::fs;
+use std::io::Write;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tempfile::TempDir;
+
+/// The lines of one file, which are more than the buffers between a coordinator and a blocked reader hold.
+const LINE_COUNT: usize = 40_000;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The node `data`, and the nodes `first` and `second`, which have no logs.
+struct Logs(TempDir);
+
+impl Logs {
+    fn new() -> Logs {
+        let directory = tempfile::tempdir().unwrap();
+        for node in ["data", "first", "second"] {
+            fs::create_dir(directory.path().join(node)).unwrap();
+        }
+        Logs(directory)
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join("data").join(name)
+    }
+
+    /// Appends one line for each of `indexes`, which gives it its time and its trace.
+    fn append_lines(&self, name: &str, indexes: Range<usize>, word: &str) {
+        let message = format!("{word} {}", "padding ".repeat(20));
+        let lines = indexes.map(|index| format_line(index, index, &message));
+        append_text(&self.get_path(name), &String::from_iter(lines));
+    }
+
+    /// Runs `query` on one of `coordinators`. After the first record, calls `change_logs` and restarts that agent.
+    fn resume_query(
+        &self,
+        query: &Query,
+        coordinators: &[&str],
+        change_logs: impl FnOnce(),
+    ) -> Answer {
+        let mut cluster = start_cluster(self.0.path());
+        let coordinators = Vec::from_iter(coordinators.iter().map(ToString::to_string));
+        let client = cluster.client.with_coordinators(&coordinators).unwrap();
+        run_export(&client, query, || {
+            let coordinator = get_running_query(&cluster)["coordinator"].clone();
+            let coordinator = coordinator.as_str().unwrap();
+            cluster.kill_agent(coordinator).unwrap();
+            change_logs();
+            cluster.restart_agent(coordinator).unwrap();
+            cluster.wait_until_complete().unwrap();
+        })
+    }
+}
+
+fn get_running_query(cluster: &LocalCluster) -> serde_json::Value {
+    let mut answer = cluster.client.run_ndjson(&["queries"]).unwrap();
+    answer.other_records.remove(0)
+}
+
+fn format_line(time_ms: usize, trace: usize, message: &str) -> String {
+    let time = format_time(FLEET_START + time_ms as i64 * MILLISECOND);
+    let trace_id = ScriptedLogs::format_trace_id(trace);
+    format!("ts={time} trace_id={trace_id} session_id=SESSION-17 msg={message:?}\n")
+}
+
+fn append_text(path: &Path, text: &str) {
+    let file = fs::File::options().create(true).append(true).open(path);
+    file.unwrap().write_all(text.as_bytes()).unwrap();
+}
+
+/// The reason of each gap of `data`, with the name of its file.
+fn list_gaps(answer: &Answer) -> Vec<(&str, Option<&str>)> {
+    let mut nodes = answer.summary.coverage.nodes.iter();
+    let gaps = nodes
+        .find(|node| node.node == "data")
+        .unwrap()
+        .list_losses();
+    gaps.map(|gap| {
+        let name = gap.path.as_ref().and_then(|path| path.rsplit('/').next());
+        (gap.reason.as_deref().unwrap(), name)
+    })
+    .collect()
+}
+
+fn build_search() -> Query {
+    Query::search("request", ALL_TIME).with_limit(None)
+}
+
+#[test]
+fn deleted_log_is_a_gap_although_new_lines_replace_its_count() {
+    let _machine = share_machine();
+    let traces = Query::traces("{request}", ALL_TIME).with_limit(None);
+    for (query, coordinator, expected_name) in [
+        (build_search(), "first", Some("batch.log")),
+        (build_search(), "data", None),
+        (traces, "first", Some("batch.log")),
+    ] {
+        let logs = Logs::new();
+        logs.append_lines("batch.log", 0..100, "request");
+        logs.append_lines("app.log", 200..LINE_COUNT, "request");
+        let answer = logs.resume_query(&query, &[coordinator], || {
+            fs::remove_file(logs.get_path("batch.log")).unwrap();
+            logs.append_lines("late.log", 100..200, "request");
+        });
+        assert_eq!(answer.summary.status, Status::Partial, "{query}");
+        assert_eq!(list_gaps(&answer), [("gone", expected_name)]);
+        assert!(!answer.summary.count.exact);
+        assert!((answer.traces.last()).is_none_or(|trace| trace.whole != Some(true)));
+    }
+}
+
+#[test]
+fn resumed_export_that_has_lost_nothing_is_complete() {
+    let _machine = share_machine();
+    for coordinator in ["first", "data"] {
+        let logs = Logs::new();
+        logs.append_lines("other.log", 0..100, "unrelated");
+        logs.append_lines("app.log", 0..LINE_COUNT, "request");
+        let answer = logs.resume_query(&build_search(), &[coordinator], || {
+            fs::remove_file(logs.get_path("other.log")).unwrap();
+            logs.append_lines("app.log", LINE_COUNT..LINE_COUNT + 10, "request");
+            fs::rename(logs.get_path("app.log"), logs.get_path("app.log.1")).unwrap();
+            logs.append_lines("app.log", LINE_COUNT + 10..LINE_COUNT + 20, "request");
+        });
+        let summary = &answer.summary;
+        assert_eq!(summary.status, Status::Complete, "{summary:?}");
+        assert_eq!(answer.lines.len(), LINE_COUNT);
+        assert_eq!(
+            (summary.count.total, summary.count.exact),
+            (LINE_COUNT as u64, true)
+        );
+    }
+}
+
+#[test]
+fn resumed_export_keeps_the_gap_of_a_repaired_archive() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..LINE_COUNT, "request");
+    let lines = (LINE_COUNT..LINE_COUNT + 2_000).map(|index| format_line(index, index, "request"));
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    (encoder.write_all(String::from_iter(lines).as_bytes())).unwrap();
+    let archive = encoder.finish().unwrap();
+    let path = logs.get_path("batch.log.1.gz");
+    fs::write(&path, &archive[..archive.len() / 2]).unwrap();
+    let repair_archive = || fs::write(&path, &archive).unwrap();
+    let answer = logs.resume_query(&build_search(), &["first"], repair_archive);
+    assert!(answer.lines.len() < LINE_COUNT + 2_000);
+    assert_eq!(answer.summary.status, Status::Partial);
+    assert!(list_gaps(&answer).contains(&("damaged", Some("batch.log.1.gz"))));
+}
+
+fn build_session_lookup(limit: usize) -> Query {
+    let query = Query::trace("SESSION-17", ALL_TIME).with_limit(Some(limit));
+    query.with_arguments(&["--link", "session_id"])
+}
+
+#[test]
+fn lookup_counts_the_traces_beyond_its_limit() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..30, "request");
+    let cluster = start_cluster(logs.0.path());
+    let answer = cluster.client.run_query(&build_session_lookup(20)).unwrap();
+    let count = answer.summary.count;
+    assert_eq!(
+        (answer.traces.len(), count.total, count.exact),
+        (20, 30, true)
+    );
+}
+
+#[test]
+fn resumed_lookup_counts_each_trace_once_towards_its_limit() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let message = "padding ".repeat(250);
+    let lines = (0..18_000).map(|index| format_line(index, index / 30, &message));
+    append_text(&logs.get_path("app.log"), &String::from_iter(lines));
+    let answer = logs.resume_query(&build_session_lookup(650), &["first"], || ());
+    assert_eq!(
+        (answer.traces.len(), answer.summary.count.total),
+        (600, 600)
+    );
+    assert_eq!(answer.summary.status, Status::Complete);
+}
+
+/// The paused node holds the first round open, so that `data` answers it and misses the link round.
+#[test]
+fn lookup_that_loses_a_link_round_has_no_exact_count() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..1, "request");
+    let mut cluster = start_cluster(logs.0.path());
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    cluster.pause_agent("second").unwrap();
+    let lookup = start_query(&client, &build_session_lookup(10));
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.kill_agent("data").unwrap();
+    cluster.resume_agent("second").unwrap();
+    let count = lookup.finish_after_first_record(|| ()).summary.count;
+    assert_eq!((count.total, count.exact), (0, false));
+}
+
+#[test]
+fn cancelled_export_is_not_resumed() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..3 * LINE_COUNT, "request");
+    let cluster = start_cluster(logs.0.path());
+    let client = &cluster.client;
+    let query = build_search().with_arguments(&["--timeout", "5s"]);
+    let answer = run_export(client, &query, || {
+        let query_id = get_running_query(&cluster)["query_id"].clone();
+        let output = client.run(&["cancel", query_id.as_str().unwrap()]).unwrap();
+        assert_eq!(output.exit_code, 0, "{}", output.stderr);
+        let has_ended = || Ok(client.run_ndjson(&["queries"])?.other_records.is_empty());
+        wait_until("the export has ended", WAIT_TIMEOUT, has_ended).unwrap();
+    });
+    assert_eq!(answer.summary.status, Status::Truncated);
+    assert!(answer.lines.len() < 3 * LINE_COUNT);
+    assert_eq!(answer.summary.count.total, 3 * LINE_COUNT as u64);
+}
+
+/// One join lists 200,000 matches. Without the tuples of `second`, each trace would match.
+#[test]
+fn later_page_of_an_export_has_only_counted_matches() {
+    const TRACE_COUNT: usize = 230_000;
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let started = (0..TRACE_COUNT).map(|index| format_line(index, index, "started"));
+    append_text(&logs.get_path("app.log"), &String::from_iter(started));
+    let finished = (0..TRACE_COUNT)
+        .step_by(10)
+        .map(|index| format_line(index, index, "finished"));
+    append_text(
+        &logs.0.path().join("second/app.log"),
+        &String::from_iter(finished),
+    );
+    let mut cluster = start_cluster(logs.0.path());
+    cluster.client.wait_until_indexed().unwrap();
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    let query = Query::traces("{started} and not {finished}", ALL_TIME).with_limit(None);
+    let answer = run_export(&client, &query, || cluster.kill_agent("second").unwrap());
+    let finished_ids = (0..TRACE_COUNT)
+        .step_by(10)
+        .map(ScriptedLogs::format_trace_id);
+    let finished_ids = std::collections::HashSet::<String>::from_iter(finished_ids);
+    assert!(!(answer.traces.iter()).any(|trace| finished_ids.contains(&trace.trace_id)));
+    let match_count = TRACE_COUNT - finished_ids.len();
+    assert_eq!(answer.summary.count.total, match_count as u64);
+    assert!(answer.traces.len() == match_count || answer.summary.status == Status::Truncated);
+}

@@ -1,0 +1,24 @@
+//! Describes the files of a snapshot, so that a later snapshot can be compared with it.
+
+use super::NodeSnapshot;
+use crate::layout::LogFile;
+use insitu_model::store::SnapshotFile;
+use insitu_query::time::Window;
+use std::sync::atomic::Ordering;
+
+impl NodeSnapshot {
+    pub(super) fn describe_file(&self, file: &LogFile) -> SnapshotFile {
+        let generation = &file.content.generation;
+        let mut window = file.get_known_window(&self.shared.scan_cache);
+        if file.get_unindexed_length() > 0 {
+            window = window.unite(Window::at(generation.modified));
+        }
+        SnapshotFile {
+            generation: generation.id,
+            path: generation.path.to_string_lossy().into_owned(),
+            length: generation.length,
+            window,
+            has_matches: file.has_matches.load(Ordering::Relaxed),
+        }
+    }
+}
