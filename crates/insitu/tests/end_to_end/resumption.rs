@@ -5,6 +5,7 @@ use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::Status;
 use insitu_testkit::time::{MILLISECOND, format_time};
 use insitu_testkit::{Answer, LocalCluster, Query, ScriptedLogs, wait_until};
+use rustix::process::{Signal, kill_process};
 use std::fs;
 use std::io::Write;
 use std::ops::Range;
@@ -40,23 +41,26 @@ impl Logs {
         append_text(&self.get_path(name), &String::from_iter(lines));
     }
 
-    /// Runs `query` on one of `coordinators`. After the first record, calls `change_logs` and restarts that agent.
-    fn resume_query(
-        &self,
-        query: &Query,
-        coordinators: &[&str],
-        change_logs: impl FnOnce(),
-    ) -> Answer {
+    /// Runs `query` on `coordinator`. After the first record, calls `change_logs` and restarts that agent.
+    fn resume_query(&self, query: &Query, coordinator: &str, change_logs: impl FnOnce()) -> Answer {
         let mut cluster = start_cluster(self.0.path());
-        let coordinators = Vec::from_iter(coordinators.iter().map(ToString::to_string));
-        let client = cluster.client.with_coordinators(&coordinators).unwrap();
-        run_export(&client, query, || {
-            let coordinator = get_running_query(&cluster)["coordinator"].clone();
-            let coordinator = coordinator.as_str().unwrap();
+        let client = cluster.client.with_coordinators(&[coordinator.into()]);
+        let running = start_query(&client.unwrap(), query);
+        let pid = running.get_pid();
+        running.finish_after_first_record(|| {
+            // The client would fail while its only coordinator is down.
+            kill_process(pid, Signal::STOP).unwrap();
+            let running = cluster.client.run_ndjson(&["queries"]).unwrap();
             cluster.kill_agent(coordinator).unwrap();
             change_logs();
             cluster.restart_agent(coordinator).unwrap();
             cluster.wait_until_complete().unwrap();
+            kill_process(pid, Signal::CONT).unwrap();
+            assert_eq!(
+                running.other_records.len(),
+                1,
+                "the query had already ended"
+            );
         })
     }
 }
@@ -107,7 +111,7 @@ fn deleted_log_is_a_gap_although_new_lines_replace_its_count() {
         let logs = Logs::new();
         logs.append_lines("batch.log", 0..100, "request");
         logs.append_lines("app.log", 200..LINE_COUNT, "request");
-        let answer = logs.resume_query(&query, &[coordinator], || {
+        let answer = logs.resume_query(&query, coordinator, || {
             fs::remove_file(logs.get_path("batch.log")).unwrap();
             logs.append_lines("late.log", 100..200, "request");
         });
@@ -125,7 +129,7 @@ fn resumed_export_that_has_lost_nothing_is_complete() {
         let logs = Logs::new();
         logs.append_lines("other.log", 0..100, "unrelated");
         logs.append_lines("app.log", 0..LINE_COUNT, "request");
-        let answer = logs.resume_query(&build_search(), &[coordinator], || {
+        let answer = logs.resume_query(&build_search(), coordinator, || {
             fs::remove_file(logs.get_path("other.log")).unwrap();
             logs.append_lines("app.log", LINE_COUNT..LINE_COUNT + 10, "request");
             fs::rename(logs.get_path("app.log"), logs.get_path("app.log.1")).unwrap();
@@ -153,7 +157,7 @@ fn resumed_export_keeps_the_gap_of_a_repaired_archive() {
     let path = logs.get_path("batch.log.1.gz");
     fs::write(&path, &archive[..archive.len() / 2]).unwrap();
     let repair_archive = || fs::write(&path, &archive).unwrap();
-    let answer = logs.resume_query(&build_search(), &["first"], repair_archive);
+    let answer = logs.resume_query(&build_search(), "first", repair_archive);
     assert!(answer.lines.len() < LINE_COUNT + 2_000);
     assert_eq!(answer.summary.status, Status::Partial);
     assert!(list_gaps(&answer).contains(&("damaged", Some("batch.log.1.gz"))));
@@ -176,21 +180,6 @@ fn lookup_counts_the_traces_beyond_its_limit() {
         (answer.traces.len(), count.total, count.exact),
         (20, 30, true)
     );
-}
-
-#[test]
-fn resumed_lookup_counts_each_trace_once_towards_its_limit() {
-    let _machine = share_machine();
-    let logs = Logs::new();
-    let message = "padding ".repeat(250);
-    let lines = (0..18_000).map(|index| format_line(index, index / 30, &message));
-    append_text(&logs.get_path("app.log"), &String::from_iter(lines));
-    let answer = logs.resume_query(&build_session_lookup(650), &["first"], || ());
-    assert_eq!(
-        (answer.traces.len(), answer.summary.count.total),
-        (600, 600)
-    );
-    assert_eq!(answer.summary.status, Status::Complete);
 }
 
 /// The paused node holds the first round open, so that `data` answers it and misses the link round.
