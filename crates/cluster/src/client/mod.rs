@@ -2,6 +2,7 @@
 
 mod attempt;
 mod candidates;
+mod context_lines;
 mod failover;
 mod inventory;
 mod records;

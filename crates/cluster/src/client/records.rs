@@ -1,11 +1,12 @@
 //! Decides which of a coordinator's records the user gets now, and where another coordinator would resume.
 
+use super::context_lines::add_recent_lines;
 use super::returned_traces::{ResumeCheck, ReturnedTraces};
 use super::summary::{TimelineNotes, amend_summary};
 use crate::protocol::{Cursor, Losses, Resume};
 use crate::statement::has_revisions;
 use insitu_model::record::{Record, Status, Summary, Trace};
-use insitu_model::request::Request;
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 
 /// What the user has so far.
@@ -85,7 +86,7 @@ impl Delivery {
             }
             Some(Record::Line(_) | Record::Trace(_)) if !has_revisions(request) => {
                 self.notes.add_traces(&records);
-                self.advance_cursor(&records, held);
+                self.advance_cursor(request, &records, held);
                 records
             }
             _ => {
@@ -111,7 +112,7 @@ impl Delivery {
         }
     }
 
-    fn advance_cursor(&mut self, records: &[Record], held: &Held) {
+    fn advance_cursor(&mut self, request: &Request, records: &[Record], held: &Held) {
         let cursor = match records.last() {
             Some(Record::Line(line)) => Cursor::Line(line.key.clone()),
             Some(Record::Trace(trace)) => Cursor::Trace {
@@ -122,8 +123,14 @@ impl Delivery {
         };
         let is_context = |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
         let result_count = records.iter().filter(|record| !is_context(record)).count() as u64;
-        let previous = self.resume.take();
+        let mut previous = self.resume.take();
+        let mut recent_lines = (previous.as_mut()).and_then(|resume| resume.recent_lines.take());
+        if let Operation::Search { context: 1.., .. } = request.operation {
+            let lines = records.iter().filter_map(Record::as_line);
+            add_recent_lines(recent_lines.get_or_insert_default(), lines);
+        }
         self.resume = Some(Resume {
+            recent_lines,
             returned_count: previous.as_ref().map_or(0, |resume| resume.returned_count)
                 + result_count,
             // A batch of context lines may be newer than the batch before it.

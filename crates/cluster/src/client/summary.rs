@@ -160,6 +160,7 @@ mod tests {
             returned_count: 10,
             started: 2 * HOUR,
             lost: Losses::default(),
+            recent_lines: None,
         };
         let mut summary = Summary {
             revision: 1,

@@ -111,12 +111,31 @@ pub(crate) struct Resume {
     pub started: Micros,
     /// What the earlier records lack, which stays missing.
     pub lost: Losses,
+    /// Only a search with context has it.
+    pub recent_lines: Option<RecentLines>,
 }
 tag_struct!(Resume {
     1: cursor,
     2: returned_count,
     3: started,
-    4: lost
+    4: lost,
+    5: recent_lines,
+});
+
+/// The last lines that the user has of a search with context.
+#[derive(Clone, Default)]
+pub(crate) struct RecentLines {
+    /// In the order of the result.
+    pub keys: Vec<LineKey>,
+    /// The least of the returned keys that are not in `keys`.
+    pub min_evicted_key: Option<LineKey>,
+    /// The oldest returned match of each file, in ascending order. Its context may lie behind the cursor.
+    pub last_matches: Vec<LineKey>,
+}
+tag_struct!(RecentLines {
+    1: keys,
+    2: min_evicted_key,
+    3: last_matches,
 });
 
 /// What the records of a coordinator and of its predecessors lack, and what reveals further losses to a successor.

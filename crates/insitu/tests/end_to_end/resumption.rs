@@ -182,6 +182,27 @@ fn lookup_counts_the_traces_beyond_its_limit() {
     );
 }
 
+#[test]
+fn resumed_lookup_counts_each_trace_once_towards_its_limit() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let format_event = |index: usize| {
+        let words =
+            (index * 60..(index + 1) * 60).map(|word| ScriptedLogs::format_trace_id(word * word));
+        format_line(index * 900, index / 40, &String::from_iter(words))
+    };
+    append_text(
+        &logs.get_path("app.log"),
+        &String::from_iter((0..24_000).map(format_event)),
+    );
+    let answer = logs.resume_query(&build_session_lookup(650), "first", || ());
+    assert_eq!(
+        (answer.traces.len(), answer.summary.count.total),
+        (600, 600)
+    );
+    assert_eq!(answer.summary.status, Status::Complete);
+}
+
 /// The paused node holds the first round open, so that `data` answers it and misses the link round.
 #[test]
 fn lookup_that_loses_a_link_round_has_no_exact_count() {
@@ -247,4 +268,93 @@ fn later_page_of_an_export_has_only_counted_matches() {
     let match_count = TRACE_COUNT - finished_ids.len();
     assert_eq!(answer.summary.count.total, match_count as u64);
     assert!(answer.traces.len() == match_count || answer.summary.status == Status::Truncated);
+}
+
+#[test]
+fn match_that_is_older_than_its_neighbours_has_its_context() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let lines = (0..2_000).map(|index| {
+        let time_ms = if index == 1_905 { 300 } else { index };
+        format_line(
+            time_ms,
+            index,
+            if index % 10 == 5 { "request" } else { "other" },
+        )
+    });
+    append_text(&logs.get_path("app.log"), &String::from_iter(lines));
+    let cluster = start_cluster(logs.0.path());
+    let query = build_search().with_arguments(&["-C", "3"]);
+    let answer = cluster.client.run_query(&query).unwrap();
+    assert_eq!(
+        (answer.lines.len(), answer.context_lines.len()),
+        (200, 1_200)
+    );
+}
+
+#[test]
+fn resumed_search_has_each_context_line_once() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let lines = (0..3 * LINE_COUNT).map(|index| {
+        format_line(
+            index,
+            index,
+            if index % 5 == 2 { "request" } else { "other" },
+        )
+    });
+    append_text(&logs.get_path("app.log"), &String::from_iter(lines));
+    logs.append_lines("quiet.log", 0..2, "other");
+    logs.append_lines("quiet.log", 4 * LINE_COUNT..4 * LINE_COUNT + 1, "request");
+    let query = build_search().with_arguments(&["-C", "2"]);
+    let answer = logs.resume_query(&query, "first", || ());
+    let match_count = 3 * LINE_COUNT / 5;
+    assert_eq!(answer.summary.status, Status::Complete);
+    assert_eq!(
+        (answer.lines.len(), answer.context_lines.len()),
+        (match_count + 1, 4 * match_count + 2)
+    );
+}
+
+#[test]
+fn trace_with_only_linked_lines_has_the_notice_of_its_unknown_id() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let (mut paired, mut linked) = (String::new(), String::new());
+    for index in 0..LINE_COUNT {
+        let time = format_time(FLEET_START + index as i64 * MILLISECOND);
+        let trace_id = ScriptedLogs::format_trace_id(index);
+        let prefix = format!("ts={time} request_id=req{index:020x}");
+        paired.extend([&prefix, " trace_id=", &trace_id, " msg=started\n"]);
+        linked.extend([&prefix, " msg=proxied\n"]);
+    }
+    append_text(&logs.get_path("app.log"), &linked);
+    append_text(&logs.0.path().join("second/app.log"), &paired);
+    let mut cluster = start_cluster(logs.0.path());
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    let query = Query::traces("{proxied}", ALL_TIME).with_limit(None);
+    let answer = run_export(&client, &query, || cluster.kill_agent("second").unwrap());
+    assert!(answer.traces.last().unwrap().has_unknown_id());
+    assert!((answer.summary.notices.iter()).any(|notice| notice.contains("unknown-")));
+}
+
+/// A known issue: each node counts the file.
+#[test]
+#[should_panic(expected = "the lines of a shared file are repeated")]
+fn file_that_two_nodes_read_is_returned_once() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..10, "request");
+    fs::hard_link(
+        logs.get_path("app.log"),
+        logs.0.path().join("second/app.log"),
+    )
+    .unwrap();
+    let cluster = start_cluster(logs.0.path());
+    let answer = cluster.client.run_query(&build_search()).unwrap();
+    assert_eq!(
+        answer.lines.len(),
+        10,
+        "the lines of a shared file are repeated"
+    );
 }

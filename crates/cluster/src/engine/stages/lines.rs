@@ -46,7 +46,12 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
     };
     let first = pass.scan(operator).await.output;
     accept_line_counts(pass, &first.counts);
-    let mut merger = LineMerger::new(context, cursor.clone());
+    let resume = pass.session.query.resume.as_ref();
+    let recent = resume.and_then(|resume| resume.recent_lines.as_ref());
+    let mut merger = LineMerger::new(context, cursor.clone(), recent);
+    if let Some(recent) = recent {
+        restore_context(pass, &recent.last_matches, &mut merger).await;
+    }
     let mut is_running = emit_lines(pass, &first.newest_keys, &mut merger).await;
     // Older lines also replace those that could not be read, as when their node was lost.
     if pass.get_remaining_count() > 0 && first.newest_keys.len() as u64 == limit {
@@ -64,6 +69,20 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
     emit_merged(pass, merger.take_lines(Vec::new(), None)).await;
     if cursor.is_some() {
         set_resumed_total(pass);
+    }
+}
+
+/// Reads the context of the returned `matches` again, since an earlier coordinator had deferred a part of it.
+async fn restore_context(pass: &mut Pass<'_>, matches: &[LineKey], merger: &mut LineMerger) {
+    let compact_key = |key: &LineKey| {
+        let node = find_node(&pass.session.inventory, &key.node)?;
+        Some(CompactKey::new(node, key, 0))
+    };
+    let keys = Vec::from_iter(matches.iter().rev().filter_map(compact_key));
+    let mut keys = &keys[..];
+    while !keys.is_empty() && pass.may_start_page() {
+        let page = choose_page(pass, keys, merger.context);
+        keys = &keys[emit_page(pass, page, merger).await..];
     }
 }
 
@@ -87,7 +106,7 @@ fn set_resumed_total(pass: &mut Pass<'_>) {
 pub(super) async fn read_context(pass: &mut Pass<'_>, key: &LineKey, context: u32) {
     let node = find_node(&pass.session.inventory, &key.node);
     let keys = Vec::from_iter(node.map(|node| CompactKey::new(node, key, 0)));
-    let mut merger = LineMerger::new(context, get_line_cursor(pass));
+    let mut merger = LineMerger::new(context, get_line_cursor(pass), None);
     emit_lines(pass, &keys, &mut merger).await;
     emit_merged(pass, merger.take_lines(Vec::new(), None)).await;
     pass.set_total(pass.summary.returned_count);
