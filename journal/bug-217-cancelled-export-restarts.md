@@ -9,3 +9,5 @@
 **Test.** `resumption::cancelled_export_is_not_resumed`.
 
 **Cost.** 32 KB on each agent.
+
+**Open.** The test also passes without the fix, so it does not reach the refusal. Only the original script, which now passes, shows the bug.
