@@ -7,18 +7,21 @@
 //! again until that file has a later one, because the event can still gain lines.
 
 mod growing_events;
+mod node_counts;
 mod returned_lines;
+mod run_coverage;
 mod skipped_counts;
 mod skipped_lines;
 
 use crate::runner::{Runner, Stop};
 use growing_events::GrowingEvents;
-use insitu_model::aggregate::AggregateSpec;
+use insitu_model::aggregate::{AggregateSpec, GroupBy};
 use insitu_model::coverage::{Coverage, NodeCoverage, NodeStatus, Round};
 use insitu_model::record::{Line, Progress, Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, get_current_time};
+use node_counts::{NodeCounts, is_included};
 use returned_lines::ReturnedLines;
 use skipped_lines::SkippedLines;
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,7 +51,9 @@ struct Follower<'a> {
     /// Set if `--limit` has left lines out.
     skipped_lines: Option<SkippedLines>,
     /// The number of matches in each second, or bucket of `skipped_lines`, when it was last fetched or counted.
-    fetched_counts: Counts,
+    fetched_counts: NodeCounts,
+    /// Each time range has the coverage of its last count, less what a fetch has failed to read since.
+    coverage: Coverage,
     returned_lines: ReturnedLines,
     growing_events: GrowingEvents,
     /// The number of events of which any line was returned.
@@ -60,6 +65,14 @@ struct Follower<'a> {
 
 fn floor_time(time: Micros, step: Micros) -> Micros {
     time.saturating_sub(time.rem_euclid(step))
+}
+
+/// The `step` that starts at `since`.
+fn get_bucket_window(since: Micros, step: Micros) -> Window {
+    Window {
+        since,
+        until: since.saturating_add(step),
+    }
 }
 
 fn select_worse(earlier: Summary, later: Summary) -> Summary {
@@ -102,7 +115,7 @@ fn describe_progress(coverage: &Coverage) -> Progress {
     }
 }
 
-/// Returns when it is interrupted, with the coverage of the last poll.
+/// Returns when it is interrupted, with the coverage of the whole window as of the last finished poll.
 pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Summary, Stop> {
     let Operation::Search { filter, .. } = &request.operation else {
         return runner.stream(request.clone()).await;
@@ -119,7 +132,8 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         request,
         filter,
         skipped_lines: None,
-        fetched_counts: Counts::new(),
+        fetched_counts: NodeCounts::default(),
+        coverage: summary.coverage.clone(),
         returned_lines: ReturnedLines::default(),
         growing_events: GrowingEvents::default(),
         returned_count: 0,
@@ -139,6 +153,10 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         .await?;
     let (mut long_poll_time, mut sweep_time) =
         (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
+    let mut lost_nodes = list_lost_nodes(&summary.coverage);
+    let mut previous_poll_time = start;
+    // The summary of a request since the last sweep that was truncated or refused.
+    let mut failure: Option<Summary> = None;
     while runner
         .interrupt
         .run_until_cancelled(tokio::time::sleep(POLL_INTERVAL))
@@ -152,13 +170,17 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         }
         let mut poll = follower
             .poll(Window {
-                since: floor_time(now - horizon, SECOND),
+                since: floor_time(previous_poll_time.min(now) - horizon, SECOND),
                 until: Micros::MAX,
             })
             .await?;
         follower.count_returned_nodes(&poll.coverage).await?;
         poll = follower.fetch_growing_events(poll).await?;
-        if now >= sweep_time {
+        previous_poll_time = now;
+        let previous_lost_nodes =
+            std::mem::replace(&mut lost_nodes, list_lost_nodes(&poll.coverage));
+        if now >= sweep_time || !previous_lost_nodes.is_subset(&lost_nodes) {
+            failure = None;
             let sweep_start = get_current_time();
             poll = select_worse(poll, follower.sweep().await?);
             sweep_time = now
@@ -168,10 +190,20 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
             break;
         }
         runner
-            .send(vec![Record::Progress(describe_progress(&poll.coverage))])
+            .send(vec![Record::Progress(describe_progress(
+                &follower.coverage,
+            ))])
             .await?;
-        (summary.status, summary.reason) = (poll.status.min(Status::Truncated), poll.reason);
-        summary.coverage.nodes = poll.coverage.nodes;
+        summary.coverage.clone_from(&follower.coverage);
+        let worst = failure.as_ref().unwrap_or(&poll);
+        (summary.status, summary.reason) =
+            (worst.status.min(Status::Truncated), worst.reason.clone());
+        if !summary.coverage.list_failed_nodes().is_empty() {
+            summary.status = summary.status.max(Status::Partial);
+        }
+        if poll.status > Status::Partial {
+            failure = Some(poll);
+        }
     }
     Ok(follower.finish(summary))
 }
@@ -188,17 +220,21 @@ impl Follower<'_> {
         }
     }
 
-    /// The number of matches of `filter` in each `step` of `window` that has any.
+    /// The number of matches of `filter` in each `step` of `window` that has any, with `is_by_node` for each node.
     async fn count_filter(
         &self,
         filter: &str,
         window: Window,
         step: Micros,
-    ) -> Result<(Counts, Summary), Stop> {
-        let aggregate = AggregateSpec {
+        is_by_node: bool,
+    ) -> Result<(NodeCounts, Summary), Stop> {
+        let mut aggregate = AggregateSpec {
             step: Some(step),
             ..AggregateSpec::default()
         };
+        if is_by_node {
+            aggregate.by = GroupBy::Fields(vec!["node".into()]);
+        }
         let operation = Operation::Stats {
             filter: filter.to_owned(),
             aggregate,
@@ -208,10 +244,13 @@ impl Follower<'_> {
             .collect(self.build_request(operation, window))
             .await?;
         let counts = records.into_iter().filter_map(|record| match record {
-            Record::Row(row) => Some((row.time?, row.count)),
+            Record::Row(row) if row.count > 0 => Some((
+                (row.time?, row.group.into_iter().next().flatten()),
+                row.count,
+            )),
             _ => None,
         });
-        Ok((counts.collect(), summary))
+        Ok((NodeCounts(counts.collect()), summary))
     }
 
     /// The number of matches in each `step` of `window` that has any.
@@ -220,14 +259,24 @@ impl Follower<'_> {
         window: Window,
         step: Micros,
     ) -> Result<(Counts, Summary), Stop> {
-        let (counts, summary) = self.count_filter(self.filter, window, step).await?;
-        if summary.status == Status::Complete {
+        let (counts, summary) = self.count_filter(self.filter, window, step, false).await?;
+        let counts =
+            Counts::from_iter(counts.0.into_iter().map(|((time, _), count)| (time, count)));
+        run_coverage::replace_window(&mut self.coverage, window, summary.coverage.nodes.iter());
+        if summary.status <= Status::Partial {
             // The count of lines that were deleted would hide as many new ones.
-            let is_empty =
-                |second: &Micros, _: &mut u64| !counts.contains_key(&floor_time(*second, step));
-            self.fetched_counts
-                .extract_if(window.since..window.until, is_empty)
-                .for_each(drop);
+            let lost_nodes = list_lost_nodes(&summary.coverage);
+            let is_empty = |(bucket, node): &node_counts::CountKey| {
+                is_included(node.as_ref(), &lost_nodes)
+                    && !counts.contains_key(&floor_time(*bucket, step))
+            };
+            self.fetched_counts.remove_counts(window, is_empty);
+            // A file that cannot be read may come back, and its left-out lines would then count as new.
+            if let Some(skipped_lines) = &mut self.skipped_lines
+                && summary.status == Status::Complete
+            {
+                skipped_lines.counts.remove_counts(window, is_empty);
+            }
         }
         Ok((counts, summary))
     }
@@ -256,20 +305,14 @@ impl Follower<'_> {
             until: Micros::MAX,
         };
         let (counts, mut summary) = self.count_matches(window, MINUTE).await?;
-        let is_complete = summary.status == Status::Complete;
+        let lost_nodes = list_lost_nodes(&summary.coverage);
+        // A truncated count is lower in every minute, and is no reason to fetch them all again.
+        if summary.status > Status::Partial && lost_nodes.is_empty() {
+            return Ok(summary);
+        }
         for (minute, count) in counts {
-            let until = minute.saturating_add(MINUTE);
-            let fetched_count: u64 = self
-                .fetched_counts
-                .range(minute..until)
-                .map(|(_, count)| count)
-                .sum();
-            // A missing node lowers the count of every minute, and is no reason to fetch them all again.
-            if count > fetched_count || (count < fetched_count && is_complete) {
-                let window = Window {
-                    since: minute,
-                    until,
-                };
+            let window = get_bucket_window(minute, MINUTE);
+            if self.fetched_counts.has_changed(window, count, &lost_nodes) {
                 let update = match self.get_step(minute) {
                     MINUTE => self.fetch(minute, minute).await?,
                     _ => self.poll(window).await?,
@@ -294,9 +337,16 @@ impl Follower<'_> {
             until: window.until.max(since),
         };
         let (counts, mut summary) = self.count_matches(window, SECOND).await?;
+        let lost_nodes = list_lost_nodes(&summary.coverage);
         let changed: Vec<_> = counts
             .into_iter()
-            .filter(|(second, count)| self.fetched_counts.get(second) != Some(count))
+            .filter(|&(second, count)| {
+                self.fetched_counts.has_changed(
+                    get_bucket_window(second, SECOND),
+                    count,
+                    &lost_nodes,
+                )
+            })
             .collect();
         let mut line_count = 0;
         let runs = changed.chunk_by(|(previous, count), (next, _)| {
@@ -328,9 +378,15 @@ impl Follower<'_> {
             .collect(self.build_request(operation, window))
             .await?;
         let mut lines = select_lines(records);
-        self.fetched_counts
-            .extract_if(start..window.until, |_, _| true)
-            .for_each(drop);
+        let failed_nodes = summary.coverage.list_failed_nodes();
+        run_coverage::replace_window(&mut self.coverage, window, failed_nodes.iter().copied());
+        self.fetched_counts.remove_counts(
+            Window {
+                since: start,
+                ..window
+            },
+            |_| true,
+        );
         self.add_fetched_counts(&lines);
         let is_complete = summary.status == Status::Complete;
         if let Some(skipped_lines) = &mut self.skipped_lines {
@@ -368,14 +424,21 @@ impl Follower<'_> {
     fn add_fetched_counts(&mut self, lines: &[Line]) {
         for line in lines {
             let bucket = floor_time(line.key.time, self.get_step(line.key.time));
-            *self.fetched_counts.entry(bucket).or_default() += 1;
+            self.fetched_counts
+                .add_count((bucket, Some(line.key.node.to_string())), 1);
         }
     }
 
     fn finish(self, mut summary: Summary) -> Summary {
-        let new_count = self.returned_count.saturating_sub(summary.returned);
-        summary.count.total += new_count;
-        summary.count.certain += new_count;
+        let mut total = self.returned_count;
+        if let Some(skipped_lines) = &self.skipped_lines {
+            total += skipped_lines.line_count;
+            summary.count.exact = skipped_lines.uncounted_nodes.is_empty();
+        } else {
+            summary.count.exact = true;
+        }
+        summary.count.total = summary.count.total.max(total);
+        summary.count.certain = summary.count.total;
         summary.returned = self.returned_count;
         if self.has_abandoned_gap {
             summary.status = summary.status.max(Status::Partial);

@@ -67,6 +67,19 @@ pub enum Extension {
     Problems,
 }
 
+/// Gives a request for traces the links of the client's config, unless it chooses its own.
+pub fn add_default_links(client: &Client, request: &mut Request) {
+    let fields = &mut request.options.fields;
+    if matches!(
+        request.operation,
+        Operation::Traces { .. } | Operation::Trace { .. }
+    ) && fields.links.is_empty()
+        && !fields.no_link
+    {
+        fields.links = client.list_default_links();
+    }
+}
+
 /// Sends the records of `query` to `output` in batches, and last the final summary. With
 /// `options.revisions`, and without an extension, each earlier revision's records and summary come first.
 /// Once `interrupt` is cancelled,
@@ -84,15 +97,7 @@ pub async fn run_query(
     };
     let mut request = query.request.clone();
     request.options.revisions &= query.extension.is_none();
-    let fields = &mut request.options.fields;
-    if matches!(
-        request.operation,
-        Operation::Traces { .. } | Operation::Trace { .. }
-    ) && fields.links.is_empty()
-        && !fields.no_link
-    {
-        fields.links = client.list_default_links();
-    }
+    add_default_links(client, &mut request);
     let request = &request;
     let run = async {
         let mut seen = diagnosis::SeenFields::default();

@@ -22,6 +22,17 @@ static OPTIONS: &u8 =
 /// The values in [`OPTIONS`].
 const ARENA_COUNT: usize = 32;
 const DECAY_MS: isize = 5_000;
+/// The smallest dictionary of an xz preset.
+#[cfg(target_env = "gnu")]
+const MMAP_THRESHOLD_BYTES: i32 = 256 << 10;
+
+/// Makes glibc return each large block to the host when it is freed. The C decoders allocate their windows there, and
+/// by default each thread's arena would keep the largest that it has had. Call it before any other thread starts.
+#[cfg(target_env = "gnu")]
+pub fn set_mmap_threshold() {
+    // SAFETY: `mallopt` takes two integers, and no other thread is in `malloc`.
+    unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES) };
+}
 
 /// Sets whether freed pages return to the host at once, instead of within the decay time.
 pub fn set_immediate_purge(is_enabled: bool) {

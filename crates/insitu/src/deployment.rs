@@ -6,6 +6,7 @@
 //! defaults.toml       the settings that `node add` gives a new node
 //! roles.toml          the settings that `node add --role` adds
 //! client.toml         a config for the user "admin"
+//! restored            exists if `users` may lack some of the users
 //! nodes/NAME/         agent.toml, credential.pem, inventory.signed: all that one server needs
 //! users/NAME/         client.toml, credential.pem, inventory.signed: all that one user needs
 //! ```
@@ -30,6 +31,9 @@ pub const INVENTORY_FILE_NAME: &str = "inventory.signed";
 /// Where an agent or a client stores the newest inventory that it has seen.
 pub const ADOPTED_INVENTORY_FILE_NAME: &str = "adopted-inventory.signed";
 pub const DEFAULT_NODE_LIFETIME: &str = "365d";
+pub const NODES_DIRECTORY_NAME: &str = "nodes";
+pub const USERS_DIRECTORY_NAME: &str = "users";
+const RESTORED_FILE_NAME: &str = "restored";
 const AUTHORITY_FILE_NAME: &str = "authority.pem";
 const DEFAULTS_FILE_NAME: &str = "defaults.toml";
 const ROLES_FILE_NAME: &str = "roles.toml";
@@ -114,7 +118,7 @@ impl Deployment {
             0,
         )?;
         let published = SignedInventory::load(&directory.join(INVENTORY_FILE_NAME), &operator)?;
-        Ok(Deployment {
+        let deployment = Deployment {
             inventory: (*published.inventory).clone(),
             revocations: published.revocations.clone(),
             operator,
@@ -122,15 +126,27 @@ impl Deployment {
             authority,
             published,
             _lock: lock,
-        })
+        };
+        if deployment.inventory.serial > 0 && !directory.join(USERS_DIRECTORY_NAME).try_exists()? {
+            deployment.mark_restored()?;
+        }
+        Ok(deployment)
+    }
+
+    /// Records that the directory is from a backup, so a user that it lacks need not be new.
+    pub fn mark_restored(&self) -> anyhow::Result<()> {
+        write_if_changed(
+            &self.directory.join(RESTORED_FILE_NAME),
+            "While this file exists, `insitu user add` asks for the groups of a user that this directory lacks.\n",
+        )
     }
 
     pub fn get_node_directory(&self, name: &str) -> PathBuf {
-        self.directory.join("nodes").join(name)
+        self.directory.join(NODES_DIRECTORY_NAME).join(name)
     }
 
     pub fn get_user_directory(&self, name: &str) -> PathBuf {
-        self.directory.join("users").join(name)
+        self.directory.join(USERS_DIRECTORY_NAME).join(name)
     }
 
     pub fn get_published_inventory(&self) -> &SignedInventory {
@@ -214,7 +230,7 @@ impl Deployment {
         }
         for entry in self
             .directory
-            .join("users")
+            .join(USERS_DIRECTORY_NAME)
             .read_dir()
             .into_iter()
             .flatten()
@@ -270,10 +286,26 @@ impl Deployment {
         )
     }
 
-    /// The access groups of the credential that the user was last given, if it is limited.
-    pub fn read_user_groups(&self, name: &str) -> Option<Vec<String>> {
-        let path = self.get_user_directory(name).join(CREDENTIAL_FILE_NAME);
-        Credential::load(&path, Role::User).ok()?.get_groups()
+    /// The access groups of the credential that the user was last given. `None` for an unlimited or a new user.
+    /// Fails if the directory cannot tell.
+    pub fn read_user_groups(&self, name: &str) -> anyhow::Result<Option<Vec<String>>> {
+        let directory = self.get_user_directory(name);
+        if directory.try_exists()? {
+            return Ok(
+                Credential::load(&directory.join(CREDENTIAL_FILE_NAME), Role::User)?.get_groups(),
+            );
+        }
+        ensure!(
+            !self.directory.join(RESTORED_FILE_NAME).try_exists()?,
+            "{} is from a backup, which may lack the user",
+            self.directory.display()
+        );
+        ensure!(
+            !self.revocations.contains_key(name),
+            "the user was revoked, and {} does not exist",
+            directory.display()
+        );
+        Ok(None)
     }
 
     /// Writes the user's whole directory.
@@ -326,14 +358,17 @@ impl Deployment {
     /// Adds the first user unless it has a valid credential or was revoked, and returns the path of its config.
     pub fn write_first_user(&self, lifetime: Micros) -> anyhow::Result<PathBuf> {
         let is_revoked = self.revocations.contains_key(FIRST_USER);
-        if !is_revoked
-            && !self.has_valid_credential(&self.get_user_directory(FIRST_USER), Role::User)
-        {
-            self.issue_user_credential(
-                FIRST_USER,
-                get_current_time().saturating_add(lifetime),
-                self.read_user_groups(FIRST_USER).as_deref(),
-            )?;
+        let directory = self.get_user_directory(FIRST_USER);
+        if !is_revoked && !self.has_valid_credential(&directory, Role::User) {
+            // Without a credential file, this is the operator's own first access to the fleet.
+            let groups = match directory.join(CREDENTIAL_FILE_NAME).try_exists()? {
+                true => self.read_user_groups(FIRST_USER).with_context(|| {
+                    format!("run `insitu user add {FIRST_USER}` with --groups or --all-groups")
+                })?,
+                false => None,
+            };
+            let expiry = get_current_time().saturating_add(lifetime);
+            self.issue_user_credential(FIRST_USER, expiry, groups.as_deref())?;
         }
         write_client_config(
             &self.directory,

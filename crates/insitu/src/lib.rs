@@ -39,6 +39,8 @@ struct CommandLine {
 pub fn run_command_line() -> ExitStatus {
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     name_service::select_built_in_modules();
+    #[cfg(target_env = "gnu")]
+    allocator::set_mmap_threshold();
     let arguments =
         negations::protect_negations(std::env::args_os().collect(), CommandLine::command);
     CommandLine::parse_from(arguments)

@@ -49,13 +49,7 @@ impl LocalCluster {
     ) -> anyhow::Result<LocalCluster> {
         host::raise_descriptor_limit()?;
         let log_directories = list_log_directories(logs_directory)?;
-        check_state_location(
-            state_directory,
-            log_directories
-                .values()
-                .map(PathBuf::as_path)
-                .chain([logs_directory]),
-        )?;
+        check_state_location(state_directory, logs_directory, &log_directories)?;
         let mut deployment = Deployment::open_or_create(state_directory)?;
         let lock_path = state_directory.join(LOCK_FILE_NAME);
         ensure!(
@@ -87,15 +81,12 @@ impl LocalCluster {
             .iter()
             .filter(|node| !log_directories.contains_key(&node.name))
         {
+            // The directory may hold the user's files, and has write times that no log can restore.
             eprintln!(
-                "node {} has no directory below --logs any more, so its state is removed",
-                node.name
+                "node {} has no directory below --logs any more, so its state in {} is unused",
+                node.name,
+                deployment.get_node_directory(&node.name).display()
             );
-            let directory = deployment.get_node_directory(&node.name);
-            if directory.try_exists()? {
-                std::fs::remove_dir_all(&directory)
-                    .with_context(|| format!("cannot remove {}", directory.display()))?;
-            }
         }
         deployment.inventory.nodes = nodes.iter().map(|settings| settings.node.clone()).collect();
         deployment.publish_inventory()?;

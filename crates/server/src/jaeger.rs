@@ -20,7 +20,7 @@ use search::Search;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 
-/// The most traces that one search fetches, to find those whose tags are all in one span.
+/// The most traces that a lookup returns, or that a search fetches to find those whose tags are all in one span.
 const MAX_CANDIDATE_COUNT: u64 = 6_400;
 
 pub(crate) fn create_router() -> Router<Client> {
@@ -112,7 +112,12 @@ async fn find_traces(client: &Client, search: Search) -> Result<Vec<Value>, ApiE
 
 async fn look_up_trace(client: &Client, trace_id: String) -> Result<Vec<Value>, ApiError> {
     let operation = Operation::Trace { trace_id };
-    let (records, summary) = run_request(client, operation, Window::ALL, Some(1)).await?;
+    let (records, mut summary) =
+        run_request(client, operation, Window::ALL, Some(MAX_CANDIDATE_COUNT)).await?;
+    if summary.count.total > MAX_CANDIDATE_COUNT {
+        summary.status = summary.status.max(Status::Truncated);
+        summary.reason = Some(format!("the ID leads to over {MAX_CANDIDATE_COUNT} traces"));
+    }
     convert_traces(list_traces(&records), &summary)
 }
 
@@ -189,14 +194,16 @@ async fn run_request(
     window: Window,
     limit: Option<u64>,
 ) -> Result<(Vec<Record>, Summary), ApiError> {
-    let mut response = client.run(Request {
+    let mut request = Request {
         operation,
         window,
         options: Options {
             limit,
             ..Options::default()
         },
-    });
+    };
+    insitu_client::add_default_links(client, &mut request);
+    let mut response = client.run(request);
     let mut records = Vec::new();
     while let Some(record) = response.next_record().await? {
         match record {

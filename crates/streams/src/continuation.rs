@@ -29,7 +29,11 @@ impl Boundary {
     }
 }
 
-/// Whether no event can start with `lines`, whenever they were written.
+/// Whether no event can start with `lines`, whenever they were written. Their first line that is not blank decides.
 pub fn is_inside_event(lines: &[u8]) -> bool {
-    lines.first().is_none_or(u8::is_ascii_whitespace) || lines.starts_with(b"Caused by: ")
+    let text = lines.trim_ascii_start();
+    let whitespace = &lines[..lines.len() - text.len()];
+    text.is_empty()
+        || matches!(whitespace.last(), Some(b' ' | b'\t'))
+        || text.starts_with(b"Caused by: ")
 }

@@ -1,7 +1,8 @@
 //! Counts the lines that `--limit` left out: at the start, and for a node that was missing then, when it returns.
 
+use super::node_counts::NodeCounts;
 use super::skipped_lines::SkippedLines;
-use super::{Counts, Follower, floor_time, list_lost_nodes, select_lines};
+use super::{Follower, list_lost_nodes, select_lines};
 use crate::runner::Stop;
 use insitu_model::coverage::Coverage;
 use insitu_model::record::{EventId, Line, LineKey, Status, Summary};
@@ -42,7 +43,12 @@ impl Follower<'_> {
             .filter(|key| key.time < start)
             .unwrap_or(start_key);
         let nodes = summary.coverage.nodes.iter().map(|node| node.node.clone());
-        self.skipped_lines = Some(SkippedLines::new(first_key, lines, nodes.collect()));
+        self.skipped_lines = Some(SkippedLines::new(
+            first_key,
+            lines,
+            nodes.collect(),
+            summary.count.total,
+        ));
         self.count_returned_nodes(&summary.coverage).await
     }
 
@@ -61,9 +67,7 @@ impl Follower<'_> {
                 skipped_lines.retry_time = get_current_time() + RETRY_INTERVAL;
                 return Ok(());
             };
-            for (&bucket, count) in &counts {
-                *self.fetched_counts.entry(bucket).or_default() += count;
-            }
+            self.fetched_counts.add_counts(&counts);
             skipped_lines.add_counts(&counts);
             skipped_lines
                 .uncounted_nodes
@@ -78,7 +82,7 @@ impl Follower<'_> {
         skipped_lines: &SkippedLines,
         nodes: &BTreeSet<String>,
         coverage: &Coverage,
-    ) -> Result<Option<Counts>, Stop> {
+    ) -> Result<Option<NodeCounts>, Stop> {
         let mut filter = self.filter.to_owned();
         let other_nodes = coverage
             .nodes
@@ -92,19 +96,24 @@ impl Follower<'_> {
         let first_key = &skipped_lines.first_key;
         let since = self.request.window.since;
         let seconds_start = skipped_lines.seconds_start.max(since);
-        let mut counts = Counts::new();
+        let mut counts = NodeCounts::default();
         for (since, until, step) in [
             (since, seconds_start, MINUTE),
             (seconds_start, first_key.time, SECOND),
         ] {
             if since < until {
                 let (step_counts, summary) = self
-                    .count_filter(&filter, Window { since, until }, step)
+                    .count_filter(
+                        &filter,
+                        Window { since, until },
+                        step,
+                        skipped_lines.is_by_node,
+                    )
                     .await?;
                 if !is_counted(&summary, nodes) {
                     return Ok(None);
                 }
-                counts.extend(step_counts);
+                counts.add_counts(&step_counts);
             }
         }
         // Of the lines that have the time of the first returned line, only those with smaller keys were left out.
@@ -120,13 +129,12 @@ impl Follower<'_> {
         if !is_counted(&summary, nodes) {
             return Ok(None);
         }
-        let tied_lines = select_lines(records);
-        *counts
-            .entry(floor_time(first_key.time, SECOND))
-            .or_default() += tied_lines
+        for line in select_lines(records)
             .iter()
             .filter(|line| line.key < *first_key)
-            .count() as u64;
+        {
+            counts.add_count(skipped_lines.get_count_key(line), 1);
+        }
         Ok(Some(counts))
     }
 }

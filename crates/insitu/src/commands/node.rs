@@ -67,7 +67,10 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
         check_directory(&deployment).await?;
     }
     match arguments.action {
-        Action::Pull => pull_inventory(&mut deployment).await,
+        Action::Pull => {
+            deployment.mark_restored()?;
+            pull_inventory(&mut deployment).await
+        }
         Action::Add(node) => add_node(&mut deployment, node),
         Action::Retire { names } => retire_nodes(&mut deployment, &names).await,
         Action::Renew { names, lifetime } => renew_credentials(&deployment, names, lifetime),

@@ -5,7 +5,7 @@ use crate::ExitStatus;
 use crate::config::Name;
 use crate::deployment::{Deployment, OPERATOR_USER};
 use crate::fleet::{check_directory, deliver_inventory};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
 use insitu_trust::{format_time, get_current_time};
@@ -57,9 +57,15 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
                 "a user's name has at most {MAX_USER_NAME_BYTES} bytes"
             );
             let expiry = get_current_time().saturating_add(lifetime);
-            let groups = groups.map(|names| Vec::from_iter(names.into_iter().map(|name| name.0)));
-            let groups =
-                groups.or_else(|| deployment.read_user_groups(&name).filter(|_| !all_groups));
+            let groups = match groups {
+                Some(names) => Some(Vec::from_iter(names.into_iter().map(|name| name.0))),
+                None if all_groups => None,
+                None => deployment.read_user_groups(&name).with_context(|| {
+                    format!(
+                        "the groups of user {name:?} are unknown, so pass --groups or --all-groups"
+                    )
+                })?,
+            };
             deployment.issue_user_credential(&name, expiry, groups.as_deref())?;
             let scope = groups.map(|groups| format!(", in the groups {}", groups.join(", ")));
             println!(

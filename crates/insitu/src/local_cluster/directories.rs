@@ -1,5 +1,6 @@
 //! Finds each node's log directory, and keeps the state out of them.
 
+use crate::deployment::{NODES_DIRECTORY_NAME, USERS_DIRECTORY_NAME};
 use anyhow::{Context, ensure};
 use std::collections::BTreeMap;
 use std::path::{Component, Path, PathBuf};
@@ -59,22 +60,57 @@ fn resolve_path(path: &Path) -> anyhow::Result<PathBuf> {
     Ok(resolved)
 }
 
-pub fn check_state_location<'a>(
+/// The absolute form of `path` without symlinks. Its last components need not exist.
+fn resolve_links(path: &Path) -> anyhow::Result<PathBuf> {
+    let path = resolve_path(path)?;
+    let resolve_ancestor = |ancestor: &Path| {
+        Some(
+            ancestor
+                .canonicalize()
+                .ok()?
+                .join(path.strip_prefix(ancestor).ok()?),
+        )
+    };
+    let resolved = path.ancestors().find_map(resolve_ancestor);
+    resolved.with_context(|| format!("cannot resolve {}", path.display()))
+}
+
+/// Fails if a directory that the cluster writes to lies in a log directory, or a log directory in one that holds only
+/// the cluster's files.
+pub fn check_state_location(
     state_directory: &Path,
-    log_directories: impl Iterator<Item = &'a Path>,
+    logs_directory: &Path,
+    log_directories: &BTreeMap<String, PathBuf>,
 ) -> anyhow::Result<()> {
-    let existing_ancestor = resolve_path(state_directory)?
-        .ancestors()
-        .find_map(|path| path.canonicalize().ok());
-    for log_directory in log_directories.filter_map(|directory| directory.canonicalize().ok()) {
-        let is_inside = existing_ancestor
-            .as_ref()
-            .is_some_and(|ancestor| ancestor.starts_with(&log_directory));
+    let nodes_directory = state_directory.join(NODES_DIRECTORY_NAME);
+    let own_directories = (log_directories
+        .keys()
+        .map(|name| nodes_directory.join(name)))
+    .chain([
+        nodes_directory.clone(),
+        state_directory.join(USERS_DIRECTORY_NAME),
+    ])
+    .map(|directory| resolve_links(&directory))
+    .collect::<anyhow::Result<Vec<_>>>()?;
+    let resolved_state = resolve_links(state_directory)?;
+    for log_directory in log_directories
+        .values()
+        .map(PathBuf::as_path)
+        .chain([logs_directory])
+    {
+        let log_directory = resolve_links(log_directory)?;
         let (state, logs) = (state_directory.display(), log_directory.display());
         ensure!(
-            !is_inside,
+            !resolved_state.starts_with(&log_directory),
             "--state {state} lies in {logs}, but nothing may be written below --logs"
         );
+        for own in &own_directories {
+            ensure!(
+                !own.starts_with(&log_directory) && !log_directory.starts_with(own),
+                "--state {state} needs {} for its own files, which overlaps the logs in {logs}: choose another --state",
+                own.display()
+            );
+        }
     }
     Ok(())
 }

@@ -17,13 +17,13 @@ const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const FAILURES: [&str; 2] = ["level:error", "{level:error}"];
 
 /// `insitu serve`, until it is dropped.
-struct Server {
+pub struct Server {
     process: Child,
     address: String,
 }
 
 impl Server {
-    fn start(client: &Client) -> Server {
+    pub fn start(client: &Client) -> Server {
         let mut command =
             client.build_command(&["serve", "--listen=127.0.0.1:0", "--token", TOKEN]);
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
@@ -39,12 +39,16 @@ impl Server {
         command: &str,
         parameters: &str,
     ) -> (u16, impl Iterator<Item = Value> + use<>) {
+        let parameters = parameters.replace('{', "%7B").replace('}', "%7D");
+        self.fetch_path(&format!("/api/v1/{command}?since=all&{parameters}"))
+    }
+
+    pub fn fetch_path(&self, path: &str) -> (u16, impl Iterator<Item = Value> + use<>) {
         let mut stream = TcpStream::connect(&self.address).unwrap();
         stream.set_read_timeout(Some(READ_TIMEOUT)).unwrap();
-        let parameters = parameters.replace('{', "%7B").replace('}', "%7D");
         // The body of an HTTP/1.0 response has no chunks.
         let request = format!(
-            "GET /api/v1/{command}?since=all&{parameters} HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"
+            "GET {path} HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"
         );
         stream.write_all(request.as_bytes()).unwrap();
         let mut lines = BufReader::new(stream).lines().map(Result::unwrap);

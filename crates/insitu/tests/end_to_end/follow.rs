@@ -13,22 +13,35 @@ use tempfile::NamedTempFile;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Follower {
-    _child: KillOnDrop,
+    child: KillOnDrop,
     stdout: NamedTempFile,
 }
 
 impl Follower {
     fn start(cluster: &LocalCluster, arguments: &[&str]) -> Follower {
+        Follower::start_with_format(cluster, "raw", arguments)
+    }
+
+    fn start_with_format(cluster: &LocalCluster, format: &str, arguments: &[&str]) -> Follower {
         let stdout = NamedTempFile::new().unwrap();
-        let arguments = [&["search", "--follow", "--output=raw"], arguments].concat();
+        let arguments = [&["search", "--follow", "--output", format], arguments].concat();
         let mut command = cluster.client.build_command(&arguments);
         command
             .stdout(stdout.reopen().unwrap())
             .stderr(Stdio::null());
         Follower {
-            _child: KillOnDrop(command.spawn().unwrap()),
+            child: KillOnDrop(command.spawn().unwrap()),
             stdout,
         }
+    }
+
+    /// Interrupts a follower that writes NDJSON, and returns its summary.
+    fn read_summary(mut self) -> serde_json::Value {
+        let pid = rustix::process::Pid::from_child(&self.child.0);
+        rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
+        self.child.0.wait().unwrap();
+        let output = fs::read_to_string(self.stdout.path()).unwrap();
+        serde_json::from_str(output.lines().last().unwrap()).unwrap()
     }
 
     /// Returns the output once it has `text`.
@@ -167,4 +180,61 @@ fn follow_ends_when_its_reader_has() {
     })
     .unwrap();
     assert_eq!(child.0.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn a_dead_nodes_lines_hide_no_late_line_of_another_node() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+    let old_line = format_line(600, "old");
+    append_text(&beta, &old_line.repeat(3));
+    append_text(&alpha, &format_line(300, "newest"));
+    let mut cluster = start_cluster(logs.path());
+    let followers = ["--limit=100", "--limit=1"]
+        .map(|limit| Follower::start(&cluster, &["level:error", "--coordinator=alpha", limit]));
+    let wait_for_text = |text| {
+        followers
+            .each_ref()
+            .map(|follower| follower.wait_for_text(text))
+    };
+    wait_for_text("newest");
+    append_text(&alpha, &format_line(0, "polling"));
+    wait_for_text("polling");
+    cluster.kill_agent("beta").unwrap();
+    append_text(&alpha, &old_line.replace("old", "late"));
+    let line_counts = wait_for_text("late\n").map(|output| output.lines().count());
+    assert_eq!(line_counts, [6, 3]);
+}
+
+#[test]
+fn the_summary_covers_the_whole_window_and_a_returned_nodes_lines() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+    for path in [&alpha, &beta] {
+        append_text(path, &format_line(7_200, "before the window"));
+        append_text(path, &format_line(600, "old"));
+    }
+    let mut cluster = start_cluster(logs.path());
+    cluster.kill_agent("beta").unwrap();
+    let arguments = ["level:error", "--coordinator=alpha", "--since=1h"];
+    let follower = Follower::start_with_format(&cluster, "ndjson", &arguments);
+    follower.wait_for_text("ERROR old");
+    cluster.restart_agent("beta").unwrap();
+    // One iteration can fetch a line in its poll, with the growing events and in its sweep.
+    for index in 0..4 {
+        let message = format!("returned {index}");
+        append_text(&beta, &format_line(0, &message));
+        follower.wait_for_text(&message);
+    }
+    let summary = follower.read_summary();
+    assert_eq!(summary["status"], "complete", "{summary}");
+    assert_eq!(summary["count"]["total"], 6, "{summary}");
+    let coverage = &summary["coverage"];
+    for node in coverage["nodes"].as_array().unwrap() {
+        let since = coverage["since"].as_str().unwrap();
+        assert_eq!(node["ranges"].as_array().unwrap().len(), 1, "{summary}");
+        assert!(node["ranges"][0].to_string().contains(since), "{summary}");
+    }
 }

@@ -1,5 +1,6 @@
 //! One request with several IDs is one trace. `docs/linked-ids.md` has the rule.
 
+use crate::cause_routes::Server;
 use crate::support::{FLEET_START, find_sample, share_machine, start_cluster};
 use insitu_testkit::LocalCluster;
 use insitu_testkit::time::{MINUTE, SECOND, format_time};
@@ -30,7 +31,7 @@ type Event<'a> = (&'a str, i64, &'a str);
 
 struct Fleet {
     cluster: LocalCluster,
-    _logs: Option<tempfile::TempDir>,
+    logs: Option<tempfile::TempDir>,
     _machine: RwLockReadGuard<'static, ()>,
 }
 
@@ -88,7 +89,7 @@ impl Fleet {
         }
         Fleet {
             cluster: start_cluster(logs.path()),
-            _logs: Some(logs),
+            logs: Some(logs),
             _machine: machine,
         }
     }
@@ -424,7 +425,7 @@ fn the_facts_of_the_recorded_stack_hold() {
     let fleet = Fleet {
         _machine: share_machine(),
         cluster: start_cluster(&logs),
-        _logs: None,
+        logs: None,
     };
     let extract = r"--extract=(?<order_id>ORD-\d+)";
     let lost = r#"{enqueued} and not {"Shipment created"}"#;
@@ -449,5 +450,90 @@ fn the_facts_of_the_recorded_stack_hold() {
                 .iter()
                 .all(|trace| trace["events"].to_string().contains(r#""node":"lb-1""#))
         );
+    }
+}
+
+/// A request with two attempts, the first of which starts a task.
+const RETRIED_REQUEST: [Event<'static>; 7] = [
+    ("proxy", 0, "INFO forwarded R"),
+    ("first", 0, "INFO attempt T R task_id=J-17"),
+    ("first", 0, "ERROR task failed task_id=J-17"),
+    ("first", 0, "WARN pool exhausted"),
+    ("proxy", 0, "WARN upstream slow"),
+    ("second", 0, "INFO attempt U R"),
+    ("second", 0, "WARN cache cold"),
+];
+
+#[test]
+fn raw_output_has_a_shared_line_once() {
+    let fleet = Fleet::start(&RETRIED_REQUEST);
+    let run = |arguments: &[&str]| fleet.cluster.client.run(arguments).unwrap().stdout;
+    let saved = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&saved, run(&["trace", R, "--output=ndjson"])).unwrap();
+    let raw = run(&["trace", R, "--output=raw"]);
+    assert_eq!(str::from_utf8(&raw).unwrap().lines().count(), 3);
+    assert_eq!(
+        run(&["show", saved.path().to_str().unwrap(), "--output=raw"]),
+        raw
+    );
+}
+
+#[test]
+fn nearby_events_are_those_of_every_trace_and_repeat_no_line() {
+    let fleet = Fleet::start(&RETRIED_REQUEST);
+    let arguments = ["trace", R, "--link=task_id", "--output=raw", "--nearby"];
+    let output = String::from_utf8(fleet.cluster.client.run(&arguments).unwrap().stdout).unwrap();
+    for text in [
+        "task failed",
+        "pool exhausted",
+        "upstream slow",
+        "cache cold",
+    ] {
+        assert_eq!(output.matches(text).count(), 1, "{text}: {output}");
+    }
+}
+
+#[test]
+fn jaegers_lookup_has_every_trace_of_an_id_with_the_configured_links() {
+    let fleet = Fleet::start(&RETRIED_REQUEST);
+    let config = fleet
+        .cluster
+        .get_node_directory("proxy")
+        .join("../../client.toml");
+    let settings = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, format!("link = ['task_id']\n{settings}")).unwrap();
+    let server = Server::start(&fleet.cluster.client);
+    let fetch_traces = |id| {
+        let (_, mut bodies) = server.fetch_path(&format!("/api/traces/{id}"));
+        bodies.next().unwrap()["data"].take()
+    };
+    let trace_count = fetch_traces(R).as_array().unwrap().len();
+    let has_linked_line = fetch_traces(T).to_string().contains("task failed");
+    assert_eq!((trace_count, has_linked_line), (2, true));
+}
+
+#[test]
+fn a_query_without_links_changes_no_later_answer() {
+    let fleet = Fleet::start(&[
+        ("proxy", 0, "ERROR refused R"),
+        ("shop", 0, "ERROR declined T R"),
+    ]);
+    for node in ["proxy", "shop"] {
+        let path = fleet
+            .logs
+            .as_ref()
+            .unwrap()
+            .path()
+            .join(format!("{node}/{node}.log"));
+        let idle_since = std::time::SystemTime::now() - std::time::Duration::from_secs(7_200);
+        std::fs::File::open(path)
+            .unwrap()
+            .set_modified(idle_since)
+            .unwrap();
+    }
+    fleet.cluster.client.wait_until_indexed().unwrap();
+    for (flags, expected) in [(&["--no-link"][..], 0), (&[], 1), (&["--no-link"], 0)] {
+        let answer = fleet.run_once(&[&["traces", "{refused} and {declined}"], flags].concat());
+        assert_eq!(answer.get_counts().0, expected, "{flags:?}");
     }
 }

@@ -152,3 +152,32 @@ fn archives_without_seek_points_are_read_within_the_memory_limit() {
     let peak_bytes = cluster.read_peak_memory("alpha").unwrap();
     assert!(peak_bytes < 256 << 20, "the peak is {peak_bytes} bytes");
 }
+
+#[test]
+fn freed_xz_dictionaries_do_not_accumulate() {
+    const LINE_COUNT: u64 = 100_000;
+    let _machine = reserve_machine();
+    let logs = tempfile::tempdir().unwrap();
+    write_settings(logs.path(), "limits.scan_threads = 32");
+    for index in 0..4 {
+        let file = File::create(logs.path().join(format!("alpha/app-{index}.log.xz"))).unwrap();
+        let mut options = liblzma::stream::LzmaOptions::new_preset(0).unwrap();
+        let mut filters = liblzma::stream::Filters::new();
+        filters.lzma2(options.dict_size(8 << 20));
+        let stream =
+            liblzma::stream::Stream::new_stream_encoder(&filters, liblzma::stream::Check::Crc32);
+        let mut encoder = liblzma::write::XzEncoder::new_stream(file, stream.unwrap());
+        let lines = create_lines(index * LINE_COUNT..(index + 1) * LINE_COUNT);
+        encoder.write_all(lines.as_bytes()).unwrap();
+        encoder.finish().unwrap();
+    }
+    let cluster = crate::support::start_cluster(logs.path());
+    for _ in 0..25 {
+        assert_eq!(
+            count_lines(&cluster.client, r#"~"level=er+or""#),
+            4 * LINE_COUNT / 1000
+        );
+    }
+    let peak_bytes = cluster.read_peak_memory("alpha").unwrap();
+    assert!(peak_bytes < 256 << 20, "the peak is {peak_bytes} bytes");
+}

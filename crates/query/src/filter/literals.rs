@@ -70,7 +70,7 @@ fn get_predicate_literals(
     {
         return Vec::new();
     }
-    if *target == Target::SpanId {
+    if matches!(target, Target::SpanId | Target::ParentSpanId) {
         return Vec::from_iter(list_span_id_spellings(test));
     }
     match test {

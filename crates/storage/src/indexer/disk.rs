@@ -69,6 +69,10 @@ fn get_newest_time(segment: &Segment) -> Micros {
         .unwrap_or(Micros::MAX - 1)
 }
 
+fn format_segment_id(id: u64) -> String {
+    format!("{id:012x}")
+}
+
 impl Disk {
     /// Publishes the valid segments, and deletes the others and what an interrupted write left behind.
     /// A directory that cannot be read counts as empty, and the first write reports the cause.
@@ -81,9 +85,10 @@ impl Disk {
         };
         let paths = list_paths(&config.directory).unwrap_or_default();
         let parse_name = |path: PathBuf| {
-            let id = u64::from_str_radix(path.file_stem()?.to_str()?, 16)
+            let stem = path.file_stem()?.to_str()?;
+            let id = u64::from_str_radix(stem, 16)
                 .ok()
-                .filter(|&id| id < u64::MAX / 2)?;
+                .filter(|&id| id < u64::MAX / 2 && stem == format_segment_id(id))?;
             [SEGMENT_EXTENSION, TEMPORARY_EXTENSION]
                 .contains(&path.extension()?.to_str()?)
                 .then_some((id, path))
@@ -103,7 +108,10 @@ impl Disk {
         shared
             .index
             .publish(segments.into_iter().flatten().collect());
-        let next_id = files.iter().map(|(id, _)| id + 1).max().unwrap_or(0);
+        // Index files name each other by ID. Starting at the time keeps the IDs apart from those of any earlier
+        // index, whose files a restored backup may bring back.
+        let first_id = insitu_query::time::get_current_time().unsigned_abs();
+        let next_id = files.iter().map(|(id, _)| id + 1).fold(first_id, u64::max);
         Disk {
             shared,
             config,
@@ -163,7 +171,7 @@ impl Disk {
     fn get_segment_path(&self, id: u64) -> PathBuf {
         self.config
             .directory
-            .join(format!("{id:012x}.{SEGMENT_EXTENSION}"))
+            .join(format!("{}.{SEGMENT_EXTENSION}", format_segment_id(id)))
     }
 
     fn get_used_bytes(&self) -> u64 {

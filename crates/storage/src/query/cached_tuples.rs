@@ -25,6 +25,8 @@ pub struct CachedSelection<'a> {
     predicates: &'a Predicates<'a>,
     sink: &'a dyn Sink,
     is_cacheable: bool,
+    /// Of the ID fields, which decide the rank in a tuple's origin.
+    id_fields_hash: u128,
     /// By step and by file. The derived `Debug` output of a filter has all that decides its matches.
     filter_hashes: Vec<OnceLock<u128>>,
     file_hashes: Vec<OnceLock<u128>>,
@@ -60,6 +62,7 @@ impl<'a> CachedSelection<'a> {
             predicates,
             sink,
             is_cacheable,
+            id_fields_hash: xxh3_128(format!("{:?}", selection.ids).as_bytes()),
             filter_hashes: create_cells(selection.steps.len()),
             file_hashes: create_cells(snapshot.files.len()),
             recorded_count: AtomicUsize::new(0),
@@ -99,7 +102,7 @@ impl<'a> CachedSelection<'a> {
             return None;
         }
         let steps = find_possible_steps(self.snapshot, used, self.predicates);
-        let mut parts = vec![u128::from(steps)];
+        let mut parts = vec![u128::from(steps), self.id_fields_hash];
         for (step, (filter, _)) in self.predicates.selection.steps.iter().enumerate() {
             let hash_filter = || xxh3_128(format!("{filter:?}").as_bytes());
             let is_possible = steps >> step & 1 == 1;

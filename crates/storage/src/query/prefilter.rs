@@ -2,7 +2,7 @@
 
 use insitu_query::filter::Alternatives;
 use regex::bytes::{Regex, RegexBuilder};
-use regex_syntax::hir::{Class, Hir, HirKind, Repetition};
+use regex_syntax::hir::{Capture, Class, Hir, HirKind, Repetition};
 use std::ops::Range;
 
 /// The number of positions that one step of a literal search tests.
@@ -109,11 +109,24 @@ fn widen_regex(hir: Hir, has_escapes: bool) -> Hir {
         }),
         HirKind::Capture(capture) => widen(*capture.sub),
         HirKind::Repetition(repetition) => Hir::repetition(Repetition {
-            sub: widen(*repetition.sub).into(),
+            sub: group_repetition(widen(*repetition.sub)).into(),
             ..repetition
         }),
         HirKind::Concat(items) => Hir::concat(items.into_iter().map(widen).collect()),
         HirKind::Alternation(items) => Hir::alternation(items.into_iter().map(widen).collect()),
+    }
+}
+
+/// Puts `operand` in a group if it is a repetition. [`Hir`] prints a repetition of a repetition without parentheses,
+/// which turns the optional `(a+)?` into the required `a+?`.
+fn group_repetition(operand: Hir) -> Hir {
+    match operand.kind() {
+        HirKind::Repetition(_) => Hir::capture(Capture {
+            index: 1,
+            name: None,
+            sub: operand.into(),
+        }),
+        _ => operand,
     }
 }
 

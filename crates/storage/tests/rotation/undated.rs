@@ -114,3 +114,23 @@ fn undated_file_has_a_notice_only_if_it_has_a_match() {
         }
     }
 }
+
+#[test]
+fn text_after_empty_lines_does_not_continue_an_old_event() {
+    for old_name in ["a.log", "a.log.1"] {
+        for empty_lines in ["\n", "\r\n", " \n\n"] {
+            let mut node = Node::new(true);
+            write_at(
+                &mut node,
+                old_name,
+                "2024-03-05T01:00:00Z INFO listening\n",
+                HOUR,
+            );
+            check_times(&mut node, "*", &[HOUR]);
+            let report = format!("{empty_lines}<--- Last few GCs --->\n");
+            write_at(&mut node, "a.log", &report, 9 * HOUR);
+            check_times(&mut node, "GCs", &[9 * HOUR]);
+            check_times(&mut node, "*", &[HOUR, 9 * HOUR]);
+        }
+    }
+}

@@ -28,7 +28,8 @@ struct TraceWriter<'a> {
 impl Renderer {
     pub(super) fn render_traces(&mut self, traces: Vec<Trace>) -> io::Result<()> {
         if self.format == Format::Raw {
-            let mut lines = traces.into_iter().flat_map(|trace| trace.events);
+            let lines = traces.into_iter().flat_map(|trace| trace.events);
+            let mut lines = lines.filter(|line| line.get_shared_with().is_none());
             return lines.try_for_each(|line| self.render_line(line));
         }
         let rows = &mut self.max_timeline_rows;

@@ -601,3 +601,21 @@ fn query_beyond_the_depth_or_regex_limit_is_a_usage_error() {
         );
     }
 }
+
+#[test]
+fn a_renewal_asks_for_the_groups_that_the_directory_has_lost() {
+    let installation = Installation::start(&["a"]);
+    let add_user = |arguments: &[&str]| {
+        installation.run_operator_command(&[&["user", "add"], arguments].concat())
+    };
+    assert_output(&add_user(&["bob", "--groups=web"]), 0, "");
+    std::fs::remove_file(installation.get_path("cluster/users/bob/credential.pem")).unwrap();
+    assert_output(&add_user(&["bob"]), 1, "--groups or --all-groups");
+    assert_output(&add_user(&["new"]), 0, "");
+
+    std::fs::remove_dir_all(installation.get_path("cluster/users")).unwrap();
+    assert_output(&installation.run_init(), 0, "");
+    assert_output(&add_user(&["bob"]), 1, "--groups or --all-groups");
+    assert_output(&add_user(&["bob", "--groups=web"]), 0, "");
+    assert_output(&add_user(&["bob"]), 0, "in the groups web");
+}

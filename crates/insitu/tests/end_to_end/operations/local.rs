@@ -202,3 +202,44 @@ fn demo_prints_the_flagship_and_removes_its_files() {
     );
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn logs_in_the_state_directorys_own_subdirectories_are_refused() {
+    for (subdirectory, link) in [
+        ("state/nodes", None),
+        ("state/users", None),
+        ("logs", Some(("state/nodes", "../logs"))),
+        ("logs", Some(("state/nodes/web", "../../logs/web"))),
+    ] {
+        let root = tempfile::tempdir().unwrap();
+        let (logs, state) = (root.path().join(subdirectory), root.path().join("state"));
+        write_log(&logs.join("web"), "web");
+        if let Some((path, target)) = link {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::os::unix::fs::symlink(target, path).unwrap();
+        }
+        assert!(LocalCluster::start_with(BINARY, &logs, Some(&state), &[]).is_err());
+        let file_count = fs::read_dir(logs.join("web")).unwrap().count();
+        assert_eq!(file_count, 1, "{subdirectory} {link:?}");
+    }
+}
+
+#[test]
+fn files_in_the_state_of_a_removed_node_are_kept() {
+    let root = tempfile::tempdir().unwrap();
+    let (logs, state) = (root.path().join("logs"), root.path());
+    for node in ["kept", "removed"] {
+        write_log(&logs.join(node), node);
+    }
+    drop(LocalCluster::start_with(BINARY, &logs, Some(state), &[]).unwrap());
+    let moved = state.join("nodes/removed/logs");
+    fs::rename(logs.join("removed"), &moved).unwrap();
+    let cluster = LocalCluster::start_with(BINARY, &logs, Some(state), &[]).unwrap();
+    assert_eq!(list_searched_nodes(&cluster), ["kept"]);
+    drop(cluster);
+
+    fs::rename(&moved, logs.join("removed")).expect("the logs still exist");
+    let cluster = LocalCluster::start_with(BINARY, &logs, Some(state), &[]).unwrap();
+    assert_eq!(list_searched_nodes(&cluster), ["kept", "removed"]);
+}

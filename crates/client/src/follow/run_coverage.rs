@@ -1,0 +1,95 @@
+//! Combines the coverage of a follower's requests into that of its whole window.
+
+use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus};
+use insitu_query::time::Window;
+use std::collections::BTreeMap;
+
+/// Replaces what `coverage` says about `window` for each node of `updates`.
+pub fn replace_window<'a>(
+    coverage: &mut Coverage,
+    window: Window,
+    updates: impl Iterator<Item = &'a NodeCoverage>,
+) {
+    let mut updates = BTreeMap::from_iter(updates.map(|update| (update.node.as_str(), update)));
+    for node in &mut coverage.nodes {
+        if let Some(update) = updates.remove(node.node.as_str()) {
+            update_node(node, window, update);
+        }
+    }
+    for update in updates.into_values() {
+        let reason = GapReason::Inventory;
+        let gap = Gap {
+            window: coverage.window,
+            reason,
+            path: None,
+            round: None,
+            detail: None,
+        };
+        let mut joined = update.clone();
+        if update.status != NodeStatus::Excluded {
+            (joined.reason, joined.ranges, joined.gaps) = (Some(reason), Vec::new(), vec![gap]);
+            update_node(&mut joined, window, update);
+        }
+        coverage.nodes.push(joined);
+    }
+}
+
+/// The parts of `range` before and after `removed`.
+fn subtract_window(range: Window, removed: Window) -> impl Iterator<Item = Window> {
+    let before = Window {
+        until: range.until.min(removed.since),
+        ..range
+    };
+    let after = Window {
+        since: range.since.max(removed.until),
+        ..range
+    };
+    [before, after]
+        .into_iter()
+        .filter(|part| part.since < part.until)
+}
+
+/// Extends `merged` by `next`, which does not start before it, if they touch.
+fn merge_windows(next: &mut Window, merged: &mut Window) -> bool {
+    let is_adjacent = next.since <= merged.until;
+    if is_adjacent {
+        merged.until = merged.until.max(next.until);
+    }
+    is_adjacent
+}
+
+fn update_node(node: &mut NodeCoverage, window: Window, update: &NodeCoverage) {
+    let kept_ranges = node
+        .ranges
+        .iter()
+        .flat_map(|&range| subtract_window(range, window));
+    let mut ranges = Vec::from_iter(kept_ranges.chain(update.ranges.iter().copied()));
+    ranges.sort_by_key(|range| range.since);
+    ranges.dedup_by(merge_windows);
+
+    let kept_gaps = node.gaps.iter().flat_map(|gap| {
+        subtract_window(gap.window, window).map(|window| Gap {
+            window,
+            ..gap.clone()
+        })
+    });
+    let mut gaps = Vec::from_iter(kept_gaps.chain(update.gaps.iter().cloned()));
+    gaps.sort_by(|left, right| {
+        (&left.path, left.window.since).cmp(&(&right.path, right.window.since))
+    });
+    gaps.dedup_by(|next, merged| {
+        (&next.path, next.reason, next.round) == (&merged.path, merged.reason, merged.round)
+            && merge_windows(&mut next.window, &mut merged.window)
+    });
+
+    let has_failure = gaps
+        .iter()
+        .any(|gap| gap.reason != GapReason::BeforeOldestLog);
+    if update.status.is_failed() || !has_failure {
+        node.clone_from(update);
+    }
+    if node.status == NodeStatus::Missing && !ranges.is_empty() {
+        node.status = NodeStatus::Partial;
+    }
+    (node.ranges, node.gaps) = (ranges, gaps);
+}

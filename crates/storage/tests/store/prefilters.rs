@@ -1,0 +1,74 @@
+//! A prefilter rejects no event that its filter matches.
+
+use crate::indexer::Node;
+use crate::support::*;
+use insitu_query::syntax::quote_value;
+use insitu_query::time::format_utc;
+use rand::prelude::*;
+
+const START: i64 = 1_700_000_000_000_000;
+
+fn create_regex(random: &mut StdRng, depth: u32) -> String {
+    let atoms = [r"\d", r"\s", "[a-c]", "ms", "/", "\"", "é", "7", r"\\"];
+    let repetitions = ["", "?", "+", "*", "{2}", "{1,2}", "+?", "??"];
+    let create_part = |random: &mut StdRng| create_regex(random, depth - 1);
+    let body = match random.random_range(0..if depth == 0 { 1 } else { 5 }) {
+        0 => atoms.choose(random).unwrap().to_string(),
+        1 => format!("{}|{}", create_part(random), create_part(random)),
+        2 => create_part(random) + &create_part(random),
+        _ => create_part(random),
+    };
+    let kind = ["", "?:", "?i:"].choose(random).unwrap();
+    format!("({kind}{body}){}", repetitions.choose(random).unwrap())
+}
+
+#[test]
+fn regexes_with_nested_groups_match_what_a_scan_matches() {
+    for seed in 0..get_seed_count(2) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let pieces = [" ", "  ", "a", "b", "ms", "/", "\"", "é", "7", "31", "\\"];
+        let (mut text, mut json) = (String::new(), String::new());
+        for index in 0..2_000 {
+            let count = random.random_range(0..5);
+            let middle = String::from_iter((0..count).map(|_| *pieces.choose(random).unwrap()));
+            let (time, message) = (format_utc(START + index), format!("x{index}y{middle}z"));
+            text += &format!("{time} INFO after {message}\n");
+            json += &format!("{{\"time\":\"{time}\",\"msg\":{message:?}}}\n");
+        }
+        let node = Node::new(0);
+        write_log(&node.logs.join("app.log"), text.as_bytes());
+        write_log(&node.logs.join("json.log"), json.as_bytes());
+        let indexed = open_indexed(&node.logs, node.index.clone());
+        let scanning = open_scanning(&node.logs);
+        let generated = (0..100).map(|_| create_regex(random, 3));
+        for middle in [r"(\s+)?".to_owned()].into_iter().chain(generated) {
+            let regex = quote_value(&format!(r"\dy{middle}z\b"));
+            for filter in [format!("~{regex}"), format!("message~{regex}")] {
+                let [actual, expected] =
+                    [&indexed, &scanning].map(|store| count_matches(store.as_ref(), &filter).0);
+                assert_eq!(actual, expected, "seed {seed}: {filter}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_parent_span_id_in_base64_is_found_by_its_hex_form() {
+    let create_line = |index: i64| {
+        let time = format_utc(START + index);
+        format!(
+            "{{\"time\":\"{time}\",\"msg\":\"call\",\"parentSpanId\":\"tY8O{index:04}1IM=\"}}\n"
+        )
+    };
+    let node = Node::new(0);
+    let content = String::from_iter((0..2_000).map(create_line));
+    write_log(&node.logs.join("app.log"), content.as_bytes());
+    let store = open_indexed(&node.logs, node.index.clone());
+    for (filter, expected) in [
+        ("parent_span_id:b58f0ed34d34d483", 1),
+        ("parent_span_id:b58f0e*", 2_000),
+        ("parent_span_id~\"d483$\"", 2_000),
+    ] {
+        assert_eq!(count_matches(&*store, filter).0, expected, "{filter}");
+    }
+}
