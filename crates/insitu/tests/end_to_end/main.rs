@@ -9,6 +9,7 @@ mod exports;
 mod first_errors;
 mod follow;
 mod generate;
+mod group_values;
 mod host;
 mod index_faults;
 mod isolation;

@@ -1,0 +1,158 @@
+//! Which values of an event an aggregate puts in one row, with and without the index.
+
+use crate::causes::{run_command, write_log};
+use crate::support::{share_machine, start_cluster};
+use serde_json::{Value, json};
+use std::path::Path;
+
+/// Enough for the index to hold the events.
+const REPEAT_COUNT: i64 = 3_000;
+
+/// Each case is the arguments of `stats`, and its rows as "GROUP COUNT SUM DISTINCT" for one repetition.
+fn check_rows(logs: &Path, cases: &[(&[&str], &[&str])]) {
+    let cluster = start_cluster(logs);
+    for is_indexed in [false, true] {
+        if is_indexed {
+            cluster.client.wait_until_indexed().unwrap();
+        }
+        for (arguments, expected) in cases {
+            let (rows, summary) = run_command(&cluster.client, &[&["stats"], *arguments].concat());
+            assert_eq!(summary["status"], "complete", "{summary}");
+            let mut actual = Vec::from_iter(rows.iter().map(describe_row));
+            actual.sort();
+            assert_eq!(actual, *expected, "{arguments:?}, indexed: {is_indexed}");
+        }
+    }
+}
+
+fn describe_row(row: &Value) -> String {
+    let scale = |value: &Value| match value.as_f64() {
+        Some(number) => (number / REPEAT_COUNT as f64).to_string(),
+        None => "-".into(),
+    };
+    let group = (row["group"].as_object().into_iter().flatten())
+        .map(|(_, value)| value.as_str().unwrap_or("-"));
+    let distinct = row["distinct"].as_u64().unwrap_or(0);
+    let (count, sum) = (scale(&row["count"]), scale(&row["value"]["sum"]));
+    format!("{} {count} {sum} {distinct}", Vec::from_iter(group).join("/"))
+}
+
+fn check_events(events: &[Value], cases: &[(&[&str], &[&str])]) {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let repetitions = (0..REPEAT_COUNT).flat_map(|second| events.iter().map(move |event| (second, event.clone())));
+    write_log(logs.path(), "node", "shop", repetitions);
+    check_rows(logs.path(), cases);
+}
+
+#[test]
+fn members_are_paired_only_within_one_array_element() {
+    let events = [
+        json!({"case": "gaps", "items": [
+            {"sku": "a", "price": 1, "depot": "x"},
+            {"sku": "b", "price": null, "depot": "y"},
+            {"sku": "c", "price": 100},
+            {"price": 7},
+        ]}),
+        json!({"case": "single", "items": [{"sku": "a"}, {"price": 5}]}),
+        json!({"case": "nested", "items": [
+            {"sku": "a", "price": {"amount": 1}, "parts": [{"mass": 2}, {"mass": 3}]},
+            {"sku": "b", "price": {"amount": 100}, "parts": [{"mass": 10}]},
+        ]}),
+        json!({"case": "independent", "order": {"tags": ["a", "b"], "zones": ["x", "y"], "total": 4}}),
+    ];
+    check_events(
+        &events,
+        &[
+            (
+                &["case:gaps", "--by=items.sku", "--value=items.price"],
+                &["- 1 7 0", "a 1 1 0", "b 1 - 0", "c 1 100 0"],
+            ),
+            (
+                &["case:gaps", "--by=items.sku", "--distinct=items.depot"],
+                &["a 1 - 1", "b 1 - 1", "c 1 - 0"],
+            ),
+            (
+                &["case:single", "--by=items.sku", "--value=items.price"],
+                &["- 1 5 0", "a 1 - 0"],
+            ),
+            (
+                &["case:nested", "--by=items.sku", "--value=items.price.amount"],
+                &["a 1 1 0", "b 1 100 0"],
+            ),
+            (
+                &["case:nested", "--by=items.sku", "--value=items.parts.mass"],
+                &["a 1 5 0", "b 1 10 0"],
+            ),
+            (
+                &["case:independent", "--by=order.tags,order.zones", "--value=order.total"],
+                &["a/x 1 4 0", "a/y 1 4 0", "b/x 1 4 0", "b/y 1 4 0"],
+            ),
+        ],
+    );
+}
+
+#[test]
+fn every_match_of_an_extract_counts_and_its_groups_stay_paired() {
+    let extract = r"--extract=(?<sku>SKU-\d+)( x(?<quantity>\d+))?";
+    check_events(
+        &[
+            json!({"message": "out of stock SKU-1 x3, SKU-2, SKU-3 x4"}),
+            json!({"message": "paid took=15ms", "size": 15}),
+        ],
+        &[
+            (
+                &["stock", extract, "--by=sku", "--value=quantity"],
+                &["SKU-1 1 3 0", "SKU-2 1 - 0", "SKU-3 1 4 0"],
+            ),
+            (&["stock", extract, "--value=quantity", "--distinct=sku"], &[" 1 7 3"]),
+            // A pair or a field that repeats the extracted value is no second value.
+            (&["paid", r"--extract=took=(?<took>\d+)", "--value=took"], &[" 1 15 0"]),
+            (&["paid", r"--extract=took=(?<size>\d+)", "--value=size"], &[" 1 15 0"]),
+        ],
+    );
+}
+
+#[test]
+fn long_values_stay_distinct_and_long_lists_are_summed_whole() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let events = (0..30).map(|index| {
+        let statement = format!("select {} from table{}", "é, ".repeat(400), index % 3);
+        (index, json!({"statement": statement, "times": (["1"; 1_000].join(", "))}))
+    });
+    write_log(logs.path(), "node", "shop", events);
+    let cluster = start_cluster(logs.path());
+    let list_rows = |arguments: &[&str]| run_command(&cluster.client, arguments).0;
+    let rows = list_rows(&["stats", "--by=statement"]);
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| &row["count"])), [10; 3]);
+    let rows = list_rows(&["stats", "--distinct=statement", "--value=times"]);
+    assert_eq!(rows[0]["distinct"], 3);
+    assert_eq!(rows[0]["value"]["sum"], 30_000.0);
+}
+
+#[test]
+fn groups_that_are_not_utf8_have_different_names() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    std::fs::create_dir(logs.path().join("node")).unwrap();
+    let lines = b"time=2024-01-01T00:00:00Z msg=in user=M\xfcller\ntime=2024-01-01T00:00:01Z msg=in user=M\xf6ller\n";
+    std::fs::write(logs.path().join("node/app.log"), lines).unwrap();
+    let cluster = start_cluster(logs.path());
+    let (rows, _) = run_command(&cluster.client, &["stats", "--by=user"]);
+    let names = Vec::from_iter(rows.iter().map(|row| &row["group"]["user"]));
+    assert_eq!(names, [r"M\xf6ller", r"M\xfcller"]);
+}
+
+#[test]
+fn addresses_are_not_summed() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let numbers = (0..REPEAT_COUNT).map(|index| (index, json!({"peer": index % 100})));
+    write_log(logs.path(), "node", "numbers", numbers);
+    let addresses = (0..REPEAT_COUNT).map(|index| {
+        (index, json!({"peer": format!("10.0.{}.{}", index / 250, index % 250)}))
+    });
+    write_log(logs.path(), "node", "addresses", addresses);
+    check_rows(logs.path(), &[(&["--value=peer"], &[" 2 49.5 0"])]);
+}
