@@ -72,6 +72,16 @@ pub struct Field<'a> {
     pub is_derived: bool,
     /// The value is from the free text of the message, which may be about something other than the event's source.
     pub is_mention: bool,
+    pub nesting: Nesting,
+}
+
+/// Where a field lies in JSON arrays. Its path has two components for each enclosing array: the array, and its element.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Nesting {
+    /// The length of the path, which is 0 outside of arrays.
+    pub depth: u8,
+    /// The number of leading components that the path has in common with that of the previous field in an array.
+    pub shared_depth: u8,
 }
 
 /// The syntax that an event was recognised as.

@@ -68,6 +68,7 @@ struct FieldPattern {
     role: Role,
     is_derived: bool,
     is_mention: bool,
+    nesting: crate::Nesting,
     variability: Variability,
 }
 
@@ -227,6 +228,7 @@ impl Skeleton {
             role: field.role,
             is_derived: field.is_derived,
             is_mention: field.is_mention,
+            nesting: field.nesting,
             variability: variation.get_variability(range),
         };
         Some(Skeleton {
@@ -332,6 +334,7 @@ fn create_fields<'a>(
             role,
             is_derived,
             is_mention,
+            nesting,
             ..
         } = *pattern;
         Field {
@@ -341,6 +344,7 @@ fn create_fields<'a>(
             role,
             is_derived,
             is_mention,
+            nesting,
         }
     }))
 }

@@ -6,6 +6,7 @@
 mod buckets;
 mod distinct;
 mod elements;
+mod expansion;
 mod omission;
 mod ranking;
 mod rows;
@@ -14,14 +15,15 @@ mod values;
 
 pub use buckets::UtcOffset;
 pub use distinct::{DistinctCount, DistinctSketch, MAX_EXACT_DISTINCT};
-pub use elements::{is_packed, pack_elements};
+pub use elements::{is_packed, pack_elements, pack_nested_elements};
 pub use omission::Contenders;
 pub use ranking::SortOrder;
 pub use rows::Row;
 pub use sketch::{PERCENTILE_ERROR, Sketch, ValueSummary};
 pub use values::ValueKinds;
 
-use elements::{expand_elements, unpack_elements};
+use elements::shorten_value;
+use expansion::expand_elements;
 use foldhash::fast::FixedState;
 use insitu_query::Micros;
 use insitu_query::number::Number;
@@ -30,7 +32,7 @@ use std::hash::BuildHasher;
 
 /// The limit on one aggregate's memory. It holds about 100,000 short groups without percentiles.
 pub const MAX_AGGREGATE_BYTES: usize = 8 << 20;
-/// A longer field value is grouped by its first bytes.
+/// A longer field value is grouped by its first bytes and a hash of all.
 pub const MAX_GROUP_VALUE_BYTES: usize = 1_024;
 /// The hash table's and the allocator's share of a cell.
 const CELL_OVERHEAD_BYTES: usize = 56;
@@ -183,18 +185,22 @@ impl Aggregate {
         kinds.has_numbers |= number.is_some();
         if key
             .iter()
-            .chain([&text])
+            .chain([&text, &distinct])
             .flatten()
             .any(|value| is_packed(value))
         {
-            let expansion = expand_elements(spec, key, text, &mut kinds);
-            for (group, numbers) in expansion.groups {
+            let expansion = expand_elements(key, text, distinct);
+            for (group, measures) in expansion.groups {
+                let mut numbers = Vec::from_iter(number);
+                for summand in measures.summands.into_values() {
+                    numbers.extend(kinds.parse_values(spec, summand));
+                }
                 self.add_to_cell(
                     spec,
                     (bucket, &group),
-                    distinct,
+                    measures.distinct_values,
                     count,
-                    (numbers.into_iter().chain(number), sketch),
+                    (numbers.into_iter(), sketch),
                 );
             }
             self.count_error += count * u64::from(expansion.is_truncated);
@@ -223,18 +229,19 @@ impl Aggregate {
         self.first_time = Some(self.first_time.map_or(time, |first| first.min(time)));
     }
 
-    fn add_to_cell(
+    fn add_to_cell<'a>(
         &mut self,
         spec: &AggregateSpec,
         (bucket, key): (Micros, &[Option<&[u8]>]),
-        distinct: Option<&[u8]>,
+        distinct_values: impl IntoIterator<Item = &'a [u8]>,
         count: u64,
         (numbers, sketch): (impl Iterator<Item = f64>, Option<&Sketch>),
     ) {
         let mut buffer = std::mem::take(&mut self.key_buffer);
         buffer.extend(bucket.to_le_bytes());
         for field in key {
-            let field = field.map(|field| &field[..field.len().min(MAX_GROUP_VALUE_BYTES)]);
+            let field = field.map(|field| shorten_value(field, MAX_GROUP_VALUE_BYTES));
+            let field = field.as_deref();
             buffer.extend(
                 field
                     .map_or(ABSENT_LENGTH, |field| field.len() as u16)
@@ -247,13 +254,11 @@ impl Aggregate {
                 for number in numbers.filter(|number| number.is_finite()) {
                     cell.sketch.get_or_insert_default().add(number, count);
                 }
-                if let Some(sketch) = sketch {
+                if let Some(sketch) = sketch.filter(|sketch| **sketch != Sketch::default()) {
                     cell.sketch.get_or_insert_default().merge(sketch);
                 }
-                if distinct.is_some() {
-                    let sketch = cell.distinct.get_or_insert_default();
-                    (unpack_elements(distinct).into_iter().flatten())
-                        .for_each(|value| sketch.add(value));
+                for value in distinct_values {
+                    cell.distinct.get_or_insert_default().add(value);
                 }
             });
         }

@@ -13,6 +13,8 @@ pub struct ExtractedField {
     /// The logged field of the same name, whose values follow the extracted ones.
     pub logged: Target,
     regex: Regex,
+    /// The same for the groups of one regex, and different for those of others.
+    pub regex_id: u32,
 }
 
 impl PartialEq for ExtractedField {
@@ -26,8 +28,13 @@ impl Eq for ExtractedField {}
 impl ExtractedField {
     /// The group's text in each match of the regex in `message`.
     pub fn list_values<'a>(&self, message: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        let matches = self.regex.captures_iter(message);
-        matches.filter_map(|captures| Some(captures.name(&self.name)?.as_bytes()))
+        self.list_matches(message).map(|(_, value)| value)
+    }
+
+    /// Like [`Self::list_values`], each with the index of its match.
+    pub fn list_matches<'a>(&self, message: &'a [u8]) -> impl Iterator<Item = (u32, &'a [u8])> {
+        let matches = (0..).zip(self.regex.captures_iter(message));
+        matches.filter_map(|(index, captures)| Some((index, captures.name(&self.name)?.as_bytes())))
     }
 }
 
@@ -63,6 +70,7 @@ impl Extracts {
                     name: name.to_owned(),
                     logged,
                     regex: regex.clone(),
+                    regex_id: previous_count as u32,
                 }));
             }
             if extracts.0.len() == previous_count {

@@ -1,12 +1,14 @@
 //! Filters: what one event must satisfy.
 
 mod display;
+mod elements;
 mod line;
 mod literals;
 mod range;
 mod target;
 mod text;
 
+pub use elements::{ElementPaths, ElementPosition};
 pub use line::{Spanning, has_closed_values};
 pub use literals::Alternatives;
 pub(crate) use range::Interval;

@@ -6,7 +6,7 @@ use crate::fields::name_table::NameTable;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::limits::MAX_FIELD_COUNT;
 use crate::time::timestamp::Timestamp;
-use crate::{EnvelopeFormat, Field, Level, LineFormat, Role};
+use crate::{EnvelopeFormat, Field, Level, LineFormat, Nesting, Role};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 
@@ -189,6 +189,7 @@ impl<'a> Record<'a> {
                 role: if is_chosen { meaning.role } else { Role::Other },
                 is_derived,
                 is_mention: self.origin <= Origin::Message,
+                nesting: Nesting::default(),
             });
         }
     }
@@ -202,6 +203,7 @@ impl<'a> Record<'a> {
             role,
             is_derived,
             is_mention: false,
+            nesting: Nesting::default(),
         });
     }
 

@@ -1,5 +1,6 @@
 //! Flattens a JSON object into fields without building a tree.
 
+use crate::Nesting;
 use crate::escape::unescape;
 use crate::fields::meaning::Meaning;
 use crate::fields::name_table::{Key, KeySyntax, NameId};
@@ -85,7 +86,7 @@ fn add_unpredicted_member<'a>(
             name_end - name.text.len()..name_end,
         ),
     };
-    Flattener { record, is_derived }.add_value(&mut scanner, key, 0)?;
+    Flattener::new(record, is_derived).add_value(&mut scanner, key, 0)?;
     Some(Position {
         index: scanner.index,
         previous: key.id,
@@ -98,10 +99,7 @@ pub fn add_object_except<'a>(
     text: &'a [u8],
     skipped_keys: &[&[u8]],
 ) -> Option<()> {
-    let mut flattener = Flattener {
-        record,
-        is_derived: false,
-    };
+    let mut flattener = Flattener::new(record, false);
     Scanner::new(text).take_object(|scanner, key| match skipped_keys.contains(&key.text) {
         true => scanner.skip_value().map(drop),
         false => flattener.add_member(scanner, b"", key, 0),
@@ -124,9 +122,32 @@ pub fn split_objects(text: &[u8]) -> Option<Vec<Range<usize>>> {
 struct Flattener<'r, 'a> {
     record: &'r mut Record<'a>,
     is_derived: bool,
+    /// Of the next field.
+    nesting: Nesting,
 }
 
-impl<'a> Flattener<'_, 'a> {
+impl<'r, 'a> Flattener<'r, 'a> {
+    #[inline(always)]
+    fn new(record: &'r mut Record<'a>, is_derived: bool) -> Flattener<'r, 'a> {
+        Flattener {
+            record,
+            is_derived,
+            nesting: Nesting::default(),
+        }
+    }
+
+    #[inline(always)]
+    fn add_field(&mut self, name: &'a [u8], value: &'a [u8], is_derived: bool, meaning: Meaning) {
+        let index = self.record.fields.len();
+        self.record.add(name, value, is_derived, meaning);
+        if self.nesting.depth > 0
+            && let Some(field) = self.record.fields.get_mut(index)
+        {
+            field.nesting = self.nesting;
+            self.nesting.shared_depth = self.nesting.depth;
+        }
+    }
+
     #[inline(always)]
     fn add_member(
         &mut self,
@@ -160,7 +181,7 @@ impl<'a> Flattener<'_, 'a> {
                 },
             },
         };
-        self.record.add(
+        self.add_field(
             key.name,
             value.decode(self.record.arena),
             self.is_derived && !value.has_escape,
@@ -179,14 +200,21 @@ impl<'a> Flattener<'_, 'a> {
     ) -> Option<usize> {
         if depth >= MAX_JSON_DEPTH || key.name.len() > MAX_NAME_BYTES {
             let text = unescape(scanner.skip_value()?, self.record.arena);
-            self.record.add(key.name, text, false, Meaning::NONE);
+            self.add_field(key.name, text, false, Meaning::NONE);
         } else if scanner.peek()? == b'{' {
             scanner.take_object(|scanner, member_key| match self.record.is_full() {
                 true => scanner.skip_value().map(drop),
                 false => self.add_member(scanner, key.name, member_key, depth),
             })?;
         } else {
-            scanner.take_array(|scanner| self.add_value(scanner, key, depth))?;
+            let outer_depth = self.nesting.depth;
+            self.nesting.depth += 2;
+            scanner.take_array(|scanner| {
+                self.nesting.shared_depth = self.nesting.shared_depth.min(outer_depth + 1);
+                self.add_value(scanner, key, depth)
+            })?;
+            self.nesting.depth = outer_depth;
+            self.nesting.shared_depth = self.nesting.shared_depth.min(outer_depth);
         }
         Some(scanner.index)
     }

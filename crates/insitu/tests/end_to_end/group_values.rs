@@ -34,13 +34,17 @@ fn describe_row(row: &Value) -> String {
         .map(|(_, value)| value.as_str().unwrap_or("-"));
     let distinct = row["distinct"].as_u64().unwrap_or(0);
     let (count, sum) = (scale(&row["count"]), scale(&row["value"]["sum"]));
-    format!("{} {count} {sum} {distinct}", Vec::from_iter(group).join("/"))
+    format!(
+        "{} {count} {sum} {distinct}",
+        Vec::from_iter(group).join("/")
+    )
 }
 
 fn check_events(events: &[Value], cases: &[(&[&str], &[&str])]) {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
-    let repetitions = (0..REPEAT_COUNT).flat_map(|second| events.iter().map(move |event| (second, event.clone())));
+    let repetitions = (0..REPEAT_COUNT)
+        .flat_map(|second| events.iter().map(move |event| (second, event.clone())));
     write_log(logs.path(), "node", "shop", repetitions);
     check_rows(logs.path(), cases);
 }
@@ -77,7 +81,11 @@ fn members_are_paired_only_within_one_array_element() {
                 &["- 1 5 0", "a 1 - 0"],
             ),
             (
-                &["case:nested", "--by=items.sku", "--value=items.price.amount"],
+                &[
+                    "case:nested",
+                    "--by=items.sku",
+                    "--value=items.price.amount",
+                ],
                 &["a 1 1 0", "b 1 100 0"],
             ),
             (
@@ -85,7 +93,11 @@ fn members_are_paired_only_within_one_array_element() {
                 &["a 1 5 0", "b 1 10 0"],
             ),
             (
-                &["case:independent", "--by=order.tags,order.zones", "--value=order.total"],
+                &[
+                    "case:independent",
+                    "--by=order.tags,order.zones",
+                    "--value=order.total",
+                ],
                 &["a/x 1 4 0", "a/y 1 4 0", "b/x 1 4 0", "b/y 1 4 0"],
             ),
         ],
@@ -105,10 +117,19 @@ fn every_match_of_an_extract_counts_and_its_groups_stay_paired() {
                 &["stock", extract, "--by=sku", "--value=quantity"],
                 &["SKU-1 1 3 0", "SKU-2 1 - 0", "SKU-3 1 4 0"],
             ),
-            (&["stock", extract, "--value=quantity", "--distinct=sku"], &[" 1 7 3"]),
+            (
+                &["stock", extract, "--value=quantity", "--distinct=sku"],
+                &[" 1 7 3"],
+            ),
             // A pair or a field that repeats the extracted value is no second value.
-            (&["paid", r"--extract=took=(?<took>\d+)", "--value=took"], &[" 1 15 0"]),
-            (&["paid", r"--extract=took=(?<size>\d+)", "--value=size"], &[" 1 15 0"]),
+            (
+                &["paid", r"--extract=took=(?<took>\d+)", "--value=took"],
+                &[" 1 15 0"],
+            ),
+            (
+                &["paid", r"--extract=took=(?<size>\d+)", "--value=size"],
+                &[" 1 15 0"],
+            ),
         ],
     );
 }
@@ -119,13 +140,19 @@ fn long_values_stay_distinct_and_long_lists_are_summed_whole() {
     let logs = tempfile::tempdir().unwrap();
     let events = (0..30).map(|index| {
         let statement = format!("select {} from table{}", "é, ".repeat(400), index % 3);
-        (index, json!({"statement": statement, "times": (["1"; 1_000].join(", "))}))
+        (
+            index,
+            json!({"statement": statement, "times": (["1"; 1_000].join(", "))}),
+        )
     });
     write_log(logs.path(), "node", "shop", events);
     let cluster = start_cluster(logs.path());
     let list_rows = |arguments: &[&str]| run_command(&cluster.client, arguments).0;
     let rows = list_rows(&["stats", "--by=statement"]);
-    assert_eq!(Vec::from_iter(rows.iter().map(|row| &row["count"])), [10; 3]);
+    assert_eq!(
+        Vec::from_iter(rows.iter().map(|row| &row["count"])),
+        [10; 3]
+    );
     let rows = list_rows(&["stats", "--distinct=statement", "--value=times"]);
     assert_eq!(rows[0]["distinct"], 3);
     assert_eq!(rows[0]["value"]["sum"], 30_000.0);
@@ -151,7 +178,10 @@ fn addresses_are_not_summed() {
     let numbers = (0..REPEAT_COUNT).map(|index| (index, json!({"peer": index % 100})));
     write_log(logs.path(), "node", "numbers", numbers);
     let addresses = (0..REPEAT_COUNT).map(|index| {
-        (index, json!({"peer": format!("10.0.{}.{}", index / 250, index % 250)}))
+        (
+            index,
+            json!({"peer": format!("10.0.{}.{}", index / 250, index % 250)}),
+        )
     });
     write_log(logs.path(), "node", "addresses", addresses);
     check_rows(logs.path(), &[(&["--value=peer"], &[" 2 49.5 0"])]);

@@ -1,27 +1,65 @@
-//! The elements of an array as one projected value, and the groups that an event with arrays counts in.
+//! The elements of an array as one projected value.
 
-use super::{AggregateSpec, GroupBy, MAX_GROUP_VALUE_BYTES, ValueKinds};
-use std::collections::BTreeMap;
+use super::MAX_GROUP_VALUE_BYTES;
+use std::borrow::Cow;
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// Starts a packed array, and is not UTF-8. Each element follows as a little-endian `u16` length and its bytes.
 const ARRAY_MARKER: &[u8] = b"\xff\xfe\xfd";
-/// The most combinations of elements that one event counts in.
-const MAX_COMBINATIONS: usize = 1 << 16;
+/// In place of a length: a path precedes the element, as a `u8` count and that many little-endian `u32`.
+const PATH_MARKER: u16 = u16::MAX;
 
-/// One value that stands for all `elements` of a field, each cut to [`MAX_GROUP_VALUE_BYTES`]. `None` if there is none.
+/// A value that is too long for a group becomes its first bytes, `…` and a hash of all its bytes.
+#[inline]
+pub(super) fn shorten_value(value: &[u8], max_bytes: usize) -> Cow<'_, [u8]> {
+    if value.len() <= max_bytes {
+        return value.into();
+    }
+    let suffix = format!("…{:032x}", xxh3_128(value));
+    let max_length = max_bytes - suffix.len();
+    let is_character_start = |index: &usize| value[*index] & 0xc0 != 0x80;
+    let length = (max_length - 3..=max_length).rfind(is_character_start);
+    [&value[..length.unwrap_or(max_length)], suffix.as_bytes()]
+        .concat()
+        .into()
+}
+
+/// One value that stands for all `elements` of a field, each shortened to [`MAX_GROUP_VALUE_BYTES`]. `None` if there is none.
 pub fn pack_elements<'a>(elements: impl Iterator<Item = &'a [u8]>) -> Option<Arc<[u8]>> {
-    let mut elements = elements
-        .map(|element| &element[..element.len().min(MAX_GROUP_VALUE_BYTES)])
-        .peekable();
+    pack_nested_elements(elements.map(|element| (Vec::new(), element)), false)
+}
+
+/// Like [`pack_elements`], with each element's path from [`insitu_query::filter::ElementPaths`]. A value that
+/// `is_summed` may be a long list of numbers, so it is not shortened to the length of a group.
+pub fn pack_nested_elements<'a>(
+    elements: impl Iterator<Item = (Vec<u32>, &'a [u8])>,
+    is_summed: bool,
+) -> Option<Arc<[u8]>> {
+    let max_bytes = if is_summed {
+        usize::from(PATH_MARKER) - 1
+    } else {
+        MAX_GROUP_VALUE_BYTES
+    };
+    let mut elements = elements.peekable();
     let first = elements.next()?;
-    if elements.peek().is_none() && !is_packed(first) {
-        return Some(first.into());
+    if elements.peek().is_none() && first.0.is_empty() && !is_packed(first.1) {
+        return Some(if is_summed {
+            first.1.into()
+        } else {
+            shorten_value(first.1, max_bytes).into()
+        });
     }
     let mut packed = ARRAY_MARKER.to_vec();
-    for element in [first].into_iter().chain(elements) {
+    for (path, element) in [first].into_iter().chain(elements) {
+        if !path.is_empty() {
+            packed.extend(PATH_MARKER.to_le_bytes());
+            packed.push(path.len() as u8);
+            packed.extend(path.into_iter().flat_map(u32::to_le_bytes));
+        }
+        let element = shorten_value(element, max_bytes);
         packed.extend((element.len() as u16).to_le_bytes());
-        packed.extend_from_slice(element);
+        packed.extend_from_slice(&element);
     }
     Some(packed.into())
 }
@@ -32,95 +70,29 @@ pub fn is_packed(value: &[u8]) -> bool {
     value.starts_with(ARRAY_MARKER)
 }
 
-/// At least one element, which is `None` for an absent value.
-pub(super) fn unpack_elements(value: Option<&[u8]>) -> Vec<Option<&[u8]>> {
-    let mut rest = value
-        .and_then(|value| value.strip_prefix(ARRAY_MARKER))
-        .unwrap_or_default();
-    let mut elements = Vec::new();
-    while let Some((length, tail)) = rest.split_first_chunk()
-        && let Some((element, tail)) = tail.split_at_checked(u16::from_le_bytes(*length).into())
-    {
-        elements.push(Some(element));
-        rest = tail;
-    }
-    if elements.is_empty() {
-        vec![value]
-    } else {
-        elements
-    }
+pub(super) struct Element<'a> {
+    /// Each item is an array and an element of it.
+    pub path: &'a [[u8; 8]],
+    pub value: &'a [u8],
 }
 
-/// The groups of one event, each with the numbers that the event gives it.
-pub(super) struct Expansion<'a> {
-    pub groups: BTreeMap<Vec<Option<&'a [u8]>>, Vec<f64>>,
-    /// There were more than [`MAX_COMBINATIONS`], so some groups are left out.
-    pub is_truncated: bool,
-}
-
-/// Every combination of the elements of `key` and `value`. Arrays of one length with one parent, such as `items.sku`
-/// and `items.price`, are members of the same objects, so their elements are paired by index instead.
-pub(super) fn expand_elements<'a>(
-    spec: &AggregateSpec,
-    key: &[Option<&'a [u8]>],
-    value: Option<&'a [u8]>,
-    kinds: &mut ValueKinds,
-) -> Expansion<'a> {
-    let columns: Vec<_> = key
-        .iter()
-        .chain([&value])
-        .map(|value| unpack_elements(*value))
-        .collect();
-    let get_parent = |column: usize| {
-        let name = match &spec.by {
-            _ if column == key.len() => spec.value.as_ref(),
-            GroupBy::Fields(names) => names.get(column),
-            _ => None,
-        };
-        Some(name?.rsplit_once('.')?.0)
+pub(super) fn unpack_elements(value: &[u8]) -> Vec<Element<'_>> {
+    let Some(mut rest) = value.strip_prefix(ARRAY_MARKER) else {
+        return vec![Element { path: &[], value }];
     };
-    // By column: the number of combinations between two of its elements.
-    let mut strides: Vec<usize> = Vec::new();
-    let mut combination_count = 1usize;
-    for (column, elements) in columns.iter().enumerate() {
-        let is_sibling = |other: &usize| {
-            columns[*other].len() == elements.len()
-                && get_parent(column).is_some()
-                && get_parent(*other) == get_parent(column)
-        };
-        match (0..column).find(is_sibling) {
-            Some(sibling) => strides.push(strides[sibling]),
-            None => {
-                strides.push(combination_count);
-                combination_count = combination_count.saturating_mul(elements.len());
-            }
+    let take_element = || {
+        let mut path: &[u8] = &[];
+        if let Some(tail) = rest.strip_prefix(&PATH_MARKER.to_le_bytes()) {
+            let (count, tail) = tail.split_first()?;
+            (path, rest) = tail.split_at_checked(usize::from(*count) * size_of::<u32>())?;
         }
-    }
-    // The keys of an event, and the indexes of the value's elements that each has.
-    let mut indexes: BTreeMap<Vec<Option<&[u8]>>, Vec<usize>> = BTreeMap::new();
-    for combination in 0..combination_count.min(MAX_COMBINATIONS) {
-        let get_index = |column: usize| combination / strides[column] % columns[column].len();
-        let group = (0..key.len()).map(|column| columns[column][get_index(column)]);
-        indexes
-            .entry(group.collect())
-            .or_default()
-            .push(get_index(key.len()));
-    }
-    let mut list_numbers = |mut indexes: Vec<usize>| {
-        indexes.sort_unstable();
-        indexes.dedup();
-        let elements = indexes
-            .into_iter()
-            .filter_map(|index| columns[key.len()][index]);
-        let mut numbers = Vec::new();
-        elements.for_each(|element| numbers.extend(kinds.parse_values(spec, element)));
-        numbers
+        let (length, tail) = rest.split_first_chunk()?;
+        let value;
+        (value, rest) = tail.split_at_checked(u16::from_le_bytes(*length).into())?;
+        Some(Element {
+            path: path.as_chunks().0,
+            value,
+        })
     };
-    Expansion {
-        groups: indexes
-            .into_iter()
-            .map(|(group, indexes)| (group, list_numbers(indexes)))
-            .collect(),
-        is_truncated: combination_count > MAX_COMBINATIONS,
-    }
+    std::iter::from_fn(take_element).collect()
 }

@@ -4,7 +4,7 @@ use super::{ABSENT_LENGTH, Aggregate, AggregateSpec, Cell, DistinctCount, GroupB
 use crate::coverage::Coverage;
 use foldhash::HashMap;
 use insitu_query::Micros;
-use insitu_query::time::Window;
+use insitu_query::time::{Window, format_utc};
 use serde::{Deserialize, Serialize};
 
 /// The limit on rows that exist only to mark an empty bucket as partial.
@@ -14,7 +14,7 @@ const MAX_EMPTY_ROWS: usize = 20_000;
 pub struct Row {
     /// The start of the bucket, with a `step`.
     pub time: Option<Micros>,
-    /// One value per field, and `None` where it is absent. Invalid UTF-8 is replaced.
+    /// One value per field, and `None` where it is absent. A byte that is not UTF-8 is written as `\xfc`.
     pub group: Vec<Option<String>>,
     pub count: u64,
     pub value: Option<ValueSummary>,
@@ -41,6 +41,12 @@ pub(super) fn split_values(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>
         let (value, rest) = rest.split_at_checked(length.unwrap_or(0).into())?;
         key = rest;
         Some(length.map(|_| value))
+    })
+}
+
+fn escape_invalid_bytes(value: &[u8]) -> String {
+    (value.utf8_chunks()).fold(String::new(), |text, chunk| {
+        text + chunk.valid() + &chunk.invalid().escape_ascii().to_string()
     })
 }
 
@@ -104,14 +110,27 @@ impl Aggregate {
     /// The result rows: the groups in the order of `spec.sort`, and each group's buckets oldest first. Those whose time a
     /// gap of `coverage` overlaps are marked partial. An empty bucket has a row only if it is partial.
     pub fn into_rows(self, spec: &AggregateSpec, coverage: &Coverage) -> Vec<Row> {
+        self.list_rows(spec, coverage).0
+    }
+
+    /// Like [`Aggregate::into_rows`], with a notice if the limit on empty rows leaves some out.
+    pub fn list_rows(
+        &self,
+        spec: &AggregateSpec,
+        coverage: &Coverage,
+    ) -> (Vec<Row>, Option<String>) {
         let groups = self.list_top_groups(spec);
         let gaps = coverage.get_uncovered_windows();
         let window = Window {
             since: coverage.window.since,
             until: coverage.get_end().unwrap_or(Micros::MIN),
         };
-        let gap_buckets =
-            list_gap_buckets(spec, &gaps, window, MAX_EMPTY_ROWS / groups.len().max(1));
+        let max_bucket_count = MAX_EMPTY_ROWS / groups.len().max(1);
+        let mut gap_buckets = list_gap_buckets(spec, &gaps, window, max_bucket_count + 1);
+        let notice = (gap_buckets.len() > max_bucket_count && !groups.is_empty()).then(|| {
+            let last_bucket = format_utc(gap_buckets.remove(max_bucket_count));
+            format!("over {MAX_EMPTY_ROWS} empty rows are partial: a bucket up to {last_bucket} that has no row may not be empty")
+        });
         let empty_cell = Cell::default();
         let mut rows = Vec::new();
         for Group { key, mut cells, .. } in groups {
@@ -126,7 +145,7 @@ impl Aggregate {
                 Row {
                     time: range.map(|range| range.since),
                     group: split_values(key)
-                        .map(|value| Some(String::from_utf8_lossy(value?).into_owned()))
+                        .map(|value| value.map(escape_invalid_bytes))
                         .collect(),
                     count: cell.count,
                     value: cell.sketch.as_ref().map(|sketch| sketch.summarize()),
@@ -143,6 +162,6 @@ impl Aggregate {
                 }
             }));
         }
-        rows
+        (rows, notice)
     }
 }

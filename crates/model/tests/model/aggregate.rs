@@ -1,5 +1,5 @@
 use insitu_model::aggregate::{
-    Aggregate, AggregateSpec, GroupBy, PERCENTILE_ERROR, Row, pack_elements,
+    Aggregate, AggregateSpec, GroupBy, PERCENTILE_ERROR, Row, pack_nested_elements,
 };
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus};
 use insitu_query::time::{DAY, HOUR, Window};
@@ -167,7 +167,13 @@ fn percentiles_of_small_integers_are_exact() {
 
 #[test]
 fn every_element_of_an_array_counts_and_members_of_one_object_stay_paired() {
-    let pack = |elements: &[&str]| pack_elements(elements.iter().map(|element| element.as_bytes()));
+    let pack = |name: &str, elements: &[&str]| {
+        let array = u32::from(name.starts_with("parts."));
+        let elements = (0..)
+            .zip(elements)
+            .map(|(index, element)| (vec![array, index], element.as_bytes()));
+        pack_nested_elements(elements, false)
+    };
     let list_sums = |by: &str, key: &[&str], values: &[&str]| {
         let spec = AggregateSpec {
             by: GroupBy::Fields(vec![by.into()]),
@@ -178,9 +184,9 @@ fn every_element_of_an_array_counts_and_members_of_one_object_stay_paired() {
         aggregate.add_logged(
             &spec,
             0,
-            &[pack(key).as_deref()],
+            &[pack(by, key).as_deref()],
             2,
-            pack(values).as_deref(),
+            pack("parts.weight", values).as_deref(),
         );
         assert_eq!(aggregate.get_total(), 2);
         let rows = aggregate.into_rows(&spec, &build_coverage(&[])).into_iter();
@@ -270,5 +276,24 @@ fn buckets_follow_the_local_clock_and_state_what_the_window_covers() {
             );
             assert_eq!(rows[0].covered, is_clipped.then_some(window));
         }
+    }
+}
+
+#[test]
+fn a_notice_says_when_empty_partial_rows_are_left_out() {
+    let spec = AggregateSpec {
+        by: GroupBy::Fields(vec!["service".into()]),
+        step: Some(1),
+        ..AggregateSpec::default()
+    };
+    let coverage = build_coverage(&[(0, 50, GapReason::Unreachable)]);
+    for (group_count, is_cut) in [(400, false), (401, true)] {
+        let mut aggregate = Aggregate::default();
+        for index in 0..group_count {
+            aggregate.add(&spec, 49, &[Some(index.to_string().as_bytes())], 1, None);
+        }
+        let (rows, notice) = aggregate.list_rows(&spec, &coverage);
+        assert_eq!(rows.len() < 50 * group_count, is_cut);
+        assert_eq!(notice.is_some(), is_cut);
     }
 }

@@ -160,35 +160,4 @@ impl Target {
     pub fn get_value<'a>(&self, event: &Event<'a>, source: &'a SourceFields) -> Option<&'a [u8]> {
         self.find_value(event, source, |_| true)
     }
-
-    /// The values that aggregates use: the first, and the other elements of its array. The same name in another
-    /// spelling, or in a pair in the message, repeats a value and is left out.
-    pub fn list_elements<'a>(
-        &self,
-        event: &Event<'a>,
-        source: &'a SourceFields,
-    ) -> impl Iterator<Item = &'a [u8]> {
-        let mut fields = event.fields.iter();
-        let first = match self {
-            Target::Named(name) => fields.find(|field| {
-                is_same_name(field.name, name) && !(field.is_mention && self.is_label_of(source))
-            }),
-            _ => None,
-        };
-        let others = fields
-            .take_while(move |_| first.is_some())
-            .filter(move |field| {
-                first.is_some_and(|first| {
-                    first.name == field.name
-                        && (first.is_derived, first.is_mention)
-                            == (field.is_derived, field.is_mention)
-                })
-            });
-        let first_value = first
-            .map(|field| field.value)
-            .or_else(|| self.get_value(event, source));
-        first_value
-            .into_iter()
-            .chain(others.map(|field| field.value))
-    }
 }

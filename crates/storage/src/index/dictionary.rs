@@ -47,6 +47,8 @@ impl FieldKey {
     /// The word directory left out some of the field's words. It keeps a merge from joining the field's templates
     /// with those of segments that have all words.
     pub const PARTLY_INDEXED: u8 = 64;
+    /// The value is in a JSON array. Only the log says in which element.
+    pub const IN_ARRAY: u8 = 128;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

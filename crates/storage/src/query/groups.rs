@@ -374,5 +374,7 @@ fn add_sketch(samples: &[Decimal], duration_unit: f64, batch: &mut Batch) {
         values.push(length.map_or_else(|| sample.to_f64(), |length| length / duration_unit));
     }
     batch.sketches.resize(batch.tuples.len(), None);
-    batch.sketches.push(Sketch::from_values(&values));
+    batch
+        .sketches
+        .push(Some(Sketch::from_values(&values).unwrap_or_default()));
 }

@@ -184,6 +184,16 @@ impl<'a> Projector<'a> {
         };
         let is_anonymous =
             templates().any(|(_, template)| template.field.targets & FieldKey::ANONYMOUS != 0);
+        let is_in_array = |target: &&Target| {
+            templates().any(|(_, template)| {
+                template.field.targets & FieldKey::IN_ARRAY != 0
+                    && is_target(target, &template.field)
+            })
+        };
+        if projection.pairs_elements() && projection.targets.iter().filter(is_in_array).count() > 1
+        {
+            return None;
+        }
         let project = |target: &Target| {
             let constant = |value: Option<&[u8]>| Some(Projected::Constant(value.map(Arc::from)));
             match (target, get_presence(target, shape.attributes)) {

@@ -16,13 +16,15 @@ use crate::index::dictionary::Attributes;
 use crate::layout::{LogFile, SegmentUse};
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
-use insitu_model::aggregate::{AggregateSpec, GroupBy, Sketch, ValueKinds, pack_elements};
+use insitu_model::aggregate::{
+    AggregateSpec, GroupBy, Sketch, ValueKinds, pack_elements, pack_nested_elements,
+};
 use insitu_model::facts::FactSpec;
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
-use insitu_query::filter::{Filter, SourceFields, Target};
+use insitu_query::filter::{ElementPaths, Filter, SourceFields, Target};
 use insitu_query::ids::{IdFields, IdKinds, KEY_RANK, RankMask};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -276,6 +278,11 @@ impl<'a> Projection<'a> {
             .is_some_and(|spec| spec.by == GroupBy::FieldName)
     }
 
+    /// Whether the values of several targets combine, so that it matters which array elements they are in.
+    pub fn pairs_elements(&self) -> bool {
+        self.aggregate.is_some() && self.targets.len() > 1
+    }
+
     /// Whether a match is only its tuple.
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -291,11 +298,16 @@ impl<'a> Projection<'a> {
     }
 
     pub fn add_values(&self, event: &Event<'_>, source: &SourceFields, values: &mut Vec<Value>) {
-        values.extend(
-            self.targets
-                .iter()
-                .map(|target| pack_elements(target.list_elements(event, source))),
-        );
+        values.extend(self.targets.iter().enumerate().map(|(index, target)| {
+            let is_summed = index == 0 && self.aggregate.is_some_and(|spec| spec.value.is_some());
+            if !is_summed && !self.pairs_elements() {
+                return pack_elements(target.list_elements(event, source));
+            }
+            let mut paths = ElementPaths::new(event);
+            let elements = target.list_positioned_elements(event, source);
+            let elements = elements.map(|(position, value)| (paths.get_path(position), value));
+            pack_nested_elements(elements, is_summed)
+        }));
         if self.has_field_names() {
             let own_names = event.fields().map(|field| field.name);
             let has_value = |target: &Target| target.get_value(event, source).is_some();

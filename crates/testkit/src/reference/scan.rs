@@ -106,6 +106,7 @@ fn extract_fields<'a>(regex: &'a Regex, event: &Event<'a>) -> Vec<Field<'a>> {
             role: Role::Other,
             is_derived: true,
             is_mention: false,
+            nesting: Default::default(),
         })
     });
     event.fields().chain(extracted).collect()

@@ -50,15 +50,14 @@ pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &
     let spec = spec.clone();
     let coverage = pass.manifest.build_coverage();
     let build_rows = move || {
-        Vec::from_iter(
-            aggregate
-                .into_rows(&spec, &coverage)
-                .into_iter()
-                .map(Record::Row),
-        )
+        let (rows, notice) = aggregate.list_rows(&spec, &coverage);
+        (Vec::from_iter(rows.into_iter().map(Record::Row)), notice)
     };
     match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, build_rows).await {
-        Ok(rows) => pass.emit(rows).await,
+        Ok((rows, notice)) => {
+            pass.summary.notices.extend(notice);
+            pass.emit(rows).await
+        }
         Err(reason) => pass.truncate_for(reason),
     }
 }
