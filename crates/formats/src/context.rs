@@ -1,12 +1,13 @@
 //! What the first bytes of a file say about all of its frames.
 
 use crate::fields::name_table::NameTable;
+use crate::fields::prevalent::{NameCounts, PrevalentNames};
 use crate::fields::record::Record;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::decode_text;
 use crate::framing::prefixed;
 use crate::structured::delimited::Columns;
-use crate::structured::logfmt;
+use crate::structured::{json, logfmt};
 use crate::tables::names::LOCAL_TIME_DIRECTIVE;
 use crate::text::header::{Header, HeaderRules};
 use crate::time::suffix::{Evidence, SuffixRules, find_next_word, is_civil_offset};
@@ -42,6 +43,11 @@ pub(crate) struct FileLayout {
     pub has_service_in_message: bool,
     /// The file has lines of syslog or a database, which repeat the header on each line of a record.
     pub has_prefixed_records: bool,
+    /// Most text lines have no time, in their header or elsewhere.
+    pub is_undated: bool,
+    /// At most half of the text lines with a level have a JSON object, so the logger does not write one.
+    pub has_plain_messages: bool,
+    pub prevalent_names: PrevalentNames,
 }
 
 impl FileContext {
@@ -77,11 +83,10 @@ impl FileLayout {
             !matches!(line, [] | [b' ', b' ', b' ', ..] | [b'\t' | b'{', ..])
                 && logfmt::find_first_key(line).is_none()
         };
-        let lines: Vec<&[u8]> = head[..end]
+        let (lines, other_lines): (Vec<&[u8]>, Vec<&[u8]>) = head[..end]
             .split(|&byte| byte == b'\n')
             .map(decode_line)
-            .filter(is_text)
-            .collect();
+            .partition(is_text);
         let mut layout = FileLayout::default();
         for columns in lines
             .iter()
@@ -140,30 +145,66 @@ impl FileLayout {
         layout.has_prefixed_records = headers.iter().any(|(line, header)| {
             header.syslog.is_some() || prefixed::split_severity(line).is_some()
         });
-        let events: Vec<_> = headers
-            .iter()
-            .filter(|(_, header)| header.time.is_some() || header.is_level_leading)
-            .collect();
-        let mut names = NameTable::new(Vec::new());
-        let mentions_service = |line: &[u8]| {
-            if memchr::memchr2(b'=', b'{', line).is_none() {
-                return false;
-            }
-            let mut record = Record::new(&arena, &mut names);
-            record.has_service_in_message = true;
-            text::add_fields(&mut record, &layout, line, line.len());
-            record
-                .get_field(Role::Service)
-                .is_some_and(|field| field.is_mention)
-        };
-        let service_count = events
-            .iter()
-            .map(|(line, _)| *line)
-            .map(mentions_service)
-            .filter(|&is_found| is_found)
-            .count();
-        layout.has_service_in_message = service_count >= 2 && 2 * service_count > events.len();
+        layout.detect_field_sources(&headers, &other_lines, &arena);
         layout
+    }
+
+    /// Decides which values the logger wrote. `headers` has the text lines, and `other_lines` the rest.
+    fn detect_field_sources(
+        &mut self,
+        headers: &[(&[u8], Header<'_>)],
+        other_lines: &[&[u8]],
+        arena: &Bump,
+    ) {
+        let with_level = headers.iter().filter(|(_, header)| header.is_level_leading);
+        let plain_count = with_level
+            .clone()
+            .filter(|(line, _)| !line.ends_with(b"}"))
+            .count();
+        self.has_plain_messages = plain_count > 0 && 2 * plain_count >= with_level.count();
+
+        let mut names = NameTable::new(Vec::new(), PrevalentNames::default());
+        let mut name_counts = NameCounts::default();
+        for line in other_lines {
+            let mut record = Record::new(arena, &mut names);
+            let is_whole = json::add_object(&mut record, line, false).is_some() && line[0] == b'{'
+                || logfmt::add_pairs(&mut record, line, false).is_some();
+            if is_whole
+                && (record.is_log_record()
+                    || headers.iter().all(|(_, header)| header.time.is_none()))
+            {
+                name_counts.add_record(&record);
+            }
+        }
+        let is_event = |header: &Header<'_>| header.time.is_some() || header.is_level_leading;
+        let event_count = headers
+            .iter()
+            .filter(|(_, header)| is_event(header))
+            .count();
+        let (mut line_count, mut service_count, mut undated_count) = (0, 0, 0);
+        for (line, header) in headers
+            .iter()
+            .filter(|(_, header)| event_count == 0 || is_event(header))
+        {
+            let mut has_time = header.time.is_some();
+            if memchr::memchr2(b'=', b'{', line).is_some() {
+                let mut record = Record::new(arena, &mut names);
+                record.has_service_in_message = is_event(header);
+                text::add_fields(&mut record, self, line, line.len());
+                name_counts.add_record(&record);
+                service_count += usize::from(
+                    record
+                        .get_field(Role::Service)
+                        .is_some_and(|field| field.is_mention),
+                );
+                has_time |= record.has(Role::Time);
+            }
+            line_count += 1;
+            undated_count += usize::from(!has_time);
+        }
+        self.has_service_in_message = service_count >= 2 && 2 * service_count > event_count;
+        self.is_undated = 2 * undated_count > line_count;
+        self.prevalent_names = name_counts.find_prevalent_names();
     }
 }
 

@@ -5,6 +5,7 @@ pub mod conventions;
 pub mod meaning;
 pub mod name_table;
 pub mod predicted;
+pub mod prevalent;
 pub mod rank;
 pub mod record;
 mod resolve;

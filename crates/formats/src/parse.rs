@@ -8,11 +8,11 @@ use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
 use crate::scan::find_any;
 use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
-use crate::tables::conventions::LINE_NAMES;
+use crate::tables::conventions::{LINE_NAMES, SHIPPER_LINE_NAMES};
 use crate::tables::equals_any;
 use crate::text::free_text::FreeText;
 use crate::text::{ids, layout, pairs, tokens};
-use crate::{Format, LineFormat, Role, text};
+use crate::{Field, Format, LineFormat, Role, text};
 use regex::bytes::Regex;
 
 /// How many fields of a record are compared with those inside its message.
@@ -23,6 +23,7 @@ const MAX_COMPARED_FIELDS: usize = 64;
 pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
     let (syntax, file) = (&format.syntax, &format.context.layout);
     record.has_service_in_message = file.has_service_in_message && !format.has_configured_service;
+    record.is_undated = file.is_undated;
     if matches!(syntax, Syntax::Auto) && add_json(record, text).is_some() {
         return;
     }
@@ -111,32 +112,38 @@ pub fn add_message_fields(record: &mut Record<'_>) {
     {
         let message = field.value;
         if message.starts_with(b"{") || logfmt::find_first_key(message).is_some() {
-            add_embedded_record(record, message.trim_ascii_end());
+            add_embedded_record(record, field);
         } else if !record.has_own_level() && equals_any(field.name, &LINE_NAMES) {
             text::add_wrapped_fields(record, message);
         }
     } else if !record.has_own_level()
-        && let Some(field) = record.fields.iter().find(|field| {
+        && let Some(&field) = record.fields.iter().find(|field| {
             field.value.starts_with(b"{\"")
                 && (1..=MAX_KNOWN_NAME_BYTES).contains(&field.name.len())
         })
         && !is_client_name(field.name)
     {
-        add_embedded_record(record, field.value.trim_ascii_end());
+        add_embedded_record(record, field);
     }
     ids::add_message_ids(record);
 }
 
-/// A record with a message of its own is the event's real record. Any other is data that the message shows.
+/// Adds the record in `field`. In a shipper's record, one with a message of its own is the event's real record. An
+/// application's record has a level or an ID of its own, and what its message shows is data.
 #[inline(never)]
-fn add_embedded_record<'a>(record: &mut Record<'a>, message: &'a [u8]) {
-    if record.with_origin(Origin::Embedded, |record| {
-        text::add_structured_message(record, message)
-    }) {
+fn add_embedded_record<'a>(record: &mut Record<'a>, field: Field<'a>) {
+    let message = field.value.trim_ascii_end();
+    let is_application =
+        record.has_own_level() || record.has(Role::TraceId) && !equals_any(field.name, &LINE_NAMES);
+    if (!is_application || equals_any(field.name, &SHIPPER_LINE_NAMES))
+        && record.with_origin(Origin::Embedded, |record| {
+            text::add_structured_message(record, message)
+        })
+    {
         return;
     }
     let (checkpoint, outer_count) = (record.save(), record.fields.len());
-    let origin = if record.has_own_level() {
+    let origin = if is_application {
         Origin::Message
     } else {
         Origin::Embedded

@@ -11,6 +11,7 @@ use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::delimited::Columns;
 use crate::structured::{json, otlp};
 use crate::time::clock::{Clock, ReadState};
+use crate::time::layout::TimeLayout;
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -376,7 +377,13 @@ fn emit_event(
 ) {
     record.canonical.finish(record.arena);
     let canonical = &record.canonical;
-    let (time, resolution, time_source) = clock.advance(canonical.timestamp);
+    let fields = if record.fields.is_empty() {
+        record.skeleton_fields
+    } else {
+        &record.fields
+    };
+    let layout = TimeLayout::from_fields(record.format, fields);
+    let (time, resolution, time_source) = clock.advance(canonical.timestamp, layout);
     visit(&Event {
         frame: location.frame.range.clone(),
         index_in_frame: location.index_in_frame as u32,
@@ -397,11 +404,7 @@ fn emit_event(
         request_id: canonical.request_id,
         span_id: canonical.span_id,
         parent_span_id: canonical.parent_span_id,
-        fields: if record.fields.is_empty() {
-            record.skeleton_fields
-        } else {
-            &record.fields
-        },
+        fields,
         skeleton,
         columns: clock.state.columns.as_ref(),
     });

@@ -56,10 +56,15 @@ fn add_any_fields<'a>(
         LineFormat::Text
     };
     record.depends_on_digits |= header.has_second_timestamp;
+    record.has_plain_messages = file.has_plain_messages;
     let message = &text[header.message_start..];
+    let origin = match message {
+        [b'{', ..] => find_object_origin(record, &header, &text[..header.message_start]),
+        _ => record.origin,
+    };
     if header.message_start > 0
         && line_length == text.len()
-        && add_structured_message(record, message)
+        && record.with_origin(origin, |record| add_structured_message(record, message))
     {
         // A record inside a syslog line knows its own service, and its time has a year and a zone.
         let header_priority = header
@@ -205,7 +210,7 @@ fn add_derived_fields<'a>(
             || start == time.end
             || !free_text.contains(start - time.end - 1) =>
         {
-            record.origin
+            find_object_origin(record, header, &line[..start])
         }
         _ => Origin::Message,
     };
@@ -213,6 +218,18 @@ fn add_derived_fields<'a>(
         json::add_object(record, &line[start..], true)
     });
     pairs::add_pairs_and_ids(record, &text[line_length..], FreeText::ALL);
+}
+
+/// Who wrote a JSON object that no free text precedes. `before` is the text before it. The object is a logged body if the
+/// logger writes its IDs in the header, or no object on most lines.
+fn find_object_origin(record: &mut Record<'_>, header: &Header<'_>, before: &[u8]) -> Origin {
+    let is_body = header.is_level_leading
+        && (record.has_plain_messages || header.ids.is_some() || ids::has_id_label(record, before));
+    if is_body {
+        Origin::Message
+    } else {
+        record.origin
+    }
 }
 
 /// Adds the level of a record that has it on its second line, and the pairs of comment lines.
@@ -276,7 +293,10 @@ fn add_time_and_columns<'a>(
             columns_start = range.end;
         }
         let rank = match timestamp.date {
-            Date::Absent => Rank::new(Origin::Message, priority::LAST_RESORT),
+            // Without a level, the header may be a supervisor's, before a record that has a date.
+            Date::Absent if !header.is_level_leading => {
+                Rank::new(Origin::Message, priority::HEADER)
+            }
             _ => Rank::new(Origin::Record, header_priority),
         };
         record.add_time(

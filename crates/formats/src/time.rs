@@ -3,5 +3,6 @@
 pub mod clock;
 pub mod fast;
 mod forms;
+pub mod layout;
 pub mod suffix;
 pub mod timestamp;

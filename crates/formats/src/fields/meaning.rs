@@ -3,8 +3,10 @@
 use crate::Role;
 use crate::fields::rank::priority;
 use crate::tables::names::{
-    CLIENT_OBJECTS, EXACT_NAMES, ID_NAMES, NameRow, OTHER_NAMES, OTHER_TIME_WORDS, WRAPPERS,
+    CLIENT_OBJECTS, CONTEXT_OBJECTS, EXACT_NAMES, FOREIGN_OBJECTS, ID_NAMES, NameRow, OTHER_NAMES,
+    OTHER_TIME_WORDS, PROPAGATED_REQUEST_SUFFIX, WRAPPERS,
 };
+use crate::tables::starts_with_any;
 use foldhash::HashMap;
 use std::sync::LazyLock;
 
@@ -115,18 +117,42 @@ pub fn may_end_id_name([first, last]: [u8; 2]) -> bool {
     SUFFIXES[usize::from(first & 31)] >> (last & 31) & 1 == 1 && first > b'9'
 }
 
+/// `name` in lower case and without separators.
+pub fn fold_name(name: &[u8]) -> Vec<u8> {
+    name.iter()
+        .filter(|byte| !b"_-. ".contains(byte))
+        .map(u8::to_ascii_lowercase)
+        .collect()
+}
+
+/// The highest priority of an ID of `role` inside the objects of the dotted `name`.
+fn find_nested_priority(name: &[u8], role: Role) -> u8 {
+    let mut objects = name.split(|&byte| byte == b'.');
+    if objects
+        .clone()
+        .any(|object| FOREIGN_OBJECTS.contains(object))
+    {
+        priority::FOREIGN
+    } else if role != Role::RequestId {
+        priority::NESTED
+    } else if starts_with_any(name, &WRAPPERS)
+        || fold_name(name).ends_with(PROPAGATED_REQUEST_SUFFIX.as_bytes())
+        || objects
+            .next()
+            .is_some_and(|object| CONTEXT_OBJECTS.contains(object))
+    {
+        priority::FALLBACK
+    } else {
+        priority::PAYLOAD
+    }
+}
+
 /// The default meaning of `name`, ignoring letter case and separators.
 pub fn find_default_meaning(name: &[u8]) -> Meaning {
     if name.len() > MAX_KNOWN_NAME_BYTES {
         return Meaning::NONE;
     }
-    let fold = |name: &[u8]| -> Vec<u8> {
-        name.iter()
-            .filter(|byte| !b"_-. ".contains(byte))
-            .map(u8::to_ascii_lowercase)
-            .collect()
-    };
-    let folded = fold(name);
+    let folded = fold_name(name);
     if let Some(&meaning) = EXACT_INDEX
         .get(name)
         .or_else(|| ID_INDEX.get(&folded[..]))
@@ -137,11 +163,13 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
     if memchr::memrchr(b'.', name).is_some_and(|dot| is_client_name(&name[..dot])) {
         return Meaning::NONE;
     }
-    if let Some(&meaning) =
-        memchr::memchr_iter(b'.', name).find_map(|index| ID_INDEX.get(&fold(&name[index..])[..]))
+    if let Some(&meaning) = memchr::memchr_iter(b'.', name)
+        .find_map(|index| ID_INDEX.get(&fold_name(&name[index..])[..]))
     {
         return Meaning {
-            priority: meaning.priority.min(priority::NESTED),
+            priority: meaning
+                .priority
+                .min(find_nested_priority(name, meaning.role)),
             ..meaning
         };
     }
@@ -149,7 +177,7 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
         .iter()
         .find_map(|wrapper| name.strip_prefix(wrapper.as_bytes()));
     if let Some(&meaning) = unwrapped
-        .and_then(|name| OTHER_INDEX.get(&fold(name)[..]))
+        .and_then(|name| OTHER_INDEX.get(&fold_name(name)[..]))
         .filter(|meaning| meaning.priority >= priority::ALTERNATIVE)
     {
         return Meaning {
@@ -164,7 +192,12 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
             .iter()
             .any(|word| memchr::memmem::find(&folded, word.as_bytes()).is_some())
     {
-        return Meaning::new(Role::Time, priority::LAST_RESORT);
+        let priority = if name.contains(&b'.') {
+            priority::PAYLOAD
+        } else {
+            priority::LAST_RESORT
+        };
+        return Meaning::new(Role::Time, priority);
     }
     Meaning::NONE
 }

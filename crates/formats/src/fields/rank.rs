@@ -21,13 +21,19 @@ pub enum Origin {
 pub mod priority {
     /// The source's `fields` name it. That outranks any origin.
     pub const CONFIGURED: u8 = 0xff;
-    pub const HEADER: u8 = 7;
-    pub const USUAL: u8 = 6;
-    pub const ALTERNATIVE: u8 = 5;
-    pub const NESTED: u8 = 4;
-    pub const CARRIER: u8 = 3;
-    pub const FALLBACK: u8 = 2;
-    pub const LAST_RESORT: u8 = 1;
+    pub const HEADER: u8 = 10;
+    /// The name under which most records of the file have the value.
+    pub const PREVALENT: u8 = 9;
+    pub const USUAL: u8 = 8;
+    pub const ALTERNATIVE: u8 = 7;
+    pub const NESTED: u8 = 6;
+    pub const CARRIER: u8 = 5;
+    pub const FALLBACK: u8 = 4;
+    pub const LAST_RESORT: u8 = 3;
+    /// The value may belong to data that the event shows.
+    pub const PAYLOAD: u8 = 2;
+    /// The name says that the value belongs to another request or system.
+    pub const FOREIGN: u8 = 1;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -61,6 +61,10 @@ pub struct Record<'a> {
     pub origin: Origin,
     /// A pair in the message may supply the service, because the file's logger writes it there.
     pub has_service_in_message: bool,
+    /// The file's logger writes no time, so one in the message is not the event's.
+    pub is_undated: bool,
+    /// The file's logger writes no JSON object after its header.
+    pub has_plain_messages: bool,
     /// The text goes on after its JSON object.
     pub has_text_after_object: bool,
     pub format: LineFormat,
@@ -84,6 +88,8 @@ impl<'a> Record<'a> {
             suppliers: Suppliers::default(),
             origin: Origin::Record,
             has_service_in_message: false,
+            is_undated: false,
+            has_plain_messages: false,
             has_text_after_object: false,
             format: LineFormat::Json,
             envelope: None,
@@ -119,6 +125,12 @@ impl<'a> Record<'a> {
             .map_or(self.canonical.level.is_some(), |field| {
                 !matches!(field.value, [b'0'..=b'9'])
             })
+    }
+
+    /// Whether the fields are those of an event, and not of data that the event before it shows.
+    pub fn is_log_record(&self) -> bool {
+        let has = |role| self.get_rank(role) >= Rank::new(Origin::Record, priority::NESTED);
+        has(Role::Time) || (has(Role::Level) && has(Role::Message))
     }
 
     /// The first field that is called `name`.

@@ -49,13 +49,15 @@ impl<'a> Record<'a> {
             (_, origin) if priority == priority::CONFIGURED => (origin, priority),
             // In free text, a pair such as `expire_time=…` is what the line is about, and not its own time.
             (Role::Time, _) if is_derived && priority < priority::ALTERNATIVE => return None,
+            (Role::Time, Origin::Message) if self.is_undated => return None,
             // A shipper's time has a zone, as a container runtime's does.
             (Role::Time, Origin::Embedded) => (Origin::Message, priority),
             (Role::Service, Origin::Message) if !self.has_service_in_message => return None,
-            // The scales of level numbers overlap, and names have one meaning.
+            // The scales of level numbers overlap, and names have one meaning. A transport may set a digit for all lines.
             (Role::Level, origin)
                 if value.first().is_some_and(u8::is_ascii_digit)
-                    && meaning.encoding == Encoding::Plain =>
+                    && meaning.encoding == Encoding::Plain
+                    && (priority != priority::PREVALENT || value.len() == 1) =>
             {
                 (origin, priority.min(priority::NESTED))
             }

@@ -2,12 +2,13 @@
 //!
 //! After a text line with a timestamp, every line continues the event until one looks like the start of
 //! an event. After any other line, and inside container records, which each have their own time, only the
-//! lines of a stack trace or an indented block do.
+//! lines of a stack trace or an indented block do. Other lines between an error and its first stack frame belong to it too.
+//! A line whose own time is much later than the event's never continues it.
 
 use crate::context::FileLayout;
 use crate::escape::ESCAPE;
 use crate::fields::name_table::NameTable;
-use crate::fields::rank::{Origin, Rank, priority};
+
 use crate::fields::record::Record;
 use crate::format::Syntax;
 use crate::framing::envelope::Envelope;
@@ -18,14 +19,14 @@ use crate::framing::stack_trace::{self, PrefixedTraceback};
 use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
-use crate::tables::records::{BLOCK_STARTS, CRASH_HEADS, RECORD_STARTS, TRACE_HEADS};
+use crate::tables::records::{BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, RECORD_STARTS, TRACE_HEADS};
 use crate::tables::starts_with_any;
 use crate::text::header::{Header, parse_level_line};
 use crate::text::template::{Captures, Template};
 use crate::text::tokens::replace_unicode_spaces;
 use crate::time::suffix::SuffixRules;
-use crate::time::timestamp::Timestamp;
-use crate::{Format, Role};
+use crate::time::timestamp::{MICROS_PER_SECOND, Timestamp};
+use crate::{Format, Level, Micros};
 use bumpalo::Bump;
 use std::sync::{Arc, LazyLock};
 
@@ -33,6 +34,29 @@ use std::sync::{Arc, LazyLock};
 const KEPT_HEAD_BYTES: usize = 256;
 /// The most lines between an exception's first line and its first stack frame.
 const MAX_MESSAGE_LINES: u8 = 32;
+/// How long a program takes to write the lines of one record.
+const MAX_WRITE_DURATION: Micros = MICROS_PER_SECOND;
+/// The same if the program or its runtime stalls inside a stack trace or an object.
+const MAX_STALLED_WRITE_DURATION: Micros = 60 * MICROS_PER_SECOND;
+
+/// Whether a line continues an event.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Membership {
+    Member,
+    /// The line is a member only if a later line is.
+    Tentative,
+    Unrelated,
+}
+
+impl From<bool> for Membership {
+    fn from(is_member: bool) -> Membership {
+        if is_member {
+            Membership::Member
+        } else {
+            Membership::Unrelated
+        }
+    }
+}
 
 /// A cheap test that settles most pairs of lines: both are JSON objects, start with the same logfmt key or
 /// the same date, or `line` has a timestamp where text and access logs have it.
@@ -98,6 +122,13 @@ pub struct MultilineState {
     is_in_trace: bool,
     /// How many more lines of any form may belong to the message of the last exception.
     message_line_budget: u8,
+    has_timestamp: bool,
+    has_frame: bool,
+    /// The lines since the last member, and how many of them are not blank.
+    tentative_count: u8,
+    tentative_text_count: u8,
+    /// The event is a warning, an error or an exception.
+    is_failure: bool,
     traceback: Option<PrefixedTraceback>,
     repeated_header: Option<RepeatedHeader>,
 }
@@ -112,7 +143,10 @@ pub struct Classifier {
 impl Classifier {
     pub fn new(format: Arc<Format>) -> Classifier {
         Classifier {
-            names: NameTable::new(format.configured_names.clone()),
+            names: NameTable::new(
+                format.configured_names.clone(),
+                format.context.layout.prevalent_names,
+            ),
             format,
             arena: Bump::new(),
         }
@@ -134,22 +168,21 @@ impl Classifier {
         state: &mut Option<MultilineState>,
         head: &Line,
         line: &Line,
-    ) -> bool {
+    ) -> Membership {
         let mut trial = self.start_trial();
         let arena = trial.arena;
         let state = state.get_or_insert_with(|| {
             trial.begin_event(decode_text(head.bytes, head.has_color, arena))
         });
-        trial.continues_event(state, decode_text(line.bytes, line.has_color, arena))
+        trial.classify_line(state, decode_text(line.bytes, line.has_color, arena))
     }
 
-    /// Whether the container output `line` continues the event that starts with `head`.
+    /// Whether the container output `line` continues the event from `head` to `last`.
     pub fn continues_output(
         &mut self,
         state: &mut Option<MultilineState>,
-        head: &Envelope,
-        line: Scalar,
-    ) -> bool {
+        [head, last, line]: [&Envelope; 3],
+    ) -> Membership {
         let mut trial = self.start_trial();
         let arena = trial.arena;
         let state = state.get_or_insert_with(|| {
@@ -161,7 +194,24 @@ impl Classifier {
             }
             state
         });
-        trial.continues_event(state, decode_output(line, arena))
+        let text = decode_output(line.content, arena);
+        let time = Timestamp::parse_value(line.time);
+        let is_within = |earlier: &Envelope, limit: Micros| {
+            is_written_within(Timestamp::parse_value(earlier.time), time, limit)
+        };
+        let is_inside_record = || {
+            state.kind != HeadKind::Other
+                || stack_trace::is_any_frame(text)
+                || text.starts_with(CAUSE_PREFIX.as_bytes())
+                || state.has_frame && is_within(last, MAX_WRITE_DURATION)
+        };
+        if is_within(head, MAX_WRITE_DURATION)
+            || is_within(head, MAX_STALLED_WRITE_DURATION) && is_inside_record()
+        {
+            trial.classify_line(state, text)
+        } else {
+            Membership::Unrelated
+        }
     }
 
     /// Whether the container output `piece` plainly starts a new event, though the line that starts with
@@ -184,6 +234,13 @@ impl Classifier {
                 .is_some();
         has_same_header || (is_similar && trial.starts_event(piece, true))
     }
+}
+
+/// Whether `earlier` and `later` are at most `limit` apart, or one is unknown.
+fn is_written_within(earlier: Option<Timestamp>, later: Option<Timestamp>, limit: Micros) -> bool {
+    earlier
+        .zip(later)
+        .is_none_or(|(earlier, later)| later.measure_since(earlier).abs() <= limit)
 }
 
 fn decode_output<'a>(content: Scalar<'a>, arena: &'a Bump) -> &'a [u8] {
@@ -286,11 +343,17 @@ impl<'a> Trial<'a> {
                 _ => HeadKind::Other,
             },
         };
+        let is_in_trace = stack_trace::is_trace_start(head) || is_crash_head(head);
         MultilineState {
             head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
             kind,
             awaits_second_line,
-            is_in_trace: stack_trace::is_trace_start(head) || is_crash_head(head),
+            is_in_trace,
+            has_timestamp: matches!(kind, HeadKind::Timestamped { .. }),
+            has_frame: stack_trace::is_any_frame(head),
+            tentative_count: 0,
+            tentative_text_count: 0,
+            is_failure: is_in_trace || self.find_level(head) >= Some(Level::Warn),
             message_line_budget: if stack_trace::is_exception_head(head) {
                 MAX_MESSAGE_LINES
             } else {
@@ -299,6 +362,71 @@ impl<'a> Trial<'a> {
             traceback: PrefixedTraceback::open(head, head),
             repeated_header: None,
         }
+    }
+
+    fn find_level(&mut self, line: &[u8]) -> Option<Level> {
+        if !line.starts_with(b"{") && logfmt::find_first_key(line).is_none() {
+            return self.parse_header(line).level.map(|(level, _)| level);
+        }
+        let mut record = Record::new(self.arena, self.names);
+        if json::add_object(&mut record, line, false).is_none() {
+            logfmt::add_pairs(&mut record, line, false);
+        }
+        record.canonical.level
+    }
+
+    /// No form identifies the lines of a message or the name of an exception, so the stack frame after them does.
+    fn classify_line(&mut self, state: &mut MultilineState, line: &[u8]) -> Membership {
+        if state.kind != HeadKind::Other {
+            return self.continues_event(state, line).into();
+        }
+        let is_frame = stack_trace::is_any_frame(line);
+        let is_member = match state.tentative_text_count {
+            0 => {
+                self.continues_event(state, line)
+                    || is_frame && (state.is_in_trace || state.is_failure)
+            }
+            _ => is_frame,
+        };
+        if is_member {
+            (state.tentative_count, state.tentative_text_count) = (0, 0);
+            state.has_frame |= is_frame;
+            state.is_in_trace |= is_frame;
+            return Membership::Member;
+        }
+        let max_text_count = match state {
+            MultilineState {
+                has_frame: true, ..
+            } => 0,
+            MultilineState {
+                is_failure: true, ..
+            } => MAX_MESSAGE_LINES,
+            _ => u8::from(state.has_timestamp),
+        };
+        state.tentative_count += 1;
+        state.tentative_text_count += u8::from(!line.trim_ascii().is_empty());
+        if state.tentative_count > MAX_MESSAGE_LINES
+            || state.tentative_text_count > max_text_count
+            || is_crash_head(line)
+            || line.starts_with(b"{") && state.head.starts_with(b"{")
+            || self.starts_event(line, false)
+        {
+            Membership::Unrelated
+        } else {
+            Membership::Tentative
+        }
+    }
+
+    /// Whether the time in the header of `line` allows it to be part of the record that starts with `head`.
+    fn has_time_of_record(&self, head: &[u8], line: &[u8]) -> bool {
+        let [earlier, later] =
+            [head, line].map(|text| Some(Header::parse_time(text, self.file.header_rules)?.0));
+        let limit = if prefixed::starts_exception(line) {
+            MAX_WRITE_DURATION
+        } else {
+            MAX_STALLED_WRITE_DURATION
+        };
+        is_written_within(earlier, later, limit)
     }
 
     fn continues_event(&mut self, state: &mut MultilineState, line: &[u8]) -> bool {
@@ -322,7 +450,9 @@ impl<'a> Trial<'a> {
             state.traceback = Some(traceback);
             return true;
         }
-        if self.continues_repeated_header(state, line) || prefixed::is_bare_detail(line) {
+        if self.continues_repeated_header(state, line) && self.has_time_of_record(&state.head, line)
+            || prefixed::is_bare_detail(line)
+        {
             return true;
         }
         if std::mem::take(&mut state.awaits_second_line)
@@ -333,6 +463,7 @@ impl<'a> Trial<'a> {
             || self.file.has_prefixed_records
                 && measure_indent(line) == 0
                 && prefixed::is_continuation(&state.head, line, self.file.header_rules)
+                && self.has_time_of_record(&state.head, line)
         {
             return true;
         }
@@ -420,8 +551,7 @@ impl<'a> Trial<'a> {
                 Some(_) => {}
                 None => drop(logfmt::add_pairs(&mut record, text, false)),
             }
-            let has = |role| record.get_rank(role) >= Rank::new(Origin::Record, priority::NESTED);
-            return has(Role::Time) || (has(Role::Level) && has(Role::Message));
+            return record.is_log_record();
         }
         let header = self.parse_header(line);
         match header.time {

@@ -1,6 +1,6 @@
-//! Groups lines into frames. A frame's extent depends only on its own lines and the line after them.
+//! Groups lines into frames. A frame's extent depends only on its own lines and a bounded number of lines after them.
 
-use crate::framing::continuation::{Classifier, MultilineState, is_obvious_boundary};
+use crate::framing::continuation::{Classifier, Membership, MultilineState, is_obvious_boundary};
 use crate::framing::envelope::Envelope;
 use crate::framing::line::{Ending, Line, trim_line};
 use crate::limits::MAX_FRAME_BYTES;
@@ -78,16 +78,21 @@ impl<'a> Framer<'a> {
                 self.extend_frame(head, |line, envelope| {
                     let previous = std::mem::replace(&mut previous, line.bytes);
                     let columns = classifier.format.context.layout.columns.first();
-                    envelope.is_none()
-                        && !columns
-                            .is_some_and(|columns| columns.is_header_boundary(previous, line.bytes))
+                    let may_continue = envelope.is_none()
+                        && !columns.is_some_and(|columns| {
+                            columns.is_header_boundary(previous, line.bytes)
+                        })
                         && (multiline.is_some()
                             || !is_obvious_boundary(
                                 &classifier.format.context.layout,
                                 head.bytes,
                                 line.bytes,
-                            ))
-                        && classifier.continues_lines(&mut multiline, &head, line)
+                            ));
+                    if may_continue {
+                        classifier.continues_lines(&mut multiline, &head, line)
+                    } else {
+                        Membership::Unrelated
+                    }
                 })
             }
         }?;
@@ -118,12 +123,12 @@ impl<'a> Framer<'a> {
         }
     }
 
-    /// The frame of `head` and the following lines that `is_member` accepts, with blank lines among them.
+    /// The frame of `head` and the following lines up to the last member that `classify` finds.
     #[inline(always)]
     fn extend_frame(
         &mut self,
         head: Line<'a>,
-        mut is_member: impl FnMut(&Line<'a>, &Option<Envelope<'a>>) -> bool,
+        mut classify: impl FnMut(&Line<'a>, &Option<Envelope<'a>>) -> Membership,
     ) -> Option<Frame> {
         let range = head.start..head.get_next_start();
         let mut frame = Frame {
@@ -132,6 +137,7 @@ impl<'a> Framer<'a> {
             has_color: head.has_color,
         };
         let mut position = frame.range.end;
+        let (mut is_tentative, mut has_color) = (false, head.has_color);
         if head.ending != Ending::Newline {
             return Some(frame);
         }
@@ -147,13 +153,20 @@ impl<'a> Framer<'a> {
             if line.is_blank() {
                 continue;
             }
-            if !is_member(&line, &self.envelope) {
-                self.lookahead = Some(line);
-                break;
+            has_color |= line.has_color;
+            match classify(&line, &self.envelope) {
+                Membership::Unrelated => {
+                    self.lookahead = (!is_tentative).then_some(line);
+                    break;
+                }
+                Membership::Tentative => is_tentative = true,
+                Membership::Member => {
+                    is_tentative = false;
+                    frame.range.end = position;
+                    frame.text_end = line.get_end();
+                    frame.has_color = has_color;
+                }
             }
-            frame.range.end = position;
-            frame.text_end = line.get_end();
-            frame.has_color |= line.has_color;
         }
         Some(frame)
     }
@@ -173,27 +186,36 @@ impl<'a> Framer<'a> {
         let mut open_events = [None, None];
         open_events[head.envelope.get_stream_index()] = open_event(head);
         let mut event_count = 1;
+        let mut is_tentative = false;
         let frame = self.extend_frame(head.line, |&line, envelope| {
             let Some(envelope) = *envelope else {
-                return false;
+                return Membership::Unrelated;
             };
             let stream_index = envelope.get_stream_index();
-            if let Some(open) = &mut open_events[stream_index]
-                && open.is_continued_by(&envelope, classifier)
-            {
-                open.last = envelope;
-                pieces.push(Piece {
-                    line,
-                    envelope,
-                    event_index: open.first.event_index,
-                });
-                return true;
-            }
             let is_other_unfinished = open_events[1 - stream_index]
                 .as_ref()
                 .is_some_and(|open| open.last.is_partial);
-            if !is_other_unfinished || event_count > MAX_INTERLEAVED_EVENTS {
-                return false;
+            if let Some(open) = &mut open_events[stream_index] {
+                let membership = match open.classify_piece(&envelope, classifier) {
+                    Membership::Member if is_tentative && open.last.is_partial => {
+                        Membership::Tentative
+                    }
+                    Membership::Tentative if is_other_unfinished => Membership::Unrelated,
+                    membership => membership,
+                };
+                if membership != Membership::Unrelated {
+                    is_tentative = membership == Membership::Tentative;
+                    open.last = envelope;
+                    pieces.push(Piece {
+                        line,
+                        envelope,
+                        event_index: open.first.event_index,
+                    });
+                    return membership;
+                }
+            }
+            if is_tentative || !is_other_unfinished || event_count > MAX_INTERLEAVED_EVENTS {
+                return Membership::Unrelated;
             }
             let piece = Piece {
                 line,
@@ -203,26 +225,36 @@ impl<'a> Framer<'a> {
             event_count += 1;
             open_events[stream_index] = open_event(piece);
             pieces.push(piece);
-            true
+            Membership::Member
         });
+        let end = frame.as_ref().map_or(0, |frame| frame.range.end);
+        pieces.truncate(pieces.partition_point(|piece| piece.line.start < end));
         self.pieces = pieces;
         frame
     }
 }
 
 impl<'a> OpenEvent<'a> {
-    fn is_continued_by(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> bool {
+    fn classify_piece(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> Membership {
         let head = self.first.envelope.content;
         if self.last.is_partial {
             // Docker gives all pieces of a line one time. Otherwise the rest of the line may have been lost.
-            return next.time == self.last.time || !classifier.restarts_output(head, next.content);
+            return (next.time == self.last.time
+                || !classifier.restarts_output(head, next.content))
+            .into();
         }
-        (self.multiline.is_some()
-            || !is_obvious_boundary(
+        if self.multiline.is_none()
+            && is_obvious_boundary(
                 &classifier.format.context.layout,
                 head.text,
                 next.content.text,
-            ))
-            && classifier.continues_output(&mut self.multiline, &self.first.envelope, next.content)
+            )
+        {
+            return Membership::Unrelated;
+        }
+        classifier.continues_output(
+            &mut self.multiline,
+            [&self.first.envelope, &self.last, next],
+        )
     }
 }

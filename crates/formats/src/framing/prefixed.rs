@@ -3,9 +3,7 @@
 use crate::framing::stack_trace;
 use crate::scan::{find_any, find_sequence, skip_alphanumeric, skip_while};
 use crate::tables::layouts::CONTROL_ESCAPES;
-use crate::tables::records::{
-    CAUSE_PREFIX, DETAIL_SEPARATOR, DETAIL_WORDS, EXCEPTION_SUFFIXES, FRAME_PREFIXES,
-};
+use crate::tables::records::{CAUSE_PREFIX, DETAIL_SEPARATOR, DETAIL_WORDS, FRAME_PREFIXES};
 use crate::tables::{ends_with_any, equals_any, starts_with_any};
 use crate::text::header::{Header, HeaderRules};
 
@@ -56,12 +54,17 @@ fn is_continuing_payload(payload: &[u8]) -> bool {
         }
         [b'a'..=b'z', ..] => {
             let name = &payload[..skip_alphanumeric(payload, 0, *b".$")];
-            ends_with_any(name, &EXCEPTION_SUFFIXES)
-                && name.contains(&b'.')
-                && stack_trace::is_trace_start(payload)
+            name.contains(&b'.') && stack_trace::is_trace_start(payload)
         }
         _ => payload.starts_with(CAUSE_PREFIX.as_bytes()),
     }
+}
+
+/// Whether the text of the syslog line `line` starts with the name of an exception.
+pub fn starts_exception(line: &[u8]) -> bool {
+    find_payload(line).is_some_and(|payload| {
+        payload.first().is_some_and(u8::is_ascii_lowercase) && stack_trace::is_trace_start(payload)
+    })
 }
 
 fn is_detail(line: &[u8]) -> bool {

@@ -6,7 +6,7 @@ use crate::tables::records::{
     CAUSE_PREFIX, EXCEPTION_SUFFIXES, FRAME_PREFIXES, TRACE_LINES, TRACE_STARTS, TRACEBACK,
     TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES,
 };
-use crate::tables::{ends_with_any, starts_with_any};
+use crate::tables::{ends_with_any, equals_any, starts_with_any};
 
 /// The identifier or dotted name that `line` starts with, if a colon or the end of the line follows it.
 fn find_type_name(line: &[u8]) -> Option<&[u8]> {
@@ -18,10 +18,12 @@ fn find_type_name(line: &[u8]) -> Option<&[u8]> {
     is_name.then(|| &line[..end])
 }
 
+/// A nested class, as in `FeignException$NotFound`, counts by the name of any of its classes.
 fn is_exception(name: &[u8]) -> bool {
-    EXCEPTION_SUFFIXES
-        .iter()
-        .any(|suffix| name.len() > suffix.len() && name.ends_with(suffix.as_bytes()))
+    !equals_any(name, &EXCEPTION_SUFFIXES)
+        && name
+            .split(|&byte| byte == b'$')
+            .any(|class| ends_with_any(class, &EXCEPTION_SUFFIXES))
 }
 
 /// Whether `line` names an exception whose message, which may have several lines, precedes its frames.
@@ -35,6 +37,29 @@ pub fn is_exception_head(line: &[u8]) -> bool {
 pub fn is_frame(line: &[u8]) -> bool {
     let indent = skip_while(line, 0, is_blank);
     indent > 0 && starts_with_any(&line[indent..], &FRAME_PREFIXES)
+}
+
+/// Like [`is_frame`], with the frames that are a source location: `\t/a.go:7 +0x1d`, `a.rb:7:in 'save'` and `#0 /a.php(7)`.
+pub fn is_any_frame(line: &[u8]) -> bool {
+    let text = line.trim_ascii_start();
+    let skip_digits = |start: usize| {
+        let end = skip_while(text, start, |byte| byte.is_ascii_digit());
+        text.get(end..).filter(|_| end > start)
+    };
+    let is_location = || {
+        let colon = memchr::memchr(b':', text)?;
+        let (path, rest) = (&text[..colon], skip_digits(colon + 1)?);
+        let is_indented = text.len() < line.len();
+        Some(
+            path.contains(&b'.')
+                && (is_indented || !path.contains(&b' '))
+                && (rest.starts_with(b":in ")
+                    || line[0] == b'\t' && matches!(rest, [] | [b' ', b'+', ..])),
+        )
+    };
+    is_frame(line)
+        || text.starts_with(b"#") && matches!(skip_digits(1), Some([b' ', b'/' | b'{' | b'[', ..]))
+        || is_location() == Some(true)
 }
 
 pub fn has_traceback_frame(text: &[u8]) -> bool {

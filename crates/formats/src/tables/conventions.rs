@@ -70,3 +70,6 @@ pub const LINE_NAMES: [&str; 7] = [
     "short_message",
     "line",
 ];
+
+/// Those of [`LINE_NAMES`] that no application's logger uses for its message.
+pub const SHIPPER_LINE_NAMES: [&str; 3] = ["log", "MESSAGE", "textPayload"];

@@ -18,8 +18,9 @@ pub const ID_NAMES: &[NameRow] = &[
     (TraceId, CARRIER, LongId, "trace"),
     // SkyWalking's label, which other loggers use for a thread ID.
     (TraceId, CARRIER, WideId, "tid"),
-    (TraceId, FALLBACK, IdList, "traceids linkedtraceid linkedtraceids linkstraceid linkscontexttraceid"),
-    (RequestId, FALLBACK, Plain, "requestid xrequestid httpxrequestid httprequestid correlationid xcorrelationid
+    (TraceId, FALLBACK, IdList, "traceids linkedtraceids linkstraceid linkscontexttraceid"),
+    (TraceId, FOREIGN, Plain, "linkedtraceid"),
+    (RequestId, CARRIER, Plain, "requestid xrequestid httpxrequestid httprequestid correlationid xcorrelationid
         awsrequestid xedgerequestid"),
     (RequestId, LAST_RESORT, LongId, "reqid httpreqid"),
     (SpanId, USUAL, Plain, "spanid @sp otelspanid xb3spanid logginggoogleapiscom/spanid"),
@@ -72,6 +73,22 @@ pub const WRAPPERS: [&str; 9] = [
     "contextMap.",
     "Properties.",
 ];
+
+/// Top-level objects beside [`WRAPPERS`] that describe the event's own request.
+pub static CONTEXT_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
+    (),
+    "req request http httprequest headers request_headers context ctx extra meta span spans attributes",
+)]);
+
+/// Objects that describe another request, or another system's answer.
+pub static FOREIGN_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
+    (),
+    "err error errors exception exc cause $metadata responsemetadata upstream link original previous related referenced",
+)]);
+
+/// The end of the names that any system gives its own request IDs, and of the header that carries one between services.
+pub const LOCAL_REQUEST_SUFFIX: &str = "requestid";
+pub const PROPAGATED_REQUEST_SUFFIX: &str = "xrequestid";
 
 /// Objects whose content a client chose: the parts of a logged request, other than its headers.
 pub static CLIENT_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(

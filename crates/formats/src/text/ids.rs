@@ -52,6 +52,16 @@ pub(super) fn find_label_end(text: &[u8], separator: usize) -> Option<usize> {
         .then_some(key_end)
 }
 
+/// Whether `text` has the label of a trace or request ID.
+pub(super) fn has_id_label(record: &mut Record<'_>, text: &[u8]) -> bool {
+    memchr::memchr2_iter(b'=', b':', text)
+        .filter_map(|separator| find_label_end(text, separator))
+        .any(|end| {
+            let key = record.names.look_up(&text[find_key_start(text, end)..end]);
+            matches!(key.meaning.role, Role::TraceId | Role::RequestId)
+        })
+}
+
 /// Adds the ID after `separator` if the label that ends at `key_end` names one, and returns where it ends.
 pub(super) fn add_id_after_label<'a>(
     record: &mut Record<'a>,
@@ -66,7 +76,11 @@ pub(super) fn add_id_after_label<'a>(
         key_start = find_key_start(text, key_start - 1);
     }
     let key = &text[key_start..key_end];
-    let meaning = record.names.look_up(key).meaning;
+    let mut meaning = record.names.look_up(key).meaning;
+    // The errors of SDKs quote their server's request ID in this form, and a logger appends its own as a pair.
+    if meaning.role == Role::RequestId && record.origin == Origin::Message {
+        meaning.priority = meaning.priority.min(priority::FALLBACK);
+    }
     let is_outranked = match meaning.role {
         Role::TraceId => {
             meaning.encoding != Encoding::IdList

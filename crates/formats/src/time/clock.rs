@@ -2,6 +2,7 @@
 
 use crate::structured::delimited::Columns;
 use crate::tables::times::ABBREVIATIONS;
+use crate::time::layout::TimeLayout;
 use crate::time::timestamp::{
     Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days,
 };
@@ -41,6 +42,7 @@ impl ReadState {
         let create = |time| PreviousTime {
             time,
             written_resolution: resolution,
+            layout: None,
             resolution,
             is_date_assumed,
             is_zone_assumed: false,
@@ -106,6 +108,7 @@ impl ReadState {
 struct PreviousTime {
     time: Micros,
     written_resolution: Resolution,
+    layout: Option<TimeLayout>,
     resolution: Resolution,
     is_date_assumed: bool,
     is_zone_assumed: bool,
@@ -153,20 +156,28 @@ impl Clock {
 
     /// The time of the next event, which has `timestamp`.
     #[inline]
-    pub fn advance(&mut self, timestamp: Option<Timestamp>) -> (Micros, Resolution, TimeSource) {
+    pub fn advance(
+        &mut self,
+        timestamp: Option<Timestamp>,
+        layout: Option<TimeLayout>,
+    ) -> (Micros, Resolution, TimeSource) {
         let own = timestamp
             .and_then(|timestamp| Some((self.convert_to_utc(timestamp)?, timestamp.resolution)));
         match (own, self.state.previous) {
             (Some((time, written_resolution)), previous) => {
                 // Loggers trim trailing zeros, so one timestamp alone can understate the resolution.
-                let resolution = previous.map_or(written_resolution, |other| {
-                    other.written_resolution.min(written_resolution)
-                });
+                // Another logger's fraction says nothing about this one.
+                let resolution = previous
+                    .filter(|other| layout.is_some() && other.layout == layout)
+                    .map_or(written_resolution, |other| {
+                        other.written_resolution.min(written_resolution)
+                    });
                 let is_date_assumed = self.state.is_date_assumed()
                     && timestamp.is_some_and(|own| own.date == Date::Absent);
                 self.state.previous = Some(PreviousTime {
                     time,
                     written_resolution,
+                    layout,
                     resolution,
                     is_date_assumed,
                     is_zone_assumed: timestamp.is_some_and(|own| own.zone == Zone::Absent),

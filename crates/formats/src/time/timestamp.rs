@@ -42,6 +42,15 @@ pub struct Timestamp {
 }
 
 impl Timestamp {
+    /// The time from `earlier` to this timestamp of the same logger. Unequal dates without a year count as adjacent.
+    pub fn measure_since(self, earlier: Timestamp) -> Micros {
+        let day_count = match (self.date, earlier.date) {
+            (Date::Days(days), Date::Days(earlier_days)) => days - earlier_days,
+            (date, earlier_date) => i32::from(date != earlier_date),
+        };
+        Micros::from(day_count) * MICROS_PER_DAY + self.time_of_day - earlier.time_of_day
+    }
+
     /// Parses a field's whole value: a timestamp with a date, or a number since the epoch.
     pub fn parse_value(value: &[u8]) -> Option<Timestamp> {
         parse_utc(value)

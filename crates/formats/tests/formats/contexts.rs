@@ -2,25 +2,11 @@
 
 use crate::invariants::check_invariants;
 use crate::support::{
-    MODIFIED, TRACE, expand_ids, get_field, make_config, make_format, parse_time, read, read_with,
+    MODIFIED, TRACE, count_lines, expand_ids, get_field, list_values, make_config, make_format,
+    parse_time, read_with,
 };
 use insitu_formats::{Format, find_path_fields};
 use std::path::Path;
-
-/// The values of the field `name` in the events of `log`.
-fn list_values(log: &str, name: &str) -> Vec<String> {
-    read(expand_ids(log))
-        .iter()
-        .map(|event| get_field(event, name))
-        .collect()
-}
-
-fn count_lines(log: &str) -> Vec<usize> {
-    read(log)
-        .iter()
-        .map(|event| event.raw.split(|&byte| byte == b'\n').count())
-        .collect()
-}
 
 #[test]
 fn the_first_word_of_a_message_is_no_zone() {

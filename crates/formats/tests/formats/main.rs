@@ -1,12 +1,14 @@
 //! Tests of the public interface. Expected values are written by hand, except that `serde_json` is the oracle
 //! for the JSON scanner and `jiff` for dates.
 
+mod boundaries;
 mod config;
 mod contexts;
 mod framing;
 mod invariants;
 mod layouts;
 mod limits;
+mod precedence;
 mod properties;
 mod skeletons;
 mod support;

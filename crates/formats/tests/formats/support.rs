@@ -109,3 +109,18 @@ pub fn is_searchable(event: &OwnedEvent, text: &str) -> bool {
         .iter()
         .any(|field| !field.is_derived && field.value.contains(text))
 }
+
+/// The values of the field `name` in the events of `log`.
+pub fn list_values(log: &str, name: &str) -> Vec<String> {
+    read(expand_ids(log))
+        .iter()
+        .map(|event| get_field(event, name))
+        .collect()
+}
+
+pub fn count_lines(log: &str) -> Vec<usize> {
+    read(log)
+        .iter()
+        .map(|event| event.raw.split(|&byte| byte == b'\n').count())
+        .collect()
+}

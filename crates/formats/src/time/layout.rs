@@ -1,0 +1,34 @@
+//! Tells the timestamps of one logger from those of another in the same file.
+
+use crate::{Field, LineFormat, Role};
+use serde::{Deserialize, Serialize};
+
+/// A summary of where and how an event has its timestamp, apart from the fraction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeLayout([u8; 6]);
+
+impl TimeLayout {
+    /// Returns `None` unless the timestamp has a form that loggers trim: ISO 8601 with its `T`, or a number.
+    #[inline]
+    pub fn from_fields(format: LineFormat, fields: &[Field<'_>]) -> Option<TimeLayout> {
+        let index = fields.iter().position(|field| field.role == Role::Time)?;
+        let Field { name, value, .. } = fields[index];
+        let is_iso = value.get(10) == Some(&b'T');
+        let is_number = || {
+            value
+                .first_chunk::<10>()
+                .is_some_and(|start| start[2..].iter().all(u8::is_ascii_digit))
+        };
+        let neighbor = fields.get(usize::from(index == 0));
+        (is_iso || is_number()).then(|| {
+            TimeLayout([
+                format as u8,
+                index as u8,
+                name.len() as u8,
+                neighbor.map_or(0, |field| field.name.len() as u8),
+                u8::from(is_iso),
+                u8::from(value.ends_with(b"Z")),
+            ])
+        })
+    }
+}

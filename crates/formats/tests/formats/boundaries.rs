@@ -1,0 +1,96 @@
+//! Where a record ends, by the times of its lines and by the lines that follow.
+
+use crate::support::count_lines;
+
+/// The lines of `output` as CRI records of the time of day `time`.
+fn format_cri(time: &str, output: &str) -> String {
+    let format_line = |line| format!("2024-03-05T{time}Z stdout F {line}\n");
+    output.lines().map(format_line).collect()
+}
+
+#[test]
+fn the_lines_between_an_error_and_its_stack_frames_belong_to_it() {
+    for head in [
+        "2024-03-05 10:00:00.100 ERROR shop.Cart - failed",
+        "2024-03-05T10:00:00.100Z\terror\tshop/cart.go:7\tfailed",
+        "error: failed",
+        r#"{"level":"error","msg":"failed"}"#,
+    ] {
+        for stack_trace in [
+            "\njava.net.SocketTimeoutException: timed out\n\tat a.B.c(B.java:7)",
+            "feign.FeignException$BadGateway: [502]\n\tat a.B.c(B.java:7)",
+            "for the query\nSELECT 1\n\nshop.OutOfStock: none\n\tat a.B.c(B.java:7)",
+            "shop.io/cart.(*Cart).Save\n\t/app/cart.go:7\nruntime.goexit\n\t/go/asm_amd64.s:1695",
+            "Error: closed\n    at run (/app/a.js:1:2)",
+            "AssertionError [ERR_ASSERTION]: differ:\n\n1 !== 2\n\n    at run (/app/a.js:1:2)",
+            "Net::ReadTimeout (closed):\n\napp/cart.rb:7:in `save'\napp/shop.rb:9:in `run'",
+            "Shop\\Fault: closed in /a.php:3\nStack trace:\n#0 /a.php(9): save()\n#1 {main}",
+        ] {
+            let output = format!("{head}\n{stack_trace}\nplain output\n{head}\nplain output\n");
+            let log = format_cri("10:00:00.1", &output);
+            let expected = [1 + stack_trace.lines().count(), 1, 1, 1];
+            assert_eq!(count_lines(&log), expected, "{log}");
+        }
+    }
+}
+
+#[test]
+fn stack_frames_do_not_join_unrelated_records() {
+    for (output, expected) in [
+        (
+            "ERROR a\nplain\nINFO b\n\tat a.B.c(B.java:7)",
+            &[1, 1, 2][..],
+        ),
+        (
+            "ERROR a\npanic: b\n\ngoroutine 1 [running]:\nmain.main()\n\t/a.go:5",
+            &[1, 5],
+        ),
+        (
+            "INFO a\nplain\nError: b\n    at run (/a.js:1:2)",
+            &[1, 1, 2],
+        ),
+        (
+            "Error: a\n    at run (/a.js:1:2)\nError: b\n    at run (/a.js:1:2)",
+            &[2, 2],
+        ),
+    ] {
+        assert_eq!(
+            count_lines(&format_cri("10:00:00.1", output)),
+            expected,
+            "{output}"
+        );
+    }
+}
+
+#[test]
+fn output_that_a_runtime_received_later_is_another_event() {
+    for output in [
+        "Traceback (most recent call last):\n  File \"a.py\", line 1\nMemoryError",
+        "java.lang.OutOfMemoryError: heap\n\tat a.B.c(B.java:7)",
+        "  --> GET /orders 200",
+    ] {
+        let line_count = output.lines().count();
+        let count_at = |time| {
+            count_lines(&(format_cri("06:00:00.1", "INFO idle") + &format_cri(time, output)))
+        };
+        assert_eq!(count_at("06:00:00.2"), [1 + line_count]);
+        assert_eq!(count_at("06:00:05.1"), [1, line_count]);
+        assert_eq!(count_at("10:00:00.1"), [1, line_count]);
+    }
+    let stalled = format_cri("06:00:00.1", "ERROR a\njava.io.IOException: b")
+        + &format_cri(
+            "06:00:20.1",
+            "\tat a.B.c(B.java:7)\nCaused by: a.Fault\n\t... 3 more",
+        );
+    assert_eq!(count_lines(&stalled), [5]);
+}
+
+#[test]
+fn a_line_whose_header_has_a_later_time_is_another_event() {
+    let log = "Mar  5 06:00:00 web app[7]: idle\nMar  5 10:00:00 web app[7]: java.lang.OutOfMemoryError: heap\n\
+               Mar  5 10:00:01 web app[7]: #011at a.B.c(B.java:7)\n";
+    assert_eq!(count_lines(log), [1, 2]);
+    let log = "2024-03-05 06:00:00,000 ERROR [stderr] (task-1) slow\n\
+               2024-03-05 10:00:00,000 ERROR [stderr] (task-1) \tat a.B.c(B.java:7)\n";
+    assert_eq!(count_lines(log), [1, 1]);
+}

@@ -1,0 +1,164 @@
+//! What the logger wrote outranks what its message carries.
+
+use crate::support::{MODIFIED, TRACE, list_values, read};
+use insitu_formats::Resolution;
+
+const OTHER_TRACE: &str = "91d0c4e7a2b84f65b3a7e8f1c05d6294";
+
+/// Checks the field `name` of each line of `lines`, in which `OTHER_ID` stands for [`OTHER_TRACE`].
+#[track_caller]
+fn check_values(lines: &[&str], name: &str, expected: &str) {
+    let log = lines.join("\n").replace("OTHER_ID", OTHER_TRACE) + "\n";
+    assert_eq!(
+        list_values(&log, name),
+        vec![expected; lines.len()],
+        "{log}"
+    );
+}
+
+#[test]
+fn the_time_field_of_the_other_records_outranks_a_payload() {
+    for lines in [
+        &[
+            r#"{"asctime":"2024-03-05 10:00:00"}"#,
+            r#"{"asctime":"2024-03-05 10:00:00","timestamp":1600000000}"#,
+        ][..],
+        &[
+            r#"{"time":1709632800}"#,
+            r#"{"timestamp":1600000000,"time":1709632800}"#,
+        ],
+        &[
+            "t=2024-03-05T10:00:00Z msg=a",
+            "t=2024-03-05T10:00:00Z msg=a ts=1600000000",
+        ],
+        &[r#"{"object":{"creationTimestamp":1600000000},"stageTimestamp":1709632800}"#],
+    ] {
+        check_values(lines, "time", "2024-03-05T10:00:00Z");
+    }
+}
+
+#[test]
+fn the_level_field_of_the_other_records_outranks_a_payload() {
+    for lines in [
+        [
+            r#"{"level":"error"}"#,
+            r#"{"severity":"info","level":"error"}"#,
+        ],
+        [r#"{"level":50}"#, r#"{"level":50,"severity":"critical"}"#],
+        [
+            r#"{"severity":"ERROR"}"#,
+            r#"{"level":"info","severity":"ERROR"}"#,
+        ],
+        [r#"{"PRIORITY":"3"}"#, r#"{"PRIORITY":"6","level":"error"}"#],
+    ] {
+        check_values(&lines, "level", "error");
+    }
+}
+
+#[test]
+fn a_time_that_a_message_mentions_dates_no_line() {
+    for message in [
+        "replaying Record(topic=a, timestamp=1600000000000)",
+        "time=2020-01-01T00:00:00Z is stale",
+        r#"received {"ts":1600000000}"#,
+        r#"{"message":"a","timestamp":1600000000}"#,
+    ] {
+        let line = format!("10:00:00.000 [main] INFO  a.Consumer - {message}");
+        let lines = [
+            "2024-03-05 10:00:00 INFO started",
+            &line,
+            "10:00:00.000 [main] INFO  a.Consumer - idle",
+        ];
+        check_values(&lines, "time", "2024-03-05T10:00:00Z");
+    }
+    check_values(
+        &[
+            "INFO started",
+            "INFO replaying timestamp=1600000000",
+            "INFO idle",
+        ],
+        "time",
+        MODIFIED,
+    );
+    check_values(
+        &["INFO started ts=1709632800", "INFO idle ts=1709632800"],
+        "time",
+        "2024-03-05T10:00:00Z",
+    );
+}
+
+#[test]
+fn the_request_id_of_another_system_ranks_last() {
+    for lines in [
+        &[r#"{"req":{"id":"TRACE_ID"},"err":{"$metadata":{"requestId":"OTHER_ID"}}}"#][..],
+        &[r#"{"stripe":{"request_id":"OTHER_ID"},"request_id":"TRACE_ID"}"#],
+        &[r#"{"error":{"requestId":"OTHER_ID"},"scope":{"requestId":"TRACE_ID"}}"#],
+        &[
+            r#"{"reqId":"TRACE_ID"}"#,
+            r#"{"reqId":"TRACE_ID","requestId":"OTHER_ID"}"#,
+        ],
+        &[
+            r#"{"req":{"id":"TRACE_ID"}}"#,
+            r#"{"req":{"id":"OTHER_ID","headers":{"x-request-id":"TRACE_ID"}}}"#,
+        ],
+        &["2024-03-05 10:00:00 ERROR upload failed (Request ID: OTHER_ID) request_id=TRACE_ID"],
+    ] {
+        check_values(lines, "request", TRACE);
+    }
+}
+
+#[test]
+fn a_logged_body_supplies_no_field_that_the_line_has() {
+    let body = r#"{"message":"limit","severity":"info","service":"bank","traceId":"OTHER_ID"}"#;
+    for line in [
+        format!(r#"{{"level":"error","trace_id":"TRACE_ID","msg":{body:?}}}"#),
+        format!(r#"{{"level":50,"mdc":{{"traceId":"TRACE_ID"}},"message":{body:?}}}"#),
+        r#"{"level":"error","trace_id":"TRACE_ID","msg":"level=info msg=a service=bank trace_id=OTHER_ID"}"#.into(),
+        format!("2024-03-05 10:00:00 ERROR [TRACE_ID] a.Client - {body}"),
+        format!("2024-03-05 10:00:00 ERROR [TRACE_ID] {body}"),
+        format!("2024-03-05 10:00:00 ERROR [trace_id=TRACE_ID] a.Client - {body}"),
+    ] {
+        for (name, expected) in [("level", "error"), ("service", "-"), ("trace_ids", TRACE)] {
+            check_values(&[&line], name, expected);
+        }
+    }
+    let line = format!("2024-03-05 10:00:00 ERROR {body}");
+    check_values(&["2024-03-05 10:00:00 INFO calling", &line], "service", "-");
+    check_values(&[&line], "service", "bank");
+}
+
+#[test]
+fn a_line_is_not_in_a_trace_that_it_refers_to() {
+    let lines = [
+        r#"{"linked_trace_id":"OTHER_ID","trace_id":"TRACE_ID"}"#,
+        r#"{"original":{"traceId":"OTHER_ID"},"mdc":{"traceId":"TRACE_ID"}}"#,
+        "2024-03-05 10:00:00 WARN [TRACE_ID] linkedTraceId=OTHER_ID replaying",
+        "2024-03-05 10:00:00 WARN replaying linked_trace_id=OTHER_ID trace_id=TRACE_ID",
+        r#"{"ts":1709632800,"linked_trace_id":"TRACE_ID"}"#,
+    ];
+    check_values(&lines, "trace_ids", TRACE);
+}
+
+#[test]
+fn whole_seconds_are_precise_only_after_a_fraction_in_the_same_layout() {
+    for (line, expected) in [
+        (
+            r#"{"time":"2024-03-05T10:00:01Z","msg":"b"}"#,
+            Resolution::Millisecond,
+        ),
+        (
+            r#"{"level":"info","msg":"b","time":"2024-03-05T10:00:01Z"}"#,
+            Resolution::Second,
+        ),
+        (
+            r#"10.0.0.1 - - [05/Mar/2024:10:00:01 +0000] "GET / HTTP/1.1" 500 5"#,
+            Resolution::Second,
+        ),
+        ("2024-03-05T10:00:01Z INFO b", Resolution::Second),
+    ] {
+        let log = format!("{{\"time\":\"2024-03-05T10:00:00.123Z\",\"msg\":\"a\"}}\n{line}\n");
+        assert_eq!(read(log)[1].resolution, expected, "{line}");
+    }
+    let events = read("2024-03-05 10:00:00,123 INFO a\n2024-03-05 10:00:01 INFO b\n");
+    assert_eq!(events[1].resolution, Resolution::Second);
+}
