@@ -321,22 +321,13 @@ impl Turn {
     }
 }
 
-/// The generation with the ID of `lost`, or else one of another stream that starts with the same events.
+/// The generation with the ID of `lost`. Another one that starts alike may only have the same banner.
 fn find_successor(listing: &Listing, lost: &Generation) -> Option<Arc<Generation>> {
-    let generations = listing
+    let mut generations = listing
         .streams
         .iter()
         .flat_map(|stream| &stream.generations);
-    let similar = generations.filter(|found| found.fingerprint.starts_like(&lost.fingerprint));
-    let rank_match = |found: &Generation| {
-        let has_same_inode =
-            found.fingerprint.stamp.get_file_id() == lost.fingerprint.stamp.get_file_id();
-        let has_same_events = found.fingerprint.is_short_copy_of(&lost.fingerprint)
-            && lost.fingerprint.get_end_mark().is_some();
-        [found.id == lost.id, has_same_inode, has_same_events]
-    };
-    similar
-        .max_by_key(|found| rank_match(found))
-        .filter(|found| rank_match(found).contains(&true))
+    generations
+        .find(|found| found.id == lost.id && found.fingerprint.starts_like(&lost.fingerprint))
         .cloned()
 }

@@ -43,7 +43,7 @@ pub(crate) fn observe_streams<O: Observer>(observer: &mut O) -> Outcome<O::Obser
     let mut known_names: HashSet<OsString> = HashSet::default();
     for attempt in 1.. {
         // A live file that is found truncated then implies a copy that is found complete.
-        pending.sort_by_key(|files| !files.has_live_file());
+        pending.sort_by_key(|files| (!files.has_live_file(), files.get_name().len()));
         let observed: Vec<_> = pending
             .drain(..)
             .map(|files| (observer.observe_stream(&files), files))

@@ -1,26 +1,28 @@
 //! Finds the files of a stream whose whole content another of its files holds too: the two sides of a
 //! copytruncate or a compression in progress, and restored copies.
 
+mod between_streams;
+
+pub(crate) use between_streams::remove_copies_between_streams;
+
 use crate::cache::Cache;
 use crate::cursor::FileCursor;
 use crate::discovery::Member;
 use crate::error::ReadError;
 use crate::file::LogFile;
-use crate::fingerprint::{Fingerprint, find_timed_line_end};
-use crate::generation::Generation;
+use crate::fingerprint::Fingerprint;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::names::{NameRank, strip_compression};
-use crate::observe::StreamObservation;
-use crate::stamp::Stamp;
-use crate::stream::Stream;
-use foldhash::HashMap;
-use regex::bytes::Regex;
+use crate::stamp::{Stamp, get_birth_time};
 use std::cmp::Reverse;
 use std::fs;
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::Arc;
 
+/// Above this size, a copy is compared by samples while it is written, and in full once it is idle.
+const LARGE_COPY_SIZE: u64 = 32 << 20;
+/// The coarsest resolution of a modification time, in nanoseconds.
+const MODIFICATION_TIME_RESOLUTION: i64 = 2_000_000_000;
 /// Up to this size, a compressed file is decoded at each listing while it is written.
 const SMALL_ARCHIVE_SIZE: u64 = 64 << 10;
 
@@ -69,8 +71,23 @@ pub(crate) fn remove_copies(
     Ok(())
 }
 
-/// Answers the one question about content that fingerprints leave open.
+#[derive(Clone, Copy)]
+pub(crate) struct ObservedFile<'a> {
+    pub member: &'a Member,
+    pub fingerprint: &'a Arc<Fingerprint>,
+}
+
+/// Answers the questions about files that fingerprints leave open.
 pub(crate) trait ContentComparer {
+    /// Whether `longer`, which starts like `shorter`, starts with all of its content. If one has just been truncated
+    /// or removed, their lengths decide.
+    fn is_prefix(&self, shorter: ObservedFile<'_>, longer: ObservedFile<'_>) -> bool;
+
+    /// In nanoseconds since the Unix epoch.
+    fn read_birth_time(&self, path: &Path) -> Option<i64>;
+
+    fn read_size(&self, path: &Path) -> Option<u64>;
+
     /// False only if the file at `path`, which has `fingerprint` and starts like `original`, is known to differ from it.
     fn may_continue(
         &self,
@@ -82,6 +99,22 @@ pub(crate) trait ContentComparer {
 
 /// Reads the file.
 impl ContentComparer for Arc<Cache> {
+    fn is_prefix(&self, shorter: ObservedFile<'_>, longer: ObservedFile<'_>) -> bool {
+        shorter.is_being_compressed_from(longer, self)
+            || longer.starts_with(shorter, self).unwrap_or_else(|error| {
+                error == ReadError::Gone
+                    && shorter.fingerprint.get_length() <= longer.fingerprint.get_length()
+            })
+    }
+
+    fn read_birth_time(&self, path: &Path) -> Option<i64> {
+        get_birth_time(&fs::metadata(path).ok()?)
+    }
+
+    fn read_size(&self, path: &Path) -> Option<u64> {
+        Some(Stamp::read(path).ok()?.size)
+    }
+
     fn may_continue(
         &self,
         path: &Path,
@@ -94,62 +127,6 @@ impl ContentComparer for Arc<Cache> {
     }
 }
 
-/// Keeps the longer of a live file and its copy in a stream of the same name that has no live file, as with
-/// logrotate's `olddir`. `streams` were created from `observations`.
-pub(crate) fn remove_copies_between_streams(
-    streams: &mut [Stream],
-    observations: &[StreamObservation],
-    comparer: &impl ContentComparer,
-) {
-    let pairs = || streams.iter().zip(observations);
-    let mut holders: HashMap<_, Vec<_>> = HashMap::default();
-    for (stream, observed) in pairs().filter(|(_, observed)| !observed.files.has_live_file()) {
-        holders
-            .entry(observed.files.get_name())
-            .or_default()
-            .push(stream);
-    }
-    if holders.is_empty() {
-        return;
-    }
-    let mut removed_ids = Vec::new();
-    for (stream, observed) in pairs() {
-        let live_file = stream
-            .generations
-            .last()
-            .filter(|file| file.path == stream.path);
-        let Some((source, holders)) = live_file.zip(holders.get(observed.files.get_name())) else {
-            continue;
-        };
-        let files = holders.iter().flat_map(|holder| &holder.generations);
-        for copy in files.filter(|file| file.id != source.id && is_copy_of(file, source, comparer))
-        {
-            let is_longer = copy.fingerprint.get_length() > source.length;
-            removed_ids.push(if is_longer { source.id } else { copy.id });
-        }
-    }
-    streams.iter_mut().for_each(|stream| {
-        stream
-            .generations
-            .retain(|file| !removed_ids.contains(&file.id))
-    });
-}
-
-/// Whether one file is a prefix of the other. If one has just been truncated or compressed, their starts decide.
-fn is_copy_of(copy: &Generation, source: &Generation, comparer: &impl ContentComparer) -> bool {
-    let differs = |file: &Generation, other: &Generation| {
-        !comparer.may_continue(&file.real_path, &file.fingerprint, &other.fingerprint)
-    };
-    // Even the first bytes of a copy are one, if they end within a line.
-    let is_fragment =
-        !copy.fingerprint.head.contains(&b'\n') && copy.file_size < MARK_LENGTH as u64;
-    copy.fingerprint.starts_like(&source.fingerprint)
-        && (is_fragment
-            || (copy.fingerprint.is_short_copy_of(&source.fingerprint)
-                && !differs(copy, source)
-                && !differs(source, copy)))
-}
-
 /// Which of two files that start alike adds nothing to the other, if any.
 fn find_copy<'a, 'b>(
     first: &'a Candidate<'b>,
@@ -158,9 +135,11 @@ fn find_copy<'a, 'b>(
 ) -> Result<Option<&'a Candidate<'b>>, ReadError> {
     let is_one_name = have_same_base_name(first.member, second.member);
     for (archive, source) in [(first, second), (second, first)] {
-        let is_source =
-            source.fingerprint.compression.is_none() && source.fingerprint.prefix_hash.is_some();
-        if is_one_name && is_source && archive.is_being_compressed() {
+        if is_one_name
+            && archive
+                .as_file()
+                .is_being_compressed_from(source.as_file(), cache)
+        {
             return Ok(Some(archive));
         }
         if is_one_name {
@@ -168,12 +147,12 @@ fn find_copy<'a, 'b>(
         }
     }
     let mut pair = [
-        (first, first.read_end_mark(cache)?),
-        (second, second.read_end_mark(cache)?),
+        (first, first.as_file().read_end_mark(cache)?),
+        (second, second.as_file().read_end_mark(cache)?),
     ];
     pair.sort_by_key(|(candidate, end)| (end.offset, candidate.get_preference()));
     let [(shorter, shorter_end), (longer, longer_end)] = pair;
-    if !longer.has_mark(&shorter_end, cache)? {
+    if !longer.as_file().starts_with(shorter.as_file(), cache)? {
         return Ok(None);
     }
     if is_one_name {
@@ -188,7 +167,11 @@ fn find_copy<'a, 'b>(
             Err(ReadError::Gone)
         };
     }
-    Ok((!shorter.may_recur() || shorter.may_be_copied_from(longer)).then_some(shorter))
+    let is_copy = !shorter.fingerprint.may_recur()
+        || shorter
+            .as_file()
+            .may_be_copied_from(longer.as_file(), cache);
+    Ok(is_copy.then_some(shorter))
 }
 
 /// Whether the names differ only by what a compressor adds.
@@ -198,11 +181,11 @@ pub(crate) fn have_same_base_name(first: &Member, second: &Member) -> bool {
 }
 
 impl Candidate<'_> {
-    fn is_being_compressed(&self) -> bool {
-        let Fingerprint {
-            compression, stamp, ..
-        } = &*self.fingerprint;
-        compression.is_some() && stamp.size > SMALL_ARCHIVE_SIZE && stamp.is_recent()
+    fn as_file(&self) -> ObservedFile<'_> {
+        ObservedFile {
+            member: self.member,
+            fingerprint: &self.fingerprint,
+        }
     }
 
     /// Of two files with equal content, the greater is kept: it can still grow, or is cheaper to read.
@@ -216,37 +199,79 @@ impl Candidate<'_> {
             self.member_index,
         )
     }
+}
 
-    /// Whether a program may write the same content again: whole lines without a date, such as a banner, or the
-    /// output of a daily job that has only times of day.
-    fn may_recur(&self) -> bool {
-        static DATE: LazyLock<Regex> = LazyLock::new(|| {
-            let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
-            let pattern = format!(
-                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.\d{{4}}|\d{{8}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
-            );
-            Regex::new(&pattern).expect("the pattern is valid")
-        });
-        let head = &self.fingerprint.head;
-        let has_whole_lines = match head.len() {
-            MARK_LENGTH => self.fingerprint.prefix_hash.is_none(),
-            _ => head.ends_with(b"\n"),
-        };
-        let timed_lines = find_timed_line_end(head).map(|end| &head[..end]);
-        has_whole_lines && timed_lines.is_none_or(|lines| !DATE.is_match(lines))
+impl ObservedFile<'_> {
+    /// Whether this is an archive that is still written from `source`, and not one that `source` is extracted from.
+    fn is_being_compressed_from(
+        &self,
+        source: ObservedFile<'_>,
+        comparer: &impl ContentComparer,
+    ) -> bool {
+        let (archive, plain) = (self.fingerprint, source.fingerprint);
+        archive.compression.is_some()
+            && plain.compression.is_none()
+            && plain.prefix_hash.is_some()
+            && (SMALL_ARCHIVE_SIZE..plain.stamp.size).contains(&archive.stamp.size)
+            && archive.stamp.is_recent()
+            && plain.stamp.modified <= archive.stamp.changed
+            && self.is_created_after(source, comparer)
+    }
+
+    /// True also if that is unknown.
+    fn is_created_after(&self, other: ObservedFile<'_>, comparer: &impl ContentComparer) -> bool {
+        let [own, other] =
+            [self, &other].map(|file| comparer.read_birth_time(&file.member.real_path));
+        own.zip(other).is_none_or(|(own, other)| own >= other)
     }
 
     /// A copy is created and written after the creation of its source: the live file or, with logrotate's `renamecopy`, its `.tmp`.
-    /// A renamed predecessor was created before it.
-    fn may_be_copied_from(&self, source: &Candidate<'_>) -> bool {
-        let get_birth =
-            |file: &Candidate<'_>| fs::metadata(&file.member.real_path).ok()?.created().ok();
-        let source_birth = get_birth(source);
+    /// A renamed predecessor was created before it. A source that was written later without growing has been rewritten.
+    fn may_be_copied_from(
+        &self,
+        source: ObservedFile<'_>,
+        comparer: &impl ContentComparer,
+    ) -> bool {
+        let (stamp, source_stamp) = (self.fingerprint.stamp, source.fingerprint.stamp);
+        let is_rewritten = stamp.size == source_stamp.size
+            && source_stamp.modified > stamp.modified.saturating_add(MODIFICATION_TIME_RESOLUTION);
         source.member.rank >= NameRank::Renamed
             && self.fingerprint.compression.is_none()
-            && get_birth(self) >= source_birth
-            && Some(UNIX_EPOCH + Duration::from_nanos(self.fingerprint.stamp.modified as u64))
-                >= source_birth
+            && !is_rewritten
+            && self.is_created_after(source, comparer)
+            && Some(stamp.modified) >= comparer.read_birth_time(&source.member.real_path)
+    }
+
+    /// Whether this file starts with all the content of `other`. Samples decide only about a damaged archive, and about
+    /// a large copy that is still written.
+    fn starts_with(&self, other: ObservedFile<'_>, cache: &Arc<Cache>) -> Result<bool, ReadError> {
+        let end = other.read_end_mark(cache)?;
+        if !self.has_mark(&end, cache)? {
+            return Ok(false);
+        }
+        let stamp = other.fingerprint.stamp;
+        if end.offset <= MARK_LENGTH as u64
+            || (stamp.size > LARGE_COPY_SIZE
+                && stamp.is_recent()
+                && other.is_created_after(*self, cache))
+        {
+            return Ok(true);
+        }
+        let own_hash = self.hash_content(end.offset, cache)?;
+        let hashes = own_hash.zip(other.hash_content(end.offset, cache)?);
+        let is_damaged = |file: &ObservedFile<'_>| file.fingerprint.get_damage().is_some();
+        Ok(
+            hashes.is_none_or(|(own, other)| own == other)
+                || is_damaged(self)
+                || is_damaged(&other),
+        )
+    }
+
+    fn hash_content(&self, end: u64, cache: &Arc<Cache>) -> Result<Option<u64>, ReadError> {
+        match self.fingerprint.look_up_content_hash(end) {
+            None => self.open_cursor(cache)?.hash_content(end),
+            hash => Ok(hash),
+        }
     }
 
     fn read_end_mark(&self, cache: &Arc<Cache>) -> Result<ContentMark, ReadError> {
@@ -265,7 +290,7 @@ impl Candidate<'_> {
     fn open_cursor(&self, cache: &Arc<Cache>) -> Result<FileCursor, ReadError> {
         FileCursor::open(
             LogFile::open(&self.member.real_path)?,
-            &self.fingerprint,
+            self.fingerprint,
             cache,
         )
     }

@@ -8,6 +8,9 @@ use crate::fingerprint::Fingerprint;
 use crate::mark::ContentMark;
 use std::ops::Range;
 use std::sync::Arc;
+use xxhash_rust::xxh3::Xxh3;
+
+const HASH_READ_LENGTH: u64 = 1 << 20;
 
 /// Each method fails with [`ReadError::Gone`] if the file holds other content.
 pub(crate) struct FileCursor {
@@ -151,12 +154,13 @@ impl FileCursor {
     /// Whether this file, which starts like `original`, is `original` with any later appends, or a copy of it
     /// that was cut short.
     pub fn is_continuation_of(&mut self, original: &Fingerprint) -> Result<bool, ReadError> {
-        let Some(end) = original
-            .get_end_mark()
-            .filter(|_| !self.fingerprint.is_known_to_hold(original))
-        else {
-            return Ok(true);
+        let Some(end) = original.get_end_mark() else {
+            // Only an archive that is longer than its prefix has an unknown end.
+            return Ok(self.fingerprint.prefix_hash == original.prefix_hash);
         };
+        if self.fingerprint.is_known_to_hold(original) {
+            return Ok(true);
+        }
         match self.read_mark(end.offset) {
             Ok(Some(mark)) => Ok(mark == end),
             Ok(None) | Err(ReadError::Damaged(_)) => {
@@ -164,6 +168,23 @@ impl FileCursor {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// A hash of all the content before `end`, which the fingerprint then keeps. `None` if it is damaged or shorter.
+    pub fn hash_content(&mut self, end: u64) -> Result<Option<u64>, ReadError> {
+        let (mut hasher, mut offset) = (Xxh3::new(), self.fingerprint.start);
+        let mut buffer = vec![0; end.saturating_sub(offset).min(HASH_READ_LENGTH) as usize];
+        while offset < end {
+            let count = match self.read_at(offset, clip_buffer(&mut buffer, offset, end)) {
+                Ok(0) | Err(ReadError::Damaged(_)) => return Ok(None),
+                result => result?,
+            };
+            hasher.update(&buffer[..count]);
+            offset += count as u64;
+        }
+        self.fingerprint.add_content_hash(end, hasher.digest());
+        self.cache.mark_dirty();
+        Ok(Some(hasher.digest()))
     }
 
     pub fn has_mark(&mut self, mark: &ContentMark) -> Result<bool, ReadError> {

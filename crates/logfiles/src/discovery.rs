@@ -16,6 +16,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 use walk::Walk;
 
 /// The most files that a catalog lists, and the most directories that it searches.
@@ -91,6 +92,7 @@ pub(crate) struct Discovery {
     mount_table_version: u64,
     remote_mount_points: Vec<PathBuf>,
     parsed_names: ParsedNames,
+    end_time: Option<SystemTime>,
 }
 
 impl Discovery {
@@ -100,7 +102,7 @@ impl Discovery {
         patterns
             .iter()
             .for_each(|pattern| walk.visit_pattern(pattern));
-        walk.add_unmatched_rotations();
+        walk.add_unmatched_rotations(previous);
         let claimed_files = &walk.claimed_files;
         walk.skipped
             .retain(|file| !claimed_files.contains(&file.path));
@@ -120,6 +122,7 @@ impl Discovery {
             mount_table_version: mounts.table.version,
             remote_mount_points: mounts.list_mount_points(),
             parsed_names: walk.name_parser.current,
+            end_time: Some(SystemTime::now()),
         }
     }
 
@@ -129,6 +132,21 @@ impl Discovery {
             .iter()
             .map(|files| (files.get_key(), files))
             .collect()
+    }
+
+    /// Whether the file of `member` was in the stream at `real_path`, under any name. A later file can reuse an inode.
+    fn has_member(&self, real_path: &Path, member: &Member) -> bool {
+        let stream = self
+            .streams
+            .binary_search_by(|files| files.real_path.as_path().cmp(real_path));
+        let has_inode = |index: usize| {
+            self.streams[index]
+                .members
+                .iter()
+                .any(|known| known.inode == member.inode)
+        };
+        let read_birth_time = || member.real_path.metadata()?.created();
+        stream.is_ok_and(has_inode) && read_birth_time().ok() <= self.end_time
     }
 
     /// Whether another walk is certain to give the same result.

@@ -10,7 +10,7 @@ mod proxy;
 
 use crate::mark::ContentMark;
 use crate::mounts::RemoteMount;
-use crate::stamp::Stamp;
+use crate::stamp::{Stamp, get_birth_time};
 use file_system::locks_inode_on_read;
 use page_cache::ScanReader;
 use proxy::Proxy;
@@ -18,7 +18,7 @@ use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -67,6 +67,19 @@ impl LogFile {
         };
         let open_file = self.open_file.clone();
         proxy.run_call(move || open_file.get_stamp())
+    }
+
+    /// Whether this is still the file of `earlier`, and `touch` was its last change. Unlike a write, that sets the
+    /// access time too. False if the file system does not tell.
+    pub fn is_touched_since(&self, earlier: &Stamp) -> bool {
+        self.open_file.file.metadata().is_ok_and(|file| {
+            let modified = (file.mtime(), file.mtime_nsec());
+            [
+                (file.atime(), file.atime_nsec()),
+                (file.ctime(), file.ctime_nsec()),
+            ] == [modified; 2]
+                && get_birth_time(&file).is_some_and(|birth_time| birth_time <= earlier.changed)
+        })
     }
 
     /// Returns the stamp after an append that has set the modification time of `stamp` but not yet its size.

@@ -12,6 +12,7 @@ use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::{Arc, LazyLock};
+use std::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 const HEAD_LENGTH: usize = MARK_LENGTH;
@@ -19,6 +20,12 @@ const HEAD_LENGTH: usize = MARK_LENGTH;
 const PREFIX_LENGTH: usize = 64 << 10;
 /// Bounds the marks of a live file, which an indexer may mark again at each growth.
 const MAX_MARK_COUNT: usize = 4096;
+/// Set in the offset of an entry of `marks` whose hash covers all the content before it. No file offset has this bit.
+const CONTENT_HASH_FLAG: u64 = 1 << 63;
+/// Padding of up to this length is read in full whenever the file has changed.
+const MAX_RESCANNED_PADDING_LENGTH: u64 = 64 << 20;
+/// Bytes per second at which all other padding is read again.
+const PADDING_SCAN_RATE: f64 = (16 << 20) as f64;
 
 /// One file at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +51,12 @@ pub(crate) struct Fingerprint {
     marks: Arc<Mutex<HashSet<ContentMark>>>,
     /// The last four bytes of a gzip file: if it is complete, the length of its last member modulo 2^32.
     trailer_length: Option<u32>,
+    /// When all the padding at the end of the file was last read.
+    #[serde(skip)]
+    padding_scan_time: Option<Instant>,
+    /// `touch` has set the modification time, not a write.
+    #[serde(skip)]
+    pub is_touched: bool,
 }
 
 impl Fingerprint {
@@ -54,6 +67,12 @@ impl Fingerprint {
         previous: Option<&Fingerprint>,
     ) -> Result<Fingerprint, ReadError> {
         let mut stamp = file.get_stamp()?;
+        // Precedes the first read, which can change the access time.
+        let is_touched = previous.is_some_and(|known| {
+            known.stamp.size == stamp.size
+                && known.stamp.modified != stamp.modified
+                && file.is_touched_since(&known.stamp)
+        });
         if previous.is_some_and(|known| {
             known.get_used_size() == stamp.size
                 && known.stamp.modified != stamp.modified
@@ -68,13 +87,9 @@ impl Fingerprint {
 
         let is_settled = stamp.is_settled();
         let compression = detect_compression(file)?;
-        let previous_end = previous
-            .filter(|known| known.stamp.size == stamp.size)
-            .map(Fingerprint::get_used_size);
-        let used_size = if compression.is_some() {
-            stamp.size
-        } else {
-            file.find_padding(stamp.size, previous_end)?
+        let (used_size, padding_scan_time) = match compression {
+            Some(_) => (stamp.size, None),
+            None => find_used_size(file, &stamp, previous)?,
         };
         // A write into the padding of a memory-mapped file need not change the stamp.
         let is_settled = is_settled && used_size == stamp.size;
@@ -91,6 +106,7 @@ impl Fingerprint {
                     stamp,
                     is_settled,
                     anchors,
+                    padding_scan_time,
                     ..previous.clone()
                 });
             }
@@ -118,6 +134,8 @@ impl Fingerprint {
             decoded_end,
             marks,
             trailer_length: read_trailer_length(file, stamp.size, compression)?,
+            padding_scan_time,
+            is_touched,
         };
         if fingerprint.has_anchors(file)? {
             Ok(fingerprint)
@@ -183,10 +201,49 @@ impl Fingerprint {
             && (self.head.starts_with(&other.head) || other.head.starts_with(&self.head))
     }
 
-    /// Whether this content, which starts like `original` but ends before it, shares more than a banner with it.
+    /// Whether this content, which starts like `original` but ends before it, is known to be a prefix of it.
     pub fn is_short_copy_of(&self, original: &Fingerprint) -> bool {
         (self.prefix_hash.is_some() && self.prefix_hash == original.prefix_hash)
-            || find_timed_line_end(&self.head).is_some()
+            || original.is_known_to_hold(self)
+            || (self.head.len() < HEAD_LENGTH && !self.may_recur())
+    }
+
+    /// Whether the first line with a time, or a line before it, has a date.
+    pub fn has_date(&self) -> bool {
+        static DATE: LazyLock<Regex> = LazyLock::new(|| {
+            let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
+            let pattern = format!(
+                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.\d{{4}}|\d{{8}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
+            );
+            Regex::new(&pattern).expect("the pattern is valid")
+        });
+        find_timed_line_end(&self.head).is_some_and(|end| DATE.is_match(&self.head[..end]))
+    }
+
+    /// Whether a program may write the same content again: whole lines without a date, such as a banner, or the
+    /// output of a daily job that has only times of day.
+    pub fn may_recur(&self) -> bool {
+        self.prefix_hash.is_none() && !self.is_fragment() && !self.has_date()
+    }
+
+    /// Whether the content is shorter than a head and ends within a line, as the first bytes of a copy do.
+    pub fn is_fragment(&self) -> bool {
+        self.head.len() < HEAD_LENGTH && !self.head.ends_with(b"\n")
+    }
+
+    /// Whether the content is a few whole lines, which may be all that a program has written since its start.
+    pub fn is_short_text(&self) -> bool {
+        self.head.len() < HEAD_LENGTH && self.head.ends_with(b"\n")
+    }
+
+    /// Whether the content has dated events, and not only a banner with the time of a build.
+    pub fn is_distinctive(&self) -> bool {
+        let has_second_time = |end: usize| find_timed_line_end(&self.head[end..]).is_some();
+        let is_long_record = |end: usize| end == HEAD_LENGTH || self.head.starts_with(b"{");
+        self.has_date()
+            && (self.prefix_hash.is_some()
+                || find_timed_line_end(&self.head)
+                    .is_some_and(|end| has_second_time(end) || is_long_record(end)))
     }
 
     /// The mark at the end of the readable content, if known.
@@ -229,7 +286,8 @@ impl Fingerprint {
                 is_verified: false,
             };
             self.decoded_end.lock().get_or_insert(end);
-            let marks = plain.marks.lock().clone();
+            let mut marks = plain.marks.lock().clone();
+            marks.retain(|mark| mark.offset & CONTENT_HASH_FLAG == 0);
             self.marks.lock().extend(marks);
         }
     }
@@ -254,6 +312,19 @@ impl Fingerprint {
             .is_some_and(|end| self.look_up_mark(&end) == Some(true))
     }
 
+    /// The hash of all the content before `end`, if it has been read.
+    pub fn look_up_content_hash(&self, end: u64) -> Option<u64> {
+        let marks = self.marks.lock();
+        let mark = marks
+            .iter()
+            .find(|mark| mark.offset == end | CONTENT_HASH_FLAG);
+        mark.map(ContentMark::get_hash)
+    }
+
+    pub fn add_content_hash(&self, end: u64, hash: u64) {
+        self.add_mark(ContentMark::from_hash(end | CONTENT_HASH_FLAG, hash));
+    }
+
     /// Records that the content has `mark`, and returns whether that is new.
     pub fn add_mark(&self, mark: ContentMark) -> bool {
         let mut marks = self.marks.lock();
@@ -262,6 +333,33 @@ impl Fingerprint {
         }
         marks.insert(mark)
     }
+}
+
+/// The size of a plain file without its padding, and when all of that padding was last read.
+///
+/// A writer usually continues where `previous` ends, but one that was restarted leaves the old padding behind.
+fn find_used_size(
+    file: &LogFile,
+    stamp: &Stamp,
+    previous: Option<&Fingerprint>,
+) -> io::Result<(u64, Option<Instant>)> {
+    if let Some(previous) = previous.filter(|known| known.stamp.size == stamp.size)
+        && let Some(scan_time) = previous.padding_scan_time
+    {
+        let used_size = file.find_padding(stamp.size, Some(previous.get_used_size()))?;
+        let padding_length = stamp.size - used_size;
+        let is_unchanged = previous.stamp == *stamp;
+        let is_explained = match padding_length > MAX_RESCANNED_PADDING_LENGTH {
+            true => is_unchanged || used_size > previous.get_used_size(),
+            false => is_unchanged && !stamp.is_recent(),
+        };
+        let is_due = scan_time.elapsed().as_secs_f64() * PADDING_SCAN_RATE > padding_length as f64;
+        if padding_length == 0 || (is_explained && !is_due) {
+            return Ok((used_size, Some(scan_time)));
+        }
+    }
+    let scan_time = Instant::now();
+    Ok((file.find_padding(stamp.size, None)?, Some(scan_time)))
 }
 
 /// The length of `head` up to the end of its first line with a time of day or an epoch time. Up to there, two

@@ -1,10 +1,11 @@
 //! Gives each generation an ID: the one that its content had in the last listing, or one derived from its start.
 
 use crate::cache::Cache;
-use crate::copies::ContentComparer;
+use crate::copies::{ContentComparer, ObservedFile};
 use crate::decode::SPACING;
 use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
+use crate::names::is_derived_name;
 use crate::observe::StreamObservation;
 use crate::reconcile::CatalogState;
 use crate::stamp::FileId;
@@ -45,6 +46,34 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    /// Whether `file` is the output of another run of the program, even if it starts with the same bytes.
+    fn is_repeated_by(&self, file: ObservedFile<'_>) -> bool {
+        let (earlier, current) = (&self.fingerprint, file.fingerprint);
+        if earlier.compression.is_some() || current.compression.is_some() {
+            return false;
+        }
+        let has_same_path = *self.real_path == *file.member.real_path;
+        let is_written_later =
+            current.stamp.modified > earlier.stamp.modified && !current.is_touched;
+        has_same_path
+            && (current.get_used_size() < earlier.get_used_size()
+                || (is_written_later && current.may_be_edit_of(earlier) && !current.has_date()))
+    }
+
+    /// Whether there is evidence, beyond equal bytes, that `file` of another stream has this content.
+    fn may_have_moved_to(&self, file: ObservedFile<'_>, comparer: &impl ContentComparer) -> bool {
+        let (earlier, current) = (&self.fingerprint, file.fingerprint);
+        let name = Path::new(&*self.real_path).file_name().unwrap_or_default();
+        let is_renamed = earlier.stamp.get_file_id() == current.stamp.get_file_id()
+            && comparer.read_birth_time(&file.member.real_path) <= Some(earlier.stamp.changed);
+        let is_rotated =
+            file.member.get_name() != name && is_derived_name(file.member.get_name(), name);
+        is_renamed
+            || is_rotated
+            || earlier.is_distinctive()
+            || earlier.stamp.modified == current.stamp.modified
+    }
+
     /// Adds the current fingerprint to the write history. An archive's modification time may be that of the compression.
     pub fn record_growth(&mut self, cache: &Cache) {
         let file = &self.fingerprint;
@@ -80,7 +109,8 @@ pub(crate) fn update_identities(
         ..
     } = state;
     let mut used_ids: Option<HashSet<u64>> = None;
-    let mut orphans: Vec<(Arc<OsStr>, Vec<Identity>)> = Vec::new();
+    let mut orphans: Vec<Identity> = Vec::new();
+    let mut new_files = Vec::new();
     for observation in observations {
         let key = observation.files.get_key();
         let contents = &observation.contents;
@@ -98,8 +128,10 @@ pub(crate) fn update_identities(
                 .collect()
         });
         let identities = &mut Arc::make_mut(streams.entry(key.into()).or_default()).identities;
-        let stream_orphans = assign_ids(identities, observation, used_ids, retired_ids, comparer);
-        orphans.push((key.into(), stream_orphans));
+        let (stream_orphans, files) =
+            assign_ids(identities, observation, used_ids, retired_ids, comparer);
+        orphans.extend(stream_orphans);
+        new_files.extend(files.into_iter().map(|file| (key, file)));
     }
     if removes_streams && streams.len() > observations.len() {
         let observed_keys: HashSet<_> = observations
@@ -107,71 +139,53 @@ pub(crate) fn update_identities(
             .map(|stream| stream.files.get_key())
             .collect();
         let removed = streams.extract_if(|key, _| !observed_keys.contains(&**key));
-        orphans.extend(
-            removed.map(|(key, stream)| (key, stream.identities.values().cloned().collect())),
-        );
-    }
-    let has_changed = !orphans.is_empty();
-    for (key, mut orphans) in orphans {
-        retired_ids.extend(orphans.iter().map(|orphan| orphan.id));
-        retired_ids.drain(..retired_ids.len().saturating_sub(MAX_RETIRED_IDS));
-        // Files of unrelated programs can have the same banner.
-        orphans.retain(|Identity { fingerprint, .. }| {
-            fingerprint.prefix_hash.is_some() || find_timed_line_end(&fingerprint.head).is_some()
-        });
-        for StreamObservation { files, .. } in observations {
-            if orphans.is_empty() {
-                break;
-            }
-            let may_be_olddir = Some(files.get_name()) == Path::new(&*key).file_name()
-                && files.get_key() != &*key
-                && !files.has_live_file();
-            if may_be_olddir && let Some(stream) = streams.get_mut(files.get_key()) {
-                adopt_orphans(
-                    &mut Arc::make_mut(stream).identities,
-                    &mut orphans,
-                    comparer,
-                );
-            }
+        for (_, stream) in removed {
+            orphans.extend(stream.identities.values().cloned());
         }
     }
-    has_changed
-}
-
-fn is_known(identities: &Identities, file: &Fingerprint) -> bool {
-    identities
-        .get(&file.stamp.get_file_id())
-        .is_some_and(|identity| identity.fingerprint.has_same_lineage(file))
-}
-
-/// Gives the IDs of `orphans`, which have left another stream, to the files that hold their content now.
-fn adopt_orphans(
-    identities: &mut Identities,
-    orphans: &mut Vec<Identity>,
-    comparer: &impl ContentComparer,
-) {
-    for identity in identities.values_mut() {
-        if let Some(orphan) = take_orphan(
-            orphans,
-            Path::new(&*identity.real_path),
-            &identity.fingerprint,
-            comparer,
-        ) {
-            (identity.id, identity.revision, identity.generation) =
-                (orphan.id, orphan.revision, None);
+    let has_changed = used_ids.is_some() || !orphans.is_empty();
+    for (key, file) in new_files {
+        let may_have_moved = |orphan: &Identity| {
+            !orphan.is_repeated_by(file) && orphan.may_have_moved_to(file, comparer)
+        };
+        if let Some(orphan) = take_orphan(&mut orphans, file, may_have_moved, comparer)
+            && let Some(stream) = streams.get_mut(key).map(Arc::make_mut)
+            && let Some(identity) = stream
+                .identities
+                .get_mut(&file.fingerprint.stamp.get_file_id())
+        {
+            (identity.id, identity.revision) = (orphan.id, orphan.revision);
             identity.write_history = orphan.write_history;
         }
     }
+    retired_ids.extend(orphans.iter().map(|orphan| orphan.id));
+    retired_ids.drain(..retired_ids.len().saturating_sub(MAX_RETIRED_IDS));
+    has_changed
 }
 
-/// Updates `identities` to the observed files. Returns those whose content has left the stream.
-fn assign_ids(
+/// The identity of `file`, unless its content has been replaced since.
+pub(crate) fn find_identity<'a>(
+    identities: &'a Identities,
+    file: &Fingerprint,
+) -> Option<&'a Identity> {
+    let identity = identities.get(&file.stamp.get_file_id());
+    identity.filter(|identity| identity.fingerprint.has_same_lineage(file))
+}
+
+fn is_known(identities: &Identities, file: &Fingerprint) -> bool {
+    find_identity(identities, file).is_some()
+}
+
+/// Updates `identities` to the observed files. Returns those whose content has left the stream, and the files whose
+/// content is new to it.
+fn assign_ids<'a>(
     identities: &mut Identities,
-    observation: &StreamObservation,
+    observation: &'a StreamObservation,
     used_ids: &mut HashSet<u64>,
     retired_ids: &RetiredIds,
     comparer: &impl ContentComparer,
-) -> Vec<Identity> {
+) -> (Vec<Identity>, Vec<ObservedFile<'a>>) {
+    let mut new_files = Vec::new();
     let StreamObservation {
         files, contents, ..
     } = observation;
@@ -196,8 +210,17 @@ fn assign_ids(
     });
     let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
     for (member_index, fingerprint) in unknown {
-        let path = &files.members[*member_index].real_path;
-        let orphan = take_orphan(&mut orphans, path, fingerprint, comparer);
+        let member = &files.members[*member_index];
+        let (path, file) = (
+            &member.real_path,
+            ObservedFile {
+                member,
+                fingerprint,
+            },
+        );
+        let is_same_output = |orphan: &Identity| !orphan.is_repeated_by(file);
+        let orphan = take_orphan(&mut orphans, file, is_same_output, comparer);
+        new_files.extend(orphan.is_none().then_some(file));
         let write_history = orphan.as_ref().map_or_else(
             || {
                 let length = fingerprint
@@ -219,7 +242,7 @@ fn assign_ids(
             }
             Some(orphan) => (orphan.id, orphan.revision),
             None => (
-                derive_id(stream_hash, &fingerprint.head, used_ids, retired_ids),
+                derive_id(stream_hash, fingerprint, used_ids, retired_ids),
                 0,
             ),
         };
@@ -233,18 +256,23 @@ fn assign_ids(
         };
         identities.insert(fingerprint.stamp.get_file_id(), identity);
     }
-    orphans
+    (orphans, new_files)
 }
 
-/// Removes the orphan whose content the file at `path` holds.
+/// Removes the orphan whose content `file` holds, of those for which `is_eligible` holds.
 fn take_orphan(
     orphans: &mut Vec<Identity>,
-    path: &Path,
-    fingerprint: &Arc<Fingerprint>,
+    file: ObservedFile<'_>,
+    is_eligible: impl Fn(&Identity) -> bool,
     comparer: &impl ContentComparer,
 ) -> Option<Identity> {
-    let is_source =
-        |index: &usize| has_taken_over(path, fingerprint, &orphans[*index].fingerprint, comparer);
+    let (path, fingerprint) = (&file.member.real_path, file.fingerprint);
+    let is_source = |index: &usize| {
+        let orphan = &orphans[*index];
+        orphan.fingerprint.starts_like(fingerprint)
+            && is_eligible(orphan)
+            && has_taken_over(path, fingerprint, &orphan.fingerprint, comparer)
+    };
     let sources: Vec<usize> = (0..orphans.len()).filter(is_source).collect();
     // Verifying has left the mark of each orphan that the file holds in full, which beats a short copy.
     let is_held_in_full =
@@ -263,26 +291,27 @@ fn has_taken_over(
     comparer: &impl ContentComparer,
 ) -> bool {
     let is_cheap = fingerprint.compression.is_none()
+        || fingerprint.prefix_hash.is_none()
         || orphan
             .get_end_mark()
             .is_some_and(|end| end.offset <= SPACING);
-    orphan.starts_like(fingerprint)
-        && (!is_cheap || comparer.may_continue(path, fingerprint, orphan))
+    !is_cheap || comparer.may_continue(path, fingerprint, orphan)
 }
 
 /// Hashes as little of `head` as tells generations apart, so that the result does not change as a file grows.
 fn derive_id(
     stream_hash: u64,
-    head: &[u8],
+    file: &Fingerprint,
     used_ids: &mut HashSet<u64>,
     retired_ids: &RetiredIds,
 ) -> u64 {
+    let head = &*file.head;
     let first_line_end = || memchr::memchr(b'\n', head).map(|index| index + 1);
     let timed_line_end = find_timed_line_end(head);
     let length = timed_line_end.or_else(first_line_end).unwrap_or(head.len());
     let mut id = xxh3_64_with_seed(&head[..length], stream_hash);
     // A program writes the same banner on each start, but the lines after it must get new IDs.
-    while (timed_line_end.is_none() && retired_ids.contains(&id)) || !used_ids.insert(id) {
+    while (!file.has_date() && retired_ids.contains(&id)) || !used_ids.insert(id) {
         id = xxh3_64_with_seed(head, id);
     }
     id

@@ -22,6 +22,10 @@ impl ContentMark {
         }
     }
 
+    pub(crate) fn from_hash(offset: u64, hash: u64) -> ContentMark {
+        ContentMark { offset, hash }
+    }
+
     /// Marks `offset` with the bytes that `read_at` gives. `None` if they end before `offset`.
     pub(crate) fn read<E>(
         offset: u64,

@@ -87,6 +87,12 @@ pub(crate) fn strip_added_extension<'a>(name: &OsStr, stream_name: &'a OsStr) ->
         .filter(|_| !name.as_bytes().starts_with(stream_name.as_bytes()))
 }
 
+/// Whether `name` has the stem of `stream_name` in it, as the names of nearly all rotations do.
+pub(crate) fn is_derived_name(name: &OsStr, stream_name: &OsStr) -> bool {
+    let stem = Path::new(stream_name).file_stem().unwrap_or(stream_name);
+    memchr::memmem::find(name.as_bytes(), stem.as_bytes()).is_some()
+}
+
 /// Whether the rotated files in a directory of this name belong to the streams of its parent.
 pub(crate) fn is_archive_directory(name: &OsStr) -> bool {
     static ARCHIVE: LazyLock<Regex> = LazyLock::new(|| {
@@ -108,20 +114,24 @@ pub(crate) struct StemNumber {
     pub value: u32,
     /// It is written as in `app-1.log`, which more often names an instance than a rotation.
     pub is_instance_style: bool,
+    /// It is written as in `web1.1.log`, which is a rotation if `web1.log` is a log.
+    pub follows_dot: bool,
 }
 
 impl StemNumber {
     /// `name` without the number, and the number.
     pub fn parse(name: &OsStr) -> Option<(OsString, StemNumber)> {
         static NUMBERED: LazyLock<Regex> = LazyLock::new(|| {
+            // After a digit, only a separator tells where the number starts.
             compile_regex(&format!(
-                r"^(.*[^-_.\d])([-_]?)(\d{{1,3}})({KEPT_EXTENSION})$"
+                r"^(?:(.*[^-_.\d])([-_]?)|(.*\d)([-_.]))(\d{{1,3}})({KEPT_EXTENSION})$"
             ))
         });
         let (_, [stem, separator, digits, extension]) =
             NUMBERED.captures(name.as_bytes())?.extract();
         let number = StemNumber {
             value: str::from_utf8(digits).ok()?.parse().ok()?,
+            follows_dot: separator == b".",
             is_instance_style: !separator.is_empty() && !matches!(digits, [b'0', _, _]),
         };
         Some((

@@ -17,7 +17,6 @@ use crate::stream::Stream;
 use crate::volumes::Volumes;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
 use std::sync::{Arc, Weak};
 
@@ -80,7 +79,7 @@ pub(crate) struct ReaderContext {
 /// Returns the next state and the listing. Marks the cache of `context` dirty if that state is worth saving.
 pub(crate) fn reconcile_observation(
     previous: &CatalogState,
-    observation: Observation,
+    mut observation: Observation,
     comparer: &impl ContentComparer,
     context: &ReaderContext,
 ) -> (CatalogState, Listing) {
@@ -91,6 +90,7 @@ pub(crate) fn reconcile_observation(
         ..Listing::default()
     };
     update_volumes(&mut state.volumes, &observation, &mut listing);
+    remove_copies_between_streams(&mut observation.streams, &previous.streams, comparer);
     // A directory that cannot be read now may be readable again soon, with the same files.
     let removes_streams = observation.problems.is_empty();
     if update_identities(&mut state, &observation.streams, removes_streams, comparer) {
@@ -106,8 +106,6 @@ pub(crate) fn reconcile_observation(
         listing.problems.extend(observed.problems.iter().cloned());
         listing.skipped.extend(observed.skipped.iter().cloned());
     }
-    remove_hard_links(&mut listing.streams);
-    remove_copies_between_streams(&mut listing.streams, &observation.streams, comparer);
     listing
         .streams
         .retain(|stream| !stream.generations.is_empty());
@@ -176,26 +174,6 @@ fn create_stream(
             .filter_map(get_generation)
             .collect(),
         naming: files.get_naming(),
-    }
-}
-
-/// Lists a hard link, or a file that moved between two streams, under its first name. Streams are observed at
-/// different moments, so an equal inode with other content is a new file that reuses a deleted one's inode.
-fn remove_hard_links(streams: &mut [Stream]) {
-    let mut listed: HashMap<FileId, Arc<Fingerprint>> = HashMap::default();
-    for stream in streams {
-        stream.generations.retain(|generation| {
-            let file = &generation.fingerprint;
-            match listed.entry(file.stamp.get_file_id()) {
-                Entry::Occupied(first) => {
-                    first.get().compression != file.compression || !first.get().starts_like(file)
-                }
-                Entry::Vacant(entry) => {
-                    entry.insert(file.clone());
-                    true
-                }
-            }
-        });
     }
 }
 

@@ -29,6 +29,17 @@ fn to_nanos(seconds: i64, nanos: i64) -> i64 {
     seconds.saturating_mul(SECOND_NANOS).saturating_add(nanos)
 }
 
+/// When the inode was created, in nanoseconds since the Unix epoch, if its file system records that.
+pub(crate) fn get_birth_time(file: &std::fs::Metadata) -> Option<i64> {
+    Some(
+        file.created()
+            .ok()?
+            .duration_since(UNIX_EPOCH)
+            .ok()?
+            .as_nanos() as i64,
+    )
+}
+
 impl From<Statx> for Stamp {
     fn from(stat: Statx) -> Stamp {
         Stamp {

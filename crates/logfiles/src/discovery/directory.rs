@@ -55,6 +55,8 @@ pub(super) struct NumberedStem {
     pub stream_name: OsString,
     /// False if the file can as well be the log of another instance.
     pub is_rotation: bool,
+    /// The file has a compressed form, as between Log4j's rename to `app-1.log` and its deletion of that file.
+    pub is_being_archived: bool,
 }
 
 impl Entry {
@@ -157,6 +159,11 @@ fn find_numbered_stems(entries: &mut [Entry], file_names: &HashSet<OsString>) {
         .filter(|(_, number)| !number.is_instance_style)
         .map(|(stream_name, number)| (stream_name, number.value))
         .collect();
+    let archived_names: HashSet<_> = entries
+        .iter()
+        .filter(|entry| entry.base_names.len() > 1)
+        .map(|entry| entry.get_stream_name().to_owned())
+        .collect();
     for (entry, number) in entries.iter_mut().zip(&numbers) {
         let Some((stream_name, number)) = number else {
             continue;
@@ -167,7 +174,9 @@ fn find_numbered_stems(entries: &mut [Entry], file_names: &HashSet<OsString>) {
         let is_archive = !file_names.contains(entry.get_stream_name());
         entry.numbered_stem = Some(NumberedStem {
             stream_name: stream_name.clone(),
+            is_being_archived: archived_names.contains(entry.get_stream_name()),
             is_rotation: is_archive
+                || number.follows_dot
                 || (is_in_sequence && number.value > 0 && !number.is_instance_style),
         });
     }

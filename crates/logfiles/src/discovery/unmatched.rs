@@ -1,6 +1,7 @@
 //! Finds the rotations of selected logs that no pattern matches: those in subdirectories, and those with a number
 //! in their stem. It runs after all patterns, so a source that names such a file keeps it.
 
+use super::Discovery;
 use super::walk::{Selector, VisitedDirectory, Walk};
 use crate::error::SkippedFile;
 use crate::names::{self, NameRank};
@@ -12,9 +13,9 @@ const MAX_SEARCHED_SUBDIRECTORY_COUNT: usize = 64;
 const MAX_ARCHIVE_DEPTH: usize = 4;
 
 impl<'a> Walk<'a> {
-    pub fn add_unmatched_rotations(&mut self) {
+    pub fn add_unmatched_rotations(&mut self, previous: &Discovery) {
         for (selector, parent) in std::mem::take(&mut self.selections) {
-            self.add_numbered_stems(selector, &parent);
+            self.add_numbered_stems(selector, &parent, previous);
             self.search_subdirectories(selector, &parent, &parent, 1);
         }
     }
@@ -69,9 +70,15 @@ impl<'a> Walk<'a> {
         is_archive: bool,
     ) {
         for entry in &child.directory.entries {
+            let stem = entry.numbered_stem.as_ref().filter(|stem| {
+                (stem.is_rotation || stem.is_being_archived || is_archive)
+                    && selector.selects_stem(stem)
+                    && !parent.directory.has_file(entry.get_stream_name())
+            });
             let Some(stream_name) = selector
                 .file
                 .select_stream(&entry.base_names)
+                .or(stem.map(|stem| stem.stream_name.as_os_str()))
                 .filter(|_| entry.file_type.is_file())
             else {
                 continue;
@@ -94,7 +101,12 @@ impl<'a> Walk<'a> {
     }
 
     /// A file that may be a rotation or the log of another instance is reported as skipped.
-    fn add_numbered_stems(&mut self, selector: Selector<'a>, visited: &VisitedDirectory) {
+    fn add_numbered_stems(
+        &mut self,
+        selector: Selector<'a>,
+        visited: &VisitedDirectory,
+        previous: &Discovery,
+    ) {
         for entry in &visited.directory.entries {
             let Some(stem) = entry
                 .numbered_stem
@@ -107,7 +119,11 @@ impl<'a> Walk<'a> {
             if self.claimed_files.contains(&member.real_path) {
                 continue;
             }
-            if stem.is_rotation {
+            let stream_path = visited.directory.real_path.join(&stem.stream_name);
+            if stem.is_rotation
+                || stem.is_being_archived
+                || previous.has_member(&stream_path, &member)
+            {
                 self.add_member(visited.locate_stream(selector, &stem.stream_name), member);
             } else {
                 self.skipped.push(SkippedFile {

@@ -4,6 +4,7 @@
 mod compression;
 mod concurrency;
 mod discovery;
+mod identity;
 mod mounts;
 mod names;
 mod page_cache;
