@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { after, before } from "node:test";
 import { chromium } from "playwright-core";
-import { startCluster } from "./cluster.js";
+import { runCommand, startCluster } from "./cluster.js";
 
 export const FLAGSHIP = "({service:payment retrying} times 2 within 2s) then {service:checkout level:error}";
 export const WINDOW = { since: "2026-03-01T10:00:00Z", until: "2026-03-01T11:00:00Z" };
@@ -14,6 +15,12 @@ export const PHONE = { width: 390, height: 844 };
 export const getTraceId = (index) => `${index + 1000}`.repeat(8);
 export const repeat = (count, create) => Array.from({ length: count }, (_, index) => create(index)).flat();
 
+const parseRecords = (text) =>
+  text
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line));
+
 /** An event `seconds` after the start of `WINDOW`. */
 export function createEvent(seconds, level, msg, fields) {
   const time = new Date(Date.parse(WINDOW.since) + seconds * 1000).toISOString();
@@ -21,12 +28,32 @@ export function createEvent(seconds, level, msg, fields) {
 }
 
 /** Returns an object whose `cluster`, `browser` and `page` exist once the tests run. */
-export function setUpUi(source, window = WINDOW) {
+export function setUpUi(source, window = WINDOW, serverEnvironment = {}) {
   const pageErrors = [];
   const ui = {
     openQuery: (query, parameters = {}) =>
       ui.page.goto(`${ui.cluster.url.origin}/?${new URLSearchParams({ query, ...window, ...parameters })}`),
     waitForText: (selector, hasText) => ui.page.locator(selector, { hasText }).first().waitFor(),
+    /** The CLI's records for a command, with the summary last. */
+    runCli(command, query, parameters = window) {
+      const flags = Object.entries(parameters).flatMap(([name, value]) =>
+        value ? `--${name}=${value}` : [],
+      );
+      return parseRecords(
+        runCommand(command, "--config", ui.cluster.config, "-o", "ndjson", ...flags, "--", query),
+      );
+    },
+    /** Clicks `Export`, and returns the file's name and records. */
+    async exportResult() {
+      const [download] = await Promise.all([
+        ui.page.waitForEvent("download", { timeout: 90_000 }),
+        ui.page.click('#actions :text("Export")'),
+      ]);
+      return {
+        name: download.suggestedFilename(),
+        records: parseRecords(readFileSync(await download.path(), "utf8")),
+      };
+    },
     getParameter: (name) => new URL(ui.page.url()).searchParams.get(name),
     /** Whether the element is drawn where the user can see it: inside the viewport, and not clipped or covered. */
     isOnScreen: (selector) =>
@@ -39,7 +66,7 @@ export function setUpUi(source, window = WINDOW) {
         }),
   };
   before(async () => {
-    ui.cluster = await startCluster(source);
+    ui.cluster = await startCluster(source, serverEnvironment);
     const executablePath =
       process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
     ui.browser = await chromium.launch({ executablePath });

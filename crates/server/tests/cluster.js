@@ -20,8 +20,8 @@ export function runCommand(...commandArguments) {
 }
 
 /** Returns the process and the line that it prints once it is ready. */
-async function startCommand(zone, ...commandArguments) {
-  const env = { ...process.env, TZ: zone };
+async function startCommand(environment, ...commandArguments) {
+  const env = { ...process.env, ...environment };
   const child = spawn(BINARY, commandArguments, { env, stdio: ["ignore", "pipe", "inherit"] });
   for await (const line of createInterface(child.stdout)) {
     if (line.startsWith("ready")) return { child, line };
@@ -37,7 +37,7 @@ async function stopCommand({ child }) {
  * `source` is a directory of logs, or maps a node's name to the objects that become its JSON log. The server runs in
  * another time zone than the agents and the browser.
  */
-export async function startCluster(source) {
+export async function startCluster(source, serverEnvironment = {}) {
   const directory = mkdtempSync(join(tmpdir(), "insitu-ui-"));
   const logs = typeof source === "string" ? source : join(directory, "logs");
   const state = join(directory, "state");
@@ -49,11 +49,11 @@ export async function startCluster(source) {
     );
   };
   if (logs !== source) for (const [node, events] of Object.entries(source)) appendEvents(node, events);
-  const local = await startCommand("UTC", "local", "--logs", logs, "--state", state);
+  const local = await startCommand({ TZ: "UTC" }, "local", "--logs", logs, "--state", state);
   const config = join(state, "client.toml");
   const hostNames = ["--host-name", "localhost", "--host-name", PUBLIC_NAME];
   const serve = await startCommand(
-    "Asia/Kolkata",
+    { TZ: "Asia/Kolkata", ...serverEnvironment },
     "serve",
     "--config",
     config,

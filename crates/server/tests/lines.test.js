@@ -1,7 +1,6 @@
 // Filters, windows, and one event's details.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { createEvent, DESKTOP, PHONE, repeat, setUpUi } from "./browser.js";
 
@@ -76,12 +75,8 @@ test("HTML in a log line stays text in the list, the details, the context and an
   assert.equal(await ui.page.locator("#inspector pre").count(), 28);
   assert.equal(await ui.page.locator("body img, body script").count(), 0);
   assert.equal(await ui.page.title(), "level:error · insitu");
-  const [download] = await Promise.all([ui.page.waitForEvent("download"), ui.page.click(':text("Export")')]);
-  const records = readFileSync(await download.path(), "utf8")
-    .trim()
-    .split("\n")
-    .map((line) => JSON.parse(line));
-  assert.deepEqual([download.suggestedFilename(), records.length], ["insitu.ndjson", 31]);
+  const { name, records } = await ui.exportResult();
+  assert.deepEqual([name, records.length], ["insitu.ndjson", 31]);
   assert.equal(JSON.parse(records[0].text).msg, `job failed ${HTML}`);
 });
 

@@ -60,12 +60,12 @@ test("a group narrows a pattern, and a cut list of groups says so", async () => 
   await ui.waitForText("#summary", /^50 traces/);
 });
 
-test("beside a pattern stand the origin of its errors and the messages, which narrow it", async () => {
+test("beside a pattern stand the origin of its errors and the messages, which open their lines", async () => {
   await ui.openQuery(FLAGSHIP);
   await ui.waitForText("#origins .row", /payment\s*150/);
   await ui.page.click('#patterns :text("card declined")');
-  await ui.waitForText("#summary", "150 traces");
-  assert.equal(ui.getParameter("query"), `${FLAGSHIP} and {"card declined"}`);
+  await ui.waitForText("#summary", "150 lines");
+  assert.equal(ui.getParameter("query"), 'level>=warn "card declined"');
 });
 
 test("a link names the trace on the screen, clicked or not", async () => {

@@ -4,6 +4,8 @@
 /** @import { Parameters } from "./url.js" */
 
 const TOKEN_KEY = "insitu-token";
+/** A node that returns within this time is filled in. */
+const STALL_TIMEOUT = "30s";
 const SERVER_STOPPED =
   "The server does not answer. Check that `insitu serve` is still running, then search again.";
 
@@ -45,6 +47,25 @@ export async function callApi(command, parameters, options) {
 }
 
 /**
+ * @param {string} command
+ * @param {Parameters} parameters An empty `stall-timeout` is the coordinator's.
+ * @param {AbortSignal} signal
+ */
+function startQuery(command, parameters, signal) {
+  return callApi(command, { "stall-timeout": STALL_TIMEOUT, ...parameters }, { signal });
+}
+
+/**
+ * A command's NDJSON output.
+ * @param {string} command
+ * @param {Parameters} parameters
+ * @param {AbortSignal} signal
+ */
+export async function downloadResult(command, parameters, signal) {
+  return (await startQuery(command, parameters, signal)).blob().catch(explainNetworkError);
+}
+
+/**
  * The records of a command, in the batches in which they arrive.
  * @param {string} command
  * @param {Parameters} parameters
@@ -52,20 +73,25 @@ export async function callApi(command, parameters, options) {
  * @returns {AsyncGenerator<ResultRecord[]>}
  */
 export async function* streamRecords(command, parameters, signal) {
-  const { body } = await callApi(command, { ...parameters, readable: "true" }, { signal });
+  const { body } = await startQuery(command, { ...parameters, readable: "true" }, signal);
   const reader = /** @type {NonNullable<typeof body>} */ (body)
     .pipeThrough(new TextDecoderStream())
     .getReader();
   let partialLine = "";
-  for (;;) {
-    const chunk = await reader.read().catch(explainNetworkError);
-    if (chunk.done) return;
-    const lines = chunk.value.split("\n");
-    lines[0] = partialLine + lines[0];
-    partialLine = lines.pop() ?? "";
-    const records = lines.map((line) => JSON.parse(line));
-    yield records.filter((record) => record.type !== "error");
-    if (records.at(-1)?.type === "error") throw new Error(records.at(-1).error);
+  try {
+    for (;;) {
+      const chunk = await reader.read().catch(explainNetworkError);
+      if (chunk.done) return;
+      const lines = chunk.value.split("\n");
+      lines[0] = partialLine + lines[0];
+      partialLine = lines.pop() ?? "";
+      const records = lines.map((line) => JSON.parse(line));
+      yield records.filter((record) => record.type !== "error");
+      if (records.at(-1)?.type === "error") throw new Error(records.at(-1).error);
+    }
+  } finally {
+    // Ends the query if the caller needs no further records. A failed stream rejects with the error that was thrown above.
+    reader.cancel().catch(() => {});
   }
 }
 

@@ -4,6 +4,7 @@ import { storeToken } from "./api.js";
 import { addCompletion } from "./completion.js";
 import { createElement, getElement, showError } from "./dom.js";
 import { showFleet } from "./fleet.js";
+import { detectCommand } from "./query-text.js";
 import { ResultPage } from "./results.js";
 import { createLink, NO_SELECTION, navigate, readUrl } from "./url.js";
 
@@ -63,7 +64,13 @@ queryInput.addEventListener("keydown", (event) => {
 form.onsubmit = (event) => {
   event.preventDefault();
   const values = readForm();
-  navigate(values.query === readUrl().query ? { ...readUrl(), ...NO_SELECTION, ...values } : values);
+  const previous = readUrl();
+  if (values.query === previous.query) return navigate({ ...previous, ...NO_SELECTION, ...values });
+  // The window of the previous query would hide an older trace.
+  const hasOldWindow = ["since", "until"].every((name) => values[name] === (previous[name] ?? ""));
+  navigate(
+    hasOldWindow && detectCommand(values.query).command === "trace" ? { query: values.query } : values,
+  );
 };
 // A change of the fragment alone, as by the token's URL in an open tab, fires this event too.
 window.onpopstate = showPage;

@@ -1,159 +1,232 @@
 // What stands beside the results: the histogram, and the lists that point to a cause.
 
-import { runQuery, streamRevisions } from "./api.js";
+import { streamRevisions } from "./api.js";
 import { createElement, getElement } from "./dom.js";
-import { addMilliseconds, cleanText, formatCount, formatShare } from "./format.js";
+import { createFacet, ERROR_PREFIX, listGroupFilters, listTemplateFilters } from "./facets.js";
+import { addMilliseconds, formatCount, formatShare } from "./format.js";
 import { chooseStep, createHistogram } from "./histogram.js";
-import { formatTerm, narrowQuery, quoteValue } from "./query-text.js";
+import { addFilter } from "./query-text.js";
 import { createCoverageNote } from "./summary.js";
-import { createLink, NO_SELECTION, navigate, readUrl } from "./url.js";
+import { NO_SELECTION, navigate, readUrl } from "./url.js";
 
-/** @import { Result, TimeWindow } from "./records" */
+/** @import { Result, Summary, TimeWindow } from "./records" */
 /** @import { Parameters } from "./url.js" */
 
 const MAX_GROUP_COUNT = 20;
 const MAX_CAUSE_COUNT = 6;
 /** `patterns` reads every matching event, so a broad query must not load the fleet for long. */
-const CAUSE_TIMEOUT = "10s";
+const CAUSE_LIMITS = { limit: String(MAX_CAUSE_COUNT), timeout: "10s" };
+/** How long the links of all rows may take to check. */
+const LINK_TIMEOUT_MILLISECONDS = 30_000;
 /** A message is new if it is absent from this share of the window, at its start. */
 const BASELINE_SHARE = 0.1;
-const ERROR_PREFIX = "first_error.";
 
-/**
- * @param {string} command `search` or `traces`.
- * @param {Parameters & TimeWindow} query
- * @param {boolean} hasMatches
- * @param {AbortSignal} signal
- */
-export async function showCharts(command, query, hasMatches, signal) {
-  const countCommand = command === "search" ? "stats" : "traces";
+/** The charts of one revision of the page's result. */
+export class Charts {
+  #command;
+  #query;
+  #summary;
+  #signal;
+  /** @type {AbortSignal | undefined} */
+  #linkSignal;
+  /** Links are checked one at a time. @type {Promise<unknown>} */
+  #lastLinkCheck = Promise.resolve();
+
   /**
-   * Fills the element `id` with each revision of a query.
-   * @param {string} id
-   * @param {string} chartCommand
-   * @param {Parameters} parameters
-   * @param {(result: Result) => (Node | string)[]} createContent
+   * @param {string} command `search` or `traces`.
+   * @param {Parameters} query
+   * @param {Summary} summary
+   * @param {AbortSignal} signal
    */
-  const showChart = async (id, chartCommand, parameters, createContent) => {
-    for await (const result of streamRevisions(
-      chartCommand,
-      { ...query, ...parameters, revisions: "true" },
-      signal,
-    )) {
-      const content = createContent(result);
-      getElement(id).replaceChildren(
-        ...content,
-        content.length > 0 ? createCoverageNote(result.summary) : "",
-      );
+  constructor(command, query, summary, signal) {
+    this.#command = command;
+    this.#query = query;
+    this.#summary = summary;
+    this.#signal = signal;
+  }
+
+  /** @param {TimeWindow} axis The query's window with absolute bounds. */
+  async show(axis) {
+    const countCommand = this.#command === "search" ? "stats" : "traces";
+    const step = chooseStep(axis);
+    const zoom = (/** @type {TimeWindow} */ window) => navigate({ ...readUrl(), ...NO_SELECTION, ...window });
+    const { by } = readUrl();
+    await Promise.all([
+      this.#showChart("histogram", "", countCommand, { ...axis, step: `${step}ms` }, (result) =>
+        createHistogram(result, axis, step, zoom),
+      ),
+      by && this.#showGroups("groups", `By ${by}`, countCommand, by, MAX_GROUP_COUNT),
+    ]);
+    if (this.#summary.count.total === 0) return;
+    await Promise.all([
+      this.#command === "traces" &&
+        this.#showGroups(
+          "origins",
+          "Where errors begin",
+          "traces",
+          `${ERROR_PREFIX}service`,
+          MAX_CAUSE_COUNT,
+        ),
+      this.#showChart("differences", "What is different", "compare", CAUSE_LIMITS, (result) =>
+        this.#createDifferences(result),
+      ),
+      this.#showPatterns(axis),
+    ]);
+  }
+
+  /**
+   * The first revision of a query that waits for no node that the page's result has. The page asks for new charts when
+   * its result gains a node, so they need not hold the browser's few connections until then.
+   * @param {string} command
+   * @param {Parameters} changes To the page's query.
+   * @param {AbortSignal} signal
+   * @param {(result: Result) => void} [showRevision]
+   */
+  async #runQuery(command, changes, signal, showRevision) {
+    const { nodes } = this.#summary.coverage;
+    const absent = new Set(nodes.flatMap(({ node, status }) => (/pending|missing/.test(status) ? node : [])));
+    const parameters = { ...this.#query, ...changes, revisions: "true" };
+    for await (const result of streamRevisions(command, parameters, signal)) {
+      const { final, coverage } = result.summary;
+      const pending = coverage.nodes.filter(({ status }) => status === "pending");
+      if (final || (pending.length > 0 && pending.every(({ node }) => absent.has(node)))) return result;
+      showRevision?.(result);
     }
-  };
-  const showGroups = (
-    /** @type {string} */ id,
-    /** @type {string} */ title,
-    /** @type {string} */ by,
-    /** @type {number} */ limit,
-  ) =>
-    showChart(id, countCommand, { by, top: String(limit + 1) }, (result) =>
-      createGroups(result, title, limit),
+    throw new Error("The result ended before its summary.");
+  }
+
+  /**
+   * Fills the element `id` with each revision of a query, or with its error.
+   * @param {string} id
+   * @param {string} title
+   * @param {string} command
+   * @param {Parameters} changes
+   * @param {(result: Result, isLast: boolean) => (Node | string)[]} createContent
+   */
+  async #showChart(id, title, command, changes, createContent) {
+    const showContent = (/** @type {(Node | string)[]} */ ...children) => {
+      const heading = title && children.some(Boolean) ? createElement("h2", "", title) : "";
+      if (!this.#signal.aborted) getElement(id).replaceChildren(heading, ...children);
+    };
+    const showRevision = (/** @type {Result} */ result, isLast = false) =>
+      showContent(
+        ...createContent(result, isLast),
+        createCoverageNote(result.summary, this.#summary.notices),
+      );
+    try {
+      showRevision(await this.#runQuery(command, changes, this.#signal, showRevision), true);
+    } catch (error) {
+      showContent(createElement("div", "notice", /** @type {Error} */ (error).message));
+    }
+  }
+
+  /**
+   * The page for `query` in the window that the charts count.
+   * @param {string} query
+   */
+  #getTarget(query) {
+    const { since, until } = this.#query;
+    return { ...readUrl(), ...NO_SELECTION, command: "", since, until, query };
+  }
+
+  /**
+   * The page of the first of `queries` whose results are those of a row: the request that gave the row gives it again
+   * for that query, with the same count, and nothing else. An error or a timeout leaves the row without a link.
+   * @param {string} command
+   * @param {Parameters} changes
+   * @param {string[]} queries
+   * @param {number} count
+   * @param {(result: Result) => number | undefined} getRowCount
+   */
+  #findTarget(command, changes, queries, count, getRowCount) {
+    this.#linkSignal ??= AbortSignal.any([this.#signal, AbortSignal.timeout(LINK_TIMEOUT_MILLISECONDS)]);
+    const signal = this.#linkSignal;
+    const target = this.#lastLinkCheck.then(async () => {
+      for (const query of new Set(queries)) {
+        const result = await this.#runQuery(command, { ...changes, query }, signal).catch(() => undefined);
+        if (!result || result.summary.status === "truncated") continue;
+        if (result.summary.count.total === count && getRowCount(result) === count)
+          return this.#getTarget(query);
+      }
+      return undefined;
+    });
+    this.#lastLinkCheck = target;
+    return target;
+  }
+
+  /**
+   * @param {string} id
+   * @param {string} title
+   * @param {string} command
+   * @param {string} by
+   * @param {number} limit
+   */
+  #showGroups(id, title, command, by, limit) {
+    const pattern = command === "traces" ? this.#query.query : undefined;
+    const changes = { by, top: String(limit + 1) };
+    return this.#showChart(id, title, command, changes, ({ row: rows = [], summary }, isLast) => {
+      const facets = rows.slice(0, limit).map(({ group, count, partial }) => {
+        const queries = listGroupFilters(group, pattern).map(({ filter, isExcluded }) =>
+          addFilter(this.#command, this.#query.query, filter, isExcluded),
+        );
+        const getRowCount = (/** @type {Result} */ { row: others = [] }) =>
+          others.find((other) => JSON.stringify(other.group) === JSON.stringify(group))?.count;
+        const values = Object.values(group).map((value) => value ?? "(absent)");
+        return createFacet(
+          values.join(" "),
+          [`${formatCount(count)}${partial ? "?" : ""}`, formatShare(count / (summary.count.total || 1))],
+          isLast ? this.#findTarget(command, changes, queries, count, getRowCount) : undefined,
+        );
+      });
+      const note = createElement("div", "muted", `Only the ${limit} largest groups are listed.`);
+      return rows.length > limit ? [...facets, note] : facets;
+    });
+  }
+
+  /** @param {Result} result */
+  #createDifferences({ difference: differences = [] }) {
+    return differences.map(({ filter, share, baseline_share }) =>
+      createFacet(
+        filter,
+        [`${formatShare(share)} vs ${formatShare(baseline_share)}`],
+        this.#getTarget(addFilter(this.#command, this.#query.query, filter)),
+      ),
     );
-  const step = chooseStep(query);
-  const zoom = (/** @type {TimeWindow} */ window) => navigate({ ...readUrl(), ...NO_SELECTION, ...window });
-  const { by } = readUrl();
-  await Promise.all([
-    showChart("histogram", countCommand, { step: `${step}ms` }, (result) =>
-      createHistogram(result, query, step, zoom),
-    ),
-    by && showGroups("groups", `By ${by}`, by, MAX_GROUP_COUNT),
-  ]);
-  if (!hasMatches) return;
-  const limits = { limit: String(MAX_CAUSE_COUNT), timeout: CAUSE_TIMEOUT };
-  const showPatterns = async () => {
-    const title = command === "search" ? "Messages" : "Warnings and errors in this window";
-    const parameters = { ...query, ...limits, query: command === "search" ? query.query : "level>=warn" };
-    const baseline = BASELINE_SHARE * (Date.parse(query.until) - Date.parse(query.since));
-    const newSince = addMilliseconds(query.since, baseline);
-    const added = await runQuery("patterns", { ...parameters, "new-since": newSince }, signal);
-    await showChart("patterns", "patterns", parameters, (result) => createPatterns(result, added, title));
-  };
-  await Promise.all([
-    command === "traces" &&
-      showGroups("origins", "Where errors begin", `${ERROR_PREFIX}service`, MAX_CAUSE_COUNT),
-    showChart("differences", "compare", limits, createDifferences),
-    showPatterns(),
-  ]);
-}
+  }
 
-/** @param {Result} result */
-function createDifferences({ difference: differences = [] }) {
-  const facets = differences.map(({ filter, share, baseline_share }) =>
-    createFacet(filter, filter, `${formatShare(share)} vs ${formatShare(baseline_share)}`),
-  );
-  return facets.length > 0 ? [createElement("h2", "", "What is different"), ...facets] : [];
-}
-
-/**
- * @param {Result} result
- * @param {Result} added Has the templates that are new.
- * @param {string} title
- */
-function createPatterns({ pattern: patterns = [] }, { pattern: newPatterns = [] }, title) {
-  const newTemplates = new Set(newPatterns.map(({ template }) => template));
-  const oldPatterns = patterns.filter(({ template }) => !newTemplates.has(template));
-  const facets = [...newPatterns, ...oldPatterns].map(({ template, count }) => {
-    const [phrase] = template.split(/<\*>| \| /).sort((left, right) => right.length - left.length);
-    const facet = createFacet(phrase.trim() ? quoteValue(phrase.trim()) : "*", template, formatCount(count));
-    if (newTemplates.has(template)) facet.prepend(createElement("mark", "", "new"));
-    return facet;
-  });
-  return facets.length > 0 ? [createElement("h2", "", title), ...facets] : [];
-}
-
-/**
- * A link to the query that has only the lines or traces with `filter`.
- * @param {string} filter
- * @param {string} label
- * @param {...string} figures
- */
-function createFacet(filter, label, ...figures) {
-  const link = createLink("", narrowQuery(filter));
-  link.className = "row";
-  link.title = cleanText(label);
-  link.append(
-    createElement("span", "text", link.title),
-    ...figures.map((figure) => createElement("span", "muted", figure)),
-  );
-  return link;
-}
-
-/**
- * @param {string} field
- * @param {string | null} value
- */
-function formatGroupTerm(field, value) {
-  if (!field.startsWith(ERROR_PREFIX)) return formatTerm(field, value);
-  if (value === null) return "*";
-  return `level>=error ${formatTerm(field.slice(ERROR_PREFIX.length), value)}`;
-}
-
-/**
- * @param {Result} result Has one group more than `limit` if the list is cut.
- * @param {string} title
- * @param {number} limit
- */
-function createGroups({ row: rows = [], summary }, title, limit) {
-  const facets = rows.slice(0, limit).map(({ group, count, partial }) =>
-    createFacet(
-      Object.entries(group)
-        .map(([field, value]) => formatGroupTerm(field, value))
-        .join(" "),
-      Object.values(group)
-        .map((value) => value ?? "(absent)")
-        .join(" "),
-      `${formatCount(count)}${partial ? "?" : ""}`,
-      formatShare(count / (summary.count.total || 1)),
-    ),
-  );
-  const note =
-    rows.length > limit ? createElement("div", "muted", `Only the ${limit} largest groups are listed.`) : "";
-  return facets.length > 0 ? [createElement("h2", "", title), ...facets, note] : [];
+  /**
+   * Its rows count lines, so they open lines, also beside a pattern.
+   * @param {TimeWindow} axis
+   */
+  async #showPatterns({ since, until }) {
+    const [title, query] =
+      this.#command === "search"
+        ? ["Messages", this.#query.query]
+        : ["Warnings and errors in this window", "level>=warn"];
+    const changes = { ...CAUSE_LIMITS, query };
+    const baseline = Math.floor(BASELINE_SHARE * (Date.parse(until) - Date.parse(since)));
+    const newSince = { ...changes, "new-since": addMilliseconds(since, baseline) };
+    // The second request reports what is wrong with both.
+    const added =
+      baseline > 0
+        ? await this.#runQuery("patterns", newSince, this.#signal).catch(() => undefined)
+        : undefined;
+    const newPatterns = added?.pattern ?? [];
+    const newTemplates = new Set(newPatterns.map(({ template }) => template));
+    await this.#showChart("patterns", title, "patterns", changes, ({ pattern: patterns = [] }, isLast) =>
+      [...newPatterns, ...patterns.filter(({ template }) => !newTemplates.has(template))].map(
+        ({ template, count }) => {
+          const queries = listTemplateFilters(template).map((filter) => addFilter("search", query, filter));
+          const getRowCount = (/** @type {Result} */ { pattern: others = [] }) =>
+            others.find((other) => other.template === template)?.count;
+          const target = isLast
+            ? this.#findTarget("patterns", changes, queries, count, getRowCount)
+            : undefined;
+          const facet = createFacet(template, [formatCount(count)], target);
+          if (newTemplates.has(template)) facet.prepend(createElement("mark", "", "new"));
+          return facet;
+        },
+      ),
+    );
+  }
 }

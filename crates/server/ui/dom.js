@@ -37,7 +37,10 @@ export function createButton(text, action, className = "") {
  */
 export function highlightText(text, highlighter) {
   const parts = highlighter ? text.split(highlighter) : [text];
-  return parts.map((part, index) => (index % 2 ? createElement("mark", "", part) : part));
+  const fragment = new DocumentFragment();
+  for (const [index, part] of parts.entries())
+    fragment.append(index % 2 ? createElement("mark", "", part) : part);
+  return fragment;
 }
 
 /** @param {Error} error */

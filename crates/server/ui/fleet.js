@@ -15,17 +15,22 @@ import { List } from "./list.js";
 /** @import { NodeStatus, RunningQuery } from "./records" */
 
 const COLUMNS = ["node", "health", "services", "index lag", "logs (UTC)", "clock"];
+const RANGE_TIMEOUT = "2s";
+/** The screen is there to name the silent nodes. */
+const DEFAULT_STALL_TIMEOUT = { "stall-timeout": "" };
 
 /**
- * The window from the oldest to the newest event on any node that answers.
+ * The window from the oldest to the newest event on any node that answers, and whether all did.
  * @param {AbortSignal} signal
+ * @param {boolean} waitsForNodes
  */
-export async function findLogRange(signal) {
-  const { node: nodes = [] } = await runQuery("status", {}, signal);
+export async function findLogRange(signal, waitsForNodes) {
+  const parameters = { timeout: waitsForNodes ? "" : RANGE_TIMEOUT };
+  const { node: nodes = [], summary } = await runQuery("status", parameters, signal);
   const times = nodes.flatMap((node) => [node.oldest_time ?? [], node.newest_time ?? []].flat()).sort();
-  return times.length > 0
-    ? { since: times[0], until: addMilliseconds(times[times.length - 1], 1000) }
-    : undefined;
+  if (times.length === 0) return undefined;
+  const until = addMilliseconds(times[times.length - 1], 1000);
+  return { since: times[0], until, isComplete: summary.status === "complete" };
 }
 
 /** @param {NodeStatus} node */
@@ -36,8 +41,8 @@ function listProblems(node) {
 /** @param {AbortSignal} signal */
 export async function showFleet(signal) {
   const [status, { query: queries = [] }] = await Promise.all([
-    runQuery("status", {}, signal),
-    runQuery("queries", {}, signal),
+    runQuery("status", DEFAULT_STALL_TIMEOUT, signal),
+    runQuery("queries", DEFAULT_STALL_TIMEOUT, signal),
   ]);
   const coverage = new Map(status.summary.coverage.nodes.map((node) => [node.node, node]));
   const getRank = (/** @type {NodeStatus} */ node) => {

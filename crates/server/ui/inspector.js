@@ -3,7 +3,7 @@
 import { decodeFields, runQuery } from "./api.js";
 import { createButton, createElement, getElement, highlightText, showError } from "./dom.js";
 import { addMilliseconds, cleanText, getText } from "./format.js";
-import { formatTerm, narrowQuery } from "./query-text.js";
+import { formatExactTerm, formatTerm, getLoggedName, narrowQuery } from "./query-text.js";
 import { createCoverageNote } from "./summary.js";
 import { createLink } from "./url.js";
 
@@ -12,6 +12,8 @@ import { createLink } from "./url.js";
 const CONTEXT_LINE_COUNT = "20";
 const NEARBY_MILLISECONDS = 2000;
 const NEARBY_LIMIT = "10000";
+/** A filter for a longer value may not fit in a URL. */
+const MAX_FILTER_LENGTH = 4096;
 
 /**
  * @param {Line} line
@@ -24,7 +26,7 @@ export function showInspector(line, highlighter, signal) {
   const body = createElement(
     "div",
     "scroll",
-    createElement("pre", "message", ...highlightText(cleanText(line.message), highlighter)),
+    createElement("pre", "message", highlightText(cleanText(line.message), highlighter)),
     fields,
     createElement("pre", "muted", `${line.node}:${line.path} at byte ${line.offset} · ${line.time}`),
     createElement("pre", "raw muted", cleanText(text)),
@@ -49,11 +51,16 @@ export function showInspector(line, highlighter, signal) {
   );
   getElement("inspector").replaceChildren(header, body);
   const { node, service, level, trace_id } = line;
-  const canonical = Object.entries({ node, service, level, trace_id }).flatMap(([name, value]) =>
-    value ? [{ name, value }] : [],
-  );
+  for (const [name, value] of Object.entries({ node, service, level, trace_id })) {
+    const format = name === "service" ? formatExactTerm : formatTerm;
+    if (value) fields.append(createFieldRow({ name, value }, format(name, value)));
+  }
   decodeFields(text, signal)
-    .then((decoded) => fields.append(...[...canonical, ...decoded].map(createFieldRow)))
+    .then((decoded) => {
+      for (const field of decoded) {
+        fields.append(createFieldRow(field, formatExactTerm(getLoggedName(field.name), field.value, false)));
+      }
+    })
     .catch(showError);
 }
 
@@ -68,18 +75,33 @@ function createCopyButton(label, text) {
   });
 }
 
-/** @param {Field} field */
-function createFieldRow({ name, value }) {
-  const term = formatTerm(name, value);
+/**
+ * @param {Field} field
+ * @param {string} term The filter for the events that have it.
+ */
+function createFieldRow({ name, value }, term) {
+  const createFilterLink = (/** @type {string} */ text, /** @type {boolean} */ isExcluded) =>
+    term.length > MAX_FILTER_LENGTH
+      ? createElement("span", "")
+      : createLink(text, narrowQuery(term, isExcluded));
   return createElement(
     "div",
     "field",
     createElement("span", "muted", cleanText(name)),
     createElement("pre", "", cleanText(value)),
-    createLink("filter", narrowQuery(term)),
-    createLink("exclude", narrowQuery(term, true)),
+    createFilterLink("filter", false),
+    createFilterLink("exclude", true),
     createCopyButton("copy", value),
   );
+}
+
+/**
+ * Each file's lines by offset, and the files of a rotation by their oldest line. An ID is `node,generation,offset`.
+ * @param {Line[]} lines Newest first.
+ */
+function sortByPosition(lines) {
+  const files = Map.groupBy(lines.toReversed(), ({ id }) => id.slice(0, id.lastIndexOf(",")));
+  return [...files.values()].flatMap((file) => file.sort((left, right) => (left.id < right.id ? -1 : 1)));
 }
 
 /**
@@ -90,9 +112,9 @@ function createFieldRow({ name, value }) {
 async function showContext(line, body, signal) {
   const parameters = { query: line.id, time: line.time, context: CONTEXT_LINE_COUNT };
   const { line: lines = [], summary } = await runQuery("context", parameters, signal);
-  const blocks = lines
-    .reverse()
-    .map((other) => createElement("pre", other.id === line.id ? "matched" : "", cleanText(getText(other))));
+  const blocks = sortByPosition(lines).map((other) =>
+    createElement("pre", other.id === line.id ? "matched" : "", cleanText(getText(other))),
+  );
   body.replaceChildren(createCoverageNote(summary), ...blocks);
   body.querySelector(".matched")?.scrollIntoView({ block: "center" });
 }

@@ -78,6 +78,6 @@ function createLineRow(line, highlighter) {
     createElement("span", "time muted", formatRowTime(line.time)),
     createElement("span", `level level-${line.level}`, line.level ?? ""),
     createElement("span", "source muted", `${line.service} ${line.node}`),
-    createElement("span", "text", ...highlightText(getPreview(line), highlighter)),
+    createElement("span", "text", highlightText(getPreview(line), highlighter)),
   );
 }

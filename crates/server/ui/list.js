@@ -20,6 +20,8 @@ export class List {
   #selectedKey;
   #options;
   #rowHeight;
+  /** A click is lost if its row is replaced between the press and the release. */
+  #isPressed = false;
 
   /**
    * @param {object} options
@@ -35,6 +37,19 @@ export class List {
     Object.assign(this.element, { tabIndex: 0, role: "listbox", ariaLabel: options.label });
     this.element.onscroll = () => this.#renderRows();
     this.element.onkeydown = (event) => this.#handleKey(event);
+    this.#content.onpointerdown = () => {
+      this.#isPressed = true;
+    };
+    this.#content.onclick =
+      this.#content.onauxclick =
+      this.#content.onpointercancel =
+      this.#content.onpointerleave =
+        (/** @type {MouseEvent} */ event) => {
+          // A finger leaves before its click.
+          if (!this.#isPressed || (event.type === "pointerleave" && event.buttons === 0)) return;
+          this.#isPressed = false;
+          this.#renderRows();
+        };
   }
 
   /**
@@ -104,6 +119,7 @@ export class List {
   }
 
   #renderRows() {
+    if (this.#isPressed) return;
     const start = Math.max(0, Math.floor(this.element.scrollTop / this.#rowHeight) - EXTRA_ROW_COUNT);
     const end = start + Math.ceil(window.innerHeight / this.#rowHeight) + 2 * EXTRA_ROW_COUNT;
     const rows = this.items.slice(start, end).map((item) => {

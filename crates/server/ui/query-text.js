@@ -8,6 +8,10 @@ const TRACE_ID =
 /** A term with an optional negation and field: a quoted or a bare value. */
 const TERM = /(not\s+|[-!])?(?:([\w.@]+)(!=|!~|[<>]=?|[:=~]))?(?:"((?:[^"\\]|\\.)*)"|([^\s(){}"]+))/giu;
 const KEYWORDS = /^(and|or|not|then|times|within|in)$/i;
+/** The canonical names, and those whose own leading dot a query would drop. */
+const HIDING_NAME = /^(time|level|message|service|(trace|request|span|parent_span)_id|node|path|\..*)$/s;
+/** A group has at most the first 1,024 bytes of a value, less a character that does not fit. */
+const MIN_CUT_GROUP_BYTES = 1021;
 
 /**
  * The API's command and query for what the user typed. In quotes, a trace ID is searched as a word.
@@ -27,33 +31,74 @@ export function quoteValue(value) {
   return `"${value.replace(/["\\]/g, "\\$&")}"`;
 }
 
+/** @param {string} text */
+export function escapeRegex(text) {
+  return text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+}
+
+/** @param {string} field */
+export function formatName(field) {
+  return /^\.?[a-z_@][\w.@]*$/i.test(field) ? field : quoteValue(field);
+}
+
 /**
- * The filter for events whose `field` has `value`, or that lack it.
+ * The name in a query of the field that an event has logged as `name`.
+ * @param {string} name
+ */
+export function getLoggedName(name) {
+  return HIDING_NAME.test(name) ? `.${name}` : name;
+}
+
+/**
+ * The filter for events whose `field` has `value` in any letter case or spelling, or that lack it.
  * @param {string} field
  * @param {string | null} value
  */
 export function formatTerm(field, value) {
-  const name = /^[a-z_@][\w.@]*$/i.test(field) ? field : quoteValue(field);
-  return value === null ? `not ${name}:*` : `${name}:${quoteValue(value)}`;
+  return value === null ? `not ${formatName(field)}:*` : `${formatName(field)}:${quoteValue(value)}`;
 }
 
 /**
- * The page's parameters with its query narrowed to the lines or traces that have `filter`, or lack it.
+ * Like `formatTerm`, for exactly `value`.
+ * @param {string} field
+ * @param {string | null} value
+ * @param {boolean} [mayBeCut] A long `value` stands for all that start with it.
+ */
+export function formatExactTerm(field, value, mayBeCut = true) {
+  if (value === null) return `${formatName(field)}!~""`;
+  const isCut = mayBeCut && new TextEncoder().encode(value).length >= MIN_CUT_GROUP_BYTES;
+  const regex = escapeRegex(isCut ? value.replace(/\ufffd$/, "") : value)
+    .replace(/\p{Cc}/gu, (character) => `\\x{${character.charCodeAt(0).toString(16)}}`)
+    .replaceAll("\ufffd", "(?-u:[\\x80-\\xff]{1,3})");
+  return `${formatName(field)}~${quoteValue(`^${regex}${isCut ? "" : "$"}`)}`;
+}
+
+/**
+ * The query of `command` narrowed to the lines or traces that have `filter`, or lack it.
+ * @param {string} command
+ * @param {string} query
+ * @param {string} filter One term if `isExcluded` and `command` is `search`.
+ * @param {boolean} [isExcluded]
+ */
+export function addFilter(command, query, filter, isExcluded = false) {
+  const operand = /\bor\b|\|\|/i.test(query) ? `(${query})` : query;
+  const negation = isExcluded ? "not " : "";
+  return command === "traces" ? `${operand} and ${negation}{${filter}}` : `${operand} ${negation}${filter}`;
+}
+
+/**
+ * The page's parameters with `filter` added to its query. For a trace ID, the filter searches the lookup's window.
  * @param {string} filter
  * @param {boolean} [isExcluded]
  */
 export function narrowQuery(filter, isExcluded = false) {
   const parameters = readUrl();
   const command = parameters.command ?? detectCommand(parameters.query).command;
-  const operand = /\bor\b/i.test(parameters.query) ? `(${parameters.query})` : parameters.query;
-  const term = isExcluded ? `not ${filter}` : filter;
-  /** @type {Record<string, string>} */
-  const queries = {
-    search: `${operand} ${term}`,
-    traces: `${operand} and ${isExcluded ? "not " : ""}{${filter}}`,
-    trace: term,
-  };
-  return { ...parameters, ...NO_SELECTION, command: "", query: queries[command] };
+  const changes =
+    command === "trace"
+      ? { query: `${isExcluded ? "not " : ""}${filter}`, since: parameters.since ?? "all" }
+      : { query: addFilter(command, parameters.query, filter, isExcluded) };
+  return /** @type {Record<string, string>} */ ({ ...parameters, ...NO_SELECTION, command: "", ...changes });
 }
 
 /**
@@ -67,6 +112,6 @@ export function createHighlighter(query) {
     if (negation || !isText || KEYWORDS.test(bare)) return [];
     return quoted ? [quoted.replace(/\\(["\\])/g, "$1")] : bare.split("*").filter(Boolean);
   });
-  const escaped = texts.map((text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&"));
+  const escaped = texts.map(escapeRegex);
   return escaped.length > 0 ? new RegExp(`(${escaped.join("|")})`, "iu") : undefined;
 }

@@ -1,10 +1,12 @@
 // Runs the page's query, and completes its result in place with each revision.
 
-import { callApi, streamRecords, streamRevisions } from "./api.js";
-import { showCharts } from "./charts.js";
+import { streamRevisions } from "./api.js";
+import { Charts } from "./charts.js";
 import { createButton, createElement, getElement, showError } from "./dom.js";
+import { exportResult } from "./export.js";
 import { findLogRange } from "./fleet.js";
-import { addMilliseconds, formatCount, formatQuantity, formatTime } from "./format.js";
+import { followLines } from "./follow.js";
+import { addMilliseconds, formatCount, formatTime } from "./format.js";
 import { LineView } from "./line-view.js";
 import { createHighlighter, detectCommand, quoteValue } from "./query-text.js";
 import { createCoverage, createSummary } from "./summary.js";
@@ -15,9 +17,6 @@ import { createLink, formatUrl, NO_SELECTION, navigate, readUrl, updateUrl } fro
 /** @import { Parameters } from "./url.js" */
 
 const PAGE_SIZE = 100;
-const MAX_FOLLOWED_LINES = 10_000;
-/** A node that returns within this time is filled in. */
-const STALL_TIMEOUT = "30s";
 
 /** One query's part of the page. `signal` ends it. */
 export class ResultPage {
@@ -27,11 +26,11 @@ export class ResultPage {
   #view;
   #signal;
   #running = new AbortController();
-  /** The coverage that the charts were asked for with. */
-  #chartedStatus = "";
+  /** The count and coverage that the charts were asked for with. */
+  #chartedState = "";
   #charts = new AbortController();
-  /** @type {TimeWindow | undefined} */
-  #window;
+  /** The time of the oldest event, if the window has no lower bound and every node has told it. @type {string | undefined} */
+  #logStart;
 
   /**
    * @param {Parameters} parameters
@@ -54,7 +53,7 @@ export class ResultPage {
     this.#running.abort();
     this.#running = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#running.signal]);
-    const parameters = { ...this.#query, revisions: "true", "stall-timeout": STALL_TIMEOUT };
+    const parameters = { ...this.#query, revisions: "true" };
     getElement("progress").textContent = "Searching";
     getElement("actions").replaceChildren(createButton("Cancel", () => this.#cancel()));
     try {
@@ -69,20 +68,10 @@ export class ResultPage {
     }
   }
 
-  /** Shows new lines as they are written, newest first. */
-  async follow() {
-    const { list } = /** @type {LineView} */ (this.#view);
-    const stop = () => navigate({ ...readUrl(), follow: "" });
-    getElement("progress").textContent = "Following";
-    getElement("actions").replaceChildren(createButton("Stop following", stop));
-    const parameters = { ...this.#query, until: "", follow: "true" };
-    for await (const batch of streamRecords("search", parameters, this.#signal)) {
-      const lines = batch.filter((record) => record.type === "line");
-      list.setItems([...lines.reverse(), ...list.items].slice(0, MAX_FOLLOWED_LINES));
-      const missing = batch.findLast((record) => record.type === "progress")?.waiting_for;
-      if (missing) getElement("progress").textContent = ["Following", ...missing].join(", without ");
-    }
-    getElement("progress").textContent = "Following has ended";
+  /** Only a search without an end can be followed. */
+  follow() {
+    if (!(this.#view instanceof LineView) || this.#query.until) return this.run();
+    return followLines(this.#view.list, this.#query, this.#signal);
   }
 
   #cancel() {
@@ -95,68 +84,62 @@ export class ResultPage {
   /** @param {Result} result */
   async #showRevision(result) {
     const { summary } = result;
-    this.#showSummary(summary);
+    this.#showCoverage(summary);
+    getElement("summary").replaceChildren(...createSummary(summary, this.#getNoun()));
     if (summary.final) getElement("progress").replaceChildren();
     await this.#view.showRevision(result);
-    if (summary.status === "refused") return getElement("actions").replaceChildren();
-    const window = await this.#findWindow(result);
     this.#signal.throwIfAborted();
-    if (this.#command !== "trace") this.#updateCharts(summary, window);
-    getElement("permalink")?.remove();
+    if (summary.status === "refused") return getElement("actions").replaceChildren();
+    const window = fixWindow(result);
+    if (this.#command !== "trace") this.#updateCharts(summary, window).catch(showError);
     getElement("summary")
       .querySelector(".muted")
       ?.after(createPermalink(this.#command === "trace" ? {} : window));
-    if (window.since !== summary.coverage.since) this.#showCoverage(summary, window.since);
     if (!summary.final) return;
-    getElement("actions").replaceChildren(...this.#createActions(summary, window));
-    if (summary.count.total === 0) await this.#suggestQuery(window);
+    // A node that is not covered may have matches after the newest that is known.
+    const hasNewest = summary.status === "complete" && summary.returned > 0;
+    const until = hasNewest ? window.until : (summary.query.until ?? "");
+    getElement("actions").replaceChildren(...this.#createActions(summary, { since: window.since, until }));
+    if (summary.count.total === 0) await this.#suggestQuery(summary);
+  }
+
+  #getNoun() {
+    return this.#command === "search" ? "line" : "trace";
   }
 
   /** @param {Summary} summary */
-  #showSummary(summary) {
-    this.#showCoverage(summary, this.#window?.since);
-    getElement("summary").replaceChildren(
-      ...createSummary(summary, this.#command === "search" ? "line" : "trace"),
-    );
-  }
-
-  /**
-   * @param {Summary} summary
-   * @param {string | undefined} since
-   */
-  #showCoverage(summary, since) {
-    const details = createCoverage(summary, since);
+  #showCoverage(summary) {
+    const details = createCoverage(summary, this.#logStart);
     details.open = getElement("coverage").querySelector("details")?.open ?? false;
     getElement("coverage").replaceChildren(details);
   }
 
   /**
-   * The absolute window that has the same results later. A node's fast clock can put a match after the snapshot.
-   * @param {Result} result
-   */
-  async #findWindow({ line = [], trace = [], summary: { query, coverage } }) {
-    const newest = line[0]?.time ?? trace[0]?.match_time ?? "";
-    const until = query.until ?? (newest < coverage.until ? coverage.until : addMilliseconds(newest, 1));
-    const since =
-      query.since ?? this.#window?.since ?? (await findLogRange(this.#signal))?.since ?? coverage.since;
-    this.#window = { since: since < until ? since : coverage.since, until };
-    return this.#window;
-  }
-
-  /**
-   * Asks for the charts with the first revision, and again if the final one covers more.
+   * Asks for the charts with the first revision, and again with each final one that has another count or coverage.
    * @param {Summary} summary
    * @param {TimeWindow} window
    */
-  #updateCharts({ final, status, count }, window) {
-    if (this.#chartedStatus === "complete" || (this.#chartedStatus && !final)) return;
-    this.#chartedStatus = status;
+  async #updateCharts(summary, window) {
+    const { final, status, count, coverage, first_seen } = summary;
+    const state = JSON.stringify([status, count.total, coverage.nodes.map((node) => node.status)]);
+    if (this.#chartedState === state || (this.#chartedState && !final)) return;
+    this.#chartedState = state;
     this.#charts.abort();
     this.#charts = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#charts.signal]);
-    showCharts(this.#command, { ...this.#query, ...window, limit: "" }, count.total > 0, signal).catch(
-      showError,
-    );
+    let { since } = window;
+    if (since === "all") {
+      const range = await findLogRange(signal, status === "complete");
+      signal.throwIfAborted();
+      [since] = [range?.since, first_seen].flatMap((time) => time ?? []).sort();
+      if (!(since < window.until)) since = coverage.since;
+      else if (final && range?.isComplete) {
+        this.#logStart = since;
+        this.#showCoverage(summary);
+      }
+    }
+    const query = { ...this.#query, ...window, limit: "" };
+    await new Charts(this.#command, query, summary, signal).show({ ...window, since });
   }
 
   /**
@@ -170,37 +153,24 @@ export class ResultPage {
       this.#query = { ...this.#query, ...window, limit };
       return this.run();
     };
+    const save = async (/** @type {HTMLButtonElement} */ button) => {
+      button.disabled = true;
+      await exportResult(this.#command, { ...this.#query, ...window }, this.#getNoun(), this.#signal);
+      button.disabled = false;
+    };
     const follow = () => navigate({ ...readUrl(), ...NO_SELECTION, until: "", follow: "true" });
     return [
       returned < count.total ? createButton("More", showMore) : "",
-      count.total > 0 ? createButton("Export", () => this.#exportResult(window, count.total)) : "",
+      count.total > 0 ? createButton("Export", save) : "",
       this.#command === "search" ? createButton("Follow", follow) : "",
     ];
   }
 
   /**
-   * Saves all results as NDJSON, which `insitu show` reads.
-   * @param {TimeWindow} window
-   * @param {number} count
-   */
-  async #exportResult(window, count) {
-    getElement("progress").textContent = `Exporting ${formatQuantity(count, "result")}`;
-    const parameters = { ...this.#query, ...window, limit: "all" };
-    const file = await (await callApi(this.#command, parameters, { signal: this.#signal })).blob();
-    const link = Object.assign(createElement("a", ""), {
-      href: URL.createObjectURL(file),
-      download: "insitu.ndjson",
-    });
-    link.click();
-    URL.revokeObjectURL(link.href);
-    getElement("progress").replaceChildren();
-  }
-
-  /**
    * Offers a way out of an empty result.
-   * @param {TimeWindow} window
+   * @param {Summary} summary
    */
-  async #suggestQuery(window) {
+  async #suggestQuery({ status, coverage }) {
     /** @type {Parameters} */
     const parameters = { ...readUrl(), ...NO_SELECTION, command: "" };
     if (this.#command === "trace") {
@@ -209,17 +179,32 @@ export class ResultPage {
         query: quoteValue(this.#query.query),
         since: parameters.since ?? "all",
       };
+      if (parameters.since || parameters.until) {
+        const lookup = { ...parameters, command: "trace", since: "", until: "" };
+        getElement("link-note").append(createLink("Look for this ID outside the window", lookup), " · ");
+      }
       return getElement("link-note").append(createLink("Search for this ID as a word", search));
     }
-    const range = await findLogRange(this.#signal);
-    if (range && (range.until <= window.since || window.until <= range.since)) {
+    if (status !== "complete") return;
+    const range = await findLogRange(this.#signal, true);
+    if (range?.isComplete && (range.until <= coverage.since || coverage.until <= range.since)) {
       const text = `Search the logs' own range, ${formatTime(range.since)} to ${formatTime(range.until)} UTC`;
       getElement("link-note").append(
         "This window has no events. ",
-        createLink(text, { ...parameters, ...range }),
+        createLink(text, { ...parameters, since: range.since, until: range.until }),
       );
     }
   }
+}
+
+/**
+ * The window that has the same results later. A node's fast clock can put a match after the snapshot.
+ * @param {Result} result
+ */
+function fixWindow({ line = [], trace = [], summary: { query, coverage } }) {
+  const newest = line[0]?.time ?? trace[0]?.match_time ?? "";
+  const until = query.until ?? (newest < coverage.until ? coverage.until : addMilliseconds(newest, 1));
+  return { since: query.since ?? "all", until };
 }
 
 /** @param {Progress} progress */

@@ -31,9 +31,10 @@ export function createSummary({ count, returned, first_seen, notices, stats }, n
 /**
  * One line if the result is complete, and a banner if it is not. Both open into the list of gaps.
  * @param {Summary} summary
- * @param {string} [since] Replaces the start of a window that has no lower bound.
+ * @param {string} [logStart] Stands for the start of a window that has no lower bound.
  */
-export function createCoverage({ status, final, reason, coverage, groups }, since = coverage.since) {
+export function createCoverage({ status, final, reason, query, coverage, groups }, logStart) {
+  const since = query.since ? coverage.since : logStart;
   const searched = coverage.nodes.filter((node) => node.status !== "excluded");
   const incomplete = listFailedNodes(coverage.nodes);
   const names = incomplete.slice(0, NAMED_NODE_COUNT).map(describeState);
@@ -44,7 +45,7 @@ export function createCoverage({ status, final, reason, coverage, groups }, sinc
     reason,
     names.join(", "),
     incomplete.length > names.length && `+${formatCount(incomplete.length - names.length)} more`,
-    `${formatTime(since)} to ${formatTime(coverage.until)} UTC`,
+    `${since ? formatTime(since) : "all logs up"} to ${formatTime(coverage.until)} UTC`,
     groups && `only the groups ${groups.join(", ")}`,
     hasShortLogs && "some logs start later",
   ];
@@ -60,15 +61,19 @@ export function createCoverage({ status, final, reason, coverage, groups }, sinc
 }
 
 /**
- * The coverage of a result that stands beside the main one, unless it is complete.
+ * What a result that stands beside the main one lacks, and its notices. Empty if there is nothing to say.
  * @param {Summary} summary
+ * @param {string[]} [shownNotices] The notices that the page already has.
  */
-export function createCoverageNote({ status, reason, coverage }) {
-  if (status === "complete") return "";
+export function createCoverageNote({ status, reason, coverage, notices }, shownNotices = []) {
   const nodes = listFailedNodes(coverage.nodes);
   const names = nodes.slice(0, NAMED_NODE_COUNT).map(({ node }) => node);
   if (nodes.length > names.length) names.push(`+${formatCount(nodes.length - names.length)} more`);
-  return createElement("div", "notice", reason ?? `not covered: ${names.join(", ")}`);
+  const gaps = [reason ?? [], names.length > 0 ? `not covered: ${names.join(", ")}` : []].flat();
+  const texts = notices.filter((notice) => !shownNotices.includes(notice));
+  if (status !== "complete") texts.unshift([status.toUpperCase(), ...gaps].join(" · "));
+  const lines = texts.map((text) => createElement("div", "", text));
+  return lines.length > 0 ? createElement("div", "notice", ...lines) : "";
 }
 
 /**

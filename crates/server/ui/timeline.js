@@ -139,7 +139,7 @@ function createEventRow(event, span, highlighter) {
     createIndent(span),
     createElement("span", "offset muted", `+${formatMilliseconds(event.offset_ms ?? 0)}`),
     createElement("span", `level level-${event.level}`, event.level ?? ""),
-    createElement("span", "text", ...highlightText(getPreview(event), highlighter)),
+    createElement("span", "text", highlightText(getPreview(event), highlighter)),
   );
 }
 
