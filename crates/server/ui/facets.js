@@ -9,6 +9,8 @@ import { formatUrl, navigate } from "./url.js";
 
 export const ERROR_PREFIX = "first_error.";
 const SINGLE_STEP = /^\s*\{([^{}]*)\}\s*$/;
+/** @type {(typeof formatTerm)[]} */
+const GROUP_FORMATS = [formatTerm, (field, value) => formatExactTerm(field, value, true)];
 const WILDCARD = "<*>";
 /** The template of an access log's message: the request and the status. */
 const ACCESS_TEMPLATE = /^(\S+ \S+) (\d{3})$/;
@@ -48,7 +50,7 @@ export function listGroupFilters(group, pattern) {
   if (!pattern) {
     const formatTerms = (/** @type {typeof formatTerm} */ format) =>
       entries.map(([field, value]) => format(field, value)).join(" ");
-    return [formatTerm, formatExactTerm].map((format) => ({
+    return GROUP_FORMATS.map((format) => ({
       filter: formatTerms(format),
       isExcluded: false,
     }));
@@ -60,7 +62,7 @@ export function listGroupFilters(group, pattern) {
   if (value === null) return [{ filter: `${prefix}${formatName(field)}:*`, isExcluded: true }];
   // The value of a matching event comes before those of the trace's other events.
   const [, step] = (!prefix && SINGLE_STEP.exec(pattern)) || [];
-  const filters = [formatTerm, formatExactTerm].map((format) => prefix + format(field, value));
+  const filters = GROUP_FORMATS.map((format) => prefix + format(field, value));
   if (step) filters.unshift(addFilter("search", step, filters[0]));
   return filters.map((filter) => ({ filter, isExcluded: false }));
 }

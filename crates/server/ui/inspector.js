@@ -58,7 +58,7 @@ export function showInspector(line, highlighter, signal) {
   decodeFields(text, signal)
     .then((decoded) => {
       for (const field of decoded) {
-        fields.append(createFieldRow(field, formatExactTerm(getLoggedName(field.name), field.value, false)));
+        fields.append(createFieldRow(field, formatExactTerm(getLoggedName(field.name), field.value)));
       }
     })
     .catch(showError);

@@ -10,8 +10,8 @@ const TERM = /(not\s+|[-!])?(?:([\w.@]+)(!=|!~|[<>]=?|[:=~]))?(?:"((?:[^"\\]|\\.
 const KEYWORDS = /^(and|or|not|then|times|within|in)$/i;
 /** The canonical names, and those whose own leading dot a query would drop. */
 const HIDING_NAME = /^(time|level|message|service|(trace|request|span|parent_span)_id|node|path|\..*)$/s;
-/** A group has at most the first 1,024 bytes of a value, less a character that does not fit. */
-const MIN_CUT_GROUP_BYTES = 1021;
+/** Ends a group whose value is too long. */
+const GROUP_HASH = /…[0-9a-f]{32}$/;
 
 /**
  * The API's command and query for what the user typed. In quotes, a trace ID is searched as a word.
@@ -62,15 +62,16 @@ export function formatTerm(field, value) {
  * Like `formatTerm`, for exactly `value`.
  * @param {string} field
  * @param {string | null} value
- * @param {boolean} [mayBeCut] A long `value` stands for all that start with it.
+ * @param {boolean} [isGroup] `value` spells out the bytes that are not UTF-8, and may be cut.
  */
-export function formatExactTerm(field, value, mayBeCut = true) {
+export function formatExactTerm(field, value, isGroup = false) {
   if (value === null) return `${formatName(field)}!~""`;
-  const isCut = mayBeCut && new TextEncoder().encode(value).length >= MIN_CUT_GROUP_BYTES;
-  const regex = escapeRegex(isCut ? value.replace(/\ufffd$/, "") : value)
-    .replace(/\p{Cc}/gu, (character) => `\\x{${character.charCodeAt(0).toString(16)}}`)
-    .replaceAll("\ufffd", "(?-u:[\\x80-\\xff]{1,3})");
-  return `${formatName(field)}~${quoteValue(`^${regex}${isCut ? "" : "$"}`)}`;
+  const start = isGroup ? value.replace(GROUP_HASH, "") : value;
+  const text = escapeRegex(start).replace(/\p{Cc}/gu, (code) => `\\x{${code.charCodeAt(0).toString(16)}}`);
+  const regex = isGroup
+    ? text.replace(/\\(\\x[89a-f][0-9a-f])/g, "(?-u:$1)")
+    : text.replaceAll("\ufffd", "(?-u:[\\x80-\\xff]{1,3})");
+  return `${formatName(field)}~${quoteValue(`^${regex}${start === value ? "$" : ""}`)}`;
 }
 
 /**
