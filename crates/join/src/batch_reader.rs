@@ -2,6 +2,7 @@
 
 use crate::batch::{Header, MAX_SLICE_BITS, WORD_BYTES, count_fingerprint_bits, get_mask};
 use crate::clocks::TraceEvent;
+use crate::thinning::{MAX_WHOLE_RANGE_TUPLES, Thinning};
 use crate::{DecodeError, scale_hash};
 use insitu_model::varint::read_varint;
 use multiversion::multiversion;
@@ -24,9 +25,17 @@ pub(crate) struct DecodedTuples {
     events: Vec<TraceEvent>,
     /// By batch, the end of its tuples.
     ends: Vec<usize>,
+    thinning: Option<Thinning>,
 }
 
 impl DecodedTuples {
+    /// Whether some tuples of the trace with `fingerprint` were left out.
+    #[inline]
+    pub fn is_thinned(&self, fingerprint: u64) -> bool {
+        (self.thinning.as_ref())
+            .is_some_and(|thinning| thinning.thinned_traces.contains(&fingerprint))
+    }
+
     #[inline]
     fn count_tuples(&self) -> usize {
         self.ends.last().copied().unwrap_or(0)
@@ -176,6 +185,7 @@ impl<'a> BatchReader<'a> {
             .zip(&records)
             .for_each(|(batch, records)| batch.prefetch_records(records.clone()));
         tuples.ends.clear();
+        tuples.thinning = None;
         for (batch, records) in self.batches.iter().zip(records) {
             let (start, end) = (tuples.count_tuples(), tuples.count_tuples() + records.len());
             if tuples.events.len() < end {
@@ -187,12 +197,15 @@ impl<'a> BatchReader<'a> {
                 &mut tuples.events[start..end],
             );
             decode_slices(batch, batch.find_slices(range), fingerprints, events);
-            tuples
-                .ends
-                .push(match range.bits > batch.header.slice_bits {
-                    true => start + retain_range(fingerprints, events, &batch.header, range),
-                    false => end,
-                });
+            let mut length = match range.bits > batch.header.slice_bits {
+                true => retain_range(fingerprints, events, &batch.header, range),
+                false => end - start,
+            };
+            if start >= MAX_WHOLE_RANGE_TUPLES {
+                let thinning = tuples.thinning.get_or_insert_default();
+                length = thinning.retain_tuples(&mut fingerprints[..length], &mut events[..length]);
+            }
+            tuples.ends.push(start + length);
         }
     }
 

@@ -17,6 +17,7 @@ const MIN_SLICE_TUPLES: usize = 32;
 /// A run with fewer tuples for each partition is deferred, to be concatenated with its neighbours.
 const MIN_BATCH_TUPLES: usize = 256;
 const MAX_DEFERRED_TUPLES: usize = 1 << 18;
+const MAX_DEFERRED_GROUP_BYTES: usize = 8 << 20;
 /// The slices are numbered in 16 bits.
 pub const MAX_PARTITIONS: usize = 1 << u16::BITS;
 
@@ -34,6 +35,7 @@ struct DeferredRuns {
     /// A run that is already encoded is here without its tuples, since no concatenation may span it.
     runs: Vec<TupleRun>,
     tuple_count: usize,
+    group_bytes: usize,
 }
 
 /// The tuples of `run` that `is_included` accepts, given their index. No branch depends on its result.
@@ -56,6 +58,11 @@ pub fn filter_run(run: &TupleRun, mut is_included: impl FnMut(usize, &Tuple) -> 
             .map_while(|index| run.groups.get(index).cloned())
             .collect(),
     }
+}
+
+/// An upper bound on the memory of the group values of `run`.
+pub fn measure_groups(run: &TupleRun) -> usize {
+    run.groups.iter().flatten().map(|value| value.len()).sum()
 }
 
 impl<'a> BatchWriter<'a> {
@@ -91,10 +98,13 @@ impl<'a> BatchWriter<'a> {
         if tuple_count == 0 {
             return;
         }
+        let group_bytes = measure_groups(&run);
         let mut deferred = self.deferred.lock();
         if tuple_count < MIN_BATCH_TUPLES * self.partitions.len()
             && deferred.tuple_count + tuple_count <= MAX_DEFERRED_TUPLES
+            && deferred.group_bytes + group_bytes <= MAX_DEFERRED_GROUP_BYTES
         {
+            deferred.group_bytes += group_bytes;
             deferred.tuple_count += tuple_count;
             deferred.runs.push(run.into_owned());
         } else {

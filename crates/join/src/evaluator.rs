@@ -171,6 +171,16 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
     reason
 }
 
+fn has_absence(expression: &Expression) -> bool {
+    match expression {
+        Expression::Sequence(_) | Expression::MinDuration(_) => false,
+        Expression::And(left, right) | Expression::Or(left, right) => {
+            has_absence(left) || has_absence(right)
+        }
+        Expression::AndNot(..) => true,
+    }
+}
+
 pub(crate) struct Evaluator<'a> {
     context: MatchContext<'a>,
     /// The steps that are not negated.
@@ -199,14 +209,7 @@ impl<'a> Evaluator<'a> {
     /// The outcome and the match time, if the trace is a result. May sort `events`.
     #[inline(always)]
     pub fn evaluate(&mut self, events: &mut [TraceEvent]) -> Option<(Outcome, Micros)> {
-        let match_time = events
-            .iter()
-            .filter(|event| event.steps & self.positive_steps != 0)
-            .map(|event| event.time)
-            .max()?;
-        if !self.context.window.contains(match_time) {
-            return None;
-        }
+        let match_time = self.find_match_time(events)?;
         if events.len() > small_search::MAX_EVENTS {
             events.sort_unstable();
         }
@@ -217,6 +220,35 @@ impl<'a> Evaluator<'a> {
             return Some((Outcome::UnpairedRequest, match_time));
         }
         Some((outcome, match_time))
+    }
+
+    /// Like [`Self::evaluate`], for a subset of a trace's events that has the latest one of each step. The subset
+    /// proves only a match without an absence, and not the trace's group, which `needs_group` asks for.
+    #[cold]
+    pub fn evaluate_subset(
+        &mut self,
+        events: &mut [TraceEvent],
+        needs_group: bool,
+    ) -> Option<(Outcome, Micros)> {
+        let match_time = self.find_match_time(events)?;
+        let is_provable = !needs_group && !has_absence(&self.context.pattern.root);
+        let proven = self
+            .evaluate(events)
+            .filter(|found| is_provable && found.0.get_verdict() != Verdict::Possible);
+        proven.or(Some((Outcome::Undecided, match_time)))
+    }
+
+    /// `None` if it is outside the window.
+    #[inline(always)]
+    fn find_match_time(&self, events: &[TraceEvent]) -> Option<Micros> {
+        let positive = events
+            .iter()
+            .filter(|event| event.steps & self.positive_steps != 0);
+        let match_time = positive.map(|event| event.time).max()?;
+        self.context
+            .window
+            .contains(match_time)
+            .then_some(match_time)
     }
 
     /// Appends the events of a match to the witness. Without a match, what it appends is to be discarded.

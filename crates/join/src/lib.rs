@@ -28,10 +28,11 @@ pub mod presence;
 mod small_search;
 mod sorted_list;
 mod steps;
+mod thinning;
 mod trace_facts;
 mod trace_table;
 
-pub use batch_writer::{BatchWriter, MAX_PARTITIONS, filter_run};
+pub use batch_writer::{BatchWriter, MAX_PARTITIONS, filter_run, measure_groups};
 pub use clocks::{ClockOffset, Clocks, OffsetPeriod, TraceEvent};
 pub use collector::{JoinResult, Winner};
 pub use evaluator::{Match, MatchContext, Verdict, find_match, find_match_with_duration};
@@ -50,7 +51,7 @@ pub struct DecodeError(&'static str);
 
 /// Maps `hash` evenly to `0..length` by its high bits.
 #[inline]
-fn scale_hash(hash: u64, length: usize) -> usize {
+pub fn scale_hash(hash: u64, length: usize) -> usize {
     ((u128::from(hash) * length as u128) >> 64) as usize
 }
 

@@ -146,6 +146,7 @@ fn choose_pass_bits(reader: &BatchReader<'_>) -> u8 {
 /// Evaluates the traces of one thread's passes.
 struct Joiner<'a> {
     context: MatchContext<'a>,
+    work: &'a Work,
     evaluator: Evaluator<'a>,
     column_search: Option<ColumnSearch>,
     collector: Collector<'a>,
@@ -164,6 +165,7 @@ impl<'a> Joiner<'a> {
         let context = request.context;
         Joiner {
             context,
+            work: request.work,
             evaluator: Evaluator::new(context),
             column_search: ColumnSearch::new(context.pattern),
             collector: Collector::new(request),
@@ -208,6 +210,10 @@ impl<'a> Joiner<'a> {
         }
         for chunk in self.selected_traces.chunks(MAX_MATCHES) {
             matches.replace_with(chunk.iter().filter_map(|&trace| {
+                // The search of one trace can take 100 ms.
+                if self.work.is_cancelled.load(Relaxed) {
+                    return None;
+                }
                 self.events.clear();
                 pass.table
                     .iterate_tuples(trace)
@@ -220,7 +226,12 @@ impl<'a> Joiner<'a> {
                         .extend(facts.filter_map(|(event, facts)| Some((event, facts.duration?))));
                     self.evaluator.duration = measure_duration(&mut self.timed_events);
                 }
-                let (outcome, match_time) = self.evaluator.evaluate(&mut self.events)?;
+                let (outcome, match_time) =
+                    match pass.tuples.is_thinned(pass.fingerprints[trace as usize]) {
+                        true => (self.evaluator)
+                            .evaluate_subset(&mut self.events, self.facts.field.is_some())?,
+                        false => self.evaluator.evaluate(&mut self.events)?,
+                    };
                 if outcome == Outcome::Undecided {
                     self.collector.add_undecided_match();
                 }

@@ -41,11 +41,11 @@ impl FactSpec {
         }
     }
 
-    /// Fails if the auxiliary step is needed, and `pattern` leaves no room for it.
+    /// Fails if the auxiliary step may be needed, and `pattern` leaves no room for it.
     pub fn check_step_count(&self, pattern: &Pattern) -> Result<(), String> {
-        match self.is_encoded() && pattern.steps.len() == MAX_STEPS {
+        match !self.is_empty() && pattern.steps.len() == MAX_STEPS {
             true => Err(format!(
-                "with `duration` or --by first_error, a pattern has at most {} steps",
+                "with `duration` or --by, a pattern has at most {} steps",
                 MAX_STEPS - 1
             )),
             false => Ok(()),

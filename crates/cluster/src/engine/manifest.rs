@@ -324,23 +324,6 @@ impl Manifest {
         }
     }
 
-    /// Records that `nodes` still answer, but that some of their data is not in the result.
-    pub fn add_gaps(
-        &mut self,
-        nodes: impl Iterator<Item = NodeIndex>,
-        reason: GapReason,
-        round: Round,
-    ) {
-        let gap = Gap {
-            round: Some(round),
-            ..build_gap(self.get_bounded_window(), reason)
-        };
-        for node in nodes {
-            let gaps = &mut self.nodes[node as usize].gaps;
-            gaps.extend((!gaps.contains(&gap)).then(|| gap.clone()));
-        }
-    }
-
     /// A time in the window before which no node has logs. Only in a window without a start does every stream report
     /// where it begins.
     pub fn get_oldest_log_time(&self) -> Micros {

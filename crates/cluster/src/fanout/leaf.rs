@@ -179,9 +179,12 @@ impl Leaf {
         if self.has_refusal && self.route.is_none() && silence >= refusal_timeout {
             return Some(Update::from_lost([self.node], GapReason::Unreachable));
         }
+        let stall_timeout = tree.host.get_stall_timeout();
         let liveness = self.update_liveness(Observation {
             silence,
-            known_silence: match tree.is_root() && peers.is_stalled(self.node) {
+            known_silence: match tree.is_root()
+                && peers.has_exceeded_timeout(self.node, stall_timeout)
+            {
                 true => Duration::MAX,
                 false => Duration::ZERO,
             },
@@ -190,7 +193,7 @@ impl Leaf {
         match self.detector.get_liveness() {
             Liveness::Responsive => {}
             Liveness::Silent => peers.check_round_trip(self.node),
-            Liveness::Stalled => peers.add_stalled_node(self.node),
+            Liveness::Stalled => peers.add_stalled_node(self.node, stall_timeout),
         }
         Some(Update::from_liveness(self.node, liveness))
     }

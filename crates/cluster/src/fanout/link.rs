@@ -97,6 +97,7 @@ impl Exchange {
             Some(Part::Message(message)) => Some(message),
             Some(Part::Frame(frame)) => {
                 self.frame_header = None;
+                self.tree.charge_frame(&frame)?;
                 self.frames.push(frame);
                 None
             }
@@ -122,6 +123,7 @@ impl Exchange {
                         .map(|node| (node, sent_bytes + received_bytes)),
                 );
                 if let Some(block) = &mut update.block {
+                    (block.frames.iter()).try_for_each(|frame| self.tree.charge_frame(frame))?;
                     block.frames.append(&mut self.frames);
                 }
                 self.remove_finished_nodes(&update)?;

@@ -8,13 +8,15 @@ use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
 use crate::liveness::timeouts::MIN_POLL_PERIOD;
-use crate::protocol::{Call, NodeIndex, RouteFailure, Target, Update};
+use crate::protocol::{Call, Frame, NodeIndex, RouteFailure, Target, Update};
 use crate::runtime::to_micros;
 use futures::StreamExt;
 use futures::stream::{self, SelectAll};
+use insitu_model::coverage::GapReason;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -28,6 +30,8 @@ pub(crate) struct Tree {
     idle_links: Mutex<BTreeMap<Route, Link>>,
     /// The nodes that get no further role in this query.
     ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
+    /// The bytes of frames that its links may still receive.
+    remaining_frame_bytes: AtomicU64,
 }
 
 impl Tree {
@@ -49,7 +53,19 @@ impl Tree {
             is_root,
             idle_links: Mutex::default(),
             ineligible_nodes: Mutex::default(),
+            remaining_frame_bytes: AtomicU64::new(u64::MAX),
         })
+    }
+
+    /// A call fails with [`GapReason::Budget`] once the frames of all links exceed `byte_count`.
+    pub fn limit_frame_bytes(&self, byte_count: u64) {
+        self.remaining_frame_bytes.store(byte_count, Relaxed);
+    }
+
+    pub(super) fn charge_frame(&self, frame: &Frame) -> Result<(), GapReason> {
+        let subtract = |remaining: u64| remaining.checked_sub(frame.bytes.len() as u64);
+        let result = (self.remaining_frame_bytes).fetch_update(Relaxed, Relaxed, subtract);
+        result.map(drop).map_err(|_| GapReason::Budget)
     }
 
     pub(super) fn is_root(&self) -> bool {

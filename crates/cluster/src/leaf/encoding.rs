@@ -4,7 +4,7 @@ use super::{Leaf, Selection};
 use crate::operators::read_partition::Presence;
 use crate::protocol::{Frame, FrameKind};
 use insitu_join::presence::{PresenceSpec, PresenceWriter};
-use insitu_join::{BatchWriter, filter_run, get_existence_steps, get_positive_steps};
+use insitu_join::{BatchWriter, filter_run, get_existence_steps, get_positive_steps, scale_hash};
 use insitu_model::store::TupleRun;
 use insitu_query::pattern::StepMask;
 use parking_lot::Mutex;
@@ -37,15 +37,16 @@ impl Leaf {
         };
         let emit_batch = |partition, bytes| emit_frame(partition, FrameKind::Binary, bytes);
         let partitions = partitions.start as usize..partitions.end as usize;
+        let is_encoded = |trace| partitions.contains(&scale_hash(trace, partition_count as usize));
         let writer = BatchWriter::new(
             partition_count as usize,
-            partitions,
+            partitions.clone(),
             existence_steps,
             &emit_batch,
         );
         let facts = self.get_facts(selection.key);
         let visit_selected = |push_run: &(dyn Fn(&TupleRun) + Sync)| {
-            self.visit_runs(selection, steps, &facts, &|run| match steps {
+            self.visit_runs(selection, steps, &is_encoded, &facts, &|run| match steps {
                 StepMask::MAX => push_run(run),
                 _ => push_run(&filter_run(run, |_, tuple| tuple.steps & steps != 0)),
             })

@@ -7,7 +7,7 @@ use crate::agent::admission::Reservation;
 use crate::operators::select_tuples::SemiJoinFilter;
 use crate::protocol::tag_struct;
 use crate::statement::Statement;
-use insitu_join::{IdFilter, filter_run};
+use insitu_join::{IdFilter, filter_run, measure_groups};
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
 use insitu_model::sample::TraceSample;
@@ -20,6 +20,7 @@ use insitu_query::pattern::{MAX_STEPS, StepMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::borrow::Cow;
+use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
@@ -28,6 +29,10 @@ pub(crate) const ENCODED_TUPLE_BYTES: u64 = 11;
 const MAX_HELD_TUPLES: u64 = 1 << 17;
 /// The same for a selection that took a read of the log, which the join would repeat.
 const MAX_COSTLY_TUPLES: u64 = 1 << 19;
+/// A selection whose group values take more is not held.
+const MAX_HELD_GROUP_BYTES: usize = 8 << 20;
+/// The size of a selection's group values is estimated from the traces of about this many tuples.
+const SAMPLED_GROUP_COUNT: u64 = 1 << 12;
 /// The durations of more events are read only after the semi-join, which usually leaves few of them.
 const MAX_UNFILTERED_DURATIONS: u64 = 1 << 12;
 /// The selections that a node keeps, with a filter and without. The coordinator uses only those of its last two passes,
@@ -81,6 +86,8 @@ pub(crate) struct Selection {
     pub step_counts: Vec<u64>,
     /// An upper bound.
     pub tuple_count: u64,
+    /// The estimated size of the tuples' distinct group values.
+    pub group_bytes: u64,
     /// Without them, the tuples are read from the snapshot again.
     held_runs: Option<(Vec<TupleRun>, Reservation)>,
 }
@@ -192,6 +199,7 @@ impl Leaf {
             filter: filter.map(decode_filter).transpose()?,
             step_counts: Vec::new(),
             tuple_count: 0,
+            group_bytes: 0,
             held_runs: None,
         };
         let (steps, tuple_count) = self.count_tuples(&selection);
@@ -199,12 +207,14 @@ impl Leaf {
         selection.tuple_count = tuple_count;
         selection.held_runs = steps.runs.and_then(|runs| {
             let capacity: usize = runs.iter().map(|run| run.tuples.capacity()).sum();
-            let byte_count = (capacity * size_of::<Tuple>()) as u64;
+            let group_bytes: usize = runs.iter().map(measure_groups).sum();
+            let byte_count = (capacity * size_of::<Tuple>() + group_bytes) as u64;
             Some((
                 runs,
                 self.agent.budgets.cache_memory.try_reserve(byte_count)?,
             ))
         });
+        selection.group_bytes = self.estimate_group_bytes(&selection);
         let selection = Arc::new(selection);
         let mut selections = self.selections.lock();
         let is_same_kind = |other: &Arc<Selection>| other.filter.is_some() == filter.is_some();
@@ -219,6 +229,44 @@ impl Leaf {
         }
         selections.push(selection.clone());
         Ok(selection)
+    }
+
+    /// Reads the group values of a hash sample of the traces.
+    fn estimate_group_bytes(&self, selection: &Selection) -> u64 {
+        let facts = self.get_facts(selection.key);
+        if facts.field.is_none() || selection.tuple_count == 0 {
+            return 0;
+        }
+        let divisor = selection.tuple_count.div_ceil(SAMPLED_GROUP_COUNT);
+        let is_sampled = |tuple: &Tuple| tuple.fingerprint.is_multiple_of(divisor);
+        let hasher = foldhash::quality::FixedState::default();
+        // By the hash of a value, since a batch has each value only once.
+        let sizes = Mutex::new(foldhash::HashMap::<u64, u64>::default());
+        let is_held = selection.is_held() || self.find_held_source(selection).is_some();
+        let add_run = |run: &TupleRun| {
+            let mut sizes = sizes.lock();
+            for (tuple, group) in run.tuples.iter().zip(&run.groups) {
+                if let Some(value) = group.as_deref().filter(|_| is_sampled(tuple)) {
+                    sizes.insert(hasher.hash_one(value), value.len() as u64 * divisor);
+                }
+            }
+        };
+        // A scan is sampled before the links change its fingerprints, so that only the sample is read from the log.
+        match is_held {
+            true => self.visit_runs(selection, StepMask::MAX, &|_| true, &facts, &add_run),
+            false => (self.get_snapshot()).read_fact_tuples(
+                &selection.scans,
+                &facts,
+                &is_sampled,
+                &|run| {
+                    add_run(&filter_run(run, |_, tuple| {
+                        is_sampled(tuple) && selection.may_keep(&self.statement.fields.ids, tuple)
+                    }));
+                    ControlFlow::Continue(())
+                },
+            ),
+        }
+        sizes.into_inner().into_values().sum()
     }
 
     /// What the tuples of `key` carry. A sample is only counted, so it needs no groups.
@@ -291,17 +339,19 @@ impl Leaf {
             counts: vec![0; selection.scans.len()],
             runs: Some(Vec::new()),
         };
-        let totals = Mutex::new((steps, 0));
-        self.visit_runs(selection, StepMask::MAX, facts, &|run| {
-            let (StepCounts { counts, runs }, tuple_count) = &mut *totals.lock();
+        let totals = Mutex::new((steps, 0, 0));
+        self.visit_runs(selection, StepMask::MAX, &|_| true, facts, &|run| {
+            let (StepCounts { counts, runs }, tuple_count, group_bytes) = &mut *totals.lock();
             run.add_step_counts(counts);
             *tuple_count += run.tuples.len() as u64;
-            runs.take_if(|_| *tuple_count > MAX_HELD_TUPLES);
+            *group_bytes += measure_groups(run);
+            runs.take_if(|_| *tuple_count > MAX_HELD_TUPLES || *group_bytes > MAX_HELD_GROUP_BYTES);
             if let Some(runs) = runs {
                 runs.push(run.clone());
             }
         });
-        totals.into_inner()
+        let (steps, tuple_count, _) = totals.into_inner();
+        (steps, tuple_count)
     }
 
     /// A held selection that `selection` is made from, by its filter or also by its links and its sample.
@@ -323,11 +373,13 @@ impl Leaf {
     }
 
     /// The only way by which runs pass from the snapshot to a filter or an encoder. Held runs have all their facts,
-    /// and others those of `facts`. A tuple without one of `steps` may be left out.
+    /// and others those of `facts`. A tuple without one of `steps` may be left out, and so may one of a trace that
+    /// `is_trace_needed` rejects.
     pub(super) fn visit_runs(
         &self,
         selection: &Selection,
         steps: StepMask,
+        is_trace_needed: &(dyn Fn(u64) -> bool + Sync),
         facts: &FactSpec,
         visit: &(dyn Fn(&TupleRun) + Sync),
     ) {
@@ -345,10 +397,13 @@ impl Leaf {
                 None => visit(&selection.apply_filter(run)),
             };
         if let Some(source) = source {
-            return self.visit_runs(&source, steps, facts, &visit_selected);
+            return self.visit_runs(&source, steps, is_trace_needed, facts, &visit_selected);
         }
-        let is_needed =
-            |tuple: &Tuple| tuple.steps & steps != 0 && selection.may_keep(fields, tuple);
+        let is_needed = |tuple: &Tuple| {
+            tuple.steps & steps != 0
+                && (selection.graph.is_some() || is_trace_needed(tuple.fingerprint))
+                && selection.may_keep(fields, tuple)
+        };
         let emit = |run: &TupleRun| {
             visit_selected(run);
             ControlFlow::Continue(())
@@ -384,9 +439,13 @@ impl Leaf {
     pub fn find_keyless_tuples<'a>(&self, selection: &'a Selection) -> &'a HeldIds {
         selection.keyless.get_or_init(|| {
             self.collect_ids(selection.tuple_count, |collector| {
-                self.visit_runs(selection, StepMask::MAX, &FactSpec::default(), &|run| {
-                    collector.lock().add_run(run)
-                })
+                self.visit_runs(
+                    selection,
+                    StepMask::MAX,
+                    &|_| true,
+                    &FactSpec::default(),
+                    &|run| collector.lock().add_run(run),
+                )
             })
         })
     }

@@ -2,13 +2,13 @@
 //!
 //! A *suspect* is a grid peer that has left a poll or a ping unanswered. That may be the link's fault, so it is
 //! called on other routes. It gets no role, and is pinged until it answers. A *stalled* node was silent on every route,
-//! and a call waits for it only briefly.
+//! and a call waits for it only briefly, unless it has a longer stall timeout.
 
 use super::timeouts::{MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD, SLOW_LINK_DELAY};
 use crate::config::Metrics;
 use crate::protocol::{End, NodeIndex};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,7 +23,8 @@ const LOAD_SAMPLE_COUNT: u32 = 4;
 
 pub(crate) struct Peers {
     states: Mutex<BTreeMap<NodeIndex, PeerState>>,
-    stalled_nodes: Mutex<BTreeSet<NodeIndex>>,
+    /// Each with the longest stall timeout that it has exceeded.
+    stalled_nodes: Mutex<BTreeMap<NodeIndex, Duration>>,
     own_load: AtomicU32,
     metrics: Arc<Metrics>,
 }
@@ -89,7 +90,7 @@ impl Peers {
     pub fn record_end(&self, end: &End, stall_timeout: Duration) {
         for &node in &end.stalled {
             self.add_silence(node, stall_timeout + MAX_STALL_CREDIT);
-            self.add_stalled_node(node);
+            self.add_stalled_node(node, stall_timeout);
         }
         for node in &end.recovered {
             self.stalled_nodes.lock().remove(node);
@@ -197,12 +198,20 @@ impl Peers {
         }
     }
 
-    pub fn add_stalled_node(&self, node: NodeIndex) {
-        self.stalled_nodes.lock().insert(node);
+    pub fn add_stalled_node(&self, node: NodeIndex, stall_timeout: Duration) {
+        let mut stalled_nodes = self.stalled_nodes.lock();
+        let exceeded = stalled_nodes.entry(node).or_default();
+        *exceeded = stall_timeout.max(*exceeded);
+    }
+
+    /// Whether `node` is stalled by `stall_timeout`, or by the same timeout that a credit has shortened.
+    pub fn has_exceeded_timeout(&self, node: NodeIndex, stall_timeout: Duration) -> bool {
+        (self.stalled_nodes.lock().get(&node))
+            .is_some_and(|&exceeded| exceeded + MAX_STALL_CREDIT >= stall_timeout)
     }
 
     pub fn is_stalled(&self, node: NodeIndex) -> bool {
-        self.stalled_nodes.lock().contains(&node)
+        self.stalled_nodes.lock().contains_key(&node)
     }
 
     /// Records that `node` has answered on the link to `first_hop`.

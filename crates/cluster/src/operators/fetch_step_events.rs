@@ -10,14 +10,29 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 /// The step events that a node returns. A match that needs a later one is not marked.
 const MAX_STEP_EVENTS: usize = 1 << 20;
+/// In a larger trace, all nodes share this limit for each combination of steps.
+const MAX_SHARED_EVENTS: u64 = 1 << 18;
 
+/// The second field limits a node's events for each combination of steps, so that a rare step keeps all of its own.
 #[derive(Clone)]
-pub(crate) struct FetchStepEvents(pub TraceSet);
-tag_struct!(FetchStepEvents { 1: 0 });
+pub(crate) struct FetchStepEvents(TraceSet, Option<u64>);
+tag_struct!(FetchStepEvents { 1: 0, 2: 1 });
+
+impl FetchStepEvents {
+    /// For a trace that has `event_count` events on at most `node_count` nodes.
+    pub fn new(trace: TraceSet, event_count: u64, node_count: usize) -> FetchStepEvents {
+        let share = MAX_SHARED_EVENTS.div_ceil(node_count as u64);
+        FetchStepEvents(
+            trace,
+            (event_count > MAX_STEP_EVENTS as u64).then_some(share),
+        )
+    }
+}
 
 impl Operator for FetchStepEvents {
     const TAG: u32 = 14;
@@ -32,12 +47,15 @@ impl Operator for FetchStepEvents {
 
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
         let read_events = move |operator: &Self, leaf: &Leaf, range| {
-            let events = leaf.fold_trace_lines(
+            let (events, _) = leaf.fold_trace_lines(
                 (&operator.0, &members),
                 range,
-                Vec::new(),
-                |events, _, line| {
-                    if line.steps != 0 && events.len() < MAX_STEP_EVENTS {
+                (Vec::new(), BTreeMap::new()),
+                |(events, counts), _, line| {
+                    let count = counts.entry(line.steps).or_insert(0);
+                    *count += 1;
+                    let is_in_share = operator.1.is_none_or(|share| *count <= share);
+                    if line.steps != 0 && is_in_share && events.len() < MAX_STEP_EVENTS {
                         events.push(get_trace_event(leaf.node, &line));
                     }
                     ControlFlow::Continue(())

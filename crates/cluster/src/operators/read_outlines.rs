@@ -18,8 +18,13 @@ use std::collections::BTreeMap;
 #[derive(Clone)]
 pub(crate) struct ReadOutlines {
     pub traces: TraceSet,
+    /// Lowers the request's `max_timeline_events`, which holds for each trace on each node.
+    pub max_event_count: Option<u64>,
 }
-tag_struct!(ReadOutlines { 1: traces });
+tag_struct!(ReadOutlines {
+    1: traces,
+    2: max_event_count
+});
 
 /// One event of a trace.
 pub(crate) struct OutlineEvent {
@@ -51,7 +56,7 @@ impl Operator for ReadOutlines {
 
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
         let read = move |operator: &Self, leaf: &Leaf, range| {
-            Ok(read_outlines(&operator.traces, &members, leaf, range)?.into())
+            Ok(read_outlines(operator, &members, leaf, range)?.into())
         };
         call.read_store(self, read).await
     }
@@ -96,7 +101,7 @@ fn remove_text(line: &mut Line) {
 }
 
 fn read_outlines(
-    traces: &TraceSet,
+    operator: &ReadOutlines,
     members: &[Member],
     leaf: &Leaf,
     range: Window,
@@ -104,12 +109,13 @@ fn read_outlines(
     let fields = &leaf.statement.fields;
     let name = (leaf.statement.facts.field.as_ref()).ok_or(GapReason::Unauthorized)?;
     let target = fields.extracts.find_target(name);
-    let max_count = leaf.request.options.max_timeline_events as usize;
+    let max_count = u64::from(leaf.request.options.max_timeline_events)
+        .min(operator.max_event_count.unwrap_or(u64::MAX)) as usize;
     let outlines = Mutex::new(Outlines::new());
     visit_parsed_trace_lines(
         &*leaf.get_snapshot(),
         &fields.ids,
-        (&traces.list_fingerprints(), members),
+        (&operator.traces.list_fingerprints(), members),
         narrow_window(leaf.get_timeline_window(), range),
         &|trace, mut line, parsed| {
             let value = (parsed.filter(|_| is_error(&line))).and_then(|parsed| {

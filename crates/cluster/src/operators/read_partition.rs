@@ -74,6 +74,8 @@ pub(crate) struct PendingPass {
 /// costs no scan.
 struct PartitionScan {
     indexes: Range<u32>,
+    /// The scan fails past this size, which only a pass that is much larger than planned reaches.
+    max_bytes: u64,
     state: Mutex<ScanState>,
     /// It wakes the pulls in their order, which a `watch` channel does not, so that a simulation repeats.
     has_changed: Notify,
@@ -89,6 +91,7 @@ struct PartitionScan {
 struct ScanState {
     /// By partition.
     batches: BTreeMap<u32, Vec<Frame>>,
+    byte_count: u64,
     /// Set at the end. The block has the scan's report.
     result: Option<Result<Block, GapReason>>,
 }
@@ -209,6 +212,7 @@ impl ReadPartition {
     ) -> Arc<PartitionScan> {
         let scan = Arc::new(PartitionScan {
             indexes,
+            max_bytes: call.session.agent.budgets.working_memory.get_capacity(),
             state: Mutex::default(),
             has_changed: Notify::new(),
             abandoned: CancellationToken::new(),
@@ -248,7 +252,7 @@ impl ReadPartition {
         };
         let result = run_until(read, call.session.ended.cancelled()).await;
         let result = result.unwrap_or(Err(GapReason::Deadline));
-        scan.state.lock().result = Some(result);
+        scan.state.lock().result.get_or_insert(result);
         scan.has_changed.notify_waiters();
         if scan.reservation.is_some() {
             let pulled_indexes = scan.pulled_indexes.subscribe();
@@ -270,8 +274,13 @@ impl ReadPartition {
 impl PartitionScan {
     fn add_burst(&self, burst: Burst) {
         let mut state = self.state.lock();
-        for (index, batch) in burst.batches {
-            state.batches.entry(index).or_default().push(batch);
+        state.byte_count += burst.byte_count as u64;
+        if state.byte_count > self.max_bytes {
+            state.result = Some(Err(GapReason::Budget));
+        } else {
+            for (index, batch) in burst.batches {
+                state.batches.entry(index).or_default().push(batch);
+            }
         }
         self.has_changed.notify_waiters();
     }

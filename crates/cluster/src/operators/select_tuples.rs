@@ -3,7 +3,7 @@
 use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::{Operator, Reply};
 use crate::fanout::RelayKind;
-use crate::leaf::{IdPartition, Leaf, NodeCall, SelectionKey, Slicing};
+use crate::leaf::{ENCODED_TUPLE_BYTES, IdPartition, Leaf, NodeCall, SelectionKey, Slicing};
 use crate::protocol::{Block, NodeIndex, tag_struct};
 use bytes::Bytes;
 use insitu_model::coverage::{GapReason, Round};
@@ -69,6 +69,8 @@ pub(crate) struct NodeTuples {
     pub ungrouped_steps: StepMask,
     /// Contains the node's logs in the window. Set only with `keyless_ranks`, if the tuples are many or unfinished.
     pub extent: Option<Window>,
+    /// The estimated size of their distinct group values.
+    pub group_bytes: u64,
 }
 tag_struct!(NodeTuples {
     1: node,
@@ -80,9 +82,15 @@ tag_struct!(NodeTuples {
     7: keyless_ids,
     8: ungrouped_steps,
     9: extent,
+    10: group_bytes,
 });
 
 impl NodeTuples {
+    /// The number of tuples without group values that take as many bytes. Every limit on tuples applies to this.
+    pub fn get_weight(&self) -> u64 {
+        self.tuple_count + self.group_bytes / ENCODED_TUPLE_BYTES
+    }
+
     /// A tuple counts once for each of `steps` that it has.
     pub fn count_step_tuples(&self, steps: StepMask) -> u64 {
         let counts = (0..StepMask::BITS).zip(&self.step_counts);
@@ -161,7 +169,7 @@ impl Operator for SelectTuples {
             RelayKind::Near => self.reduce(reply),
             RelayKind::Far | RelayKind::Gateway => {
                 let inline = reply.output.iter().filter(|tuples| tuples.is_inline);
-                let inline_count: u64 = inline.map(|tuples| tuples.tuple_count).sum();
+                let inline_count: u64 = inline.map(NodeTuples::get_weight).sum();
                 // Past the budget a further round follows in any case, so only likely sources are worth their bytes.
                 let limit = match inline_count <= self.max_region_tuples {
                     true => inline_count,
@@ -176,10 +184,10 @@ impl Operator for SelectTuples {
 
 /// Keeps the tuples of the nodes with the fewest, which are the likeliest sources of a semi-join.
 fn limit_inline_tuples(reply: &mut Reply<Vec<NodeTuples>>, max_count: u64) {
-    reply.output.sort_by_key(|tuples| tuples.tuple_count);
+    reply.output.sort_by_key(NodeTuples::get_weight);
     let mut relayed_count = 0;
     for tuples in reply.output.iter_mut().filter(|tuples| tuples.is_inline) {
-        relayed_count += tuples.tuple_count;
+        relayed_count += tuples.get_weight();
         if relayed_count > max_count {
             tuples.is_inline = false;
             tuples.keyless_ids = None;
@@ -203,21 +211,23 @@ pub(super) fn select_tuples(
     if selection.tuple_count == 0 {
         return Ok(reply);
     }
-    let is_inline = selection.tuple_count <= operator.max_inline_tuples && selection.is_held();
-    if is_inline {
-        reply.frames = leaf.encode_steps(&selection, StepMask::MAX);
-    }
     let mut tuples = NodeTuples {
         node: leaf.node,
         key,
         step_counts: selection.step_counts.clone(),
         tuple_count: selection.tuple_count,
-        is_inline,
+        is_inline: false,
         keyless_ranks: 0,
         keyless_ids: None,
         ungrouped_steps: 0,
         extent: None,
+        group_bytes: selection.group_bytes,
     };
+    let is_inline = tuples.get_weight() <= operator.max_inline_tuples && selection.is_held();
+    if is_inline {
+        tuples.is_inline = true;
+        reply.frames = leaf.encode_steps(&selection, StepMask::MAX);
+    }
     if operator.key.link_set.is_none() && operator.filter.is_none() && key.sample.is_none() {
         let has_few_tuples = is_inline && range == Window::ALL;
         tuples.extent = (!has_few_tuples).then(|| leaf.find_log_extent());

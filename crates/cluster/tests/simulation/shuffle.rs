@@ -163,3 +163,75 @@ fn broad_join_keeps_to_the_send_rate_and_delays_no_narrow_query() {
         );
     });
 }
+
+#[test]
+fn join_that_the_timeout_cuts_counts_the_ranges_that_it_lists() {
+    simulate(async {
+        let limits = Limits {
+            send_bytes_per_second: NonZeroU64::new(100_000),
+            ..Limits::default()
+        };
+        let fleet = start_fleet_with_limits(limits).await;
+        let mut request = build_traces_request("{ok}");
+        request.options.timeout = 2 * SECOND;
+        let summary = fleet.run_query(0, &request).await.summary;
+        assert_eq!(summary.status, Status::Truncated);
+        let mut expected_count = 0;
+        for (node, coverage) in fleet.nodes.iter().zip(&summary.coverage.nodes) {
+            let is_covered =
+                |event: &&Event| (coverage.ranges.iter()).any(|range| range.contains(event.time));
+            expected_count += node.logs.events.iter().filter(is_covered).count() as u64;
+        }
+        assert_eq!(summary.count.total, expected_count);
+    });
+}
+
+/// Trace 0 has 300,000 events on each node. The traces 1 to 100 have a retry and then an error.
+async fn start_fleet_with_hot_trace(limits: Limits) -> Fleet {
+    let build_event = |offset: Micros, trace, word| Event {
+        time: WINDOW.since + SECOND + offset,
+        trace,
+        word,
+    };
+    let hot_events = (0..300_000).map(|index| build_event(index, 0, "retry"));
+    let mut events = vec![Vec::from_iter(hot_events); 3];
+    events[0].extend((1..=100).map(|trace| build_event(SECOND, trace, "retry")));
+    events[0].extend((0..=100).map(|trace| build_event(10 * SECOND, trace, "error")));
+    Fleet::new(1, events, limits).start_agents().await
+}
+
+#[test]
+fn owner_decodes_a_bounded_part_of_a_hot_trace() {
+    simulate(async {
+        let fleet = start_fleet_with_hot_trace(Limits::default()).await;
+        // A part of a trace can prove a match, but cannot refute one.
+        for (pattern, expected) in [
+            ("{retry} then {error}", (Status::Complete, 101, 0)),
+            ("{error} then {retry}", (Status::Truncated, 0, 1)),
+        ] {
+            let mut request = build_traces_request(pattern);
+            request.options.limit = Some(0);
+            let summary = fleet.run_query(0, &request).await.summary;
+            let count = summary.count;
+            assert_eq!((summary.status, count.certain, count.possible), expected);
+        }
+    });
+}
+
+#[test]
+fn owner_stops_pulling_a_partition_that_exceeds_its_memory() {
+    simulate(async {
+        let limits = Limits {
+            query_memory_bytes: 6 << 20,
+            ..Limits::default()
+        };
+        let fleet = start_fleet_with_hot_trace(limits).await;
+        let mut request = build_traces_request("{retry} then {error}");
+        request.options.limit = Some(0);
+        request.options.plan.owner_count = Some(32);
+        let answer = fleet.run_query(0, &request).await;
+        assert_eq!(answer.summary.status, Status::Truncated);
+        let losses = answer.list_losses();
+        assert!(losses.iter().any(|loss| loss.1 == GapReason::Budget));
+    });
+}

@@ -291,3 +291,21 @@ fn client_fails_if_its_coordinator_answers_polls_and_never_ends_the_query() {
         assert!((timeout..timeout + Duration::from_secs(30)).contains(&started.elapsed()));
     });
 }
+
+#[test]
+fn long_stall_timeout_outlasts_the_verdict_of_a_shorter_one() {
+    simulate(async {
+        let fleet = Fleet::start(1, 4, 100).await;
+        let mut request = build_traces_request(FLAGSHIP);
+        fleet.set_fault(3, Fault::Pause, true);
+        let answer = fleet.run_query(0, &request).await;
+        assert_eq!(answer.list_losses(), [(3, GapReason::Stalled)]);
+        request.options.stall_timeout = Some(20 * insitu_query::time::SECOND);
+        let resume_node = async {
+            sleep(Duration::from_secs(6)).await;
+            fleet.set_fault(3, Fault::Pause, false);
+        };
+        let (answer, ()) = tokio::join!(fleet.run_query(0, &request), resume_node);
+        assert_eq!(answer.list_losses(), []);
+    });
+}

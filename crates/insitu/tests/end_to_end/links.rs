@@ -537,3 +537,57 @@ fn a_query_without_links_changes_no_later_answer() {
         assert_eq!(answer.get_counts().0, expected, "{flags:?}");
     }
 }
+
+#[test]
+fn every_plan_links_through_a_request_id_that_is_also_the_trace_id() {
+    let edge_line = format!("INFO received request_id={T} order_id=ORD-1");
+    let fleet = Fleet::start(&[
+        ("edge", 0, &edge_line),
+        ("backend", 0, "ERROR charge T"),
+        ("worker", 0, "INFO shipped order_id=ORD-1"),
+    ]);
+    let count_matches = |pattern| fleet.count(&[pattern, "--link=order_id"]);
+    assert_eq!(count_matches("{charge} and {shipped}"), 1);
+    assert_eq!(count_matches("{charge} and not {shipped}"), 0);
+}
+
+#[test]
+fn lookup_finds_a_trace_that_has_only_linked_lines_in_the_window() {
+    let fleet = Fleet::start(&[
+        ("checkout", 0, "INFO enqueued T order_id=ORD-1"),
+        ("checkout", 0, "INFO enqueued U order_id=ORD-2"),
+        ("worker", 180, "INFO shipped order_id=ORD-1"),
+    ]);
+    let look_up = |id| fleet.run_once(&["trace", id, "--link=order_id", &format_since(170)]);
+    assert_eq!(look_up(T).list_sizes(), [(T, 1, 0)]);
+    assert_eq!(look_up(U).list_sizes(), []);
+}
+
+#[test]
+fn grouping_needs_a_free_step() {
+    let fleet = Fleet::start(&[("checkout", 0, "INFO finished status=503 T")]);
+    let pattern = Vec::from_iter((500..516).map(|status| format!("{{status:{status}}}")));
+    let arguments = ["traces", &pattern.join(" or "), "--by=tenant"];
+    let output = fleet.cluster.client.run(&arguments).unwrap();
+    assert!(output.stderr.contains("at most 15 steps"));
+}
+
+#[test]
+fn join_is_planned_by_the_bytes_of_its_group_values() {
+    let format_line = |index: u32| {
+        format!(
+            "ERROR failed trace_id={index:08x}{} detail={index:x<900}",
+            &T[8..]
+        )
+    };
+    let lines = Vec::from_iter((1..=4_000).map(format_line));
+    let nodes = ["first", "second"].into_iter().cycle();
+    let events = Vec::from_iter(nodes.zip(&lines).map(|(node, line)| (node, 0, &line[..])));
+    let fleet = Fleet::start(&events);
+    for (field, expected_plan) in [("level", "one owner"), ("detail", "on 2 owners")] {
+        let answer = fleet.run_once(&["traces", "{failed}", "--by", field, "--explain"]);
+        let plan = answer.summary["plan"]["description"].as_str().unwrap();
+        assert!(plan.contains(expected_plan), "{plan}");
+        assert_eq!(answer.get_counts().0, 4_000);
+    }
+}

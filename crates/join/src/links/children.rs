@@ -1,8 +1,9 @@
 //! Finds the links that lead to a set of IDs, in one round for each rank.
 
+use super::members::list_own_ids;
 use super::{LinkGraph, LinkReply, LinkRequest};
 use insitu_model::links::IdPresence;
-use insitu_query::ids::{Id, RankMask};
+use insitu_query::ids::{Id, IdFields, RankMask};
 
 /// Asks for the first field first, so that each round has all IDs of its rank.
 pub struct ChildSearch {
@@ -14,8 +15,19 @@ pub struct ChildSearch {
 
 impl ChildSearch {
     /// Starts from `ids` and the parents in `graph`. `presence` is that of all nodes.
-    pub fn new(mut ids: Vec<Id>, graph: LinkGraph, presence: IdPresence) -> ChildSearch {
+    pub fn new(
+        fields: &IdFields,
+        mut ids: Vec<Id>,
+        graph: LinkGraph,
+        presence: IdPresence,
+    ) -> ChildSearch {
         ids.extend(graph.list_links().map(|link| link.parent));
+        let roots = ids.iter().filter(|id| fields.is_root(id.rank));
+        let mut traces = Vec::from_iter(roots.map(|id| id.fingerprint));
+        traces.sort_unstable();
+        traces.dedup();
+        // A fingerprint names the same trace in every root rank, and may have children in each.
+        ids.extend(list_own_ids(fields, &traces));
         ChildSearch {
             presence,
             pending_ids: ids,

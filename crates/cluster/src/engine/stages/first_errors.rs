@@ -1,6 +1,6 @@
 //! Groups the matches of `traces --by first_error.FIELD` whose errors alone do not show which one is first.
 
-use super::members::find_members;
+use super::members::{Members, find_members};
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
 use crate::operators::read_outlines::{OutlineEvent, ReadOutlines};
@@ -10,10 +10,14 @@ use foldhash::HashMap;
 use insitu_join::links::LinkGraph;
 use insitu_join::{Clocks, JoinResult};
 use insitu_model::aggregate::AggregateSpec;
+use insitu_model::coverage::GapReason;
 use insitu_model::timeline::stitch_timeline;
 use std::cmp::Reverse;
+use std::ops::Range;
 
 const TRACES_PER_PAGE: usize = 2_000;
+/// An event takes about 250 bytes on the coordinator.
+const EVENTS_PER_ROUND: u64 = 200_000;
 
 /// Moves the ungrouped matches of `result` to its aggregate, the newest first.
 pub(super) async fn group_by_timelines(
@@ -28,29 +32,26 @@ pub(super) async fn group_by_timelines(
     }
     matches.sort_unstable_by_key(|&(fingerprint, time)| Reverse((time, fingerprint)));
     let page_length = TRACES_PER_PAGE.div_ceil(pass.get_page_divisor());
-    for (index, page) in matches.chunks(page_length).enumerate() {
-        if index > 0 && !pass.may_start_page() {
-            break;
-        }
+    let max_event_count = EVENTS_PER_ROUND / pass.get_page_divisor() as u64;
+    let mut is_first_round = true;
+    'pages: for page in matches.chunks(page_length) {
         let traces = Vec::from_iter(page.iter().map(|(fingerprint, _)| *fingerprint));
         let members = find_members(pass, &traces, graph).await;
-        let arguments = members.list_arguments(pass, &traces);
-        let operator = ReadOutlines {
-            traces: TraceSet::new(traces.iter().copied(), pass.request.window.since),
-        };
-        let mut outlines = pass.gather(operator, arguments).await.output;
-        let clocks = clocks.clone();
-        let list_values = move || {
-            let find_value = |trace| find_first_error_value(outlines.remove(&trace)?, &clocks);
-            Vec::from_iter(traces.into_iter().map(find_value))
-        };
-        match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, list_values).await {
-            Ok(values) => {
-                for ((_, time), value) in page.iter().zip(values) {
-                    (result.aggregate).add(spec, *time, &[value.as_deref()], 1, None);
-                }
+        let sizes = members.measure_traces(pass, &traces).await;
+        let count_events = |trace| sizes.get(trace).map_or(0, |size| size.event_count);
+        for (range, event_count) in split_page(traces.iter().map(count_events), max_event_count) {
+            if !std::mem::take(&mut is_first_round) && !pass.may_start_page() {
+                break 'pages;
             }
-            Err(reason) => return pass.truncate_for(reason),
+            let traces = traces[range.clone()].to_vec();
+            match read_first_errors(pass, (traces, &members), event_count, clocks.clone()).await {
+                Ok(values) => {
+                    for ((_, time), value) in page[range].iter().zip(values) {
+                        (result.aggregate).add(spec, *time, &[value.as_deref()], 1, None);
+                    }
+                }
+                Err(reason) => return pass.truncate_for(reason),
+            }
         }
     }
     let total = pass.summary.count.total;
@@ -59,6 +60,50 @@ pub(super) async fn group_by_timelines(
             "the first errors of {missing_count} matches were not read, so the rows lack them; narrow the window"
         ));
     }
+}
+
+/// Splits the indexes of `event_counts` into ranges, each with its sum. Only a single trace exceeds `max_event_count`.
+fn split_page(
+    event_counts: impl Iterator<Item = u64>,
+    max_event_count: u64,
+) -> Vec<(Range<usize>, u64)> {
+    let mut parts: Vec<(Range<usize>, u64)> = Vec::new();
+    for (index, event_count) in event_counts.enumerate() {
+        match parts.last_mut() {
+            Some((range, sum)) if *sum + event_count <= max_event_count => {
+                range.end += 1;
+                *sum += event_count;
+            }
+            _ => parts.push((index..index + 1, event_count)),
+        }
+    }
+    parts
+}
+
+/// The group value of each of `traces`, which have `event_count` events together.
+async fn read_first_errors(
+    pass: &mut Pass<'_>,
+    (traces, members): (Vec<u64>, &Members),
+    event_count: u64,
+    clocks: Clocks,
+) -> Result<Vec<Option<Bytes>>, GapReason> {
+    let arguments = members.list_arguments(pass, &traces);
+    let max_event_count = (event_count > EVENTS_PER_ROUND).then(|| {
+        pass.truncate(format!(
+            "a trace has over {EVENTS_PER_ROUND} events, so its first error is chosen from a part of them"
+        ));
+        EVENTS_PER_ROUND.div_ceil(arguments.len().max(1) as u64)
+    });
+    let operator = ReadOutlines {
+        traces: TraceSet::new(traces.iter().copied(), pass.request.window.since),
+        max_event_count,
+    };
+    let mut outlines = pass.gather(operator, arguments).await.output;
+    let list_values = move || {
+        let find_value = |trace| find_first_error_value(outlines.remove(&trace)?, &clocks);
+        Vec::from_iter(traces.into_iter().map(find_value))
+    };
+    run_blocking(&*pass.session.agent.runtime, JobKind::Compute, list_values).await
 }
 
 fn find_first_error_value(events: Vec<OutlineEvent>, clocks: &Clocks) -> Option<Bytes> {
@@ -77,4 +122,15 @@ fn find_first_error_value(events: Vec<OutlineEvent>, clocks: &Clocks) -> Option<
     let (lines, _) = stitch_timeline(lines, &get_clock);
     let first_error = lines.iter().find(|line| line.placement.is_first_error)?;
     values.remove(&first_error.key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn page_is_split_by_event_count() {
+        let parts = split_page([4, 6, 1, 25, 0, 3].into_iter(), 10);
+        assert_eq!(parts, [(0..2, 10), (2..3, 1), (3..4, 25), (4..6, 3)]);
+    }
 }

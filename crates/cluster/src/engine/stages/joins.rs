@@ -13,6 +13,8 @@ use crate::operators::join_partition::{
 };
 use crate::operators::read_partition::{Presence, ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
+use crate::operators::select_tuples::NodeTuples;
+use crate::runtime::run_until;
 use insitu_join::JoinResult;
 use insitu_join::presence::has_exact_times;
 use insitu_model::coverage::{GapReason, Round};
@@ -61,7 +63,9 @@ pub(super) async fn join_selections(
     loop {
         let page = join_tuples(pass, &mut selections, Micros::MAX).await;
         // A node that has left the manifest takes its pairs with it.
-        if (selections.links.sources.iter()).all(|&node| pass.manifest.is_counted(node)) {
+        if page.has_failed_partition
+            || (selections.links.sources.iter()).all(|&node| pass.manifest.is_counted(node))
+        {
             return (selections, page);
         }
         selections = select_again(pass, pattern, selections.key.since).await;
@@ -103,10 +107,9 @@ async fn join_page(
         if selections.by_node.is_empty() {
             return JoinPage::default();
         }
-        let tuple_counts =
-            Vec::from_iter(selections.by_node.values().map(|tuples| tuples.tuple_count));
+        let weights = Vec::from_iter(selections.by_node.values().map(NodeTuples::get_weight));
         let node_count = pass.manifest.list_live_nodes().len();
-        let shuffle = plan_shuffle(&pass.request.options.plan, &tuple_counts, node_count);
+        let shuffle = plan_shuffle(&pass.request.options.plan, &weights, node_count);
         pass.summary
             .decisions
             .retain(|decision| !matches!(decision, Decision::Join(_) | Decision::PresenceSets));
@@ -151,10 +154,16 @@ async fn join_page(
                 page.add_partition(result, bounds.limit);
             }
             Err(reason) => {
-                page.has_failed_partition = true;
-                pass.manifest
-                    .add_gaps(selections.by_node.keys().copied(), reason, Round::Join);
+                // The other partitions are a hash sample, which is the answer for no node and no range.
+                for &node in selections.by_node.keys() {
+                    pass.manifest.remove_node(node, reason);
+                }
+                selections.retain_counted(&pass.manifest);
                 pass.truncate_for(reason);
+                return JoinPage {
+                    has_failed_partition: true,
+                    ..JoinPage::default()
+                };
             }
         }
     }
@@ -220,7 +229,7 @@ async fn join_on_coordinator(
     selections: &mut Selections,
     bounds: PageBounds,
 ) -> Result<JoinResult, GapReason> {
-    let memory = get_join_memory(selections.count_tuples() * ENCODED_TUPLE_BYTES);
+    let memory = get_join_memory(selections.sum_weights() * ENCODED_TUPLE_BYTES);
     let _reservation = pass.reserve_memory(memory).await?;
     let remote = selections
         .by_node
@@ -239,12 +248,13 @@ async fn join_on_coordinator(
     selections.retain_counted(&pass.manifest);
     batches.extend(selections.batches.iter().cloned());
     let started = Instant::now();
-    let result = join_batches(pass.session, build_join(pass, selections, bounds), batches).await;
+    let join = join_batches(pass.session, build_join(pass, selections, bounds), batches);
+    let result = run_until(join, pass.context.wait_until_overdue()).await;
     pass.calls.usage.add_elapsed(Round::Join, started.elapsed());
-    result
+    result.unwrap_or(Err(GapReason::Deadline))
 }
 
-/// Returns the result of each partition.
+/// Returns the result of each partition. The first has the aggregate of all.
 async fn join_on_owners(
     pass: &mut Pass<'_>,
     selections: &Selections,
@@ -272,19 +282,28 @@ async fn join_on_owners(
             }),
         },
         senders: senders.clone(),
-        expected_bytes: selections.count_tuples() * ENCODED_TUPLE_BYTES / u64::from(count),
+        expected_bytes: selections.sum_weights() * ENCODED_TUPLE_BYTES / u64::from(count),
         join: join.clone(),
     };
-    let mut results = Vec::new();
+    let mut results: Vec<Result<JoinResult, GapReason>> = Vec::new();
     for first_index in (0..count).step_by(shuffle.owner_count as usize) {
         if first_index > 0 && !pass.may_start_page() {
             results.push(Err(GapReason::Deadline));
             break;
         }
-        let operators = (first_index..first_index + shuffle.owner_count)
+        let operators: Vec<JoinPartition> = (first_index..first_index + shuffle.owner_count)
             .map(build_operator)
             .collect();
-        results.extend(pass.gather_from_owners(operators, &senders).await?);
+        for mut result in pass.gather_from_owners(operators, &senders).await? {
+            // Each aggregate may take megabytes, so only one is kept.
+            if let (Some(Ok(first)), Ok(result)) = (results.first_mut(), &mut result) {
+                first.aggregate.merge(std::mem::take(&mut result.aggregate));
+            }
+            results.push(result);
+        }
+        if results.iter().any(Result::is_err) {
+            break;
+        }
     }
     Ok(results)
 }

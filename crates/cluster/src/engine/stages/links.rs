@@ -24,7 +24,7 @@ use insitu_join::links::{
 };
 use insitu_join::read_fingerprints;
 use insitu_model::coverage::GapReason;
-use insitu_query::ids::{Id, IdField, KEY_RANK, RankMask};
+use insitu_query::ids::{Id, IdField, RankMask};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use std::collections::BTreeMap;
@@ -81,28 +81,29 @@ pub(super) async fn link_tuples(
     let node_count = pass.manifest.list_live_nodes().len();
     let overrides = &pass.request.options.plan;
     let is_over_limit = excess_factor.is_some();
-    let result =
-        if should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit) {
-            pass.summary.decisions.push(Decision::LinkFromSource {
-                id_count,
-                source_count,
-            });
-            link_from_source(pass, selections, &nodes, source_steps).await
-        } else if is_over_limit {
-            selections.links.excess_factor = excess_factor;
-            return;
-        } else {
-            let shuffle = plan_link_shuffle(overrides, id_count, node_count);
-            pass.summary.decisions.push(Decision::Link {
-                id_count,
-                node_count: nodes.len(),
-                shuffle,
-            });
-            match shuffle {
-                None => link_on_coordinator(pass, selections, lists).await,
-                Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
-            }
-        };
+    let result = if selections.can_read_steps(source_steps)
+        && should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit)
+    {
+        pass.summary.decisions.push(Decision::LinkFromSource {
+            id_count,
+            source_count,
+        });
+        link_from_source(pass, selections, &nodes, source_steps).await
+    } else if is_over_limit {
+        selections.links.excess_factor = excess_factor;
+        return;
+    } else {
+        let shuffle = plan_link_shuffle(overrides, id_count, node_count);
+        pass.summary.decisions.push(Decision::Link {
+            id_count,
+            node_count: nodes.len(),
+            shuffle,
+        });
+        match shuffle {
+            None => link_on_coordinator(pass, selections, lists).await,
+            Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
+        }
+    };
     if let Err(reason) = result {
         nodes
             .into_iter()
@@ -184,7 +185,7 @@ async fn link_from_source(
 ) -> Result<(), GapReason> {
     let sources =
         (selections.by_node.values()).filter(|tuples| tuples.count_step_tuples(source_steps) > 0);
-    let ranks = (sources.clone()).fold(1 << KEY_RANK, |ranks, tuples| ranks | tuples.keyless_ranks);
+    let ranks = (sources.clone()).fold(0, |ranks, tuples| ranks | tuples.keyless_ranks);
     let remote = sources.filter(|tuples| !tuples.is_inline);
     let targets = Vec::from_iter(remote.map(|tuples| (tuples.node, tuples.key)));
     let operator = ReadTuples {
@@ -195,20 +196,21 @@ async fn link_from_source(
     let fingerprints = read_fingerprints(&borrow_batches(&batches), source_steps);
     let fingerprints = fingerprints.map_err(|_| GapReason::Version)?;
     // A batch does not keep the rank of a tuple. An ID of a wrong rank at most adds links that are not needed.
-    let all_ranks = pass.session.leaf.statement.fields.ids.list_ranks();
+    // A fingerprint names the same trace in every root rank, and may have parents in each.
+    let fields = &pass.session.leaf.statement.fields.ids;
     let list_ids = |rank| {
         fingerprints
             .iter()
             .map(move |&fingerprint| Id { rank, fingerprint })
     };
     let ids = Vec::from_iter(
-        all_ranks
-            .filter(|rank| ranks >> rank & 1 == 1)
+        (fields.list_ranks())
+            .filter(|&rank| ranks >> rank & 1 == 1 || fields.is_root(rank))
             .flat_map(list_ids),
     );
     let window = pass.session.leaf.get_timeline_window();
     let graph = find_parents(pass, selections, ids.clone(), window).await?;
-    let mut search = ChildSearch::new(ids, graph, pass.manifest.get_id_presence());
+    let mut search = ChildSearch::new(fields, ids, graph, pass.manifest.get_id_presence());
     while let Some(request) = search.take_request() {
         let (reply, sources) = find_links::<false>(pass, request, window).await?;
         selections.links.sources.extend(sources);

@@ -2,10 +2,14 @@
 
 use super::links::find_links;
 use crate::engine::pass::Pass;
+use crate::leaf::TraceSet;
+use crate::operators::measure_traces::MeasureTraces;
 use crate::protocol::NodeIndex;
+use crate::timelines::TraceSize;
 use insitu_join::links::{LinkGraph, LinkReply, LinkRequest, Member, MemberSearch, ParentSearch};
 use insitu_query::Micros;
 use insitu_query::ids::{Id, IdField};
+use insitu_query::time::Window;
 use std::collections::{BTreeMap, HashSet};
 
 /// What a fetch needs besides the fingerprints of its traces. It is empty unless some ID is linked.
@@ -17,6 +21,17 @@ pub(super) struct Members {
 }
 
 impl Members {
+    /// By fingerprint, for those of `traces` that have lines.
+    pub async fn measure_traces(
+        &self,
+        pass: &mut Pass<'_>,
+        traces: &[u64],
+    ) -> BTreeMap<u64, TraceSize> {
+        let set = TraceSet::new(traces.iter().copied(), pass.request.window.since);
+        let arguments = self.list_arguments(pass, traces);
+        pass.gather(MeasureTraces(set), arguments).await.output
+    }
+
     /// For each node of the manifest, the members of `traces` that it may have events of.
     pub fn list_arguments(&self, pass: &Pass<'_>, traces: &[u64]) -> Vec<(NodeIndex, Vec<Member>)> {
         let traces: HashSet<&u64> = traces.iter().collect();
@@ -100,10 +115,29 @@ pub(super) async fn find_traces_of_id(
     // The links of a lookup hold at all times.
     graph.resolve_ids(fields, 0, &mut ids);
     let is_own = |id: &Id| parse_id(id.rank) == Some(*id);
-    ids.retain(|id| {
+    let (found, unknown): (Vec<Id>, Vec<Id>) = ids.into_iter().partition(|id| {
         has_own_lines || !is_own(id) || graph.list_links().any(|link| link.parent == *id)
     });
-    (ids.into_iter().map(|id| id.fingerprint).collect(), graph)
+    let list_traces = |ids: Vec<Id>| Vec::from_iter(ids.into_iter().map(|id| id.fingerprint));
+    let mut traces = list_traces(found);
+    // A trace's own lines may all be outside the window, while a linked line is in it.
+    if traces.is_empty() && !unknown.is_empty() && pass.request.window != Window::ALL {
+        traces = retain_linked_traces(pass, list_traces(unknown), &graph).await;
+    }
+    (traces, graph)
+}
+
+/// Those of `traces` that have a linked line in the window.
+async fn retain_linked_traces(
+    pass: &mut Pass<'_>,
+    traces: Vec<u64>,
+    graph: &LinkGraph,
+) -> Vec<u64> {
+    let members = find_members(pass, &traces, graph).await;
+    match members.members.is_empty() {
+        true => Vec::new(),
+        false => Vec::from_iter(members.measure_traces(pass, &traces).await.into_keys()),
+    }
 }
 
 /// The fingerprints of the traces of `ids` in their order, and the links on the way. Each ID has the time of an event.

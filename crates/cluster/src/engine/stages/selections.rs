@@ -19,13 +19,14 @@ use insitu_join::{IdFilter, choose_source_steps, could_match, read_fingerprints}
 use insitu_model::coverage::GapReason;
 use insitu_model::request::SemiJoin;
 use insitu_query::Micros;
-use insitu_query::pattern::{MAX_STEPS, Pattern};
+use insitu_query::pattern::{Pattern, StepMask};
 use insitu_query::time::Window;
 use std::collections::BTreeMap;
 
 /// A Bloom filter from this many bytes of tuples is built on the network thread, in about the time of two thread
 /// switches.
 const MAX_QUICK_BUILD_BYTES: usize = 400 << 10;
+const MAX_SOURCE_GROUP_BYTES: u64 = 32 << 20;
 
 /// What the nodes have selected for the join.
 #[derive(Clone)]
@@ -106,6 +107,19 @@ impl Selections {
 
     pub fn count_tuples(&self) -> u64 {
         self.by_node.values().map(|tuples| tuples.tuple_count).sum()
+    }
+
+    /// See [`NodeTuples::get_weight`].
+    pub fn sum_weights(&self) -> u64 {
+        self.by_node.values().map(NodeTuples::get_weight).sum()
+    }
+
+    /// Whether the coordinator has the memory to read the tuples of `steps` with their group values.
+    pub fn can_read_steps(&self, steps: StepMask) -> bool {
+        let estimate_bytes = |tuples: &NodeTuples| {
+            tuples.group_bytes / tuples.tuple_count.max(1) * tuples.count_step_tuples(steps)
+        };
+        self.by_node.values().map(estimate_bytes).sum::<u64>() <= MAX_SOURCE_GROUP_BYTES
     }
 
     /// For the tuples of the first round.
@@ -225,7 +239,7 @@ pub(super) async fn prepare_join(
 ) -> Selections {
     let nodes = selections.by_node.values();
     let ungrouped_steps = nodes.fold(0, |steps, tuples| steps | tuples.ungrouped_steps);
-    if could_match(&pattern.root, ungrouped_steps) && pattern.steps.len() < MAX_STEPS {
+    if could_match(&pattern.root, ungrouped_steps) {
         let key = SelectionKey {
             has_other_values: true,
             ..selections.key
@@ -287,6 +301,9 @@ pub(super) async fn reduce_by_semi_join(
         pass.summary.decisions.push(Decision::NoJoin);
         selections.by_node.clear();
         return selections.batches.clear();
+    }
+    if !selections.can_read_steps(source_steps) {
+        return;
     }
     let nodes = Vec::from_iter(selections.by_node.values());
     let Some(plan) = plan_semi_join(

@@ -347,7 +347,7 @@ impl Fetch<'_, '_> {
             Ok(reservation) => reservation,
             Err(reason) => return self.pass.truncate_for(reason),
         };
-        let sample = self.find_sampled_match(winner).await;
+        let sample = self.find_sampled_match(winner, size.event_count).await;
         let operator = SampleTrace {
             trace: self.build_trace_set(&[winner]),
             fraction,
@@ -361,15 +361,14 @@ impl Fetch<'_, '_> {
         self.forward_lines(&[winner], reply, Some(sample)).await;
     }
 
-    async fn find_sampled_match(&mut self, winner: Winner) -> SampledMatch {
+    async fn find_sampled_match(&mut self, winner: Winner, event_count: u64) -> SampledMatch {
         let session = self.pass.session;
         if session.leaf.statement.get_pattern().is_none() {
             return SampledMatch::default();
         }
-        let events = self
-            .gather(FetchStepEvents(self.build_trace_set(&[winner])), &[winner])
-            .await
-            .output;
+        let trace = self.build_trace_set(&[winner]);
+        let operator = FetchStepEvents::new(trace, event_count, session.get_nodes().len());
+        let events = self.gather(operator, &[winner]).await.output;
         let leaf = session.leaf.clone();
         let matcher = self.matcher.clone();
         let find = move || {

@@ -1,0 +1,13 @@
+# Bug 503: `--by first_error` on wide requests exhausted memory
+
+Found by the independent test of overload, run by a model.
+
+**Symptom.** 2,000 requests of 2,400 events took the coordinator to 1.1 GB.
+
+**Cause.** A page was 2,000 traces of any size.
+
+**Fix.** Each page is measured, and read in rounds of at most 200,000 events. The peak is 161 MB. A larger trace is read in part, and the result is `truncated`.
+
+**Test.** `page_is_split_by_event_count` covers only the split, and was written with the fix. No test in the repository measures the memory.
+
+**Cost.** Each page is read from the logs twice.
