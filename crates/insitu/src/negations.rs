@@ -2,7 +2,7 @@
 
 use clap::Command;
 use clap::error::ErrorKind;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 
 const FILTER_COMMANDS: [&str; 6] = ["search", "stats", "fields", "values", "patterns", "compare"];
 
@@ -19,18 +19,33 @@ pub fn protect_negations(
     else {
         return arguments;
     };
-    for argument in &mut arguments[2..] {
+    for index in 2..arguments.len() {
+        let [previous, argument] = &mut arguments[index - 1..=index] else {
+            continue;
+        };
         let word = argument.to_str().and_then(|text| text.strip_prefix('-'));
         let word = word.filter(|word| {
             word.len() > 1 && !word.starts_with(|c: char| c == '-' || c.is_ascii_digit())
         });
-        if word.is_some_and(|word| is_negation(create_command(), name, word)) {
+        if word.is_some_and(|word| {
+            !takes_hyphen_value(&create_command(), name, previous)
+                && is_negation(create_command(), name, word)
+        }) {
             let mut protected = OsString::from(" ");
             protected.push(&argument);
             *argument = protected;
         }
     }
     arguments
+}
+
+/// Whether `argument` is a flag of the subcommand `name` that takes the next argument even if it starts with `-`.
+fn takes_hyphen_value(command: &Command, name: &str, argument: &OsStr) -> bool {
+    let long_name = argument.to_str().and_then(|text| text.strip_prefix("--"));
+    let subcommand = command.find_subcommand(name).into_iter();
+    (subcommand.flat_map(Command::get_arguments)).any(|flag| {
+        long_name.is_some() && flag.get_long() == long_name && flag.is_allow_hyphen_values_set()
+    })
 }
 
 /// False if `-word` is a valid group of short flags of the subcommand `name`, or a long flag with a dash too few.

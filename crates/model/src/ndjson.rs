@@ -12,6 +12,8 @@ use crate::causes::differences::Difference;
 use crate::display::EventParser;
 use crate::record::{Progress, Record};
 use crate::request::Request;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use causes::JsonPattern;
 use events::{JsonLine, JsonTrace};
 use insitu_query::Micros;
@@ -56,6 +58,11 @@ impl<'de> Deserialize<'de> for JsonTime {
     }
 }
 
+/// `text` as NDJSON's `text_base64` has it, or `None` if it is UTF-8.
+pub fn encode_invalid_text(text: &[u8]) -> Option<String> {
+    str::from_utf8(text).is_err().then(|| BASE64.encode(text))
+}
+
 fn is_false(flag: &bool) -> bool {
     !flag
 }
@@ -98,7 +105,8 @@ pub enum ReadError {
 
 /// Reads saved results, one after another.
 pub struct ResultReader<R> {
-    lines: std::iter::Enumerate<io::Lines<R>>,
+    input: R,
+    line_number: usize,
 }
 
 pub struct SavedResult {
@@ -111,24 +119,39 @@ pub struct SavedResult {
 impl<R: BufRead> ResultReader<R> {
     pub fn new(input: R) -> ResultReader<R> {
         ResultReader {
-            lines: input.lines().enumerate(),
+            input,
+            line_number: 0,
         }
     }
 
-    /// The records up to the next summary, or `None` at the end of the input.
+    /// The records up to the next summary, or `None` at the end of the input. A record that the end cuts is left out.
     pub fn read_result(&mut self) -> Result<Option<SavedResult>, ReadError> {
         let (mut records, mut rows) = (Vec::new(), Vec::new());
-        for (index, line) in &mut self.lines {
-            let line = line?;
-            let line = line.trim_start_matches('\u{feff}').trim();
-            if line.is_empty() {
+        let (mut buffer, mut is_cut) = (Vec::new(), false);
+        loop {
+            buffer.clear();
+            if self.input.read_until(b'\n', &mut buffer)? == 0 {
+                break;
+            }
+            self.line_number += 1;
+            let line = buffer
+                .strip_prefix("\u{feff}".as_bytes())
+                .unwrap_or(&buffer);
+            if line.trim_ascii().is_empty() {
                 continue;
             }
-            let invalid = |cause| ReadError::Invalid {
-                line_number: index + 1,
-                cause,
+            let record = match serde_json::from_slice(line.trim_ascii()) {
+                Ok(record) => record,
+                Err(cause) if cause.is_eof() && !line.ends_with(b"\n") => {
+                    is_cut = true;
+                    break;
+                }
+                Err(cause) => {
+                    let line_number = self.line_number;
+                    return Err(ReadError::Invalid { line_number, cause });
+                }
             };
-            match serde_json::from_str(line).map_err(invalid)? {
+            match record {
                 JsonRecord::Line(line) => records.push(Record::Line(line.into())),
                 JsonRecord::Trace(trace) => records.push(Record::Trace(trace.into())),
                 JsonRecord::Row(row) => rows.push(row),
@@ -152,7 +175,7 @@ impl<R: BufRead> ResultReader<R> {
             }
         }
         Ok(
-            (!records.is_empty() || !rows.is_empty()).then_some(SavedResult {
+            (is_cut || !records.is_empty() || !rows.is_empty()).then_some(SavedResult {
                 request: None,
                 records,
             }),

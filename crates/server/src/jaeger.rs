@@ -99,6 +99,9 @@ async fn find_traces(client: &Client, search: Search) -> Result<Vec<Value>, ApiE
             for trace_id in trace_ids {
                 traces.extend(look_up_trace(client, trace_id).await?);
             }
+            // Several IDs can lead to one trace.
+            let mut listed_ids = BTreeSet::new();
+            traces.retain(|trace| listed_ids.insert(trace["traceID"].to_string()));
         }
         Search::ByPattern {
             pattern,

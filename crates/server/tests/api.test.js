@@ -22,7 +22,7 @@ before(async () => {
     gateway: [createEvent(0, "info", "received", root), createEvent(90, "info", "answered", root)],
     payment: [
       { ...createEvent(20, "error", "declined", child, root), bank: "north" },
-      { ...createEvent(25, "info", "released", child, root), hold: "h7" },
+      { ...createEvent(25, "info", "released", child, root), hold: "h7", path: "/cart", node: "n7" },
       { ...createEvent(40, "info", "audited", "c".repeat(16), root), auditor: "a1" },
     ],
     idle: [{ time: new Date(START).toISOString(), msg: "started", request_id: "Zk3mQ9xT7vLp2RwY" }],
@@ -130,6 +130,7 @@ test("Jaeger's search takes traceID, tag and empty parameters", async () => {
   const search = async (query) => JSON.parse((await call(`/api/traces?${query}`)).body).data;
   const [trace] = await search(`traceID=${TRACE_ID}&traceID=1234567812345678`);
   assert.equal(trace.traceID, TRACE_ID);
+  assert.deepEqual(await search(`traceID=${TRACE_ID}&traceID=${TRACE_ID.toUpperCase()}`), [trace]);
   assert.deepEqual(await search("service=payment&start=0&tag=error:true&limit=&minDuration="), [trace]);
   assert.deepEqual(await search("service=payment&start=0&tag=error:true&tag=absent:1"), []);
   assert.deepEqual(await search(`start=0&tags=${encodeURIComponent('{"not absent":"1"}')}`), []);
@@ -141,6 +142,8 @@ test("Jaeger's tags match on any lines of one span", async () => {
     JSON.parse((await call(`/api/traces?service=payment&start=0&${tags}`)).body).data.length;
   assert.equal(await countTraces("tag=bank:north&tag=hold:h7&tag=error:true"), 1);
   assert.equal(await countTraces("tag=bank:north&tag=auditor:a1"), 0);
+  assert.equal(await countTraces("tag=path:/cart&tag=node:n7&tag=node:payment"), 1);
+  assert.equal(await countTraces("tag=path:/other"), 0);
   assert.equal(await countTraces("minDuration=90ms&maxDuration=0.1s"), 1);
   assert.equal(await countTraces("minDuration=91ms"), 0);
   assert.equal(await countTraces("maxDuration=89ms"), 0);
@@ -171,6 +174,17 @@ test("version 3 of Jaeger's API has the same traces as OTLP, and an alias for an
   assert.match(alias, /^[0-9a-f]{32}$/);
   assert.equal((await listSpans(alias))[0].name, "started");
   assert.equal((await callJson(`traces/${"1".repeat(32)}`)).error.httpCode, 404);
+});
+
+test("Jaeger's API has the exact bytes of a line that is not UTF-8", async () => {
+  const traceId = "5bf92f3577b34da6a3ce929d0e0e4736";
+  const line = Buffer.from(
+    `{"time":"2026-03-01T10:00:01Z","msg":"Müller","trace_id":"${traceId}"}`,
+    "latin1",
+  );
+  cluster.appendBytes("gateway", Buffer.concat([line, Buffer.from("\n")]));
+  const [{ fields }] = JSON.parse((await call(`/api/traces/${traceId}`)).body).data[0].spans[0].logs;
+  assert.equal(fields.find(({ key }) => key === "line_base64")?.value, line.toString("base64"));
 });
 
 test("Jaeger's API never hides a missing node", async () => {

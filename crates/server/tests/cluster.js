@@ -41,13 +41,12 @@ export async function startCluster(source, serverEnvironment = {}) {
   const directory = mkdtempSync(join(tmpdir(), "insitu-ui-"));
   const logs = typeof source === "string" ? source : join(directory, "logs");
   const state = join(directory, "state");
-  const appendEvents = (node, events) => {
+  const appendBytes = (node, bytes) => {
     mkdirSync(join(logs, node), { recursive: true });
-    appendFileSync(
-      join(logs, node, `${node}.log`),
-      events.map((event) => `${JSON.stringify(event)}\n`).join(""),
-    );
+    appendFileSync(join(logs, node, `${node}.log`), bytes);
   };
+  const appendEvents = (node, events) =>
+    appendBytes(node, events.map((event) => `${JSON.stringify(event)}\n`).join(""));
   if (logs !== source) for (const [node, events] of Object.entries(source)) appendEvents(node, events);
   const local = await startCommand({ TZ: "UTC" }, "local", "--logs", logs, "--state", state);
   const config = join(state, "client.toml");
@@ -63,6 +62,7 @@ export async function startCluster(source, serverEnvironment = {}) {
   );
   return {
     config,
+    appendBytes,
     appendEvents,
     url: new URL(serve.line.split(" ")[1]),
     killAgent: (node, signal = "SIGKILL") =>

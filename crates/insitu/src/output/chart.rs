@@ -6,6 +6,7 @@ use insitu_model::record::Summary;
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use insitu_query::time::{DAY, HOUR, Window, choose_step, format_duration};
+use std::collections::BTreeSet;
 
 const MAX_COLUMNS: i64 = 60;
 const HISTOGRAM_HEIGHT: usize = 3;
@@ -53,7 +54,12 @@ impl Axis {
             (since, until)
         };
         // Buckets are aligned to the zone of the client that ran the query, which only the rows show.
-        let tolerance = if step % DAY == 0 { 2 * HOUR } else { 0 };
+        let is_shifted = step % DAY == 0 || times().any(|time| (time - first) % step != 0);
+        let tolerance = if is_shifted {
+            (step / 2).min(2 * HOUR)
+        } else {
+            0
+        };
         let count_buckets = |duration: Micros| (duration - tolerance).max(0) / step;
         let start = first - count_buckets(first - since + step - 1) * step;
         Some(Axis {
@@ -74,16 +80,30 @@ impl Axis {
         ((time + self.tolerance - self.start) / self.step) as usize
     }
 
-    /// A row without matches for `bucket`.
-    pub fn create_empty_row(self, bucket: usize, spec: &AggregateSpec) -> Row {
-        let since = self.get_time(bucket);
-        let local_range = spec
-            .get_bucket_window(since + self.tolerance)
-            .filter(|_| !spec.utc_offsets.is_empty());
-        let range = local_range.unwrap_or(Window {
-            since,
-            until: since + self.step,
-        });
+    /// The buckets that none of `rows` is in.
+    pub fn list_empty_buckets(self, rows: &[Row], spec: &AggregateSpec) -> Vec<Window> {
+        let times = rows.iter().filter_map(|row| row.time);
+        // A saved result does not have its zone.
+        if spec.utc_offsets.is_empty() {
+            let used = BTreeSet::from_iter(times.map(|time| self.get_index(time)));
+            let empty = (0..self.bucket_count).filter(|bucket| !used.contains(bucket));
+            return Vec::from_iter(empty.map(|bucket| Window {
+                since: self.get_time(bucket),
+                until: self.get_time(bucket + 1),
+            }));
+        }
+        let used = BTreeSet::from_iter(times);
+        let since = (self.start + self.tolerance).max(self.window.since);
+        let until = (self.get_time(self.bucket_count) - self.tolerance).min(self.window.until);
+        let find_next = |bucket: &Window| spec.get_bucket_window(bucket.until);
+        std::iter::successors(spec.get_bucket_window(since), find_next)
+            .take_while(|bucket| bucket.since < until)
+            .filter(|bucket| !used.contains(&bucket.since))
+            .collect()
+    }
+
+    /// A row without matches for the bucket `range`.
+    pub fn create_empty_row(self, range: Window, spec: &AggregateSpec) -> Row {
         Row {
             time: Some(range.since),
             group: Vec::new(),

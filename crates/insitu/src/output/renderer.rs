@@ -5,7 +5,7 @@ mod traces;
 
 use super::causes::CauseRows;
 use super::lines::{LineWriter, MAX_CONTEXT_LINES};
-use super::style::{BOLD, Terminal, escape_lines};
+use super::style::{BOLD, Terminal, escape_json, escape_lines};
 use super::{Chunk, Format, OutputArguments, chart, folding, footer, reports, rows};
 use crate::ExitStatus;
 use insitu_model::aggregate::Row;
@@ -128,6 +128,12 @@ impl Renderer {
             .and_then(|state| state.live_footer.clone());
         self.chunk.progress = live_footer.or(self.chunk.progress.take());
         self.revisions = revisions;
+        if self.format == Format::Ndjson && self.terminal.width.is_some() {
+            let chunk = &mut self.chunk;
+            for json in chunk.earlier_stdout.iter_mut().chain([&mut chunk.stdout]) {
+                *json = escape_json(&String::from_utf8_lossy(json)).into_bytes();
+            }
+        }
         let next = Chunk {
             stdout: Vec::with_capacity(self.chunk.stdout.len()),
             ..Chunk::default()

@@ -96,13 +96,11 @@ pub fn format_rows(
 }
 
 fn fill_buckets(rows: &[Row], axis: Axis, spec: &AggregateSpec) -> Vec<Row> {
-    let mut rows = rows.iter().peekable();
-    let find_row = |bucket| {
-        let row = rows.next_if(|row| row.time.is_some_and(|time| axis.get_index(time) == bucket));
-        row.cloned()
-            .unwrap_or_else(|| axis.create_empty_row(bucket, spec))
-    };
-    (0..axis.bucket_count).map(find_row).collect()
+    let buckets = axis.list_empty_buckets(rows, spec).into_iter();
+    let mut filled = Vec::from_iter(buckets.map(|bucket| axis.create_empty_row(bucket, spec)));
+    filled.extend_from_slice(rows);
+    filled.sort_by_key(|row| row.time);
+    filled
 }
 
 /// With `total`, each row shows its share of that.

@@ -129,6 +129,18 @@ pub fn escape_text(bytes: &(impl AsRef<[u8]> + ?Sized)) -> Cow<'_, str> {
     escape_except(bytes.as_ref(), "")
 }
 
+/// The same lines of JSON, with an escape for each character that JSON allows in a string and a terminal would obey.
+pub fn escape_json(json: &str) -> String {
+    let mut text = String::with_capacity(json.len());
+    for character in json.chars() {
+        match is_unsafe(character) && character != '\n' {
+            true => text += &format!("\\u{:04x}", u32::from(character)),
+            false => text.push(character),
+        }
+    }
+    text
+}
+
 /// Like [`escape_text`], but keeps newlines and tabs.
 pub fn escape_lines(bytes: &[u8]) -> Cow<'_, str> {
     escape_except(bytes, "\n\t")

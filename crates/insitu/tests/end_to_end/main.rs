@@ -6,6 +6,7 @@ mod causes;
 mod check;
 mod errors;
 mod exports;
+mod fidelity;
 mod first_errors;
 mod follow;
 mod generate;

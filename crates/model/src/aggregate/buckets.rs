@@ -2,7 +2,7 @@
 
 use super::AggregateSpec;
 use insitu_query::Micros;
-use insitu_query::time::{DAY, SECOND, Window, to_timestamp};
+use insitu_query::time::{DAY, HOUR, SECOND, Window, to_timestamp};
 use jiff::tz::TimeZone;
 
 /// How far past the present a window without an end follows the changes of its zone.
@@ -16,15 +16,15 @@ pub struct UtcOffset {
 }
 
 impl AggregateSpec {
-    /// Aligns the buckets within `window` to the clock of `zone`. Buckets of whole days start at midnight also after
-    /// a change of the offset. Shorter ones keep their width, and take the offset at the window's end or at `now`.
+    /// Aligns the buckets within `window` to the clock of `zone`. Buckets of over an hour start at the same local times
+    /// also after a change of the offset. Shorter ones keep their width, and take the offset at the window's end or at `now`.
     pub fn align_buckets(&mut self, zone: &TimeZone, window: Window, now: Micros) {
         let Some(step) = self.step.filter(|step| *step > 0) else {
             return;
         };
         let get_offset = |time| Micros::from(zone.to_offset(to_timestamp(time)).seconds()) * SECOND;
-        let has_days = step % DAY == 0;
-        let start = if has_days {
+        let follows_changes = step > HOUR;
+        let start = if follows_changes {
             window.since.max(0) - step
         } else {
             window.until.min(now)
@@ -36,7 +36,7 @@ impl AggregateSpec {
         let changes = zone
             .following(to_timestamp(start))
             .map(|change| change.timestamp().as_microsecond());
-        let changes = changes.take_while(|since| has_days && *since < end);
+        let changes = changes.take_while(|since| follows_changes && *since < end);
         self.utc_offsets = vec![UtcOffset {
             since: Micros::MIN,
             offset: get_offset(start),
@@ -76,13 +76,12 @@ impl AggregateSpec {
             since: self.convert_to_utc(start),
             until: self.convert_to_utc(start.saturating_add(step)),
         };
-        let bucket = convert_bucket(start);
-        // A clock that is set back over midnight does not return to the previous day's bucket.
-        Some(if time < bucket.until {
-            bucket
-        } else {
-            convert_bucket(start.saturating_add(step))
-        })
+        // A clock that is set back over the start of a bucket does not return to the previous one.
+        let starts = std::iter::successors(Some(start), |start| start.checked_add(step));
+        let bucket = starts
+            .map(convert_bucket)
+            .find(|bucket| time < bucket.until);
+        Some(bucket.unwrap_or_else(|| convert_bucket(start)))
     }
 
     /// The first instant at which the local clock shows `local_time` or later.

@@ -125,8 +125,13 @@ impl Aggregate {
             since: coverage.window.since,
             until: coverage.get_end().unwrap_or(Micros::MIN),
         };
+        // A window without a lower bound is reported to start at the epoch.
+        let reported_window = match window.since {
+            Micros::MIN => Window { since: 0, ..window },
+            _ => window,
+        };
         let max_bucket_count = MAX_EMPTY_ROWS / groups.len().max(1);
-        let mut gap_buckets = list_gap_buckets(spec, &gaps, window, max_bucket_count + 1);
+        let mut gap_buckets = list_gap_buckets(spec, &gaps, reported_window, max_bucket_count + 1);
         let notice = (gap_buckets.len() > max_bucket_count && !groups.is_empty()).then(|| {
             let last_bucket = format_utc(gap_buckets.remove(max_bucket_count));
             format!("over {MAX_EMPTY_ROWS} empty rows are partial: a bucket up to {last_bucket} that has no row may not be empty")

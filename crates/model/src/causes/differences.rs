@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use insitu_query::duration::parse_nanoseconds;
 use insitu_query::filter::Filter;
 use insitu_query::number::Number;
-use insitu_query::syntax::quote_value;
+use insitu_query::syntax::{parse_filter, quote_value};
 use serde::{Deserialize, Serialize};
 
 /// The standard deviations of the confidence bound of a value's difference.
@@ -62,12 +62,32 @@ fn bound_difference(counts: Pair, totals: Pair, deviations: f64) -> f64 {
     share - baseline_share - (share - lower).hypot(upper - baseline_share)
 }
 
-fn quote_unless_plain(text: &str) -> String {
-    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-    match text.starts_with(char::is_alphanumeric) && text.bytes().all(is_plain) {
-        true => text.to_owned(),
-        false => quote_value(text),
-    }
+/// The filter `name`, `operator`, `value`, with the quotes that it needs to mean what it does with all of them.
+fn format_filter(name: &str, operator: &str, value: &str) -> String {
+    let quote_unless_plain = |text: &str| {
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        match text.starts_with(char::is_alphanumeric) && text.bytes().all(is_plain) {
+            true => text.to_owned(),
+            false => quote_value(text),
+        }
+    };
+    let names = [quote_unless_plain(name), quote_value(name)];
+    // A bound is a number or a duration, which means the same without quotes.
+    let exact_value = match operator {
+        "=" => quote_value(value),
+        _ => quote_unless_plain(value),
+    };
+    let quoted = [&names[1], operator, &exact_value].concat();
+    let get_meaning = |text: &str| Some(format!("{:?}", parse_filter(text).ok()?));
+    let spellings = [quote_unless_plain(value), exact_value]
+        .into_iter()
+        .flat_map(|value| {
+            names
+                .each_ref()
+                .map(|name| [name, operator, &value].concat())
+        });
+    let mut spellings = spellings.filter(|text| get_meaning(text) == get_meaning(&quoted));
+    spellings.next().unwrap_or_else(|| quoted.clone())
 }
 
 /// One field in both samples.
@@ -104,12 +124,7 @@ impl FieldComparison<'_> {
         Difference {
             field: self.name.to_owned(),
             value: [operator.trim_start_matches('='), value].concat(),
-            filter: [
-                &quote_unless_plain(self.name),
-                operator,
-                &quote_unless_plain(value),
-            ]
-            .concat(),
+            filter: format_filter(self.name, operator, value),
             share: counts[0] as f64 / self.totals[0] as f64,
             baseline_share: counts[1] as f64 / self.totals[1] as f64,
             score: score * weight,

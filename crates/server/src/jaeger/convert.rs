@@ -2,6 +2,7 @@
 
 use insitu_model::coverage::NodeStatus;
 use insitu_model::display::EventParser;
+use insitu_model::ndjson::encode_invalid_text;
 use insitu_model::record::{Line, Span, Status, Summary, Trace};
 use insitu_query::{Level, Micros, Resolution};
 use serde::Serialize;
@@ -133,6 +134,8 @@ fn convert_event(event: &Line, trace_start: Micros) -> Value {
         create_tag("line", String::from_utf8_lossy(event.content.get_text())),
         create_tag("path", event.content.get_path()),
     ];
+    let exact_text = encode_invalid_text(event.content.get_text());
+    fields.extend(exact_text.map(|text| create_tag("line_base64", text)));
     fields.extend(event.level.map(|level| create_tag("level", level)));
     json!({ "timestamp": trace_start + event.placement.offset, "fields": fields })
 }

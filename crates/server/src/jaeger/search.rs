@@ -3,6 +3,7 @@
 use crate::error::ApiError;
 use insitu_query::Micros;
 use insitu_query::duration::parse_nanoseconds;
+use insitu_query::filter::Target;
 use insitu_query::syntax::{parse_pattern, quote_value};
 use insitu_query::time::{DAY, Window};
 use std::collections::BTreeMap;
@@ -48,12 +49,12 @@ impl Search {
                     let (field, value) = value
                         .split_once(':')
                         .ok_or_else(|| reject(&"expected key:value"))?;
-                    terms.push(format_term(field, value));
+                    terms.push(format_tag(field, value));
                 }
                 "tags" => {
                     let tags: BTreeMap<String, String> =
                         serde_json::from_str(value).map_err(|error| reject(&error))?;
-                    terms.extend(tags.iter().map(|(field, value)| format_term(field, value)));
+                    terms.extend(tags.iter().map(|(field, value)| format_tag(field, value)));
                 }
                 "start" => window.since = value.parse().map_err(|error| reject(&error))?,
                 // Jaeger's upper bound is inclusive.
@@ -107,10 +108,17 @@ impl Search {
     }
 }
 
-/// The predicate for one tag. Both parts are quoted, so that neither is read as query syntax.
+/// Both parts are quoted, so that neither is read as query syntax.
 fn format_term(field: &str, value: &str) -> String {
-    match (field, value) {
-        ("error", "true") => "level>=error".to_owned(),
-        _ => format!("{}:{}", quote_value(field), quote_value(value)),
+    format!("{}:{}", quote_value(field), quote_value(value))
+}
+
+/// The filter for one tag. Jaeger has no spelling for the logged field that a canonical name hides, so both count.
+fn format_tag(field: &str, value: &str) -> String {
+    let term = format_term(field, value);
+    match (field, value, Target::from_name(field)) {
+        ("error", "true", _) => "level>=error".to_owned(),
+        (_, _, Target::Named(_)) => term,
+        _ => format!("({term} or {})", format_term(&format!(".{field}"), value)),
     }
 }

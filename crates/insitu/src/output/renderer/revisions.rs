@@ -7,6 +7,7 @@ use crate::output::style::{BOLD, WARNING, escape_text, format_quantity};
 use crate::output::{folding, footer, timeline};
 use insitu_model::aggregate::Row;
 use insitu_model::record::{Record, Summary};
+use insitu_model::request::Operation;
 use std::io::{self, Write};
 
 #[derive(Default)]
@@ -195,7 +196,16 @@ impl Renderer {
         mut rows: Vec<Row>,
         summary: &Summary,
     ) -> io::Result<()> {
-        if rows.iter().all(|row| row.time.is_none()) {
+        let aggregate = self.request.operation.get_aggregate();
+        let is_count_only = match self.request.operation {
+            Operation::Stats { .. } => self.request.options.limit == Some(0),
+            _ => aggregate.is_none(),
+        };
+        if aggregate.is_some_and(|spec| spec.step.is_some()) {
+            if rows.is_empty() && !printed.is_empty() {
+                self.write_heading("the final result has no rows")?;
+            }
+        } else {
             let groups = foldhash::HashSet::from_iter(rows.iter().map(|row| &row.group));
             for row in printed.iter().filter(|row| !groups.contains(&row.group)) {
                 let values = Vec::from_iter(
@@ -220,7 +230,7 @@ impl Renderer {
         if !rows.is_empty() {
             self.write_heading("changed rows:")?;
         }
-        if !rows.is_empty() || self.request.operation.get_aggregate().is_none() {
+        if !rows.is_empty() || is_count_only {
             self.rows = rows;
             self.render_tables(summary)?;
         }
