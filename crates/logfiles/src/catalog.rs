@@ -1,5 +1,6 @@
 //! Keeps the state between listings, and lets one thread list at a time.
 
+use crate::access::GroupHistory;
 use crate::cache::Cache;
 use crate::error::{GlobError, Problem, SkippedFile};
 use crate::generation::Generation;
@@ -26,7 +27,8 @@ pub struct Catalog(Arc<SharedCatalog>);
 
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
-    /// Ordered by source, then by path. A stream without content is left out.
+    /// Ordered by source, then by path. A stream without content is left out, and one whose files differ in their
+    /// access groups is split.
     pub streams: Vec<Stream>,
     /// Files and directories that could not be listed or identified.
     pub problems: Vec<Problem>,
@@ -113,11 +115,30 @@ impl Catalog {
         sources: Vec<SourcePaths>,
         cache_directory: Option<PathBuf>,
     ) -> Result<Catalog, GlobError> {
+        let sources = sources.into_iter().map(|paths| (paths, None));
+        Catalog::with_access_groups(sources.collect(), cache_directory)
+    }
+
+    /// Each source has its access group, or `None` for the default one.
+    pub fn with_access_groups(
+        sources: Vec<(SourcePaths, Option<String>)>,
+        cache_directory: Option<PathBuf>,
+    ) -> Result<Catalog, GlobError> {
         let mut hasher = DefaultHasher::new();
-        sources.hash(&mut hasher);
+        Vec::from_iter(sources.iter().map(|(paths, _)| paths)).hash(&mut hasher);
+        let mut group_paths = BTreeSet::new();
+        for (paths, group) in &sources {
+            for hash in paths.list_hashes() {
+                group_paths.extend(group.as_deref().map(|name| (name.into(), hash)));
+            }
+        }
         let patterns = Pattern::parse_sources(sources)?;
         let cache = Arc::new(Cache::open(cache_directory));
-        let mut state: CatalogState = cache.load_state().unwrap_or_default();
+        // The state files of earlier releases end before the group history.
+        let (mut state, mut group_history): (CatalogState, GroupHistory) = (cache.load_state())
+            .unwrap_or_else(|| (cache.load_state().unwrap_or_default(), Default::default()));
+        group_history.apply_config(group_paths);
+        state.group_history = Arc::new(group_history);
         if std::mem::replace(&mut state.sources_hash, hasher.finish()) != hasher.finish() {
             state.volumes = Volumes::default();
         }
@@ -203,7 +224,7 @@ impl SharedCatalog {
             if latest.running.is_some() {
                 self.cache.mark_dirty();
             }
-            latest.state.clone()
+            (latest.state.clone(), latest.state.group_history.clone())
         };
         let body = self.cache.encode_dirty_state(get_state);
         body.inspect(|body| self.cache.write_state(body));
@@ -329,5 +350,9 @@ fn find_successor(listing: &Listing, lost: &Generation) -> Option<Arc<Generation
         .flat_map(|stream| &stream.generations);
     generations
         .find(|found| found.id == lost.id && found.fingerprint.starts_like(&lost.fingerprint))
+        .filter(|found| {
+            let required = found.access.get_required_groups();
+            (lost.reader_groups.as_ref()).is_none_or(|groups| groups.grants(required))
+        })
         .cloned()
 }

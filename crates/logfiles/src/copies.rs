@@ -55,7 +55,10 @@ pub(crate) fn remove_copies(
             {
                 break;
             }
-            if !is_copy[second_index] && first.fingerprint.starts_like(&second.fingerprint) {
+            if !is_copy[second_index]
+                && first.fingerprint.starts_like(&second.fingerprint)
+                && first.member.groups.get_named_groups() == second.member.groups.get_named_groups()
+            {
                 match find_copy(first, second, cache) {
                     Ok(Some(copy)) if copy.member_index == first.member_index => {
                         is_copy[first_index] = true

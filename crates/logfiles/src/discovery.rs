@@ -1,9 +1,12 @@
 //! Expands the sources into files, and groups the files into streams by name.
 
+mod claims;
 mod directory;
+mod failures;
 mod unmatched;
 mod walk;
 
+use crate::access::{Access, PathGroups};
 use crate::error::{Problem, SkippedFile};
 use crate::mounts::MountGuard;
 use crate::names::NameRank;
@@ -45,6 +48,9 @@ pub(crate) struct Member {
     pub is_tentative: bool,
     /// Makes two discoveries differ if another file has taken the name.
     pub inode: u64,
+    pub groups: PathGroups,
+    /// The real path of another stream that the file may be a rotation of.
+    pub parent_stream: Option<PathBuf>,
 }
 
 impl StreamFiles {
@@ -86,6 +92,8 @@ pub(crate) struct Discovery {
     pub streams: Vec<Arc<StreamFiles>>,
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
+    /// By the mount point of each mount that has not responded, the sources that lead into it.
+    pub mount_accesses: HashMap<PathBuf, Access>,
     /// The directories and symlinks that the result depends on. `None` if their stamps prove nothing.
     dependencies: Option<Vec<(PathBuf, Option<Stamp>)>>,
     /// The mounts that the walk has seen, and the remote ones among them that it has entered.
@@ -103,19 +111,20 @@ impl Discovery {
             .iter()
             .for_each(|pattern| walk.visit_pattern(pattern));
         walk.add_unmatched_rotations(previous);
-        let claimed_files = &walk.claimed_files;
-        walk.skipped
-            .retain(|file| !claimed_files.contains(&file.path));
+        let skipped = walk.list_skipped_files();
+        let (problems, mount_accesses) = walk.failures.into_problems();
         let mut streams: Vec<_> = walk.streams.into_values().collect();
         for stream in &mut streams {
+            walk.claims.assign_groups(stream);
             stream
                 .members
                 .sort_by(|a, b| (&a.rank, &a.real_path).cmp(&(&b.rank, &b.real_path)));
         }
         Discovery {
             streams: streams.into_iter().map(Arc::new).collect(),
-            problems: walk.problems,
-            skipped: walk.skipped,
+            problems,
+            skipped,
+            mount_accesses,
             dependencies: walk
                 .is_reusable
                 .then(|| walk.dependencies.into_iter().collect()),

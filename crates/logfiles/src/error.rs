@@ -1,5 +1,6 @@
 //! Why a source is invalid, or content cannot be read.
 
+use crate::access::Access;
 use std::io;
 use std::path::PathBuf;
 
@@ -13,10 +14,19 @@ pub struct GlobError {
 /// A file or directory whose content is missing from a listing.
 #[derive(Clone, Debug)]
 pub struct Problem {
+    /// Empty if a limited user may not see it.
     pub path: PathBuf,
     /// Microseconds since the Unix epoch, if known.
     pub modified: Option<i64>,
     pub error: ReadError,
+    pub access: Access,
+}
+
+impl Problem {
+    pub fn get_visible_path(&self) -> Option<String> {
+        let path = self.path.to_string_lossy();
+        (!path.is_empty()).then(|| path.into_owned())
+    }
 }
 
 /// A file that may hold logs and is not read. Unlike a [`Problem`], it is not known to be one of a source's logs.
@@ -25,6 +35,7 @@ pub struct SkippedFile {
     pub path: PathBuf,
     /// Completes the sentence "the file is not read, because".
     pub cause: &'static str,
+    pub access: Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

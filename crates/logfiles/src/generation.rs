@@ -1,5 +1,6 @@
 //! The content that was written between two rotations, as one listing saw it.
 
+use crate::access::{Access, GroupSet};
 use crate::cache::Cache;
 use crate::catalog::SharedCatalog;
 use crate::decode::{Checkpoints, Compression, SPACING};
@@ -32,6 +33,9 @@ pub struct Generation {
     pub write_history: Arc<WriteHistory>,
     /// Changes when the file is rewritten, which invalidates all its marks. Usually 0.
     pub(crate) revision: u64,
+    pub(crate) access: Access,
+    /// Those of the limited user whose listing this is part of. Readers follow the content only within them.
+    pub(crate) reader_groups: Option<Arc<GroupSet>>,
     pub(crate) real_path: PathBuf,
     pub(crate) remote_mount: Option<RemoteMount>,
     pub(crate) fingerprint: Arc<Fingerprint>,

@@ -12,11 +12,13 @@
 //! 3. `consistency` repeats both for each stream in which a file was renamed meanwhile.
 //! 4. `reconcile` computes the listing from that observation and the previous state, without a system call of its
 //!    own. `identity` gives each file the ID that its content had before, and `volumes` finds unmounted volumes.
+//!    `access` joins the groups that `discovery` gave each path with those that its content had before.
 //!
 //! A `cursor` reads one file, through `decode` if it is compressed, and checks after each read that the file
 //! still has its fingerprint. If not, the [`ContentReader`] lists again and continues where the content went.
 //! `cache` keeps fingerprints, IDs and gzip checkpoints across restarts.
 
+mod access;
 mod cache;
 mod catalog;
 mod consistency;
@@ -43,6 +45,7 @@ mod stamp;
 mod stream;
 mod volumes;
 
+pub use access::Access;
 pub use catalog::{Catalog, Listing};
 pub use discovery::MAX_FILE_COUNT;
 pub use error::{GlobError, Problem, ReadError, SkippedFile};

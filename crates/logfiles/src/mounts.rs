@@ -3,6 +3,7 @@
 //! A system call on a hung mount cannot be interrupted. So a listing enters a remote mount only after `statfs`, which
 //! always asks the server, has returned on a separate thread.
 
+use crate::access::Access;
 use crate::error::{Problem, ReadError};
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
@@ -243,8 +244,13 @@ impl MountGuard {
 
     /// Whether every remote mount on the way to `path` responds, through symlinks too.
     pub fn is_reachable(&self, path: &Path) -> bool {
+        self.find_unresponsive_mount(path).is_none()
+    }
+
+    /// The first remote mount on the way to `path` that does not respond.
+    pub fn find_unresponsive_mount(&self, path: &Path) -> Option<PathBuf> {
         if !self.table.has_remote_mount {
-            return true;
+            return None;
         }
         let mut real_path = PathBuf::new();
         let mut rest = path.to_owned();
@@ -252,12 +258,12 @@ impl MountGuard {
         loop {
             let mut components = rest.components();
             match components.next() {
-                None => return true,
+                None => return None,
                 Some(Component::ParentDir) => _ = real_path.pop(),
                 Some(component) => real_path.push(component),
             }
             if !self.is_responsive(&real_path) {
-                return false;
+                return Some(real_path);
             }
             rest = components.as_path().to_owned();
             if link_count < MAX_LINK_COUNT
@@ -307,7 +313,7 @@ impl MountGuard {
     }
 
     /// One problem for each mount that has not responded.
-    pub fn list_problems(&self) -> Vec<Problem> {
+    pub fn list_problems(&self, get_access: impl Fn(&Path) -> Access) -> Vec<Problem> {
         let cause = format!("the file system has not responded within {PROBE_TIMEOUT:?}");
         let responses = self.responses.lock();
         let unresponsive = responses
@@ -318,6 +324,7 @@ impl MountGuard {
                 path: mount_point.clone(),
                 modified: None,
                 error: ReadError::Unreadable(cause.clone()),
+                access: get_access(mount_point),
             })
             .collect()
     }

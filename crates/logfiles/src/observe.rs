@@ -1,5 +1,6 @@
 //! The system calls of a listing: examines the files of each stream, and changes no state of the catalog.
 
+use crate::access::{Access, PathGroups};
 use crate::cache::Cache;
 use crate::consistency::{IMMEDIATE_ATTEMPT_COUNT, Observer, observe_streams};
 use crate::copies::{Candidate, have_same_base_name, remove_copies};
@@ -34,6 +35,8 @@ pub(crate) struct Observation {
     pub discovery: Arc<Discovery>,
     /// Directories, mounts and whole streams that could not be observed.
     pub problems: Vec<Problem>,
+    /// For a problem whose sources are unknown.
+    pub every_source: Access,
     /// Before and after the streams were observed.
     pub mount_tables: [Arc<MountTable>; 2],
     /// The mount points of the previous state whose directories have been removed.
@@ -49,6 +52,8 @@ pub(crate) struct StreamObservation {
     pub contents: Vec<(usize, Arc<Fingerprint>)>,
     /// Of all members that have one: also of copies, and of files that are no logs.
     pub fingerprints: Vec<Arc<Fingerprint>>,
+    /// By the index of a member, the groups of the removed links to it and copies of it.
+    pub added_groups: HashMap<usize, PathGroups>,
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
 }
@@ -89,12 +94,17 @@ impl<'a> FileObserver<'a> {
         let cause = format!(
             "its files were renamed or truncated without a pause for {CONSISTENCY_TIMEOUT:?}"
         );
+        let every_source = Access::for_sources(self.patterns.iter().map(|pattern| &pattern.groups));
         let mut problems = outcome.last_discovery.problems.clone();
-        problems.extend(self.guard.list_problems());
+        problems.extend(self.guard.list_problems(|mount_point| {
+            let access = outcome.last_discovery.mount_accesses.get(mount_point);
+            access.cloned().unwrap_or_else(|| every_source.clone())
+        }));
         problems.extend(outcome.unstable_streams.iter().map(|files| Problem {
             path: files.path.clone(),
             modified: None,
             error: ReadError::Unreadable(cause.clone()),
+            access: Access::for_files(files.members.iter().map(|file| file.groups.get_access())),
         }));
         let table = mounts.get_table();
         let removed_mount_points = (self.previous.volumes.list_mount_points())
@@ -104,6 +114,7 @@ impl<'a> FileObserver<'a> {
             streams: outcome.observations,
             discovery: outcome.last_discovery,
             problems,
+            every_source,
             removed_mount_points: removed_mount_points.map(PathBuf::from).collect(),
             mount_tables: [self.guard.table.clone(), table],
             time: SystemTime::UNIX_EPOCH
@@ -165,6 +176,7 @@ impl Observer for FileObserver<'_> {
             files: files.clone(),
             contents: Vec::new(),
             fingerprints: Vec::with_capacity(files.members.len()),
+            added_groups: HashMap::default(),
             problems: Vec::new(),
             skipped: Vec::new(),
         };
@@ -229,9 +241,21 @@ impl Observer for FileObserver<'_> {
 }
 
 impl StreamObservation {
+    pub fn get_groups(&self, member_index: usize) -> PathGroups {
+        let mut groups = self.files.members[member_index].groups.clone();
+        if let Some(added) = self.added_groups.get(&member_index) {
+            groups.insert_all(added);
+        }
+        groups
+    }
+
     fn add_skipped_file(&mut self, member: &Member, cause: &'static str) {
         let path = member.path.clone();
-        self.skipped.push(SkippedFile { path, cause });
+        self.skipped.push(SkippedFile {
+            path,
+            cause,
+            access: member.groups.get_access(),
+        });
     }
 
     /// A compressor's output is unreadable at first, and adds nothing while its source is among `logs`.
@@ -249,6 +273,7 @@ impl StreamObservation {
                 path: member.path.clone(),
                 modified: stamp.map(|stamp| stamp.get_modified_micros()),
                 error,
+                access: member.groups.get_access(),
             });
         }
     }

@@ -1,10 +1,12 @@
 //! Sources as patterns over path components.
 
+use crate::access::GroupSet;
 use crate::error::GlobError;
 use crate::names;
 use globset::{GlobBuilder, GlobMatcher};
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Debug, Hash)]
 pub enum SourcePaths {
@@ -18,6 +20,8 @@ pub enum SourcePaths {
 /// One glob, split at its slashes.
 pub(crate) struct Pattern {
     pub source_index: usize,
+    /// The source's named access group, if it has one.
+    pub groups: GroupSet,
     pub root: PathBuf,
     pub directories: Vec<Component>,
     pub file: Component,
@@ -74,15 +78,31 @@ impl Component {
     }
 }
 
+impl SourcePaths {
+    /// One hash for each glob or directory.
+    pub(crate) fn list_hashes(&self) -> Vec<u64> {
+        match self {
+            SourcePaths::Globs(globs) => {
+                globs.iter().map(|glob| xxh3_64(glob.as_bytes())).collect()
+            }
+            SourcePaths::Directory(path) => vec![xxh3_64(path.as_os_str().as_encoded_bytes())],
+        }
+    }
+}
+
 impl Pattern {
-    pub fn parse_sources(sources: Vec<SourcePaths>) -> Result<Vec<Pattern>, GlobError> {
+    pub fn parse_sources(
+        sources: Vec<(SourcePaths, Option<String>)>,
+    ) -> Result<Vec<Pattern>, GlobError> {
         let mut patterns = Vec::new();
-        for (source_index, source) in sources.into_iter().enumerate() {
+        for (source_index, (source, group)) in sources.into_iter().enumerate() {
+            let groups = GroupSet::from_iter(group);
             match source {
                 SourcePaths::Directory(root) => {
                     let directories = vec![Component::Recursive];
                     patterns.push(Pattern {
                         source_index,
+                        groups,
                         root,
                         directories,
                         file: Component::Any,
@@ -90,7 +110,7 @@ impl Pattern {
                 }
                 SourcePaths::Globs(globs) => {
                     for glob in globs {
-                        let pattern = Pattern::parse(source_index, &glob);
+                        let pattern = Pattern::parse(source_index, groups.clone(), &glob);
                         patterns.push(pattern.map_err(|cause| GlobError { glob, cause })?);
                     }
                 }
@@ -99,7 +119,7 @@ impl Pattern {
         Ok(patterns)
     }
 
-    fn parse(source_index: usize, glob: &str) -> Result<Pattern, String> {
+    fn parse(source_index: usize, groups: GroupSet, glob: &str) -> Result<Pattern, String> {
         if !glob.starts_with('/') {
             return Err("the path is not absolute".to_owned());
         }
@@ -113,6 +133,7 @@ impl Pattern {
         let file = directories.pop_if(|last| !matches!(last, Component::Recursive));
         Ok(Pattern {
             source_index,
+            groups,
             root: "/".into(),
             directories,
             file: file.unwrap_or(Component::Any),

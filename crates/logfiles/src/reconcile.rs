@@ -3,6 +3,7 @@
 //! It makes no system call. Where samples do not tell whether one file continues another, it asks a
 //! [`ContentComparer`].
 
+use crate::access::{Access, GroupHistory};
 use crate::cache::Cache;
 use crate::catalog::{Listing, SharedCatalog};
 use crate::copies::{ContentComparer, remove_copies_between_streams};
@@ -15,9 +16,11 @@ use crate::observe::{Observation, StreamObservation};
 use crate::stamp::FileId;
 use crate::stream::Stream;
 use crate::volumes::Volumes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use std::ffi::OsStr;
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::path::Path;
 use std::sync::{Arc, Weak};
 
 /// What a catalog keeps between listings and across restarts. A clone shares the states of the streams.
@@ -29,6 +32,9 @@ pub(crate) struct CatalogState {
     pub volumes: Volumes,
     /// A hash of the sources whose logs were on `volumes`.
     pub sources_hash: u64,
+    /// Stored after the rest.
+    #[serde(skip)]
+    pub group_history: Arc<GroupHistory>,
     #[serde(skip)]
     pub discovery: Arc<Discovery>,
 }
@@ -89,7 +95,7 @@ pub(crate) fn reconcile_observation(
         skipped: observation.discovery.skipped.clone(),
         ..Listing::default()
     };
-    update_volumes(&mut state.volumes, &observation, &mut listing);
+    update_volumes(&mut state, &observation, &mut listing);
     remove_copies_between_streams(&mut observation.streams, &previous.streams, comparer);
     // A directory that cannot be read now may be readable again soon, with the same files.
     let removes_streams = observation.problems.is_empty();
@@ -100,20 +106,78 @@ pub(crate) fn reconcile_observation(
         let Some(stream_state) = state.streams.get_mut(observed.files.get_key()) else {
             unreachable!("`update_identities` adds a state for each observed stream");
         };
-        listing
-            .streams
-            .push(create_stream(stream_state, observed, context));
+        let stream = create_stream(stream_state, &mut state.group_history, observed, context);
+        listing.streams.extend(split_stream(stream));
         listing.problems.extend(observed.problems.iter().cloned());
         listing.skipped.extend(observed.skipped.iter().cloned());
     }
-    listing
-        .streams
-        .retain(|stream| !stream.generations.is_empty());
+    if state.group_history.has_named_group() {
+        record_volume_accesses(&mut state, &observation, &listing, &context.cache);
+    }
+    prune_group_history(&mut state);
     state.discovery = observation.discovery;
     (state, listing)
 }
 
-fn update_volumes(volumes: &mut Volumes, observation: &Observation, listing: &mut Listing) {
+/// One stream for each set of required groups, so that no event and no context crosses groups.
+fn split_stream(mut stream: Stream) -> impl Iterator<Item = Stream> {
+    let mut rest = std::mem::take(&mut stream.generations);
+    std::iter::from_fn(move || {
+        let groups = rest.first()?.access.get_required_groups().clone();
+        let has_groups = |file: &mut Arc<Generation>| *file.access.get_required_groups() == groups;
+        Some(Stream {
+            generations: rest.extract_if(.., has_groups).collect(),
+            ..stream.clone()
+        })
+    })
+}
+
+fn prune_group_history(state: &mut CatalogState) {
+    let streams = state.streams.values();
+    let identities = streams.flat_map(|stream| stream.identities.values());
+    if state.group_history.get_generation_count() > identities.clone().count() {
+        let ids: HashSet<u64> = identities.map(|identity| identity.id).collect();
+        Arc::make_mut(&mut state.group_history).retain_generations(|id| ids.contains(&id));
+    }
+}
+
+/// Records who reads the files of each volume. While a listing has problems, it may lack some of them.
+fn record_volume_accesses(
+    state: &mut CatalogState,
+    observation: &Observation,
+    listing: &Listing,
+    cache: &Cache,
+) {
+    let [table, _] = &observation.mount_tables;
+    let history = &mut state.group_history;
+    let mut accesses: BTreeMap<OsString, Access> = BTreeMap::new();
+    for mount_point in state.volumes.list_mount_points() {
+        let is_observed = observation.problems.is_empty() && table.is_mount_point(mount_point);
+        let known = history
+            .get_volume_access(mount_point)
+            .filter(|_| !is_observed);
+        accesses.extend(known.map(|access| (mount_point.into(), access.clone())));
+    }
+    for file in listing
+        .streams
+        .iter()
+        .flat_map(|stream| &stream.generations)
+    {
+        if let Some(mount_point) = table.find_mount_point(&file.real_path) {
+            accesses
+                .entry(mount_point.into())
+                .or_default()
+                .add_file(&file.access);
+        }
+    }
+    if *history.get_volume_accesses() != accesses {
+        Arc::make_mut(history).set_volume_accesses(accesses);
+        cache.mark_dirty();
+    }
+}
+
+fn update_volumes(state: &mut CatalogState, observation: &Observation, listing: &mut Listing) {
+    let volumes = &mut state.volumes;
     let [table_before, table_after] = &observation.mount_tables;
     // A mounted volume is recorded again below, unless its logs have been deleted.
     volumes.remove_volumes(|path| {
@@ -127,14 +191,18 @@ fn update_volumes(volumes: &mut Volumes, observation: &Observation, listing: &mu
                 .any(|other| other == path)
     });
     volumes.add_streams(&observation.streams, table_before);
-    listing
-        .problems
-        .extend(volumes.find_missing(table_after, observation.time));
+    let get_access = |mount_point: &Path| {
+        let access = state.group_history.get_volume_access(mount_point);
+        access.unwrap_or(&observation.every_source).clone()
+    };
+    let problems = volumes.find_missing(table_after, observation.time, get_access);
+    listing.problems.extend(problems);
 }
 
 /// Brings `state`, whose identities are up to date, to `observed`. Copies it only if a file has changed.
 fn create_stream(
     state: &mut Arc<StreamState>,
+    history: &mut Arc<GroupHistory>,
     observed: &StreamObservation,
     context: &ReaderContext,
 ) -> Stream {
@@ -154,7 +222,18 @@ fn create_stream(
     let get_generation = |(member_index, fingerprint): &(usize, Arc<Fingerprint>)| {
         let member = &files.members[*member_index];
         let file_id = fingerprint.stamp.get_file_id();
-        let known = state.identities.get(&file_id)?.generation.as_ref();
+        let identity = state.identities.get(&file_id)?;
+        let access = update_access(
+            history,
+            identity.id,
+            observed,
+            *member_index,
+            &context.cache,
+        );
+        let known = identity
+            .generation
+            .as_ref()
+            .filter(|known| known.access == access);
         if let Some(known) = known.filter(|known| is_unchanged(known, member, fingerprint)) {
             return Some(known.clone());
         }
@@ -162,7 +241,7 @@ fn create_stream(
         identity.fingerprint = fingerprint.clone();
         identity.real_path = member.real_path.as_os_str().into();
         identity.record_growth(&context.cache);
-        identity.generation = Some(create_generation(identity, member, context));
+        identity.generation = Some(create_generation(identity, member, access, context));
         identity.generation.clone()
     };
     Stream {
@@ -177,6 +256,28 @@ fn create_stream(
     }
 }
 
+/// The access to the generation `id`, which is in the member at `member_index`. Adds its groups to `history`.
+fn update_access(
+    history: &mut Arc<GroupHistory>,
+    id: u64,
+    observed: &StreamObservation,
+    member_index: usize,
+    cache: &Cache,
+) -> Access {
+    if !history.has_named_group() {
+        return Access::default();
+    }
+    let files = &observed.files;
+    let is_beside_live_file = files.has_live_file() && !files.members[member_index].is_archived;
+    let groups = observed.get_groups(member_index);
+    let (access, known) = history.resolve_access(id, &groups, is_beside_live_file);
+    if let Some(known) = known {
+        Arc::make_mut(history).set_known_groups(id, known);
+        cache.mark_dirty();
+    }
+    access
+}
+
 fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fingerprint>) -> bool {
     Arc::ptr_eq(&generation.fingerprint, fingerprint)
         && generation.path.as_os_str() == member.path.as_os_str()
@@ -187,6 +288,7 @@ fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fing
 fn create_generation(
     identity: &Identity,
     member: &Member,
+    access: Access,
     context: &ReaderContext,
 ) -> Arc<Generation> {
     let Identity {
@@ -205,6 +307,8 @@ fn create_generation(
         is_compressed: fingerprint.compression.is_some(),
         start: fingerprint.start,
         write_history: identity.write_history.clone(),
+        access,
+        reader_groups: None,
         real_path: member.real_path.clone(),
         fingerprint: fingerprint.clone(),
         remote_mount: context.guard.find_remote_mount(&member.real_path),

@@ -1,5 +1,6 @@
 //! Remembers the mounts that held logs, so that an unmounted volume is a problem and not an empty directory.
 
+use crate::access::Access;
 use crate::error::{Problem, ReadError};
 use crate::mounts::MountTable;
 use crate::observe::StreamObservation;
@@ -58,7 +59,12 @@ impl Volumes {
     }
 
     /// One problem for each volume that `table` lacks at the time `now`.
-    pub fn find_missing(&mut self, table: &MountTable, now: i64) -> Vec<Problem> {
+    pub fn find_missing(
+        &mut self,
+        table: &MountTable,
+        now: i64,
+        get_access: impl Fn(&Path) -> Access,
+    ) -> Vec<Problem> {
         let mut problems = Vec::new();
         self.0.retain(|mount_point, volume| {
             if table.is_mount_point(mount_point.as_ref()) {
@@ -73,6 +79,7 @@ impl Volumes {
                 error: ReadError::Unreadable(
                     "the volume held logs and is no longer mounted".to_owned(),
                 ),
+                access: get_access(mount_point.as_ref()),
             }));
             is_reported
         });

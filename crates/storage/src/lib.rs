@@ -17,7 +17,6 @@
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
 //! or left out of it is read from the log, except for the archives that a report lists as `assumed`.
 
-mod access;
 mod boundary;
 mod config;
 mod content;

@@ -2,7 +2,6 @@
 
 mod identities;
 
-use crate::access::AccessGroups;
 use crate::config::{OpenError, StoreConfig};
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::id_row_cache::IdRowCache;
@@ -34,7 +33,6 @@ pub struct Shared {
     pub fingerprint_seed: u64,
     pub sources: Vec<Arc<Source>>,
     pub catalog: Catalog,
-    pub access_groups: AccessGroups,
     pub scan_cache: ScanCache,
     pub tail_cache: TailCache,
     pub tuple_cache: TupleCache,
@@ -48,20 +46,17 @@ pub struct Shared {
 impl Shared {
     /// All files, or those of `groups`.
     pub fn list_files(&self, groups: Option<&[String]>) -> Listing {
-        let list_all = || {
-            let listing = self.catalog.list();
-            let generations = listing
-                .streams
-                .iter()
-                .flat_map(|stream| &stream.generations);
-            self.scan_cache
-                .retain(generations.map(|generation| generation.id));
-            listing
-        };
-        match groups {
-            None => list_all(),
-            Some(groups) => self.access_groups.list_allowed(groups, list_all),
+        let mut listing = self.catalog.list();
+        let generations = listing
+            .streams
+            .iter()
+            .flat_map(|stream| &stream.generations);
+        self.scan_cache
+            .retain(generations.map(|generation| generation.id));
+        if let Some(groups) = groups {
+            listing.limit_to_groups(groups);
         }
+        listing
     }
 }
 
@@ -81,7 +76,7 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
     let paths = config
         .sources
         .iter()
-        .map(|source| source.paths.clone())
+        .map(|source| (source.paths.clone(), source.group.clone()))
         .collect();
     let cache_directory = config
         .index
@@ -91,9 +86,8 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
         node: config.node.clone(),
         fingerprint_seed: config.fingerprint_seed,
         sources: sources.collect::<Result<_, _>>()?,
-        catalog: Catalog::new(paths, cache_directory)
+        catalog: Catalog::with_access_groups(paths, cache_directory)
             .map_err(|error| OpenError(error.to_string()))?,
-        access_groups: AccessGroups::new(&config.sources)?,
         scan_cache: ScanCache::default(),
         tail_cache: TailCache::default(),
         tuple_cache: TupleCache::new(TUPLE_CACHE_BYTES),
@@ -184,7 +178,10 @@ impl LogStore for Store {
                 .chain(layout.files.iter().filter_map(read_last_time))
                 .max(),
             notices: problems
-                .map(|problem| format!("{}: {}", problem.path.display(), problem.error))
+                .map(|problem| match problem.get_visible_path() {
+                    Some(path) => format!("{path}: {}", problem.error),
+                    None => problem.error.to_string(),
+                })
                 .chain(layout.listing.describe_skipped_files())
                 .collect(),
             ..StoreStatus::default()

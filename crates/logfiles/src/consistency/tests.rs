@@ -54,6 +54,8 @@ impl Simulation {
                 is_archived: false,
                 is_tentative: false,
                 inode: key.2,
+                groups: Default::default(),
+                parent_stream: None,
             };
             let members: Vec<_> = files.map(create_member).collect();
             (!members.is_empty()).then(|| {

@@ -3,6 +3,7 @@
 //! Equal bytes alone prove no copy, since a logger can write a record to two files and two jobs can write one text.
 
 use super::{ContentComparer, ObservedFile};
+use crate::access::{GroupSet, PathGroups};
 use crate::discovery::StreamFiles;
 use crate::fingerprint::Fingerprint;
 use crate::identity::{Identity, find_identity};
@@ -11,7 +12,6 @@ use crate::observe::StreamObservation;
 use crate::reconcile::StreamStates;
 use crate::stamp::FileId;
 use foldhash::{HashMap, HashSet};
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 /// Two programs that start within one second can write equal lines with equal timestamps.
@@ -26,6 +26,8 @@ struct ListedFile<'a> {
     identity: Option<&'a Identity>,
     /// The previous listing saw content in this inode.
     had_content: bool,
+    /// The named access groups of the file's paths.
+    groups: GroupSet,
 }
 
 /// Removes the copies from the `contents` of `observations`. `previous` is the state before them.
@@ -34,11 +36,15 @@ pub(crate) fn remove_copies_between_streams(
     previous: &StreamStates,
     comparer: &impl ContentComparer,
 ) {
-    remove_hard_links(observations);
+    remove_hard_links(observations, comparer);
     let files = list_files(observations, previous);
     let mut removed_keys = HashSet::default();
-    find_olddir_copies(&files, comparer, &mut removed_keys);
+    let replacements = find_olddir_copies(&files, comparer, &mut removed_keys);
     find_new_copies(&files, comparer, &mut removed_keys);
+    for [source, copy] in replacements {
+        let groups = observations[source.0].get_groups(source.1);
+        add_groups(observations, copy, &groups);
+    }
     for (stream_index, member_index) in removed_keys {
         let contents = &mut observations[stream_index].contents;
         contents.retain(|content| content.0 != member_index);
@@ -47,21 +53,44 @@ pub(crate) fn remove_copies_between_streams(
 
 /// Lists a hard link, or a file that moved between two streams, under its first name. Streams are observed at
 /// different moments, so an equal inode with other content is a new file that reuses a deleted one's inode.
-fn remove_hard_links(observations: &mut [StreamObservation]) {
-    let mut listed: HashMap<FileId, Arc<Fingerprint>> = HashMap::default();
-    for observation in observations {
-        observation
-            .contents
-            .retain(|(_, file)| match listed.entry(file.stamp.get_file_id()) {
-                Entry::Occupied(first) => {
-                    first.get().compression != file.compression || !first.get().starts_like(file)
-                }
-                Entry::Vacant(entry) => {
-                    entry.insert(file.clone());
-                    true
-                }
-            });
+/// The listed name gets the access groups of the others.
+fn remove_hard_links(observations: &mut [StreamObservation], comparer: &impl ContentComparer) {
+    let mut listed: HashMap<FileId, ((usize, usize), Arc<Fingerprint>)> = HashMap::default();
+    let mut links = Vec::new();
+    for (stream_index, observation) in observations.iter_mut().enumerate() {
+        observation.contents.retain(|(member_index, file)| {
+            let key = (stream_index, *member_index);
+            let entry = listed.entry(file.stamp.get_file_id());
+            let (first_key, first) = entry.or_insert_with(|| (key, file.clone()));
+            let is_link = *first_key != key
+                && first.compression == file.compression
+                && first.starts_like(file);
+            links.extend(is_link.then_some((*first_key, key, first.stamp == file.stamp)));
+            !is_link
+        });
     }
+    for (first_key, key, has_same_stamp) in links {
+        let mut groups = observations[key.0].get_groups(key.1);
+        if groups == observations[first_key.0].get_groups(first_key.1) {
+            continue;
+        }
+        let read_birth_time = |(stream_index, member_index): (usize, usize)| {
+            comparer
+                .read_birth_time(&observations[stream_index].files.members[member_index].real_path)
+        };
+        if !has_same_stamp && read_birth_time(first_key) != read_birth_time(key) {
+            groups = PathGroups {
+                ambiguous: groups.get_access().get_required_groups().clone(),
+                ..PathGroups::default()
+            };
+        }
+        add_groups(observations, first_key, &groups);
+    }
+}
+
+fn add_groups(observations: &mut [StreamObservation], key: (usize, usize), groups: &PathGroups) {
+    let added_groups = &mut observations[key.0].added_groups;
+    added_groups.entry(key.1).or_default().insert_all(groups);
 }
 
 fn list_files<'a>(
@@ -83,6 +112,7 @@ fn list_files<'a>(
                     fingerprint,
                 },
                 identity: state.and_then(|state| find_identity(&state.identities, fingerprint)),
+                groups: observation.get_groups(*member_index).get_named_groups(),
                 had_content: earlier.is_some_and(|earlier| !earlier.head.is_empty()),
             });
         }
@@ -91,12 +121,14 @@ fn list_files<'a>(
 }
 
 /// Keeps the longer of a log and its copy in a stream of the same name that has no live file, as with logrotate's
-/// `olddir`. The source is the live file or, with `renamecopy`, its `.tmp`.
+/// `olddir`. The source is the live file or, with `renamecopy`, its `.tmp`, or any file of the copy's parent stream.
+/// Returns the keys of each removed source and of its copy.
 fn find_olddir_copies(
     files: &[ListedFile<'_>],
     comparer: &impl ContentComparer,
     removed_keys: &mut HashSet<(usize, usize)>,
-) {
+) -> Vec<[(usize, usize); 2]> {
+    let mut replacements = Vec::new();
     let mut archived: HashMap<_, Vec<_>> = HashMap::default();
     for file in files.iter().filter(|file| !file.stream.has_live_file()) {
         archived
@@ -104,12 +136,11 @@ fn find_olddir_copies(
             .or_default()
             .push(file);
     }
-    for source in files
-        .iter()
-        .filter(|source| source.file.member.rank >= NameRank::Renamed)
-    {
+    for source in files {
         for copy in archived.get(source.stream.get_name()).into_iter().flatten() {
-            if !copy.may_repeat(source, removed_keys) {
+            if !copy.may_repeat(source, removed_keys)
+                || (source.file.member.rank < NameRank::Renamed && !copy.may_be_rotation_of(source))
+            {
                 continue;
             }
             let is_copy = match copy.file.fingerprint.may_recur()
@@ -124,9 +155,11 @@ fn find_olddir_copies(
                 removed_keys.insert(copy.key);
             } else if is_copy && comparer.is_prefix(source.file, copy.file) {
                 removed_keys.insert(source.key);
+                replacements.push([source.key, copy.key]);
             }
         }
     }
+    replacements
 }
 
 /// Finds the files, of any name, that repeat what an earlier listing had seen elsewhere before they were written.
@@ -140,10 +173,11 @@ fn find_new_copies(
     for copy in unknown {
         let is_source = |source: &&ListedFile<'_>| {
             copy.may_repeat(source, removed_keys)
-                // Another source can have other readers.
-                && copy.stream.source_index == source.stream.source_index
+                && (copy.stream.source_index == source.stream.source_index
+                    || copy.may_be_rotation_of(source))
                 && copy.has_evidence_of_copying(source, comparer)
-                && (comparer.is_prefix(copy.file, source.file) || copy.has_overtaken(source, comparer))
+                && (comparer.is_prefix(copy.file, source.file)
+                    || copy.has_overtaken(source, comparer))
         };
         if known.iter().any(is_source) {
             removed_keys.insert(copy.key);
@@ -152,9 +186,15 @@ fn find_new_copies(
 }
 
 impl ListedFile<'_> {
+    fn may_be_rotation_of(&self, source: &ListedFile<'_>) -> bool {
+        self.file.member.parent_stream.as_ref() == Some(&source.stream.real_path)
+    }
+
     fn may_repeat(&self, source: &ListedFile<'_>, removed_keys: &HashSet<(usize, usize)>) -> bool {
         self.file.fingerprint.starts_like(source.file.fingerprint)
             && self.key.0 != source.key.0
+            // The users of a group that only the copy is in would lose its lines.
+            && self.groups.is_subset(&source.groups)
             && !removed_keys.contains(&self.key)
             && !removed_keys.contains(&source.key)
     }

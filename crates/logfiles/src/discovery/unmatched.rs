@@ -1,9 +1,9 @@
 //! Finds the rotations of selected logs that no pattern matches: those in subdirectories, and those with a number
 //! in their stem. It runs after all patterns, so a source that names such a file keeps it.
 
-use super::Discovery;
-use super::walk::{Selector, VisitedDirectory, Walk};
-use crate::error::SkippedFile;
+use super::claims::Evidence;
+use super::walk::{Selector, StreamLocation, VisitedDirectory, Walk};
+use super::{Discovery, Member};
 use crate::names::{self, NameRank};
 use crate::pattern::Component;
 
@@ -47,10 +47,10 @@ impl<'a> Walk<'a> {
                     .table
                     .is_remote(&current.directory.real_path.join(name));
             let path = current.path.join(name);
-            if !(is_archive || may_be_olddir) || !self.may_enter(&path) {
+            if !(is_archive || may_be_olddir) || !self.may_enter(selector, &path) {
                 continue;
             }
-            let Some(child) = self.read_directory(&path, is_archive) else {
+            let Some(child) = self.read_directory(selector, &path, is_archive) else {
                 continue;
             };
             self.add_archived_files(selector, parent, &child, is_archive);
@@ -95,7 +95,13 @@ impl<'a> Walk<'a> {
                 member.is_archived = true;
                 member.is_tentative = matches!(selector.file, Component::Any)
                     && names::has_ambiguous_extension(stream_name);
-                self.add_member(parent.locate_stream(selector, stream_name), member);
+                let location = parent.locate_stream(selector, stream_name);
+                let evidence = match is_archive {
+                    true if child.directory.has_file(stream_name) => Evidence::Weak,
+                    true => Evidence::Strong,
+                    false => Evidence::Weak,
+                };
+                self.add_rotation(selector, location, member, evidence);
             }
         }
     }
@@ -116,21 +122,41 @@ impl<'a> Walk<'a> {
                 continue;
             };
             let member = visited.create_member(entry, &stem.stream_name);
-            if self.claimed_files.contains(&member.real_path) {
+            let location = visited.locate_stream(selector, &stem.stream_name);
+            let is_claimed = self.claimed_files.contains(&member.real_path);
+            // Only a source that does not select the live file beside it makes such a file a stream of its own.
+            if stem.is_rotation
+                && visited.directory.has_file(&stem.stream_name)
+                && entry.base_names.len() == 1
+                && self.streams.contains_key(&member.real_path)
+            {
                 continue;
             }
-            let stream_path = visited.directory.real_path.join(&stem.stream_name);
             if stem.is_rotation
                 || stem.is_being_archived
-                || previous.has_member(&stream_path, &member)
+                || (!is_claimed && previous.has_member(&location.real_path, &member))
             {
-                self.add_member(visited.locate_stream(selector, &stem.stream_name), member);
-            } else {
-                self.skipped.push(SkippedFile {
-                    path: member.path,
-                    cause: "its name is that of a rotation or of another instance; add it to `paths` to read it",
-                });
+                self.add_rotation(selector, location, member, Evidence::Weak);
+            } else if !is_claimed {
+                let cause = "its name is that of a rotation or of another instance; add it to `paths` to read it";
+                self.add_skipped_file(selector, member.path, cause);
             }
         }
+    }
+
+    fn add_rotation(
+        &mut self,
+        selector: Selector<'a>,
+        location: StreamLocation,
+        member: Member,
+        evidence: Evidence,
+    ) {
+        (self.claims).add_rotation(
+            &member.real_path,
+            selector.groups,
+            &location.real_path,
+            evidence,
+        );
+        self.add_member(selector, location, member);
     }
 }

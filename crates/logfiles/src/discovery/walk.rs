@@ -1,8 +1,11 @@
 //! Visits the directories that the patterns name, and adds the files that they match.
 
+use super::claims::Claims;
 use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames};
+use super::failures::Failures;
 use super::{MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
-use crate::error::{Problem, ReadError, SkippedFile};
+use crate::access::{Access, GroupSet};
+use crate::error::SkippedFile;
 use crate::links::LinkChain;
 use crate::mounts::MountGuard;
 use crate::names::{self, NameRank};
@@ -24,8 +27,12 @@ const MAX_OPTIONAL_ENTRY_COUNT: usize = 5_000;
 #[derive(Clone, Copy)]
 pub(super) struct Selector<'a> {
     pub source_index: usize,
+    /// The source's named access group, if it has one.
+    pub groups: &'a GroupSet,
     directories: &'a [Component],
     pub file: &'a Component,
+    /// The pattern has no wildcard in its last two components.
+    names_stream: bool,
 }
 
 /// A directory, with the path that a source gives it.
@@ -38,7 +45,7 @@ pub(super) struct VisitedDirectory {
 /// The stream that a file is added to.
 pub(super) struct StreamLocation {
     source_index: usize,
-    real_path: PathBuf,
+    pub real_path: PathBuf,
     path: PathBuf,
 }
 
@@ -59,6 +66,8 @@ impl VisitedDirectory {
             is_archived: false,
             is_tentative: false,
             inode: entry.inode,
+            groups: Default::default(),
+            parent_stream: None,
         }
     }
 }
@@ -67,8 +76,9 @@ pub(super) struct Walk<'a> {
     pub mounts: &'a MountGuard,
     pub name_parser: NameParser<'a>,
     pub streams: BTreeMap<PathBuf, StreamFiles>,
-    pub problems: Vec<Problem>,
-    pub skipped: Vec<SkippedFile>,
+    pub claims: Claims,
+    pub failures: Failures,
+    skipped: BTreeMap<PathBuf, SkippedFile>,
     pub dependencies: HashMap<PathBuf, Option<Stamp>>,
     pub is_reusable: bool,
     /// Each directory in which a pattern has selected files.
@@ -79,7 +89,6 @@ pub(super) struct Walk<'a> {
     /// Real directories with the number of components left and whether the file component is `*`, which ends
     /// symlink loops.
     visited: HashSet<(PathBuf, usize, bool)>,
-    is_over_limit: bool,
 }
 
 impl<'a> Walk<'a> {
@@ -91,15 +100,15 @@ impl<'a> Walk<'a> {
                 current: ParsedNames::default(),
             },
             streams: BTreeMap::new(),
-            problems: Vec::new(),
-            skipped: Vec::new(),
+            claims: Claims::default(),
+            failures: Failures::default(),
+            skipped: BTreeMap::new(),
             dependencies: HashMap::default(),
             is_reusable: true,
             selections: Vec::new(),
             claimed_files: HashSet::default(),
             directories: HashMap::default(),
             visited: HashSet::default(),
-            is_over_limit: false,
         }
     }
 
@@ -109,8 +118,13 @@ impl<'a> Walk<'a> {
             source_index: pattern.source_index,
             directories: &pattern.directories,
             file: &pattern.file,
+            groups: &pattern.groups,
+            names_stream: matches!(
+                (pattern.directories.last(), &pattern.file),
+                (None | Some(Component::Literal(_)), Component::Literal(_))
+            ),
         };
-        if self.is_reachable(&pattern.root) {
+        if self.is_reachable(selector, &pattern.root) {
             self.visit_directory(selector, &pattern.root);
         }
     }
@@ -123,7 +137,7 @@ impl<'a> Walk<'a> {
         if let [Component::Literal(name), rest @ ..] = selector.directories {
             return self.visit_child(with_directories(rest), &path.join(name));
         }
-        let Some(visited) = self.read_directory(path, true) else {
+        let Some(visited) = self.read_directory(selector, path, true) else {
             return;
         };
         let directory = &visited.directory;
@@ -150,31 +164,36 @@ impl<'a> Walk<'a> {
             let child_path = path.join(entry.get_name());
             if !is_recursive {
                 self.visit_child(with_directories(rest), &child_path);
-            } else if !self.is_outside_walk(directory, entry) {
+            } else if !self.is_outside_walk(selector, directory, entry) {
                 self.visit_child(selector, &child_path);
             }
         }
     }
 
     /// Whether `**` must not enter `entry`: the file system's own directory, or a symlink to an ancestor.
-    fn is_outside_walk(&mut self, directory: &Directory, entry: &Entry) -> bool {
+    fn is_outside_walk(
+        &mut self,
+        selector: Selector<'a>,
+        directory: &Directory,
+        entry: &Entry,
+    ) -> bool {
         let path = directory.real_path.join(entry.get_name());
         let is_ancestor = |target: PathBuf| directory.real_path.starts_with(target);
         entry.get_name() == "lost+found"
             || (entry.file_type.is_symlink()
-                && self.is_reachable(&path)
+                && self.is_reachable(selector, &path)
                 && fs::canonicalize(path).is_ok_and(is_ancestor))
     }
 
     fn visit_child(&mut self, selector: Selector<'a>, path: &Path) {
-        if self.may_enter(path) {
+        if self.may_enter(selector, path) {
             self.visit_directory(selector, path);
         }
     }
 
     /// Checks a directory below a pattern's root, where the writers of logs may create symlinks.
-    pub fn may_enter(&mut self, path: &Path) -> bool {
-        if !self.is_reachable(path) {
+    pub fn may_enter(&mut self, selector: Selector<'a>, path: &Path) -> bool {
+        if !self.is_reachable(selector, path) {
             return false;
         }
         let Some(Err(error)) = LinkChain::resolve(path).map(|chain| chain.check_access(path))
@@ -183,16 +202,19 @@ impl<'a> Walk<'a> {
         };
         self.is_reusable = false;
         if path.is_dir() {
-            self.report_error(path, error);
+            self.report_error(selector, path, error);
         }
         false
     }
 
     /// False if `path` leads through a mount that does not respond, which the guard then reports.
-    fn is_reachable(&mut self, path: &Path) -> bool {
-        let is_reachable = self.mounts.is_reachable(path);
-        self.is_reusable &= is_reachable;
-        is_reachable
+    fn is_reachable(&mut self, selector: Selector<'a>, path: &Path) -> bool {
+        let Some(mount_point) = self.mounts.find_unresponsive_mount(path) else {
+            return true;
+        };
+        self.is_reusable = false;
+        self.failures.add_mount(selector, mount_point, path);
+        false
     }
 
     fn select_files(&mut self, selector: Selector<'a>, visited: VisitedDirectory) {
@@ -222,7 +244,7 @@ impl<'a> Walk<'a> {
                     let stream_name = stem.map_or(stream_name, |stem| &stem.stream_name);
                     self.add_matched_file(selector, &visited, entry, stream_name, None)
                 }
-                Some(_) if !self.is_reachable(&path()) => {}
+                Some(_) if !self.is_reachable(selector, &path()) => {}
                 Some(_) if is_matched() && path().is_dir() => {
                     self.visit_child(selector.select_every_log(), &path())
                 }
@@ -231,10 +253,7 @@ impl<'a> Walk<'a> {
                 }
                 None => {
                     if let Some(cause) = names::describe_unreadable_log(name).filter(|_| is_any) {
-                        self.skipped.push(SkippedFile {
-                            path: path(),
-                            cause,
-                        });
+                        self.add_skipped_file(selector, path(), cause);
                     }
                 }
             }
@@ -252,7 +271,9 @@ impl<'a> Walk<'a> {
         self.add_dependency(link_path);
         let chain = LinkChain::resolve(link_path)?;
         let target = &chain.target;
-        let directory = self.read_directory(target.parent()?, true)?.directory;
+        let directory = self
+            .read_directory(selector, target.parent()?, true)?
+            .directory;
         let visited = VisitedDirectory {
             path: directory.real_path.clone(),
             directory,
@@ -264,11 +285,15 @@ impl<'a> Walk<'a> {
                 continue;
             }
             let real_path = visited.path.join(entry.get_name());
-            if self.claimed_files.contains(&real_path) {
+            if let Err(error) = chain.check_access(&real_path) {
+                if !self.claimed_files.contains(&real_path) {
+                    self.report_error(selector, link_path, error);
+                }
                 continue;
             }
-            if let Err(error) = chain.check_access(&real_path) {
-                self.report_error(link_path, error);
+            if self.claimed_files.contains(&real_path) {
+                self.claims
+                    .add_match(&real_path, selector.groups, selector.names_stream);
                 continue;
             }
             let is_target = entry.get_name() == target_name;
@@ -303,15 +328,16 @@ impl<'a> Walk<'a> {
             move_to_parent(&mut stream.real_path);
             move_to_parent(&mut stream.path);
         }
-        self.add_member(stream, member);
+        (self.claims).add_match(&member.real_path, selector.groups, selector.names_stream);
+        self.add_member(selector, stream, member);
     }
 
     /// Does nothing if another stream has the file.
-    pub fn add_member(&mut self, location: StreamLocation, member: Member) {
+    pub fn add_member(&mut self, selector: Selector<'a>, location: StreamLocation, member: Member) {
         if self.claimed_files.contains(&member.real_path) {
             return self.confirm_member(location, member);
         }
-        if !self.check_limit(self.claimed_files.len(), &member.path) {
+        if !self.check_limit(selector, self.claimed_files.len(), &member.path) {
             return;
         }
         self.claimed_files.insert(member.real_path.clone());
@@ -343,11 +369,16 @@ impl<'a> Walk<'a> {
     }
 
     /// A directory that cannot be read is a problem only if it `is_required`.
-    pub fn read_directory(&mut self, path: &Path, is_required: bool) -> Option<VisitedDirectory> {
+    pub fn read_directory(
+        &mut self,
+        selector: Selector<'a>,
+        path: &Path,
+        is_required: bool,
+    ) -> Option<VisitedDirectory> {
         if !self.directories.contains_key(path) {
             let is_over_optional_limit =
                 !is_required && self.directories.len() >= MAX_FILE_COUNT / 2;
-            if is_over_optional_limit || !self.check_limit(self.directories.len(), path) {
+            if is_over_optional_limit || !self.check_limit(selector, self.directories.len(), path) {
                 return None;
             }
             self.add_dependency(path);
@@ -362,12 +393,13 @@ impl<'a> Walk<'a> {
                     None
                 }
                 Err(error) => {
-                    self.report_error(path, error);
+                    self.report_error(selector, path, error);
                     None
                 }
             };
             self.directories.insert(path.to_owned(), directory);
         }
+        self.failures.add_selector(selector, path);
         Some(VisitedDirectory {
             path: path.to_owned(),
             directory: self.directories[path].clone()?,
@@ -380,50 +412,71 @@ impl<'a> Walk<'a> {
         self.dependencies.entry(path.to_owned()).or_insert(stamp);
     }
 
-    fn report_error(&mut self, path: &Path, error: io::Error) {
+    fn report_error(&mut self, selector: Selector<'a>, path: &Path, error: io::Error) {
         let is_absent = matches!(
             error.kind(),
             io::ErrorKind::NotFound | io::ErrorKind::NotADirectory
         ) || error.raw_os_error() == Some(rustix::io::Errno::LOOP.raw_os_error());
         if !is_absent {
             self.is_reusable = false;
-            self.problems.push(Problem {
-                path: path.to_owned(),
-                modified: None,
-                error: error.into(),
-            });
+            self.failures.add_error(selector, path, error.into());
         }
     }
 
     /// Whether `count` leaves room for `path`. The first path that is left out becomes a problem.
-    fn check_limit(&mut self, count: usize, path: &Path) -> bool {
-        if count >= MAX_FILE_COUNT && !std::mem::replace(&mut self.is_over_limit, true) {
-            let cause =
-                format!("the sources match more than {MAX_FILE_COUNT} files or directories");
-            self.problems.push(Problem {
-                path: path.into(),
-                modified: None,
-                error: ReadError::Unreadable(cause),
-            });
+    fn check_limit(&mut self, selector: Selector<'a>, count: usize, path: &Path) -> bool {
+        if count >= MAX_FILE_COUNT {
+            self.failures.add_excess(selector, path, MAX_FILE_COUNT);
         }
         count < MAX_FILE_COUNT
     }
+
+    pub fn add_skipped_file(&mut self, selector: Selector<'a>, path: PathBuf, cause: &'static str) {
+        let file = self
+            .skipped
+            .entry(path)
+            .or_insert_with_key(|path| SkippedFile {
+                path: path.clone(),
+                cause,
+                access: Access::default(),
+            });
+        file.access.add_source(selector.groups);
+    }
+
+    /// Those that no other pattern has selected.
+    pub fn list_skipped_files(&self) -> Vec<SkippedFile> {
+        let is_unclaimed = |file: &&SkippedFile| !self.claimed_files.contains(&file.path);
+        self.skipped
+            .values()
+            .filter(is_unclaimed)
+            .cloned()
+            .collect()
+    }
 }
 
-impl Selector<'_> {
+impl<'a> Selector<'a> {
+    /// Whether this selects every log at any depth.
+    pub fn is_exhaustive(self) -> bool {
+        matches!(
+            (self.directories, self.file),
+            ([Component::Recursive], Component::Any)
+        )
+    }
+
     pub fn selects_stem(self, stem: &NumberedStem) -> bool {
         let base_names = std::slice::from_ref(&stem.stream_name);
         self.file.select_stream(base_names).is_some()
     }
 
     /// The selector for a directory that the file component has matched.
-    fn select_every_log(self) -> Selector<'static> {
+    fn select_every_log(self) -> Selector<'a> {
         static RECURSIVE: [Component; 1] = [Component::Recursive];
         static ANY: Component = Component::Any;
         Selector {
-            source_index: self.source_index,
             directories: &RECURSIVE,
             file: &ANY,
+            names_stream: false,
+            ..self
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Acts on real files as loggers, logrotate and operators do, and compares what a catalog reads with what was
 //! written.
 
+mod access;
 mod compression;
 mod concurrency;
 mod discovery;

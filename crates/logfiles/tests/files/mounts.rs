@@ -1,5 +1,6 @@
 //! Logs on several file systems, of which one is unmounted or hangs. Each test runs in a mount namespace of its own.
 
+use crate::access::{assert_views, create_logs, open_catalog};
 use crate::support::*;
 use insitu_logfiles::{Catalog, ReadError};
 use insitu_testkit::{FuseMirror, skip_test};
@@ -103,6 +104,38 @@ fn unmounted_volume_is_a_problem_until_its_directory_is_removed() {
     assert_eq!(list_problem_paths(&catalog), [logs.get_path("data")]);
     fs::remove_dir_all(logs.get_path("data")).unwrap();
     assert_content(&catalog, "");
+}
+
+#[test]
+fn an_unmounted_volume_is_a_gap_only_for_the_groups_of_its_logs() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = create_logs("a.log");
+    let volume = Mount::new(logs.get_path("data"), "tmpfs", "");
+    logs.write("data/b.log", generate_lines(50..55));
+    let sources = ["**/*.log", "data/*.log partner"];
+    open_catalog(&logs, &sources).list();
+    drop(volume);
+    assert_views(&logs, &open_catalog(&logs, &sources), ["gap:data", "a.log"]);
+}
+
+#[test]
+fn a_hung_mount_is_a_gap_only_for_the_groups_that_lead_into_it() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = create_logs("a.log");
+    let Some(_fuse) = FuseMount::new(logs.get_path("remote")) else {
+        return;
+    };
+    for (sources, expected) in [
+        (["a.log", "remote/b.log partner"], ["gap:remote", "a.log"]),
+        (["**", "remote/b.log partner"], ["gap:remote", "a.log gap:"]),
+        (["**", "remote partner"], ["gap:remote", "a.log"]),
+    ] {
+        assert_views(&logs, &open_catalog(&logs, &sources), expected);
+    }
 }
 
 /// A FUSE mount whose daemon answers only when the test says so. Closing `device` fails all waiting calls.

@@ -36,9 +36,8 @@ impl Findings {
             let until = problem
                 .modified
                 .map_or(Micros::MAX, |time| time.saturating_add(MAX_TIMESTAMP_LEAD));
-            let path = problem.path.to_string_lossy().into_owned();
             findings.add_gap(
-                Some(path),
+                problem.get_visible_path(),
                 Window {
                     since: Micros::MIN,
                     until,

@@ -150,7 +150,7 @@ impl Display for SourceReport {
                 "  warning: the order of day and month is inferred in dates like 03/04/2024; set `date_order`"
             )?;
         }
-        for SkippedFile { path, cause } in &self.skipped {
+        for SkippedFile { path, cause, .. } in &self.skipped {
             let path = escape_path(path);
             writeln!(output, "  warning: {path} is not read, because {cause}")?;
         }

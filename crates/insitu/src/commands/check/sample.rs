@@ -55,6 +55,7 @@ impl StreamSample {
                 path: generation.path.clone(),
                 modified: None,
                 error,
+                access: Default::default(),
             }));
             // A sample that ends inside the first event still shows that event.
             let length = bytes

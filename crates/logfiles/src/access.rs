@@ -1,0 +1,200 @@
+//! Access groups: which of them a file needs, and the part of a listing that a limited user may see.
+
+mod history;
+
+pub(crate) use history::GroupHistory;
+
+use crate::catalog::Listing;
+use crate::error::{Problem, ReadError};
+use crate::generation::Generation;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// The group of a file that no source with a named group matches.
+const DEFAULT_GROUP: &str = "default";
+
+/// Sorted names of access groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct GroupSet(Vec<Arc<str>>);
+
+impl<T: Into<Arc<str>>> FromIterator<T> for GroupSet {
+    fn from_iter<I: IntoIterator<Item = T>>(names: I) -> GroupSet {
+        let mut names = Vec::from_iter(names.into_iter().map(Into::into));
+        names.sort();
+        names.dedup();
+        GroupSet(names)
+    }
+}
+
+impl GroupSet {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn is_subset(&self, other: &GroupSet) -> bool {
+        self.0.iter().all(|name| other.0.contains(name))
+    }
+
+    pub fn insert_all(&mut self, other: &GroupSet) {
+        if !other.is_subset(self) {
+            *self = self.0.iter().chain(&other.0).cloned().collect();
+        }
+    }
+
+    /// Whether a user of these groups has all of `required`, which stands for the default group if it is empty.
+    pub fn grants(&self, required: &GroupSet) -> bool {
+        match required.is_empty() {
+            true => self.0.iter().any(|name| &**name == DEFAULT_GROUP),
+            false => required.is_subset(self),
+        }
+    }
+
+    pub fn resolve_default(&self) -> GroupSet {
+        match self.is_empty() {
+            true => GroupSet::from_iter([DEFAULT_GROUP]),
+            false => self.clone(),
+        }
+    }
+}
+
+/// The named groups that the sources give a file by its path.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct PathGroups {
+    /// Their sources match the file or one of its base names, also through a link.
+    pub matched: GroupSet,
+    /// The file is a rotation of one of their logs, with a number in its stem or in a subdirectory.
+    pub inferred: GroupSet,
+    /// The same, unless the file belongs to the log that another source finds in it.
+    pub ambiguous: GroupSet,
+}
+
+impl PathGroups {
+    pub fn get_named_groups(&self) -> GroupSet {
+        let mut groups = self.matched.clone();
+        groups.insert_all(&self.inferred);
+        groups
+    }
+
+    pub fn insert_all(&mut self, other: &PathGroups) {
+        self.matched.insert_all(&other.matched);
+        self.inferred.insert_all(&other.inferred);
+        self.ambiguous.insert_all(&other.ambiguous);
+    }
+
+    pub fn get_access(&self) -> Access {
+        let mut access = Access::new(self.get_named_groups());
+        access.add_ambiguous_groups(&self.ambiguous);
+        access
+    }
+}
+
+/// Who may see a file or a problem, and who else lacks content because of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    /// Empty for the default group.
+    required: GroupSet,
+    /// A user who lacks a group of `required`, and has all groups of one of these, gets a gap without a path.
+    affected: Vec<GroupSet>,
+}
+
+impl Access {
+    pub(crate) fn new(required: GroupSet) -> Access {
+        Access {
+            required,
+            affected: Vec::new(),
+        }
+    }
+
+    /// For a problem that affects the files of each of `source_groups`.
+    pub(crate) fn for_sources<'a>(source_groups: impl IntoIterator<Item = &'a GroupSet>) -> Access {
+        let mut access = Access::default();
+        for groups in source_groups {
+            access.add_source(groups);
+        }
+        access
+    }
+
+    /// For a problem that affects the files of each of `parts`.
+    pub(crate) fn for_files(parts: impl IntoIterator<Item = Access>) -> Access {
+        let mut access = Access::default();
+        parts.into_iter().for_each(|part| access.add_file(&part));
+        access
+    }
+
+    pub(crate) fn get_required_groups(&self) -> &GroupSet {
+        &self.required
+    }
+
+    pub(crate) fn add_source(&mut self, groups: &GroupSet) {
+        self.required.insert_all(groups);
+        self.add_affected_groups(groups);
+    }
+
+    pub(crate) fn add_file(&mut self, file: &Access) {
+        self.add_source(&file.required);
+        for groups in &file.affected {
+            self.add_affected_groups(groups);
+        }
+    }
+
+    fn add_affected_groups(&mut self, groups: &GroupSet) {
+        if !self.affected.contains(groups) {
+            self.affected.push(groups.clone());
+        }
+    }
+
+    /// The file may be in `groups` instead. It then needs those too.
+    fn add_ambiguous_groups(&mut self, groups: &GroupSet) {
+        if groups.is_subset(&self.required) {
+            return;
+        }
+        self.required = self.required.resolve_default();
+        self.add_affected_groups(&self.required.clone());
+        for name in &groups.0 {
+            self.add_source(&GroupSet(vec![name.clone()]));
+        }
+    }
+
+    fn affects(&self, user_groups: &GroupSet) -> bool {
+        self.affected.iter().any(|set| user_groups.grants(set))
+    }
+}
+
+impl Listing {
+    /// Removes what a user of `groups` may not see. Problems with an empty path stand for the content that is removed
+    /// or unreadable, and may be of `groups`.
+    pub fn limit_to_groups(&mut self, groups: &[String]) {
+        let groups = Arc::new(GroupSet::from_iter(groups.iter().map(String::as_str)));
+        let is_allowed = |access: &Access| groups.grants(&access.required);
+        let mut hidden_problems = Vec::new();
+        let mut add_hidden_problem = |access: &Access, modified, cause: &str| {
+            hidden_problems.extend(access.affects(&groups).then(|| Problem {
+                path: PathBuf::new(),
+                modified,
+                error: ReadError::Unreadable(cause.to_owned()),
+                access: Access::default(),
+            }));
+        };
+        for problem in (self.problems).extract_if(.., |problem| !is_allowed(&problem.access)) {
+            let cause = "logs that may be of your access groups cannot be read; a user of all groups sees their path";
+            add_hidden_problem(&problem.access, problem.modified, cause);
+        }
+        for stream in &mut self.streams {
+            for file in (stream.generations).extract_if(.., |file| !is_allowed(&file.access)) {
+                let cause =
+                    "a file that may be of your access groups may also be of one that you lack";
+                add_hidden_problem(&file.access, Some(file.modified), cause);
+            }
+            for file in &mut stream.generations {
+                *file = Arc::new(Generation {
+                    reader_groups: Some(groups.clone()),
+                    ..Generation::clone(file)
+                });
+            }
+        }
+        self.problems.extend(hidden_problems);
+        self.streams.retain(|stream| !stream.generations.is_empty());
+        self.skipped.retain(|file| is_allowed(&file.access));
+    }
+}

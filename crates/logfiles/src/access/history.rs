@@ -1,0 +1,102 @@
+//! Keeps the access groups of each generation through renames, compression and restarts, and those of each volume.
+
+use super::{Access, GroupSet, PathGroups};
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::path::Path;
+use std::sync::Arc;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct GroupHistory {
+    /// Each named group with the hash of each of its paths, as configured when the rest was recorded.
+    group_paths: BTreeSet<(Arc<str>, u64)>,
+    /// By ID.
+    generations: HashMap<u64, KnownGroups>,
+    /// By mount point.
+    volumes: BTreeMap<OsString, Access>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct KnownGroups {
+    /// Each distinct set of named groups that the generation's paths have had.
+    named_sets: Vec<GroupSet>,
+    /// The generation has been seen beside its live file, and no other log could have been its origin.
+    has_known_origin: bool,
+}
+
+impl GroupHistory {
+    /// Forgets each group that has lost one of its paths, so that a change of the config can take a file out of it.
+    pub fn apply_config(&mut self, group_paths: BTreeSet<(Arc<str>, u64)>) {
+        if self.group_paths == group_paths {
+            return;
+        }
+        let removed_paths = self.group_paths.difference(&group_paths);
+        let narrowed = GroupSet::from_iter(removed_paths.map(|(name, _)| name.clone()));
+        for known in self.generations.values_mut() {
+            known.has_known_origin = false;
+            for set in &mut known.named_sets {
+                set.0.retain(|name| !narrowed.0.contains(name));
+            }
+            known.named_sets.retain(|set| !set.is_empty());
+        }
+        self.volumes.clear();
+        self.group_paths = group_paths;
+    }
+
+    pub fn has_named_group(&self) -> bool {
+        !self.group_paths.is_empty()
+    }
+
+    /// The access to the generation `id`, whose paths now have `groups`. The second result is what
+    /// [`GroupHistory::set_known_groups`] has to record, if anything is new.
+    pub fn resolve_access(
+        &self,
+        id: u64,
+        groups: &PathGroups,
+        is_beside_live_file: bool,
+    ) -> (Access, Option<KnownGroups>) {
+        let previous = self.generations.get(&id);
+        let mut known = previous.cloned().unwrap_or_default();
+        // A name that only suggests a rotation does not overrule the log that the content was seen in.
+        let (named, ambiguous) = match known.has_known_origin {
+            true => (groups.matched.clone(), &groups.inferred),
+            false => (groups.get_named_groups(), &groups.ambiguous),
+        };
+        if !named.is_empty() && !known.named_sets.contains(&named) {
+            known.named_sets.push(named);
+        }
+        known.has_known_origin |= is_beside_live_file
+            && groups.inferred.is_subset(&groups.matched)
+            && groups.ambiguous.is_subset(&groups.matched);
+        let mut access = Access::for_sources(&known.named_sets);
+        access.add_ambiguous_groups(ambiguous);
+        (access, (previous != Some(&known)).then_some(known))
+    }
+
+    pub fn set_known_groups(&mut self, id: u64, known: KnownGroups) {
+        self.generations.insert(id, known);
+    }
+
+    pub fn get_generation_count(&self) -> usize {
+        self.generations.len()
+    }
+
+    pub fn retain_generations(&mut self, is_kept: impl Fn(u64) -> bool) {
+        self.generations.retain(|id, _| is_kept(*id));
+    }
+
+    /// The access to the files that were last seen on the volume at `mount_point`.
+    pub fn get_volume_access(&self, mount_point: &Path) -> Option<&Access> {
+        self.volumes.get(mount_point.as_os_str())
+    }
+
+    pub fn get_volume_accesses(&self) -> &BTreeMap<OsString, Access> {
+        &self.volumes
+    }
+
+    pub fn set_volume_accesses(&mut self, volumes: BTreeMap<OsString, Access>) {
+        self.volumes = volumes;
+    }
+}

@@ -1,0 +1,255 @@
+//! Which access groups a file is in, and what a limited user learns of the others.
+
+use crate::support::*;
+use insitu_logfiles::{Catalog, Listing, ReadError, SourcePaths};
+use rand::prelude::*;
+use std::collections::BTreeSet;
+use std::fs;
+
+/// Each source is a glob, with its group after a space.
+pub fn open_catalog(directory: &LogDirectory, sources: &[&str]) -> Catalog {
+    let parse_source = |source: &&str| {
+        let mut words = source.split(' ');
+        let glob = directory.get_path(words.next().unwrap());
+        let paths = SourcePaths::Globs(vec![glob.to_str().unwrap().to_owned()]);
+        (paths, words.next().map(str::to_owned))
+    };
+    let sources = sources.iter().map(parse_source).collect();
+    Catalog::with_access_groups(sources, Some(directory.get_cache_path())).unwrap()
+}
+
+/// Gives each file distinct content.
+pub fn create_logs(names: &str) -> LogDirectory {
+    let directory = LogDirectory::new();
+    for (name, index) in names.split(' ').zip(0..) {
+        directory.write(name, generate_lines(index * 20..index * 20 + 20));
+    }
+    directory
+}
+
+fn list_for(catalog: &Catalog, groups: &str) -> Listing {
+    let mut listing = catalog.list();
+    listing.limit_to_groups(&Vec::from_iter(groups.split(',').map(str::to_owned)));
+    listing
+}
+
+/// The sorted names of the files that a user of `groups` reads, and then `gap:` with the path of each problem.
+pub fn describe_view(directory: &LogDirectory, catalog: &Catalog, groups: &str) -> String {
+    let listing = list_for(catalog, groups);
+    let get_name = |path: &std::path::Path| {
+        let name = path.strip_prefix(directory.get_path("")).unwrap_or(path);
+        name.to_str().unwrap().to_owned()
+    };
+    let files = listing.streams.iter().flat_map(|it| &it.generations);
+    let names = BTreeSet::from_iter(files.map(|file| get_name(&file.path)));
+    let gaps = (listing.problems.iter()).map(|it| format!("gap:{}", get_name(&it.path)));
+    Vec::from_iter(names.into_iter().chain(BTreeSet::from_iter(gaps))).join(" ")
+}
+
+#[track_caller]
+pub fn assert_views(directory: &LogDirectory, catalog: &Catalog, expected: [&str; 2]) {
+    let views = ["partner", "default"].map(|group| describe_view(directory, catalog, group));
+    assert_eq!(views, expected);
+}
+
+#[test]
+fn a_file_has_the_groups_of_the_sources_that_select_it() {
+    for (names, sources, expected) in [
+        (
+            "app.log app-1.log app-2.log",
+            ["app.log partner", "app-*.log"],
+            ["app.log", "app-1.log app-2.log"],
+        ),
+        (
+            "t.1.log t.2.log t.3.log",
+            ["t.3.log partner", "*.log"],
+            ["t.3.log", "t.1.log t.2.log"],
+        ),
+        (
+            "api.log api1.log api2.log",
+            ["api2.log partner", "*.log"],
+            ["api2.log", "api.log api1.log"],
+        ),
+        (
+            "api.log api1.log api2.log",
+            ["api.log partner", "api[0-9].log"],
+            ["api.log", "api1.log api2.log"],
+        ),
+        (
+            "a.log a1.log a.log.1 old/a.log.2 2027-01/a.log.3 b.log",
+            ["a.log partner", "**/*"],
+            ["2027-01/a.log.3 a.log a.log.1 a1.log old/a.log.2", "b.log"],
+        ),
+        (
+            "a.log admin/a.log.1",
+            ["a.log partner", "admin/a.log"],
+            ["a.log", "admin/a.log.1"],
+        ),
+        (
+            "a.log b.log attic/a.log.1",
+            ["a.log partner", "**/*.log"],
+            ["a.log gap:", "b.log gap:"],
+        ),
+    ] {
+        for sources in [sources, [sources[1], sources[0]]] {
+            let directory = create_logs(names);
+            let catalog = open_catalog(&directory, &sources);
+            assert_views(&directory, &catalog, expected);
+            let all_names = describe_view(&directory, &catalog, "partner,default");
+            assert_eq!(all_names.split(' ').count(), names.split(' ').count());
+        }
+    }
+}
+
+#[test]
+fn no_stream_has_files_of_different_groups() {
+    let directory = create_logs("t.1.log t.2.log t.3.log");
+    let listing = open_catalog(&directory, &["*.log", "t.2.log partner"]).list();
+    let counts = Vec::from_iter(listing.streams.iter().map(|it| it.generations.len()));
+    assert_eq!(counts, [2, 1]);
+}
+
+#[test]
+fn a_link_puts_its_target_in_its_group() {
+    let directory = create_logs("all/a.log all/a.log.1 all/b.log all/c.log");
+    directory.create_symlink("partner/a.log", "../all/a.log");
+    fs::hard_link(
+        directory.get_path("all/b.log"),
+        directory.get_path("partner/b.log"),
+    )
+    .unwrap();
+    let catalog = open_catalog(&directory, &["all/*", "partner/* partner"]);
+    assert_views(
+        &directory,
+        &catalog,
+        ["all/a.log all/a.log.1 all/b.log", "all/c.log"],
+    );
+}
+
+#[test]
+fn a_generation_keeps_its_groups_until_the_group_loses_a_path() {
+    let directory = create_logs("a.log admin/a.log");
+    let sources = ["a.log partner", "**/*.log"];
+    let catalog = open_catalog(&directory, &sources);
+    assert_views(&directory, &catalog, ["a.log", "admin/a.log"]);
+    directory.rename("admin/a.log", "admin/a.log.1");
+    directory.rename("a.log", "saved.log");
+    assert_views(&directory, &catalog, ["saved.log", "admin/a.log.1"]);
+    directory.compress("saved.log", "saved.log.gz");
+    assert_views(&directory, &catalog, ["saved.log.gz", "admin/a.log.1"]);
+    drop(catalog);
+    let catalog = open_catalog(&directory, &sources);
+    assert_views(&directory, &catalog, ["saved.log.gz", "admin/a.log.1"]);
+    drop(catalog);
+    let catalog = open_catalog(&directory, &["other.log partner", "**/*.log"]);
+    assert_views(&directory, &catalog, ["", "admin/a.log.1 saved.log.gz"]);
+}
+
+#[test]
+fn an_instance_log_that_is_compressed_does_not_pass_to_another_group() {
+    let directory = create_logs("a.log a-1.log");
+    let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
+    assert_views(&directory, &catalog, ["a.log", "a-1.log"]);
+    directory.compress("a-1.log", "a-1.log.gz");
+    assert_views(&directory, &catalog, ["a.log gap:", "gap:"]);
+}
+
+#[test]
+fn an_archive_in_a_date_directory_is_a_copy_within_its_group() {
+    let directory = create_logs("p/a.log.1 p/a.log");
+    directory.write("p/2027-01/a.log.1.gz", compress_gzip(generate_lines(0..20)));
+    let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
+    assert_views(&directory, &catalog, ["p/a.log p/a.log.1", ""]);
+    directory.remove("p/a.log.1");
+    assert_views(&directory, &catalog, ["p/2027-01/a.log.1.gz p/a.log", ""]);
+}
+
+#[test]
+fn equal_content_in_another_group_hides_no_file() {
+    let directory = create_logs("t.1.log");
+    directory.copy("t.1.log", "t.2.log");
+    let catalog = open_catalog(&directory, &["*.log", "t.2.log partner"]);
+    assert_views(&directory, &catalog, ["t.2.log", "t.1.log"]);
+}
+
+#[test]
+fn a_reader_follows_content_only_within_its_groups() {
+    let directory = create_logs("a.log");
+    let catalog = open_catalog(&directory, &["*.log", "b.log partner"]);
+    let limited = get_generations(&list_for(&catalog, "default"));
+    let unlimited = list_generations(&catalog);
+    directory.rename("a.log", "b.log");
+    assert_eq!(read_until_error(&limited[0]).1, Some(ReadError::Gone));
+    assert_eq!(read_generation(&unlimited[0]), generate_lines(0..20));
+}
+
+#[test]
+fn the_file_limit_is_a_gap_for_each_group_that_reaches_it() {
+    let directory = create_logs("a.log p/b.log");
+    for index in 0..insitu_logfiles::MAX_FILE_COUNT {
+        directory.write(&format!("jobs/{index:x}z.log"), "");
+    }
+    let sources = ["a.log audit", "jobs/*.log", "p/*.log partner"];
+    let catalog = open_catalog(&directory, &sources);
+    assert_views(&directory, &catalog, ["gap:", "gap:"]);
+    assert_eq!(describe_view(&directory, &catalog, "audit"), "a.log");
+}
+
+/// Deleting the oldest rotation frees an inode, which the next file of any group can get.
+#[test]
+fn random_rotations_keep_each_line_in_its_group() {
+    const GROUPS: [&str; 3] = ["default", "partner", "audit"];
+    const LOGS: [&str; 5] = ["a.log", "a-1.log", "admin/a.log", "b.log", "admin/c.log"];
+    for seed in 0..20 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let directory = LogDirectory::new();
+        let groups = LOGS.map(|_| *GROUPS.choose(&mut random).unwrap());
+        let mut sources = vec!["**/*.log".to_owned()];
+        let named = LOGS.iter().zip(groups).filter(|it| it.1 != "default");
+        sources.extend(named.map(|(log, group)| format!("{log} {group}")));
+        sources.shuffle(&mut random);
+        let sources = Vec::from_iter(sources.iter().map(String::as_str));
+        let mut catalog = open_catalog(&directory, &sources);
+        // The path and the content of each file of each log, oldest first.
+        let mut files: [Vec<(String, String)>; 5] = Default::default();
+        for step in 0..40 {
+            let index = random.random_range(0..LOGS.len());
+            let (log, log_files) = (LOGS[index], &mut files[index]);
+            match log_files.last_mut().filter(|file| file.0 == log) {
+                Some((path, _)) => {
+                    let suffix = *["", ".gz"].choose(&mut random).unwrap();
+                    *path = format!("{log}.{}{suffix}", 100 - step);
+                    match suffix {
+                        "" => directory.rename(log, path),
+                        _ => directory.compress(log, path),
+                    }
+                }
+                None => {
+                    if log_files.len() > 1 {
+                        directory.remove(&log_files.remove(0).0);
+                    }
+                    let content = generate_lines(step * 20..step * 20 + 20);
+                    directory.write(log, &content);
+                    log_files.push((log.to_owned(), content));
+                }
+            }
+            if random.random_bool(0.2) {
+                drop(catalog);
+                catalog = open_catalog(&directory, &sources);
+            }
+            for group in GROUPS {
+                let own_files = files.iter().zip(groups).filter(|it| it.1 == group);
+                let contents = own_files.flat_map(|it| it.0).map(|file| file.1.clone());
+                let mut expected = Vec::from_iter(contents);
+                let generations = get_generations(&list_for(&catalog, group));
+                let mut actual = Vec::from_iter(generations.iter().map(read_generation));
+                expected.sort();
+                actual.sort();
+                assert!(
+                    actual == expected,
+                    "seed {seed}, step {step}, group {group}"
+                );
+            }
+        }
+    }
+}
