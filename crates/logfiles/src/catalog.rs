@@ -2,6 +2,7 @@
 
 use crate::access::GroupHistory;
 use crate::cache::Cache;
+use crate::discovery::Discovery;
 use crate::error::{GlobError, Problem, SkippedFile};
 use crate::generation::Generation;
 use crate::mounts::{MountGuard, Mounts};
@@ -134,9 +135,11 @@ impl Catalog {
         }
         let patterns = Pattern::parse_sources(sources)?;
         let cache = Arc::new(Cache::open(cache_directory));
-        // The state files of earlier releases end before the group history.
-        let (mut state, mut group_history): (CatalogState, GroupHistory) = (cache.load_state())
-            .unwrap_or_else(|| (cache.load_state().unwrap_or_default(), Default::default()));
+        // The state files of earlier releases end after the first part.
+        let (mut state, (mut group_history, olddirs)): (CatalogState, (GroupHistory, _)) = (cache
+            .load_state())
+        .unwrap_or_else(|| (cache.load_state().unwrap_or_default(), Default::default()));
+        state.discovery = Arc::new(Discovery::from_olddirs(olddirs));
         group_history.apply_config(group_paths);
         state.group_history = Arc::new(group_history);
         if std::mem::replace(&mut state.sources_hash, hasher.finish()) != hasher.finish() {
@@ -224,7 +227,9 @@ impl SharedCatalog {
             if latest.running.is_some() {
                 self.cache.mark_dirty();
             }
-            (latest.state.clone(), latest.state.group_history.clone())
+            let state = latest.state.clone();
+            let olddirs = state.discovery.olddirs.clone();
+            (state.clone(), (state.group_history.clone(), olddirs))
         };
         let body = self.cache.encode_dirty_state(get_state);
         body.inspect(|body| self.cache.write_state(body));

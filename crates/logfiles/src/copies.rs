@@ -178,12 +178,29 @@ fn find_copy<'a, 'b>(
 }
 
 /// Whether the names differ only by what a compressor adds.
-pub(crate) fn have_same_base_name(first: &Member, second: &Member) -> bool {
+fn have_same_base_name(first: &Member, second: &Member) -> bool {
     strip_compression(first.get_name()) == strip_compression(second.get_name())
         && first.real_path.parent() == second.real_path.parent()
 }
 
 impl Candidate<'_> {
+    /// Whether a compressor may have written `archive` from this file. It is then no older than this file's content,
+    /// and a live file is not left beside its finished archive.
+    pub fn may_be_source_of(&self, archive: &Member) -> bool {
+        if !have_same_base_name(self.member, archive) {
+            return false;
+        }
+        let Ok(stamp) = Stamp::read(&archive.real_path) else {
+            return false;
+        };
+        let [own_birth_time, birth_time] = [self.member, archive]
+            .map(|member| get_birth_time(&fs::metadata(&member.real_path).ok()?));
+        (own_birth_time.zip(birth_time)).is_none_or(|(own, archive)| own <= archive)
+            && self.fingerprint.stamp.modified
+                <= stamp.modified.saturating_add(MODIFICATION_TIME_RESOLUTION)
+            && (self.member.rank != NameRank::Live || stamp.is_recent())
+    }
+
     fn as_file(&self) -> ObservedFile<'_> {
         ObservedFile {
             member: self.member,

@@ -15,7 +15,8 @@ use crate::stamp::Stamp;
 use directory::ParsedNames;
 use foldhash::HashMap;
 use insitu_streams::order::FileNaming;
-use std::ffi::OsStr;
+use std::collections::BTreeSet;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -94,6 +95,9 @@ pub(crate) struct Discovery {
     pub skipped: Vec<SkippedFile>,
     /// By the mount point of each mount that has not responded, the sources that lead into it.
     pub mount_accesses: HashMap<PathBuf, Access>,
+    /// The real paths of the subdirectories without an archive's name that hold rotations, or held some when they
+    /// were last readable.
+    pub olddirs: BTreeSet<OsString>,
     /// The directories and symlinks that the result depends on. `None` if their stamps prove nothing.
     dependencies: Option<Vec<(PathBuf, Option<Stamp>)>>,
     /// The mounts that the walk has seen, and the remote ones among them that it has entered.
@@ -125,6 +129,7 @@ impl Discovery {
             problems,
             skipped,
             mount_accesses,
+            olddirs: walk.olddirs,
             dependencies: walk
                 .is_reusable
                 .then(|| walk.dependencies.into_iter().collect()),
@@ -132,6 +137,14 @@ impl Discovery {
             remote_mount_points: mounts.list_mount_points(),
             parsed_names: walk.name_parser.current,
             end_time: Some(SystemTime::now()),
+        }
+    }
+
+    /// What stands for the last walk after a restart.
+    pub fn from_olddirs(olddirs: BTreeSet<OsString>) -> Discovery {
+        Discovery {
+            olddirs,
+            ..Discovery::default()
         }
     }
 
@@ -145,17 +158,21 @@ impl Discovery {
 
     /// Whether the file of `member` was in the stream at `real_path`, under any name. A later file can reuse an inode.
     fn has_member(&self, real_path: &Path, member: &Member) -> bool {
-        let stream = self
-            .streams
-            .binary_search_by(|files| files.real_path.as_path().cmp(real_path));
-        let has_inode = |index: usize| {
-            self.streams[index]
+        let has_inode = |files: &StreamFiles| {
+            files
                 .members
                 .iter()
                 .any(|known| known.inode == member.inode)
         };
         let read_birth_time = || member.real_path.metadata()?.created();
-        stream.is_ok_and(has_inode) && read_birth_time().ok() <= self.end_time
+        self.find_stream(real_path).is_some_and(has_inode)
+            && read_birth_time().ok() <= self.end_time
+    }
+
+    fn find_stream(&self, real_path: &Path) -> Option<&StreamFiles> {
+        let index =
+            (self.streams).binary_search_by(|files| files.real_path.as_path().cmp(real_path));
+        Some(&self.streams[index.ok()?])
     }
 
     /// Whether another walk is certain to give the same result.

@@ -101,6 +101,16 @@ pub(crate) fn is_archive_directory(name: &OsStr) -> bool {
     ARCHIVE.is_match(name.as_bytes())
 }
 
+/// Whether a directory's name has a word that people use for an `olddir`.
+pub(crate) fn suggests_archive(name: &OsStr) -> bool {
+    static WORD: LazyLock<Regex> = LazyLock::new(|| {
+        compile_regex(
+            r"(?i:archiv|rotat|backup|attic|history|previous|(?:^|[^a-z])(?:old|bak|prev|past|saved))",
+        )
+    });
+    WORD.is_match(name.as_bytes())
+}
+
 /// Whether a directory is named after a year, month or day. If it `is_nested` in an archive, `03` is a month.
 pub(crate) fn is_date_directory(name: &OsStr, is_nested: bool) -> bool {
     static DATE_NAME: LazyLock<Regex> =

@@ -3,7 +3,7 @@
 use crate::access::{Access, PathGroups};
 use crate::cache::Cache;
 use crate::consistency::{IMMEDIATE_ATTEMPT_COUNT, Observer, observe_streams};
-use crate::copies::{Candidate, have_same_base_name, remove_copies};
+use crate::copies::{Candidate, remove_copies};
 use crate::discovery::{Discovery, Member, StreamFiles};
 use crate::error::{Problem, ReadError, SkippedFile};
 use crate::file::LogFile;
@@ -261,7 +261,7 @@ impl StreamObservation {
     /// A compressor's output is unreadable at first, and adds nothing while its source is among `logs`.
     fn add_failure(&mut self, member: &Member, error: ReadError, logs: &[Candidate<'_>]) {
         let is_output = strip_compression(member.get_name()).len() < member.get_name().len();
-        let is_source = |log: &Candidate<'_>| have_same_base_name(log.member, member);
+        let is_source = |log: &Candidate<'_>| log.may_be_source_of(member);
         if member.is_tentative {
             self.add_skipped_file(
                 member,

@@ -41,9 +41,12 @@ impl Component {
         Ok(match text {
             "*" => Component::Any,
             "**" => Component::Recursive,
-            _ if text.contains(['*', '?', '[', '{', '\\']) => {
-                Component::Glob(GlobBuilder::new(text).build()?.compile_matcher())
-            }
+            _ if text.contains(['*', '?', '[', '{', '\\']) => Component::Glob(
+                GlobBuilder::new(text)
+                    .empty_alternates(true)
+                    .build()?
+                    .compile_matcher(),
+            ),
             _ => Component::Literal(text.into()),
         })
     }
@@ -78,6 +81,25 @@ impl Component {
     }
 }
 
+/// `glob`, and its variants without the directories that may be empty, as in `/logs/{,old}/a.log`.
+fn expand_optional_directories(glob: &str) -> Vec<String> {
+    let mut variants = vec![String::new()];
+    for text in glob.split_inclusive('/') {
+        let is_optional = text.strip_suffix('/').is_some_and(|name| {
+            // A wildcard does not stand for an absent directory.
+            let component = Component::parse(&name.replace('*', "?"));
+            matches!(component, Ok(Component::Glob(glob)) if glob.is_match(""))
+        });
+        let shorter = match is_optional {
+            true => variants.clone(),
+            false => Vec::new(),
+        };
+        variants.iter_mut().for_each(|it| it.push_str(text));
+        variants.extend(shorter);
+    }
+    variants
+}
+
 impl SourcePaths {
     /// One hash for each glob or directory.
     pub(crate) fn list_hashes(&self) -> Vec<u64> {
@@ -110,8 +132,13 @@ impl Pattern {
                 }
                 SourcePaths::Globs(globs) => {
                     for glob in globs {
-                        let pattern = Pattern::parse(source_index, groups.clone(), &glob);
-                        patterns.push(pattern.map_err(|cause| GlobError { glob, cause })?);
+                        for variant in expand_optional_directories(&glob) {
+                            let pattern = Pattern::parse(source_index, groups.clone(), &variant);
+                            patterns.push(pattern.map_err(|cause| GlobError {
+                                glob: glob.clone(),
+                                cause,
+                            })?);
+                        }
                     }
                 }
             }

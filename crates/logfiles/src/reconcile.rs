@@ -115,6 +115,9 @@ pub(crate) fn reconcile_observation(
         record_volume_accesses(&mut state, &observation, &listing, &context.cache);
     }
     prune_group_history(&mut state);
+    if state.discovery.olddirs != observation.discovery.olddirs {
+        context.cache.mark_dirty();
+    }
     state.discovery = observation.discovery;
     (state, listing)
 }

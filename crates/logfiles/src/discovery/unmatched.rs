@@ -2,13 +2,20 @@
 //! in their stem. It runs after all patterns, so a source that names such a file keeps it.
 
 use super::claims::Evidence;
+use super::directory::Entry;
 use super::walk::{Selector, StreamLocation, VisitedDirectory, Walk};
 use super::{Discovery, Member};
 use crate::names::{self, NameRank};
 use crate::pattern::Component;
+use aho_corasick::AhoCorasick;
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
-/// A directory with more subdirectories is searched only in those whose names suggest an archive.
-const MAX_SEARCHED_SUBDIRECTORY_COUNT: usize = 64;
+/// Every host has private directories of other programs in it.
+const SYSTEM_LOG_DIRECTORY: &str = "/var/log";
 /// Enough for `archive/2027/01/08`.
 const MAX_ARCHIVE_DEPTH: usize = 4;
 
@@ -16,59 +23,96 @@ impl<'a> Walk<'a> {
     pub fn add_unmatched_rotations(&mut self, previous: &Discovery) {
         for (selector, parent) in std::mem::take(&mut self.selections) {
             self.add_numbered_stems(selector, &parent, previous);
-            self.search_subdirectories(selector, &parent, &parent, 1);
+            self.search_archives(selector, &parent, &parent, 1, previous);
+            self.search_olddirs(selector, &parent, previous);
         }
     }
 
-    /// Searches the subdirectories of `current`, which are `depth` levels below `parent`.
-    fn search_subdirectories(
+    /// Searches the archive directories in `current`, which are `depth` levels below `parent`.
+    fn search_archives(
         &mut self,
         selector: Selector<'a>,
         parent: &VisitedDirectory,
         current: &VisitedDirectory,
         depth: usize,
+        previous: &Discovery,
     ) {
-        let entries = &current.directory.entries;
-        let subdirectory_count = entries
-            .iter()
-            .filter(|entry| entry.file_type.is_dir())
-            .count();
-        for entry in entries.iter().filter(|entry| !entry.file_type.is_file()) {
-            let name = entry.get_name();
-            let is_archive =
-                names::is_archive_directory(name) || names::is_date_directory(name, depth > 1);
-            // logrotate's `olddir` can have any name.
-            let may_be_olddir = depth == 1
-                && entry.file_type.is_dir()
-                && subdirectory_count <= MAX_SEARCHED_SUBDIRECTORY_COUNT
-                && !name.as_encoded_bytes().starts_with(b".")
-                && !self
-                    .mounts
-                    .table
-                    .is_remote(&current.directory.real_path.join(name));
-            let path = current.path.join(name);
-            if !(is_archive || may_be_olddir) || !self.may_enter(selector, &path) {
+        for entry in &current.directory.entries {
+            if !is_archive(entry, depth) {
                 continue;
             }
-            let Some(child) = self.read_directory(selector, &path, is_archive) else {
-                continue;
-            };
-            self.add_archived_files(selector, parent, &child, is_archive);
-            if is_archive && depth < MAX_ARCHIVE_DEPTH {
-                self.search_subdirectories(selector, parent, &child, depth + 1);
+            let path = current.path.join(entry.get_name());
+            if self.may_enter(selector, &path)
+                && let Some(child) = self.read_directory(selector, &path)
+            {
+                self.add_archived_files(selector, parent, &child, true, previous);
+                if depth < MAX_ARCHIVE_DEPTH {
+                    self.search_archives(selector, parent, &child, depth + 1, previous);
+                }
             }
         }
     }
 
+    /// Searches the other subdirectories of `parent`, since logrotate's `olddir` can have any name.
+    fn search_olddirs(
+        &mut self,
+        selector: Selector<'a>,
+        parent: &VisitedDirectory,
+        previous: &Discovery,
+    ) {
+        let stems = LazyCell::new(|| compile_stems(selector, parent));
+        for entry in &parent.directory.entries {
+            let name = entry.get_name();
+            if !entry.file_type.is_dir()
+                || is_archive(entry, 1)
+                || name.as_encoded_bytes().starts_with(b".")
+            {
+                continue;
+            }
+            let (path, real_path) = (
+                parent.path.join(name),
+                parent.directory.real_path.join(name),
+            );
+            if self.mounts.table.is_remote(&real_path) {
+                continue;
+            }
+            let is_known = previous.olddirs.contains(real_path.as_os_str());
+            let child = match (is_known, &*stems) {
+                (true, _) => Ok(self.read_directory(selector, &path)),
+                (false, Some(stems)) => self.read_directory_with_stems(selector, &path, stems),
+                (false, None) => continue,
+            };
+            let holds_rotations = match child {
+                Ok(Some(child)) => {
+                    self.add_archived_files(selector, parent, &child, false, previous)
+                }
+                Ok(None) => is_known,
+                Err(error) => {
+                    if names::suggests_archive(name)
+                        || (!self.has_tried_directory(&path)
+                            && may_be_olddir(selector, parent, &path))
+                    {
+                        self.report_error(selector, &path, error);
+                    }
+                    false
+                }
+            };
+            self.olddirs
+                .extend(holds_rotations.then(|| real_path.into()));
+        }
+    }
+
     /// Unless `child` has the name of an archive, it may be another program's directory. Then its files count only
-    /// if their live file is in `parent` and not in `child`.
+    /// if their live file is or was in `parent` and not in `child`. Returns whether it has found any.
     fn add_archived_files(
         &mut self,
         selector: Selector<'a>,
         parent: &VisitedDirectory,
         child: &VisitedDirectory,
         is_archive: bool,
-    ) {
+        previous: &Discovery,
+    ) -> bool {
+        let mut has_rotation = false;
         for entry in &child.directory.entries {
             let stem = entry.numbered_stem.as_ref().filter(|stem| {
                 (stem.is_rotation || stem.is_being_archived || is_archive)
@@ -85,9 +129,17 @@ impl<'a> Walk<'a> {
             };
             let is_live_in_parent =
                 parent.directory.has_file(stream_name) || selector.file.is_literal(stream_name);
+            let was_live_in_parent = || {
+                previous
+                    .find_stream(&parent.directory.real_path.join(stream_name))
+                    .is_some()
+            };
             let is_rotation = match is_archive {
                 true => is_live_in_parent || entry.get_name() != stream_name,
-                false => is_live_in_parent && !child.directory.has_file(stream_name),
+                false => {
+                    (is_live_in_parent || was_live_in_parent())
+                        && !child.directory.has_file(stream_name)
+                }
             };
             if is_rotation {
                 let mut member = child.create_member(entry, stream_name);
@@ -102,8 +154,10 @@ impl<'a> Walk<'a> {
                     false => Evidence::Weak,
                 };
                 self.add_rotation(selector, location, member, evidence);
+                has_rotation = true;
             }
         }
+        has_rotation
     }
 
     /// A file that may be a rotation or the log of another instance is reported as skipped.
@@ -159,4 +213,48 @@ impl<'a> Walk<'a> {
         );
         self.add_member(selector, location, member);
     }
+}
+
+fn is_archive(entry: &Entry, depth: usize) -> bool {
+    let name = entry.get_name();
+    !entry.file_type.is_file()
+        && (names::is_archive_directory(name) || names::is_date_directory(name, depth > 1))
+}
+
+/// The files that `selector` selects in `parent`, each with the name of its stream.
+fn list_selected_files<'a>(
+    selector: Selector<'a>,
+    parent: &'a VisitedDirectory,
+) -> impl Iterator<Item = (&'a Entry, &'a OsStr)> {
+    let files = (parent.directory.entries.iter()).filter(|entry| !entry.file_type.is_dir());
+    files.filter_map(move |entry| Some((entry, selector.file.select_stream(&entry.base_names)?)))
+}
+
+/// Matches the name of each rotation of a log that `selector` selects in `parent`. `None` without such a log.
+fn compile_stems(selector: Selector<'_>, parent: &VisitedDirectory) -> Option<AhoCorasick> {
+    let mut stream_names =
+        BTreeSet::from_iter(list_selected_files(selector, parent).map(|it| it.1));
+    if let Component::Literal(name) = selector.file {
+        stream_names.insert(name);
+    }
+    let stems = (stream_names.iter().map(Path::new))
+        .map(|name| name.file_stem().unwrap_or_default().as_encoded_bytes());
+    AhoCorasick::new(stems)
+        .ok()
+        .filter(|_| !stream_names.is_empty())
+}
+
+/// Whether the unreadable directory at `path` is a likely place for the rotations of the logs in `parent`: none of
+/// them is rotated in place, and neither its location nor its owner makes it another program's.
+fn may_be_olddir(selector: Selector<'_>, parent: &VisitedDirectory, path: &Path) -> bool {
+    let read_owner = |path: &Path| Some(path.symlink_metadata().ok()?.uid());
+    let owner = read_owner(path);
+    let list_files = || list_selected_files(selector, parent);
+    let has_owner =
+        |(entry, _): (&Entry, _)| read_owner(&parent.path.join(entry.get_name())) == owner;
+    parent.directory.real_path != Path::new(SYSTEM_LOG_DIRECTORY)
+        && list_files().all(|(entry, stream_name)| entry.get_name() == stream_name)
+        && (owner == Some(0)
+            || owner == read_owner(&parent.directory.real_path)
+            || list_files().any(has_owner))
 }

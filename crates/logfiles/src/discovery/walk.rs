@@ -11,17 +11,16 @@ use crate::mounts::MountGuard;
 use crate::names::{self, NameRank};
 use crate::pattern::{Component, Pattern};
 use crate::stamp::Stamp;
+use aho_corasick::AhoCorasick;
 use foldhash::{HashMap, HashSet};
-use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::{fs, io};
 
 /// The most entries in one directory, whether or not they match.
 const MAX_ENTRY_COUNT: usize = 200_000;
-/// The same for a directory that is searched only in case it is an `olddir`.
-const MAX_OPTIONAL_ENTRY_COUNT: usize = 5_000;
 
 /// What is left of a pattern.
 #[derive(Clone, Copy)]
@@ -85,6 +84,10 @@ pub(super) struct Walk<'a> {
     pub selections: Vec<(Selector<'a>, VisitedDirectory)>,
     /// The real paths of the members.
     pub claimed_files: HashSet<PathBuf>,
+    /// The directories whose names were searched for rotations.
+    searched_directories: HashSet<PathBuf>,
+    /// The real paths of the subdirectories that hold rotations, or held some when they were last readable.
+    pub olddirs: BTreeSet<OsString>,
     directories: HashMap<PathBuf, Option<Rc<Directory>>>,
     /// Real directories with the number of components left and whether the file component is `*`, which ends
     /// symlink loops.
@@ -107,6 +110,8 @@ impl<'a> Walk<'a> {
             is_reusable: true,
             selections: Vec::new(),
             claimed_files: HashSet::default(),
+            searched_directories: HashSet::default(),
+            olddirs: BTreeSet::new(),
             directories: HashMap::default(),
             visited: HashSet::default(),
         }
@@ -137,7 +142,7 @@ impl<'a> Walk<'a> {
         if let [Component::Literal(name), rest @ ..] = selector.directories {
             return self.visit_child(with_directories(rest), &path.join(name));
         }
-        let Some(visited) = self.read_directory(selector, path, true) else {
+        let Some(visited) = self.read_directory(selector, path) else {
             return;
         };
         let directory = &visited.directory;
@@ -201,7 +206,7 @@ impl<'a> Walk<'a> {
             return true;
         };
         self.is_reusable = false;
-        if path.is_dir() {
+        if fs::metadata(path).map_or(true, |target| target.is_dir()) {
             self.report_error(selector, path, error);
         }
         false
@@ -271,9 +276,7 @@ impl<'a> Walk<'a> {
         self.add_dependency(link_path);
         let chain = LinkChain::resolve(link_path)?;
         let target = &chain.target;
-        let directory = self
-            .read_directory(selector, target.parent()?, true)?
-            .directory;
+        let directory = self.read_directory(selector, target.parent()?)?.directory;
         let visited = VisitedDirectory {
             path: directory.real_path.clone(),
             directory,
@@ -368,36 +371,21 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// A directory that cannot be read is a problem only if it `is_required`.
+    /// A directory that cannot be read is a problem.
     pub fn read_directory(
         &mut self,
         selector: Selector<'a>,
         path: &Path,
-        is_required: bool,
     ) -> Option<VisitedDirectory> {
         if !self.directories.contains_key(path) {
-            let is_over_optional_limit =
-                !is_required && self.directories.len() >= MAX_FILE_COUNT / 2;
-            if is_over_optional_limit || !self.check_limit(selector, self.directories.len(), path) {
+            if !self.check_limit(selector, self.directories.len(), path) {
                 return None;
             }
             self.add_dependency(path);
-            let max_entry_count = match is_required {
-                true => MAX_ENTRY_COUNT,
-                false => MAX_OPTIONAL_ENTRY_COUNT,
-            };
-            let directory = match Directory::read(path, max_entry_count, &mut self.name_parser) {
-                Ok(directory) => Some(Rc::new(directory)),
-                Err(_) if !is_required => {
-                    self.dependencies.remove(path);
-                    None
-                }
-                Err(error) => {
-                    self.report_error(selector, path, error);
-                    None
-                }
-            };
-            self.directories.insert(path.to_owned(), directory);
+            let directory = Directory::read(path, MAX_ENTRY_COUNT, &mut self.name_parser)
+                .map_err(|error| self.report_error(selector, path, error));
+            self.directories
+                .insert(path.to_owned(), directory.ok().map(Rc::new));
         }
         self.failures.add_selector(selector, path);
         Some(VisitedDirectory {
@@ -406,13 +394,46 @@ impl<'a> Walk<'a> {
         })
     }
 
+    /// Reads a directory only if one of its names matches `stems`, which costs less than parsing them. An error means
+    /// that the agent may not read it.
+    pub fn read_directory_with_stems(
+        &mut self,
+        selector: Selector<'a>,
+        path: &Path,
+        stems: &AhoCorasick,
+    ) -> io::Result<Option<VisitedDirectory>> {
+        if !matches!(self.directories.get(path), Some(Some(_))) {
+            if !self.check_limit(selector, self.searched_directories.len(), path) {
+                return Ok(None);
+            }
+            self.searched_directories.insert(path.to_owned());
+            self.add_dependency(path);
+            let may_match = |entry: io::Result<fs::DirEntry>| {
+                entry.map_or(true, |entry| {
+                    stems.is_match(entry.file_name().as_encoded_bytes())
+                })
+            };
+            match fs::read_dir(path).map(|mut entries| entries.any(may_match)) {
+                Ok(false) => return Ok(None),
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(self.read_directory(selector, path))
+    }
+
+    /// Whether a pattern has tried to list `path`.
+    pub fn has_tried_directory(&self, path: &Path) -> bool {
+        self.directories.contains_key(path)
+    }
+
     fn add_dependency(&mut self, path: &Path) {
         let stamp = read_dependency(path).ok();
         self.is_reusable &= stamp.is_none_or(|stamp| stamp.is_settled());
         self.dependencies.entry(path.to_owned()).or_insert(stamp);
     }
 
-    fn report_error(&mut self, selector: Selector<'a>, path: &Path, error: io::Error) {
+    pub fn report_error(&mut self, selector: Selector<'a>, path: &Path, error: io::Error) {
         let is_absent = matches!(
             error.kind(),
             io::ErrorKind::NotFound | io::ErrorKind::NotADirectory

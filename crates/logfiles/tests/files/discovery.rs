@@ -288,6 +288,116 @@ fn permission_errors_are_problems_until_they_are_fixed() {
 }
 
 #[test]
+fn an_unreadable_olddir_is_a_problem_until_it_is_fixed() {
+    let logs = LogDirectory::new();
+    for (index, name) in (0..).zip(["kept/a.log.2", "a.log.1", "a.log"]) {
+        logs.write(name, generate_lines(index..index + 1));
+    }
+    logs.write("other/b.log", generate_lines(5..6));
+    let set_mode = |name, mode| {
+        fs::set_permissions(logs.get_path(name), Permissions::from_mode(mode)).unwrap();
+        logs.wait_for_settled_stamps();
+    };
+    let denied = ["kept: unreadable: Permission denied (os error 13)"];
+    run_without_privileges(|| {
+        // The logs are rotated in place, and nothing says that `other` holds any of them.
+        set_mode("other", 0o000);
+        let catalog = logs.open_glob_catalog(&["a.log"]);
+        assert_content(&catalog, &generate_lines(0..3));
+        set_mode("kept", 0o000);
+        assert_eq!(list_problems(&catalog), denied);
+        drop(catalog);
+        assert_eq!(list_problems(&logs.open_glob_catalog(&["a.log"])), denied);
+
+        fs::remove_dir_all(logs.get_cache_path()).unwrap();
+        let catalog = logs.open_glob_catalog(&["a.log"]);
+        assert_content(&catalog, &generate_lines(1..3));
+        set_mode("kept", 0o700);
+        assert_content(&catalog, &generate_lines(0..3));
+
+        set_mode("other", 0o700);
+        logs.rename("a.log.1", "kept/a.log.1");
+        set_mode("kept", 0o000);
+        assert_eq!(list_problems(&logs.open_glob_catalog(&["a.log"])), denied);
+        set_mode("kept", 0o700);
+    });
+}
+
+#[test]
+fn an_olddir_is_read_whatever_its_size_and_its_number_of_siblings() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(70..71));
+    for index in 0..70 {
+        logs.write(
+            &format!("kept{index}/a.log.{}", 70 - index),
+            generate_lines(index..index + 1),
+        );
+    }
+    for index in 0..5_001 {
+        logs.write(&format!("kept0/{index}.dat"), "");
+    }
+    assert_content(&logs.open_glob_catalog(&["a.log"]), &generate_lines(0..71));
+}
+
+#[test]
+fn an_olddir_is_read_while_the_live_file_is_absent() {
+    let logs = LogDirectory::new();
+    logs.write("kept/a.log.2", generate_lines(0..1));
+    logs.write("a.log", generate_lines(1..2));
+    let catalog = logs.open_glob_catalog(&["*.log"]);
+    assert_content(&catalog, &generate_lines(0..2));
+    logs.rename("a.log", "kept/a.log.1");
+    assert_content(&catalog, &generate_lines(0..2));
+}
+
+#[test]
+fn an_unreachable_directory_behind_another_users_link_is_a_problem() {
+    let logs = LogDirectory::new();
+    logs.write("../home/logs/a.log", generate_lines(0..1));
+    logs.create_symlink("app", "../home/logs");
+    if let Err(error) = std::os::unix::fs::lchown(logs.get_path("app"), Some(12345), None) {
+        return eprintln!("skipped: cannot give a symlink to another user: {error}");
+    }
+    fs::set_permissions(logs.get_path("../home"), Permissions::from_mode(0o000)).unwrap();
+    run_without_privileges(|| {
+        assert_eq!(
+            list_problems(&logs.open_glob_catalog(&["*/*.log"])),
+            ["app: unreadable: Permission denied (os error 13)"]
+        );
+    });
+}
+
+#[test]
+fn an_unreadable_archive_that_is_older_than_the_live_file_is_a_problem() {
+    let logs = LogDirectory::new();
+    logs.write("a.log.zip", b"PK\x03\x04 and the rest of the archive");
+    let archive = fs::File::open(logs.get_path("a.log.zip")).unwrap();
+    archive.set_modified(std::time::UNIX_EPOCH).unwrap();
+    logs.write("a.log", generate_lines(0..1));
+    let problems = list_problems(&logs.open_catalog());
+    assert!(
+        problems.len() == 1 && problems[0].starts_with("a.log.zip"),
+        "{problems:?}"
+    );
+}
+
+#[test]
+fn an_alternative_in_braces_may_be_empty() {
+    let logs = LogDirectory::new();
+    for (index, name) in (0..).zip(["a-error.log", "a.log", "b/a.log"]) {
+        logs.write(name, generate_lines(index..index + 1));
+    }
+    assert_content(
+        &logs.open_glob_catalog(&["a{,-error}.log"]),
+        &generate_lines(0..2),
+    );
+    assert_content(
+        &logs.open_glob_catalog(&["{,b}/a.log"]),
+        &generate_lines(1..3),
+    );
+}
+
+#[test]
 fn files_past_the_limit_are_a_problem_and_none_stays_open() {
     let logs = LogDirectory::new();
     for index in 0..=MAX_FILE_COUNT {

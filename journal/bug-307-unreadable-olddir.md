@@ -1,0 +1,7 @@
+# Bug 307: an unreadable olddir
+
+- **Found by** the independent test of log files and the independent review of the code, run by a model.
+- **Symptom.** An unreadable `attic` was no gap, and stayed unread after `chmod`.
+- **Cause.** The walk dropped every error of a directory that was only a possible `olddir`, and its dependency on it.
+- **Fix.** The walk depends on it. It is a gap if it has held rotations, also before a restart, or if its name, place and owner make it a likely `olddir`. A gap for every unreadable subdirectory was rejected: `/var/log/private` would make each host `partial` for good. So an `olddir` with a neutral name that was never readable, in `/var/log` or beside rotated logs, is still no gap.
+- **Test.** `an_unreadable_olddir_is_a_problem_until_it_is_fixed` in crates/logfiles/tests/files/discovery.rs.
