@@ -1,6 +1,7 @@
 //! Decodes backslash escapes and removes terminal escape sequences.
 
 use crate::scan::{find_any, mask_any, search_each, skip_while};
+use crate::tables::layouts::COLOR_ESCAPE;
 use bumpalo::Bump;
 
 pub const ESCAPE: u8 = 0x1b;
@@ -106,6 +107,20 @@ fn decode_escape(text: &[u8]) -> Option<(char, usize)> {
         _ => return None,
     };
     Some((character, 1))
+}
+
+/// Removes the color codes whose escape byte a syslog daemon has spelled out. Returns `None` if `text` has none.
+pub fn strip_escaped_color<'a>(text: &[u8], arena: &'a Bump) -> Option<&'a [u8]> {
+    let mut escapes = memchr::memmem::find_iter(text, COLOR_ESCAPE).peekable();
+    escapes.peek()?;
+    let (mut restored, mut end) = (Vec::with_capacity(text.len()), 0);
+    for start in escapes {
+        restored.extend(&text[end..start]);
+        restored.extend([ESCAPE, b'[']);
+        end = start + COLOR_ESCAPE.len();
+    }
+    restored.extend(&text[end..]);
+    Some(strip_color(&restored, arena))
 }
 
 /// Removes ANSI control sequences (`ESC [ parameters letter`) and character set selections (`ESC ( B`).

@@ -52,7 +52,7 @@ mod text;
 mod time;
 
 pub use context::{CONTEXT_BYTES, FileContext};
-pub use escape::{strip_color, unescape};
+pub use escape::{strip_color, strip_escaped_color, unescape};
 pub use event::{
     EnvelopeFormat, Event, Field, LineFormat, Micros, Nesting, Resolution, Role, TimeSource,
 };
@@ -63,4 +63,4 @@ pub use path::find_path_fields;
 pub use reader::EventReader;
 pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
-pub use time::clock::ReadState;
+pub use time::clock::{MAX_DAYS_BACK, ReadState};

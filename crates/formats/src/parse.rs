@@ -49,8 +49,12 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
     if let Some(end) = record_end {
         record.apply_numeric_level();
         record.join_date_and_time();
+        let has_message = record.has(Role::Message);
         record.extend_message(&text[end..]);
         ids::add_message_ids(record);
+        if has_message && record.format != LineFormat::Regex {
+            add_message_pairs(record);
+        }
     } else if let Some(spaced) = tokens::replace_unicode_spaces(line, record.arena) {
         let joined = record
             .arena
@@ -77,7 +81,9 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
         return None;
     }
     let field_count = record.fields.len();
-    match json::add_object(record, text, false) {
+    let length = json::add_object(record, text, false);
+    record.has_text_after_object = length.is_none();
+    match length {
         Some(length)
             if record
                 .get_field(Role::Time)
@@ -110,11 +116,15 @@ pub fn add_message_fields(record: &mut Record<'_>) {
         .get_field(Role::Message)
         .filter(|field| !field.name.is_empty())
     {
-        let message = field.value;
+        let (message, field_count) = (field.value, record.fields.len());
         if message.starts_with(b"{") || logfmt::find_first_key(message).is_some() {
             add_embedded_record(record, field);
         } else if !record.has_own_level() && equals_any(field.name, &LINE_NAMES) {
             text::add_wrapped_fields(record, message);
+        }
+        if record.fields.len() == field_count {
+            ids::add_message_ids(record);
+            return add_message_pairs(record);
         }
     } else if !record.has_own_level()
         && let Some(&field) = record.fields.iter().find(|field| {
@@ -155,13 +165,41 @@ fn add_embedded_record<'a>(record: &mut Record<'a>, field: Field<'a>) {
     if !is_whole {
         return record.restore(checkpoint);
     }
-    // A second value under one name would count twice in an aggregate.
+    remove_repeated_names(record, outer_count);
+}
+
+/// Adds the `key=value` pairs in the message of a structured record, as those of a text line are. They supply no
+/// canonical field.
+#[inline]
+fn add_message_pairs(record: &mut Record<'_>) {
+    if let Some(message) = record.canonical.message.filter(|text| text.contains(&b'=')) {
+        let outer_count = record.fields.len();
+        record.with_origin(Origin::Client, |record| {
+            pairs::add_pairs_and_ids(record, message, FreeText::ALL)
+        });
+        remove_repeated_names(record, outer_count);
+    }
+}
+
+/// Whether a query takes the two names for one: it ignores letter case and separators.
+fn is_same_name(left: &[u8], right: &[u8]) -> bool {
+    let [left, right] = [left, right].map(|name| {
+        name.iter()
+            .filter(|byte| !b"_-.".contains(byte))
+            .map(u8::to_ascii_lowercase)
+    });
+    left.eq(right)
+}
+
+/// Makes the later fields unnamed if one of the first `outer_count` has their name. A second value under one name
+/// would count twice in an aggregate.
+fn remove_repeated_names(record: &mut Record<'_>, outer_count: usize) {
     let (outer, inner) = record.fields.split_at_mut(outer_count);
     for field in inner {
         if outer
             .iter()
             .take(MAX_COMPARED_FIELDS)
-            .any(|own| own.name == field.name)
+            .any(|own| is_same_name(own.name, field.name))
         {
             (field.name, field.name_id) = (b"", 0);
         }

@@ -461,8 +461,8 @@ impl Format {
             {
                 b""
             }
-            // A text line with a timestamp accepts the most continuation lines.
-            None => b"2000-01-01 00:00:00 LOG:  text\n",
+            // An error with a timestamp accepts the most continuation lines.
+            None => b"2000-01-01 00:00:00 ERROR:  text\n",
         };
         let joined = [previous_frame, head].concat();
         let frame =

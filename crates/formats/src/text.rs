@@ -16,6 +16,7 @@ pub mod template;
 pub mod tokens;
 
 use crate::context::FileLayout;
+use crate::escape::strip_escaped_color;
 use crate::fields::meaning::Meaning;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
@@ -24,7 +25,7 @@ use crate::scan::{find_any, is_word_byte, skip_while};
 use crate::structured::json_scanner::Scanner;
 use crate::structured::{json, logfmt};
 use crate::tables::layouts::COMMENT_PREFIX;
-use crate::time::timestamp::Date;
+use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{LineFormat, Role};
 use free_text::FreeText;
 use header::{Header, HeaderRules};
@@ -45,11 +46,21 @@ pub fn add_fields<'a>(
 fn add_any_fields<'a>(
     record: &mut Record<'a>,
     file: &'a FileLayout,
-    text: &'a [u8],
-    line_length: usize,
+    mut text: &'a [u8],
+    mut line_length: usize,
 ) {
-    let line = &text[..line_length];
-    let header = Header::parse(line, file.header_rules);
+    let mut line = &text[..line_length];
+    let mut header = Header::parse(line, file.header_rules);
+    if header.syslog.is_some() && memchr::memchr(b'#', text).is_some() {
+        if let Some(plain) = strip_escaped_color(text, record.arena) {
+            (text, line_length) = (plain, find_any(plain, 0, [b'\n']));
+            line = &text[..line_length];
+            header = Header::parse(line, file.header_rules);
+        }
+        if let Some(tabbed) = syslog::restore_tabs(line, record.arena) {
+            header = Header::parse(tabbed, file.header_rules);
+        }
+    }
     record.format = if header.syslog.is_some() {
         LineFormat::Syslog
     } else {
@@ -66,14 +77,21 @@ fn add_any_fields<'a>(
         && line_length == text.len()
         && record.with_origin(origin, |record| add_structured_message(record, message))
     {
-        // A record inside a syslog line knows its own service, and its time has a year and a zone.
+        // A record inside a syslog line knows its own service and time, but may not state its zone.
         let header_priority = header
             .syslog
             .map_or(priority::HEADER, |_| priority::CARRIER);
-        add_time_and_columns(record, line, &header, header_priority);
+        let time_priority = match has_only_zone(record, &header) {
+            true => priority::HEADER,
+            false => header_priority,
+        };
+        add_time_and_columns(record, line, &header, time_priority);
         add_header_values(record, &header, header_priority);
         record.add_column(message);
-        pairs::add_pairs_and_ids(record, &text[..header.message_start], FreeText::NONE);
+        let columns = &text[..header.message_start];
+        if header.syslog.is_none() || !syslog::add_escaped_lines(record, columns, FreeText::NONE) {
+            pairs::add_pairs_and_ids(record, columns, FreeText::NONE);
+        }
         ids::add_message_ids(record);
         return;
     }
@@ -105,6 +123,21 @@ fn add_any_fields<'a>(
         add_continuation_fields(record, &header, text, line_length);
     }
     add_derived_fields(record, &header, text, line_length);
+}
+
+/// Whether the timestamp of `header` states its zone, and that of `record` does not.
+fn has_only_zone(record: &mut Record<'_>, header: &Header<'_>) -> bool {
+    let has_zone = |timestamp: &Timestamp| timestamp.zone != Zone::Absent;
+    if !header.time.as_ref().is_some_and(|(time, _)| has_zone(time)) {
+        return false;
+    }
+    // Its digits decide whether a signed number is an offset.
+    let inner_time = record
+        .get_field(Role::Time)
+        .and_then(|field| field.value.get(16..));
+    record.depends_on_digits |=
+        inner_time.is_some_and(|end| end.iter().any(|byte| b"+-".contains(byte)));
+    !record.canonical.timestamp.as_ref().is_some_and(has_zone)
 }
 
 /// Adds what `text` has beyond its time, if it is the message of a record that wraps a whole log line.

@@ -210,14 +210,16 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
 }
 
 /// Splits `com.example.Logger {user=7, tenant=3} - text` into the logger with its context, and the text. The context
-/// is one or more groups in brackets, of which the last has a `key=value`.
+/// is one or more groups in brackets, or spans such as `request{id=7}:`, of which the last has a `key=value`.
 pub(crate) fn split_context(message: &str) -> Option<(&str, &str)> {
     let is_in_name = |character: char| character.is_alphanumeric() || "._$#:".contains(character);
     let after_name = message.trim_start_matches(is_in_name);
     let has_logger = message[..message.len() - after_name.len()].contains('.');
     let mut rest = if has_logger { after_name } else { message };
     let mut text = None;
-    while let Some((group, after)) = split_group(rest.trim_start_matches(' ')) {
+    while let Some((group, after)) =
+        split_group(rest.trim_start_matches(' ')).or_else(|| split_span(rest))
+    {
         rest = after;
         text = group.contains('=').then_some(after).or(text);
     }
@@ -228,6 +230,14 @@ pub(crate) fn split_context(message: &str) -> Option<(&str, &str)> {
         .find_map(|separator| text.strip_prefix(separator))
         .unwrap_or(text);
     Some((context, text)).filter(|_| !text.is_empty() && !text.starts_with('\n'))
+}
+
+/// Like [`split_group`] for the fields of the span that `text` starts with, after the names of any spans.
+fn split_span(text: &str) -> Option<(&str, &str)> {
+    let group = text.trim_start_matches(|character: char| {
+        character.is_alphanumeric() || "_:.".contains(character)
+    });
+    split_group(group).filter(|(group, after)| group.starts_with('{') && after.starts_with(':'))
 }
 
 /// The group in brackets or braces at the start of `text`, and what follows it on the line.
@@ -255,6 +265,10 @@ mod tests {
         assert_eq!(
             get_message("[main] [tenant=7] [auth] denied"),
             Some("[auth] denied")
+        );
+        assert_eq!(
+            get_message("request{uri=/pay}:retry:charge{card=7}: shop::client: declined"),
+            Some("shop::client: declined")
         );
         for text in [
             "[auth] denied",

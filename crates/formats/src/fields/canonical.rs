@@ -2,7 +2,7 @@
 
 use crate::fields::meaning::{Encoding, Meaning, WIDE_ID_BYTES};
 use crate::fields::rank::priority;
-use crate::id::carrier::Carrier;
+use crate::id::carrier::{Carrier, unwrap_id};
 use crate::id::classify::{is_global, is_long_id, is_protocol_id};
 use crate::id::key::{is_canonical, spell_id, spell_number};
 use crate::scan::{compact_uuid, parse_decimal};
@@ -53,6 +53,10 @@ impl<'a> Canonical<'a> {
     /// Stores the canonical form of `value`, or returns `None` if it is not valid for its role.
     #[inline]
     pub fn decode(&mut self, value: &'a [u8], meaning: Meaning, arena: &'a Bump) -> Option<()> {
+        let value = match meaning.role {
+            Role::TraceId | Role::RequestId | Role::SpanId | Role::ParentSpanId => unwrap_id(value),
+            _ => value,
+        };
         let value = match meaning.encoding {
             Encoding::Decimal
                 if value.len() != WIDE_ID_BYTES && value.iter().all(u8::is_ascii_digit) =>

@@ -65,7 +65,7 @@ pub struct Record<'a> {
     pub is_undated: bool,
     /// The file's logger writes no JSON object after its header.
     pub has_plain_messages: bool,
-    /// The text goes on after its JSON object.
+    /// The text goes on after its JSON object, or after a syntax error in it.
     pub has_text_after_object: bool,
     pub format: LineFormat,
     pub envelope: Option<EnvelopeFormat>,

@@ -19,7 +19,9 @@ use crate::framing::stack_trace::{self, PrefixedTraceback};
 use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
-use crate::tables::records::{BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, RECORD_STARTS, TRACE_HEADS};
+use crate::tables::records::{
+    BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, RECORD_STARTS, TRACE_HEADS, TRACEBACK,
+};
 use crate::tables::starts_with_any;
 use crate::text::header::{Header, parse_level_line};
 use crate::text::template::{Captures, Template};
@@ -63,7 +65,7 @@ impl From<bool> for Membership {
 #[inline]
 pub fn is_obvious_boundary(file: &FileLayout, head: &[u8], line: &[u8]) -> bool {
     if let ([b'{', b'"' | b'\\', ..], [b'{', ..]) = (head, line) {
-        return true;
+        return !head.ends_with(b"[");
     }
     if journal::is_entry_start(head) {
         return false;
@@ -102,6 +104,8 @@ enum HeadKind {
     },
     /// The `{` of a pretty-printed object.
     OpenObject,
+    /// A JSON record whose first line ends inside this many objects and arrays.
+    OpenRecord(usize),
     /// A record with a quoted value that is not closed yet.
     OpenQuote,
     /// A line of [`BLOCK_STARTS`].
@@ -123,6 +127,11 @@ pub struct MultilineState {
     /// How many more lines of any form may belong to the message of the last exception.
     message_line_budget: u8,
     has_timestamp: bool,
+    /// Where the timestamp of the first line starts.
+    time_start: Option<usize>,
+    level: Option<Level>,
+    /// The previous line starts a Python traceback, whose first frame shows whether it is a crash.
+    awaits_first_frame: bool,
     has_frame: bool,
     /// The lines since the last member, and how many of them are not blank.
     tentative_count: u8,
@@ -174,7 +183,22 @@ impl Classifier {
         let state = state.get_or_insert_with(|| {
             trial.begin_event(decode_text(head.bytes, head.has_color, arena))
         });
-        trial.classify_line(state, decode_text(line.bytes, line.has_color, arena))
+        let text = decode_text(line.bytes, line.has_color, arena);
+        // A traceback from the outermost frame is a crash, and no part of an earlier record that reports no failure.
+        if std::mem::take(&mut state.awaits_first_frame) {
+            if stack_trace::is_outermost_frame(text) {
+                return Membership::Unrelated;
+            }
+            state.is_in_trace = true;
+            trial.classify_line(state, TRACEBACK.as_bytes());
+        } else if text == TRACEBACK.as_bytes()
+            && !state.is_in_trace
+            && state.level.is_some_and(|level| level < Level::Warn)
+        {
+            state.awaits_first_frame = true;
+            return Membership::Tentative;
+        }
+        trial.classify_line(state, text)
     }
 
     /// Whether the container output `line` continues the event from `head` to `last`.
@@ -305,6 +329,7 @@ impl<'a> Trial<'a> {
     }
 
     fn begin_event(&mut self, head: &[u8]) -> MultilineState {
+        let mut time_start = None;
         let mut awaits_second_line = head.starts_with(BLOCK_STARTS[0].as_bytes());
         let kind = match head.trim_ascii() {
             _ if self.matches_pattern(head) => HeadKind::Timestamped {
@@ -316,6 +341,10 @@ impl<'a> Trial<'a> {
             text if text.starts_with(b"{\"") || logfmt::find_first_key(text).is_some() => {
                 if logfmt::has_open_quote(text, false) {
                     HeadKind::OpenQuote
+                } else if let [b'{', .., b',' | b'[' | b'{'] = text
+                    && let depth @ 1.. = json::update_depth(0, text)
+                {
+                    HeadKind::OpenRecord(depth)
                 } else {
                     HeadKind::Other
                 }
@@ -336,6 +365,12 @@ impl<'a> Trial<'a> {
                     is_time_leading,
                     ..
                 } => {
+                    time_start = header.time.as_ref().map(|(_, range)| range.start);
+                    // A name such as `web-1` is no word, but the next line's name may be one.
+                    let follows_name = !header.is_level_leading
+                        && head[0].is_ascii_alphabetic()
+                        && time_start == Some(find_any(head, 0, [b' ']) + 1);
+                    let is_time_leading = is_time_leading && !follows_name;
                     awaits_second_line = header
                         .awaits_level(replace_unicode_spaces(head, self.arena).unwrap_or(head));
                     HeadKind::Timestamped { is_time_leading }
@@ -344,7 +379,11 @@ impl<'a> Trial<'a> {
             },
         };
         let is_in_trace = stack_trace::is_trace_start(head) || is_crash_head(head);
+        let level = self.find_level(head);
         MultilineState {
+            time_start,
+            level,
+            awaits_first_frame: false,
             head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
             kind,
             awaits_second_line,
@@ -353,7 +392,7 @@ impl<'a> Trial<'a> {
             has_frame: stack_trace::is_any_frame(head),
             tentative_count: 0,
             tentative_text_count: 0,
-            is_failure: is_in_trace || self.find_level(head) >= Some(Level::Warn),
+            is_failure: is_in_trace || level >= Some(Level::Warn),
             message_line_budget: if stack_trace::is_exception_head(head) {
                 MAX_MESSAGE_LINES
             } else {
@@ -377,6 +416,9 @@ impl<'a> Trial<'a> {
 
     /// No form identifies the lines of a message or the name of an exception, so the stack frame after them does.
     fn classify_line(&mut self, state: &mut MultilineState, line: &[u8]) -> Membership {
+        if self.is_padded_record(state, line) {
+            return Membership::Unrelated;
+        }
         if state.kind != HeadKind::Other {
             return self.continues_event(state, line).into();
         }
@@ -415,6 +457,45 @@ impl<'a> Trial<'a> {
         } else {
             Membership::Tentative
         }
+    }
+
+    /// Whether `line` is indented only because its first column is right-aligned: its timestamp is where the event has its
+    /// own, or it has a level and a timestamp after a line that has neither.
+    fn is_padded_record(&self, state: &MultilineState, line: &[u8]) -> bool {
+        let is_banner = state.kind == HeadKind::Other
+            && !state.has_timestamp
+            && !state.is_failure
+            && state.level.is_none();
+        if !line.starts_with(b" ")
+            || !is_banner
+                && state
+                    .time_start
+                    .is_none_or(|start| start <= measure_indent(line))
+        {
+            return false;
+        }
+        let header = self.parse_header(line);
+        header.time.as_ref().is_some_and(|(_, range)| {
+            header.is_time_leading
+                && (Some(range.start) == state.time_start || is_banner && header.is_level_leading)
+        })
+    }
+
+    /// Whether `line`, which has no timestamp, repeats the level or the ID of the error that the event reports, as the
+    /// message of a database's exception and the tagged lines of Rails do.
+    fn repeats_error_header(&self, state: &MultilineState, line: &[u8]) -> bool {
+        if state.level < Some(Level::Error) {
+            return false;
+        }
+        let header = self.parse_header(line);
+        let has_level = parse_level_line(line).is_some_and(|(level, name)| {
+            Some(level) == state.level && line[name.len()..].starts_with(b": ")
+        });
+        let has_id = header.level.is_none()
+            && header
+                .ids
+                .is_some_and(|ids| memchr::memmem::find(&state.head, ids.trace_id).is_some());
+        header.time.is_none() && (has_level || has_id)
     }
 
     /// Whether the time in the header of `line` allows it to be part of the record that starts with `head`.
@@ -483,6 +564,14 @@ impl<'a> Trial<'a> {
                 true
             }
             HeadKind::OpenObject => is_indented || text.starts_with(b"\""),
+            HeadKind::OpenRecord(depth) => {
+                state.kind = match json::update_depth(depth, text) {
+                    0 => HeadKind::Other,
+                    depth => HeadKind::OpenRecord(depth),
+                };
+                (is_indented || matches!(text, [b'"' | b'{' | b'}' | b']', ..]))
+                    && !self.starts_event(line, true)
+            }
             HeadKind::OpenQuote => {
                 if !logfmt::has_open_quote(line, true) {
                     state.kind = HeadKind::Other;
@@ -491,7 +580,9 @@ impl<'a> Trial<'a> {
             }
             HeadKind::Block => true,
             HeadKind::Timestamped { is_time_leading } => {
-                !is_crash_head(line) && !self.starts_event(line, is_time_leading)
+                !is_crash_head(line)
+                    && (!self.starts_event(line, is_time_leading)
+                        || !self.matches_pattern(line) && self.repeats_error_header(state, line))
             }
             HeadKind::Other => {
                 let is_message = state.message_line_budget > 0 && !text.starts_with(b"{");

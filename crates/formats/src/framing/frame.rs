@@ -7,7 +7,7 @@ use crate::limits::MAX_FRAME_BYTES;
 use crate::scan::skip_while;
 use std::ops::Range;
 
-/// How many events of one stream may lie between the pieces of a line of the other stream.
+/// How many events of one stream share a frame with a line of the other stream that is never finished.
 const MAX_INTERLEAVED_EVENTS: usize = 256;
 
 pub struct Frame {
@@ -187,6 +187,8 @@ impl<'a> Framer<'a> {
         open_events[head.envelope.get_stream_index()] = open_event(head);
         let mut event_count = 1;
         let mut is_tentative = false;
+        // The stream whose lines are members only if the other stream's line goes on after them.
+        let mut interleaved_stream = None;
         let frame = self.extend_frame(head.line, |&line, envelope| {
             let Some(envelope) = *envelope else {
                 return Membership::Unrelated;
@@ -205,16 +207,17 @@ impl<'a> Framer<'a> {
                 };
                 if membership != Membership::Unrelated {
                     is_tentative = membership == Membership::Tentative;
+                    interleaved_stream.take_if(|index| *index != stream_index);
                     open.last = envelope;
                     pieces.push(Piece {
                         line,
                         envelope,
                         event_index: open.first.event_index,
                     });
-                    return membership;
+                    return interleaved_stream.map_or(membership, |_| Membership::Tentative);
                 }
             }
-            if is_tentative || !is_other_unfinished || event_count > MAX_INTERLEAVED_EVENTS {
+            if is_tentative || !is_other_unfinished {
                 return Membership::Unrelated;
             }
             let piece = Piece {
@@ -225,7 +228,11 @@ impl<'a> Framer<'a> {
             event_count += 1;
             open_events[stream_index] = open_event(piece);
             pieces.push(piece);
-            Membership::Member
+            if event_count <= MAX_INTERLEAVED_EVENTS {
+                return Membership::Member;
+            }
+            interleaved_stream = Some(stream_index);
+            Membership::Tentative
         });
         let end = frame.as_ref().map_or(0, |frame| frame.range.end);
         pieces.truncate(pieces.partition_point(|piece| piece.line.start < end));

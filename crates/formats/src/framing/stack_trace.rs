@@ -3,8 +3,8 @@
 use crate::Level;
 use crate::scan::{is_blank, skip_while};
 use crate::tables::records::{
-    CAUSE_PREFIX, EXCEPTION_SUFFIXES, FRAME_PREFIXES, TRACE_LINES, TRACE_STARTS, TRACEBACK,
-    TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES,
+    CAUSE_PREFIX, EXCEPTION_SUFFIXES, FRAME_PREFIXES, OUTERMOST_FUNCTIONS, TRACE_LINES,
+    TRACE_STARTS, TRACEBACK, TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES,
 };
 use crate::tables::{ends_with_any, equals_any, starts_with_any};
 
@@ -60,6 +60,11 @@ pub fn is_any_frame(line: &[u8]) -> bool {
     is_frame(line)
         || text.starts_with(b"#") && matches!(skip_digits(1), Some([b' ', b'/' | b'{' | b'[', ..]))
         || is_location() == Some(true)
+}
+
+/// Whether `line` is the frame with which the traceback of an uncaught Python exception starts.
+pub fn is_outermost_frame(line: &[u8]) -> bool {
+    line.starts_with(TRACEBACK_FRAME.as_bytes()) && ends_with_any(line, &OUTERMOST_FUNCTIONS)
 }
 
 pub fn has_traceback_frame(text: &[u8]) -> bool {

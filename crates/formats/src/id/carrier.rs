@@ -3,10 +3,36 @@
 use super::classify::is_present;
 use super::key::is_canonical;
 use super::{MAX_ID_BYTES, is_hex_id, is_unpadded_id, is_uuid};
-use crate::tables::ids::{PARENT_MEMBER, RESOURCE_PREFIX, ROOT_MEMBER, VALUE_LABELS};
+use crate::tables::ids::{
+    PARENT_MEMBER, RESOURCE_PREFIX, ROOT_MEMBER, VALUE_LABELS, WRAPPER_TYPES,
+};
 
 /// The length of a W3C `traceparent` of version 0.
 pub const TRACEPARENT_BYTES: usize = 55;
+
+/// `value` without the brackets, quotes and [`WRAPPER_TYPES`] that a layout or a type's formatting puts around an ID.
+pub fn unwrap_id(mut value: &[u8]) -> &[u8] {
+    loop {
+        value = value.trim_ascii();
+        if value.last().is_none_or(u8::is_ascii_alphanumeric) {
+            return value;
+        }
+        let untyped = WRAPPER_TYPES
+            .iter()
+            .find_map(|name| value.strip_prefix(name.as_bytes()));
+        value = match untyped.unwrap_or(value) {
+            // A template's placeholder.
+            [b'{', b'{', ..] => return value,
+            [b'[', inner @ .., b']']
+            | [b'(', inner @ .., b')']
+            | [b'{', inner @ .., b'}']
+            | [b'<', inner @ .., b'>']
+            | [b'"', inner @ .., b'"']
+            | [b'\'', inner @ .., b'\''] => inner,
+            _ => return value,
+        };
+    }
+}
 
 /// The IDs in a field's value, which is a bare trace ID or a propagation header.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,14 +52,11 @@ impl<'a> Carrier<'a> {
 
     /// Cuts the IDs from `value`, a header or a bare ID. Returns `None` if it means "no trace".
     pub fn parse(value: &'a [u8]) -> Option<Carrier<'a>> {
-        let value = value.trim_ascii();
+        let value = unwrap_id(value);
         let unlabelled = VALUE_LABELS
             .iter()
             .find_map(|label| value.strip_prefix(label.as_bytes()));
-        let value = match unlabelled.map_or(value, <[u8]>::trim_ascii) {
-            [b'{', guid @ .., b'}'] if is_uuid(guid) => guid,
-            value => value,
-        };
+        let value = unlabelled.map_or(value, unwrap_id);
         let carrier = Carrier::parse_header(value).unwrap_or(Carrier::from_trace_id(value));
         is_present(carrier.trace_id).then_some(carrier)
     }

@@ -6,8 +6,8 @@ use crate::Role;
 use crate::scan::skip_while;
 use crate::tables::ends_with_any;
 use crate::tables::ids::{
-    COUNTER_PREFIXES, NULL_VALUES, PLACEHOLDER_STEMS, PLACEHOLDER_WORDS, WORD_ENDINGS,
-    WORD_PREFIXES, WORD_SUFFIXES,
+    COUNTER_PREFIXES, NULL_VALUES, PLACEHOLDER_STEMS, PLACEHOLDER_WORDS, SHORT_WORD_ENDINGS,
+    WORD_ENDINGS, WORD_PREFIXES, WORD_SUFFIXES,
 };
 
 /// A number with fewer significant digits is a counter.
@@ -83,7 +83,8 @@ fn is_words(id: &[u8]) -> bool {
             PLACEHOLDER_WORDS.contains(word)
                 || NULL_VALUES.contains(word)
                 || is_compound(word)
-                || (has_separator || has_word_ending(word)) && is_pronounceable(word)
+                || (has_word_ending(word) || has_separator && may_be_word(word))
+                    && is_pronounceable(word)
         })
 }
 
@@ -107,6 +108,12 @@ fn is_compound(word: &[u8]) -> bool {
 fn has_word_ending(word: &[u8]) -> bool {
     word.len() >= MIN_UNLISTED_WORD_BYTES
         && ends_with_any(&word.to_ascii_lowercase(), &WORD_ENDINGS)
+}
+
+/// A run of letters that is long enough to be a random ID must end as English words do.
+fn may_be_word(word: &[u8]) -> bool {
+    word.len() < MIN_UNLISTED_WORD_BYTES
+        || ends_with_any(&word.to_ascii_lowercase(), &SHORT_WORD_ENDINGS)
 }
 
 /// About a tenth of the random strings of 8 letters pass this test, and most English words do.

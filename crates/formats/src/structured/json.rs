@@ -7,6 +7,7 @@ use crate::fields::name_table::{Key, KeySyntax, NameId};
 use crate::fields::predicted::{self, Position};
 use crate::fields::record::Record;
 use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
+use crate::scan::{find_any, find_closing_quote};
 use crate::structured::json_scanner::{Scalar, Scanner, find_literal_end};
 use bumpalo::Bump;
 use std::ops::Range;
@@ -106,8 +107,42 @@ pub fn add_object_except<'a>(
     })
 }
 
-/// The ranges of the objects in `text`, if it has several and nothing else but an array's punctuation.
+/// The ranges of the objects in `text`, if it has several and nothing else but an array's punctuation, or if a whole
+/// object follows one that was cut off.
 pub fn split_objects(text: &[u8]) -> Option<Vec<Range<usize>>> {
+    split_whole_objects(text).or_else(|| {
+        let start = find_object_after_cut(text)?;
+        Some(vec![0..start, start..text.len()])
+    })
+}
+
+/// Where the whole object starts that ends the first line of `text`, after an object that was cut off. Where JSON
+/// allows a value, it must have the same first key, since it could also be a member of the first.
+fn find_object_after_cut(text: &[u8]) -> Option<usize> {
+    const MAX_CANDIDATE_COUNT: usize = 64;
+    let line = text[..find_any(text, 0, [b'\n'])].trim_ascii_end();
+    if !line.starts_with(b"{") || !line.ends_with(b"}") || Scanner::new(text).skip_value().is_some()
+    {
+        return None;
+    }
+    let first_key = &line[..find_any(line, 0, [b':'])];
+    let is_record_start = |&start: &usize| {
+        start > 0
+            && (line[start..].starts_with(first_key)
+                || !matches!(
+                    line[..start].trim_ascii_end(),
+                    [.., b'"', b':'] | [.., b',' | b'[']
+                ))
+    };
+    let is_whole = |&start: &usize| {
+        let object = Scanner::new(&line[start..]).skip_value();
+        object.is_some_and(|object| start + object.len() == line.len())
+    };
+    let starts = memchr::memmem::find_iter(line, b"{\"").filter(is_record_start);
+    starts.take(MAX_CANDIDATE_COUNT).find(is_whole)
+}
+
+fn split_whole_objects(text: &[u8]) -> Option<Vec<Range<usize>>> {
     let (mut scanner, mut ranges) = (Scanner::new(text), Vec::new());
     let is_array = scanner.expect(b'[').is_some();
     while scanner.peek() == Some(b'{') {
@@ -117,6 +152,21 @@ pub fn split_objects(text: &[u8]) -> Option<Vec<Range<usize>>> {
     }
     let is_whole = (!is_array || scanner.expect(b']').is_some()) && scanner.peek().is_none();
     (is_whole && ranges.len() > 1).then_some(ranges)
+}
+
+/// The number of open objects and arrays after `line`, if `depth` are open before it.
+pub fn update_depth(mut depth: usize, line: &[u8]) -> usize {
+    let mut index = 0;
+    while let Some(byte) = line.get(index) {
+        match byte {
+            b'"' => index = find_closing_quote(line, index + 1).map_or(line.len(), |(end, _)| end),
+            b'{' | b'[' => depth += 1,
+            b'}' | b']' => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        index += 1;
+    }
+    depth
 }
 
 struct Flattener<'r, 'a> {

@@ -19,7 +19,7 @@ pub enum MissingLevel {
 }
 
 /// The first row whose marker is present applies.
-pub const MISSING_LEVELS: [(Marker, MissingLevel); 3] = [
+pub const MISSING_LEVELS: [(Marker, MissingLevel); 5] = [
     // Serilog leaves out the level `Information`.
     (Marker::Name("@t"), MissingLevel::Constant(Level::Info)),
     // Datadog calls the level `status`, which in other logs is the outcome of a request.
@@ -28,6 +28,15 @@ pub const MISSING_LEVELS: [(Marker, MissingLevel); 3] = [
     (
         Marker::All(&["v", "ts", "msg"]),
         MissingLevel::Number("v", VERBOSITY_SCALE),
+    ),
+    // Their errors have no verbosity, and neither have those of logr's funcr.
+    (
+        Marker::All(&["err", "ts", "caller", "msg"]),
+        MissingLevel::Constant(Level::Error),
+    ),
+    (
+        Marker::All(&["error", "logger", "msg"]),
+        MissingLevel::Constant(Level::Error),
     ),
 ];
 

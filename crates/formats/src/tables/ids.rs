@@ -46,6 +46,15 @@ pub const WORD_ENDINGS: [&str; 22] = [
     "ied", "ler", "ter", "tor", "ker", "her", "der", "zer", "per", "ery",
 ];
 
+/// Further endings of English words, which count only beside a separator, as in `inventory-sync`.
+pub const SHORT_WORD_ENDINGS: [&str; 64] = [
+    "ed", "er", "or", "ar", "al", "ic", "ly", "ry", "ty", "cy", "gy", "ns", "ts", "es", "rs", "ds",
+    "gs", "ls", "cs", "ks", "ms", "ss", "nt", "ct", "st", "rt", "nd", "rd", "ck", "ch", "sh", "ng",
+    "ow", "ay", "ce", "ge", "le", "ne", "re", "se", "te", "ve", "de", "me", "ion", "ain", "ign",
+    "out", "put", "oad", "oup", "log", "ook", "ify", "ism", "ium", "own", "ail", "eam", "eat",
+    "all", "tem", "form", "work",
+];
+
 /// What precedes the number of a counter, as in Fastify's `req-1`.
 pub static COUNTER_PREFIXES: WordTable<()> = WordTable::new(&[(
     (),
@@ -54,6 +63,9 @@ pub static COUNTER_PREFIXES: WordTable<()> = WordTable::new(&[(
 
 /// What a tracer puts before the ID in a value: SkyWalking's label and the URN of a UUID.
 pub const VALUE_LABELS: [&str; 2] = ["TID:", "urn:uuid:"];
+
+/// What Rust, Java, Python and Scala print before the brackets or quotes around a value.
+pub const WRAPPER_TYPES: [&str; 6] = ["Some", "Optional", "UUID", "TraceId", "SpanId", "b"];
 
 /// What precedes a UUID in OpenStack's request IDs.
 pub const UUID_PREFIX: &str = "req-";

@@ -127,6 +127,9 @@ pub const LINE_ROWS: &[Row] = &[
     create_row("{pid:number}:{} {:number} {} {} {@level:symbol}"),
     // The level of an Erlang report.
     create_row("={@level} REPORT===="),
+    // `dmesg -x`, which pads the facility and the level.
+    create_row("{} :{@level} :"),
+    create_row("{}:{@level} :"),
     // Squid.
     create_access_row(
         "{:number} {duration_ms:number} {client} {cache_result}/{status:number} {bytes:number} {method} {url} \
@@ -203,6 +206,7 @@ pub const TIME_ROWS: &[Row] = &[
 /// What precedes the application and the thread name in the header of Spring Boot, and the width of that name.
 pub const SERVICE_MARKER: &str = " ---";
 pub const SERVICE_THREAD_WIDTH: usize = 15;
+pub const MAIN_THREAD: &str = "main";
 
 /// The width of the code that follows the level in a CSV row. In Postgres's CSV log it is the SQLSTATE.
 pub const CSV_CODE_WIDTH: usize = 5;
@@ -212,6 +216,9 @@ pub const COMMENT_PREFIX: &str = "# ";
 
 /// What rsyslog writes for a tab, a line feed and a carriage return.
 pub const CONTROL_ESCAPES: [&str; 3] = ["#011", "#012", "#015"];
+
+/// What rsyslog writes for the escape byte and the bracket that start a color code.
+pub const COLOR_ESCAPE: &str = "#033[";
 
 /// Names that a source's `format` may have. `auto` recognises these line by line, so naming one changes nothing.
 pub const RECOGNISED_FORMATS: [&str; 14] = [

@@ -48,6 +48,9 @@ pub const TRACE_REMARKS: [&str; 3] = ["Suppressed: ", "thrown in ", "--- End of 
 /// A Python frame with its indentation.
 pub const TRACEBACK_FRAME: &str = "  File \"";
 
+/// The ends of the first frame of a Python script, and of a module that `python -m` runs.
+pub const OUTERMOST_FUNCTIONS: [&str; 2] = [" in <module>", " in _run_module_as_main"];
+
 /// What starts a further exception of a Java stack trace.
 pub const CAUSE_PREFIX: &str = "Caused by: ";
 

@@ -3,7 +3,7 @@
 use crate::Level;
 use crate::scan::{find_any, is_blank, is_word_byte, parse_decimal, skip_while};
 use crate::tables::equals_any;
-use crate::tables::layouts::{CSV_CODE_WIDTH, SERVICE_MARKER, SERVICE_THREAD_WIDTH};
+use crate::tables::layouts::{CSV_CODE_WIDTH, MAIN_THREAD, SERVICE_MARKER, SERVICE_THREAD_WIDTH};
 use crate::tables::levels::{LETTERS, LEVEL_PREFIX_WORDS};
 use crate::text::inner_time::find_inner_time;
 use crate::text::syslog::{self, SyslogHeader};
@@ -165,7 +165,14 @@ impl<'a> Header<'a> {
             {
                 // An access log has up to three words before its timestamp. Otherwise, one word may be a
                 // host name, but more words, or one after the level, are a sentence that mentions a time.
+                let is_cell = level.is_some()
+                    && matches!(line[..start], [.., b'\t' | b'|'] | [.., b'|', b' '])
+                    && matches!(
+                        line[start + length..],
+                        [b'\t' | b'|', ..] | [b' ', b'|', ..]
+                    );
                 self.is_time_leading = word_count == 0
+                    || is_cell
                     || (first_byte == b'[' && (timestamp.zone != Zone::Absent || line[0] == b'['));
                 if self.is_time_leading
                     || (word_count == 1 && level.is_none() && timestamp.date != Date::Absent)
@@ -302,7 +309,7 @@ impl<'a> Header<'a> {
                         self.message_start = index;
                     }
                     if previous.is_some_and(|last| !last.is_bracketed) {
-                        return;
+                        return self.take_leading_ids(line, index, false);
                     }
                 }
                 marker if marker == SERVICE_MARKER.as_bytes() => {
@@ -311,6 +318,9 @@ impl<'a> Header<'a> {
                 _ if column.is_prose() => {
                     word_count += 1;
                     if self.level.is_some() {
+                        if word_count == 1 {
+                            self.take_leading_ids(line, index, !column.text.ends_with(b":"));
+                        }
                         return;
                     }
                     if word_count > 2 && !self.rules.has_late_levels {
@@ -324,6 +334,29 @@ impl<'a> Header<'a> {
             if !matches!(column.text, b"-" | b":" | b"--") {
                 previous = Some(column);
             }
+        }
+    }
+
+    /// Takes the IDs among the columns at `index`, which follow the logger's name and precede the message. If that
+    /// name may be a verb, `needs_span_id` excludes a single ID, which would be its object.
+    fn take_leading_ids(&mut self, line: &'a [u8], mut index: usize, needs_span_id: bool) {
+        while self.ids.is_none()
+            && let start = skip_while(line, index, is_blank)
+            && line
+                .get(start)
+                .is_some_and(|&byte| byte == b'[' || byte.is_ascii_hexdigit())
+        {
+            let column = Column::parse(line, start);
+            if column.is_bracketed || column.is_delimited {
+                let precedes_message = !line[column.end..].trim_ascii().is_empty();
+                self.ids = column
+                    .find_ids()
+                    .filter(|ids| ids.span_id.is_some() || precedes_message && !needs_span_id);
+            }
+            if !column.is_bracketed {
+                return;
+            }
+            index = column.end;
         }
     }
 
@@ -361,7 +394,17 @@ impl<'a> Header<'a> {
                 || previous.is_delimited
                 || previous.text.iter().all(|byte| !byte.is_ascii_alphabetic())
         });
-        let is_header = is_set_apart || follows_header && !matches!(rest, [b' ', b'0'..=b'9', ..]);
+        // MongoDB before 4.2 writes `E STORAGE  [conn7]`.
+        let component_end = skip_while(rest, 1, |byte| {
+            byte.is_ascii_uppercase() || b"_-".contains(&byte)
+        });
+        let precedes_component = component_end > 1
+            && rest.get(component_end..).is_some_and(|tail| {
+                tail.starts_with(b" ") && tail.trim_ascii_start().starts_with(b"[")
+            });
+        let is_header = is_set_apart
+            || precedes_component
+            || follows_header && !matches!(rest, [b' ', b'0'..=b'9', ..]);
         if is_header {
             (self.level, self.message_start) = (Some((level, column.text)), column.end);
             self.is_level_leading = true;
@@ -512,7 +555,7 @@ fn skip_punctuation(line: &[u8], start: usize) -> usize {
     }
 }
 
-/// The application in `--- [application] [thread]`. A single group is the thread.
+/// The application in `--- [application] [thread]`. A single group is the thread, which IDs may follow.
 fn find_application(line: &[u8], index: usize) -> Option<&[u8]> {
     let parse_group = |index: usize| {
         line[index..]
@@ -521,6 +564,26 @@ fn find_application(line: &[u8], index: usize) -> Option<&[u8]> {
     };
     let application = parse_group(index)?;
     let thread = parse_group(application.end)?;
-    (application.is_bracketed && thread.end - thread.start == SERVICE_THREAD_WIDTH + 2)
-        .then_some(application.text)
+    // Only the console's layout pads the thread's name.
+    let is_thread = thread.whole.len() == SERVICE_THREAD_WIDTH + 2
+        || is_thread_name(thread.text) && thread.find_ids().is_none()
+        || !is_thread_name(application.text)
+            && application.whole.len() == application.text.len() + 2
+            && thread.text.first().is_some_and(u8::is_ascii_alphabetic)
+            && !thread.text.iter().any(|byte| b"=,".contains(byte))
+            && thread.find_ids().is_none()
+            && line[thread.end..].starts_with(b" ");
+    (application.is_bracketed && thread.is_bracketed && is_thread).then_some(application.text)
+}
+
+/// Whether `name` is that of the main thread, or has the number of a thread in a pool.
+fn is_thread_name(name: &[u8]) -> bool {
+    let number_length = name
+        .iter()
+        .rev()
+        .take_while(|byte| byte.is_ascii_digit())
+        .count();
+    let pool = &name[..name.len() - number_length];
+    name == MAIN_THREAD.as_bytes()
+        || (1..=4).contains(&number_length) && pool.ends_with(b"-") && pool[0].is_ascii_alphabetic()
 }

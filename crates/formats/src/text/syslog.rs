@@ -9,6 +9,7 @@ use crate::text::free_text::FreeText;
 use crate::text::pairs;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Level, Resolution};
+use bumpalo::Bump;
 use std::ops::Range;
 
 const DAEMON_TIME_LENGTH: usize = "2024-03-05T10:00:00.123456+01:00".len();
@@ -132,6 +133,17 @@ pub fn add_escaped_lines<'a>(
         previous = end;
     }
     true
+}
+
+/// `line` with blanks of the same length for each escaped tab, if it has one. The columns of its header are then apart.
+pub fn restore_tabs<'a>(line: &[u8], arena: &'a Bump) -> Option<&'a [u8]> {
+    let mut escapes = memchr::memmem::find_iter(line, CONTROL_ESCAPES[0]).peekable();
+    escapes.peek()?;
+    let restored = arena.alloc_slice_copy(line);
+    for start in escapes {
+        restored[start..][..CONTROL_ESCAPES[0].len()].fill(b'\t');
+    }
+    Some(restored)
 }
 
 /// The severity in `daemon.err`.

@@ -167,8 +167,8 @@ impl<'a> Column<'a> {
         )
     }
 
-    /// Finds a level after a label or a channel: `severity:ERROR`, `level: warn`, `[app.error]`, `app.error:`. The
-    /// column is part of `line`. It may also be a logger's name, so any other level of the header outranks it.
+    /// Finds a level after a label or a channel: `severity:ERROR`, `level: warn`, `[app.error]`, `app.error:`,
+    /// `[thread ERROR logger]`. The column is part of `line`. It may also be a logger's name, so any other level of the header outranks it.
     #[inline]
     pub fn find_qualified_level(&self, line: &'a [u8]) -> Option<(Level, &'a [u8])> {
         let start = self.start + usize::from(self.is_bracketed);
@@ -180,6 +180,19 @@ impl<'a> Column<'a> {
             let name_start = skip_while(line, end + 1, |byte| matches!(byte, b' ' | b'"'));
             let name = &line[name_start..skip_alphanumeric(line, name_start, *b"_")];
             return Some((Level::parse(name)?, name));
+        }
+        if self.is_bracketed
+            && let Some(found) = self
+                .text
+                .split(|&byte| byte == b' ')
+                .skip(1)
+                .find_map(|name| {
+                    let (level, usage) = Level::parse_with_usage(name)?;
+                    (usage == Usage::Plain && name.iter().all(u8::is_ascii_uppercase))
+                        .then_some((level, name))
+                })
+        {
+            return Some(found);
         }
         let is_whole = end + 1 == self.end && (self.is_bracketed || has_colon);
         let (channel, name) = word.split_at(find_any(word, 0, [b'.']));

@@ -21,6 +21,8 @@ const MAX_FILE_DATE_DISTANCE: u32 = 32;
 /// In the hour that daylight saving repeats, a larger step back starts the second pass. A smaller one is
 /// taken for threads that wrote out of order.
 const REORDER_TOLERANCE: Micros = 5 * MICROS_PER_SECOND;
+/// In a file without years, a date that is further before the previous one is in the next year.
+pub const MAX_DAYS_BACK: i32 = 32;
 const CACHED_DATE_COUNT: usize = 32;
 const MICROS_PER_MINUTE: Micros = 60 * MICROS_PER_SECOND;
 
@@ -55,8 +57,8 @@ impl ReadState {
         }
     }
 
-    /// With `year_start`, which is the time of the file's first event, a date without a year is the one nearest to the
-    /// previous event, and not long before `year_start`. Without it, the modification time decides the year.
+    /// With `year_start`, which is the time of the file's first event, a date without a year is the first that is
+    /// not long before the previous event or `year_start`. Without it, the modification time decides the year.
     pub fn with_year_start(self, year_start: Option<Micros>) -> ReadState {
         ReadState { year_start, ..self }
     }
@@ -229,9 +231,10 @@ impl Clock {
             Date::WithoutYear { month, day } if let Some(start) = self.state.year_start => {
                 let previous_day = (previous.unwrap_or(start) / MICROS_PER_DAY) as i32;
                 let first_day = (start / MICROS_PER_DAY) as i32 - FUTURE_TOLERANCE_DAYS;
+                let first_day = first_day.max(previous_day - MAX_DAYS_BACK);
                 list_candidate_days(previous_day, month, day)
                     .filter(|&days| days >= first_day)
-                    .min_by_key(|days| days.abs_diff(previous_day))
+                    .min()
             }
             Date::WithoutYear { month, day } => {
                 let index = usize::from(month + day) % CACHED_DATE_COUNT;

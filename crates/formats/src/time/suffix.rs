@@ -55,12 +55,26 @@ impl Evidence {
         match (self, certainty) {
             (Evidence::Present, _) | (_, Certainty::Certain) => true,
             _ if text.get(end) == Some(&b']') => true,
+            (_, Certainty::Likely) if precedes_header_column(&text[end..]) => true,
             (Evidence::Absent(length), _) if usize::from(length) == bare_length => false,
             (_, Certainty::Likely) => true,
             (_, Certainty::Doubtful) => {
                 !text[0].is_ascii_digit() || find_next_word(&text[end..]).is_none()
             }
         }
+    }
+}
+
+/// Whether a level, a group or a column separator follows the space at the start of `text`. What precedes those is no
+/// part of the message.
+fn precedes_header_column(text: &[u8]) -> bool {
+    match text {
+        [b' ', b'[' | b'|', ..] => true,
+        [b' ', rest @ ..] => {
+            let name = &rest[..skip_while(rest, 0, |byte| byte.is_ascii_alphabetic())];
+            name.iter().all(u8::is_ascii_uppercase) && crate::Level::parse(name).is_some()
+        }
+        _ => false,
     }
 }
 
@@ -110,7 +124,7 @@ pub fn parse_zone(
             let (zone, end, _) = parse_offset_or_abbreviation(text, start + 2)?;
             (text.get(end) == Some(&b')')).then_some((zone, end + 1, Certainty::Likely))
         }
-        ([b' ', b'+' | b'-', b'0'..=b'9', ..] | [b' ', b'A'..=b'Z', b'A'..=b'Z', ..], _) => {
+        ([b' ', b'+' | b'-', b'0'..=b'9', ..] | [b' ', b'A'..=b'Z', b'A'..=b'Z' | b'h', ..], _) => {
             parse_offset_or_abbreviation(text, start + 1)
         }
         ([b'+' | b'-' | b'A'..=b'Z', ..], _) => parse_offset_or_abbreviation(text, start),
@@ -211,7 +225,9 @@ fn parse_abbreviation(text: &[u8], start: usize) -> Option<(usize, usize)> {
     let end = skip_while(text, start, |byte| {
         byte.is_ascii_alphanumeric() || byte == b'_'
     });
-    let word @ ([_, _, b'T' | b'C' | b'K' | b'B'] | [_, _, _, b'T']) = text.get(start..end)? else {
+    let word @ ([_, _, b'T' | b'C' | b'K' | b'B' | b'Z'] | [_, _, _, b'T' | b'A' | b'Z']) =
+        text.get(start..end)?
+    else {
         return None;
     };
     Some((

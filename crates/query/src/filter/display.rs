@@ -20,7 +20,11 @@ impl Display for Target {
 impl Display for Predicate {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
         let Predicate { target, test } = self;
-        let colon = if *target == Target::AnyValue { "" } else { ":" };
+        let colon = if matches!(target, Target::AnyValue | Target::Raw) {
+            ""
+        } else {
+            ":"
+        };
         match test {
             Test::Present => write!(formatter, "{target}:*"),
             Test::Phrase(phrase) => write!(formatter, "{target}{colon}\"{}\"", phrase.segments),

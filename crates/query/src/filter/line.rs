@@ -4,7 +4,7 @@ use super::RequiredWord;
 use super::text::Phrase;
 use crate::words::{find_last_word, find_words, with_folded_case};
 use bumpalo::Bump;
-use insitu_formats::{Event, strip_color, unescape};
+use insitu_formats::{Event, strip_color, strip_escaped_color, unescape};
 use std::ops::Range;
 
 /// Only this many words of a phrase must occur in the event's values or names.
@@ -39,11 +39,12 @@ pub(super) fn test_line(event: &Event<'_>, test: impl Fn(&[u8]) -> bool) -> bool
     let is_decoded =
         |value: &[u8]| !value.is_empty() && !event.raw.as_ptr_range().contains(&value.as_ptr());
     test(raw)
-        || memchr::memchr2(b'\\', 0x1b, raw).is_some()
+        || memchr::memchr3(b'\\', 0x1b, b'#', raw).is_some()
             && event.fields().any(|field| is_decoded(field.value))
             && {
                 let arena = Bump::new();
-                let visible = strip_color(raw, &arena);
+                let visible =
+                    strip_escaped_color(raw, &arena).unwrap_or_else(|| strip_color(raw, &arena));
                 let has_color = visible.len() < raw.len();
                 has_color && test(visible) || test(unescape(visible, &arena))
             }

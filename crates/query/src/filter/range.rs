@@ -78,7 +78,7 @@ impl Subnet {
             let text = str::from_utf8(text).ok()?.trim_matches('.');
             match is_ipv4 {
                 true => text.parse::<Ipv4Addr>().ok().map(IpAddr::from),
-                false => text.parse::<Ipv6Addr>().ok().map(IpAddr::from),
+                false => find_ipv6_address(text).map(IpAddr::from),
             }
         };
         value
@@ -86,4 +86,17 @@ impl Subnet {
             .filter_map(parse_address)
             .any(|address| self.0.contains(&address))
     }
+}
+
+/// The address in `text`, which colons may join to labels before it, and a colon or a dot to a port or text after it.
+fn find_ipv6_address(text: &str) -> Option<Ipv6Addr> {
+    const MAX_AFFIX_COUNT: usize = 2;
+    let starts = text.match_indices(':').map(|(index, _)| index + 1);
+    let mut starts = std::iter::once(0).chain(starts.take(MAX_AFFIX_COUNT));
+    starts.find_map(|start| {
+        let rest = &text[start..];
+        let ends = rest.rmatch_indices([':', '.']).map(|(index, _)| index);
+        let mut ends = std::iter::once(rest.len()).chain(ends.take(MAX_AFFIX_COUNT));
+        ends.find_map(|end| rest[..end].parse().ok())
+    })
 }

@@ -61,8 +61,16 @@ impl<'a> Cursor<'a> {
 
     /// Whether the next token is one of `tokens`, ignoring letter case.
     pub fn is_at(&self, tokens: &[&str]) -> bool {
-        let next = self.peek_token();
-        tokens.iter().any(|token| next.eq_ignore_ascii_case(token))
+        // A list without spaces is one long token, so this must not search for its end.
+        tokens.iter().any(|token| {
+            let Some((next, tail)) = self.get_rest().split_at_checked(token.len()) else {
+                return false;
+            };
+            next.eq_ignore_ascii_case(token)
+                && (tail.is_empty()
+                    || next.starts_with(is_delimiter)
+                    || !next.is_empty() && tail.starts_with(is_delimiter))
+        })
     }
 
     /// Skips the next token if it is `token`.
@@ -74,17 +82,18 @@ impl<'a> Cursor<'a> {
         is_next
     }
 
-    /// Skips `prefix` if an operand touches it, as in `-word` or `!(a or b)`. `-5` and `--force` are text.
+    /// Skips `prefix` if an operand touches it, as in `-word` or `!(a or b)`. `-5`, `-.5` and `--force` are text.
     pub fn accept_prefix(&mut self, prefix: char) -> bool {
         let starts_operand = |character: char| {
             character.is_alphabetic()
-                || "(_@".contains(character)
+                || "(_@*~".contains(character)
                 || QUOTES.contains(&character)
                 || SINGLE_QUOTES.contains(&character)
-                || prefix == '!' && (character.is_numeric() || "*.~".contains(character))
-                || prefix == '-' && "*~".contains(character)
+                || prefix == '!' && character.is_numeric()
         };
         let operand = self.get_rest().strip_prefix(prefix);
+        // A name or a path may start with punctuation, as `.path`, `$ref` and `/health` do.
+        let operand = operand.map(|text| text.trim_start_matches(['.', '$', '/']));
         let is_next = operand.is_some_and(|operand| operand.starts_with(starts_operand));
         if is_next {
             self.advance(prefix.len_utf8());

@@ -2,8 +2,7 @@
 
 use super::cursor::{Cursor, Parsed};
 use super::filter::combine_operands;
-use super::predicate::peek_name;
-use super::value::parse_value;
+use super::predicate::{parse_element, peek_name};
 use crate::filter::{Filter, Target};
 
 /// Skips `in` if a list follows it.
@@ -63,7 +62,7 @@ pub(super) fn parse_list(cursor: &mut Cursor<'_>, target: &Target) -> Parsed<Fil
         if cursor.is_at(&["", "}", "and", "not"]) {
             return Err(cursor.fail_expecting(&format!("a value or `{closer}`")));
         }
-        values.push(parse_value(cursor, target, terminators)?);
+        values.push(parse_element(cursor, target, terminators)?);
         if !cursor.accept("or") && cursor.get_rest().starts_with(',') {
             cursor.advance(1);
         }

@@ -1,13 +1,13 @@
 //! One predicate: a word or phrase, or a field with an operator and a value.
 
-use super::cursor::{Cursor, Parsed, QUOTES};
+use super::cursor::{Cursor, Parsed, QUOTES, is_delimiter};
 use super::filter::parse_operand;
 use super::list::{is_at_list, parse_list, parse_membership};
 use super::range::{Operator, is_at_range, parse_bound, parse_range};
-use super::value::{build_filter, parse_value};
+use super::value::{build_filter, has_member_without_field, parse_value};
 use super::wildcards::widen_wildcards;
 use super::{MAX_REGEX_BYTES, MAX_REGEX_COUNT};
-use crate::filter::{Equals, Filter, Target, Test};
+use crate::filter::{Equals, Filter, Phrase, Target, Test};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Relation {
@@ -50,8 +50,12 @@ pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -
     if let Some(filter) = parse_membership(cursor)? {
         return Ok(filter);
     }
+    let start = cursor.position;
     let Some((target, spelling, relation)) = parse_field(cursor)? else {
-        return parse_value(cursor, field.unwrap_or(&Target::AnyValue), "");
+        return match field {
+            Some(target) => parse_element(cursor, target, ""),
+            None => parse_value(cursor, &Target::AnyValue, ""),
+        };
     };
     let follows_space = cursor.text[..cursor.position].ends_with(char::is_whitespace);
     let is_range = relation == Relation::Equal && is_at_range(cursor);
@@ -73,15 +77,59 @@ pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -
             let name = cursor.read_segments("")?.concat();
             build_filter(Target::from_name(&name), Test::Present)
         }
-        Relation::Equal => parse_value(cursor, &target, "")?,
+        Relation::Equal => {
+            let value = parse_value(cursor, &target, "")?;
+            match cursor.text[start..cursor.position].trim_end() {
+                // A pasted member that is null or empty is no field.
+                member if member.starts_with('"') && has_member_without_field(member) => {
+                    let phrase = Test::Phrase(Phrase::new(&[member.to_owned()]));
+                    Filter::Or(vec![value, build_filter(Target::Raw, phrase)])
+                }
+                _ => value,
+            }
+        }
         Relation::Regex => parse_regex(cursor, target)?,
-        Relation::Order(operator) => parse_bound(cursor, target, operator)?,
+        Relation::Order(operator) => parse_bound(cursor, target, operator, "")?,
     };
     Ok(if is_negated {
         Filter::Not(Box::new(filter))
     } else {
         filter
     })
+}
+
+/// Reads one operand between the brackets of `target`: a value, a comparison such as `>=500`, or a range.
+pub(super) fn parse_element(
+    cursor: &mut Cursor<'_>,
+    target: &Target,
+    terminators: &str,
+) -> Parsed<Filter> {
+    if is_at_range(cursor) {
+        return parse_range(cursor, target.clone());
+    }
+    let mut ahead = *cursor;
+    let relation = RELATIONS
+        .into_iter()
+        .find(|(spelling, _)| cursor.get_rest().starts_with(spelling));
+    let filter = match relation {
+        Some(("!=", _)) => {
+            ahead.advance(2);
+            Filter::Not(Box::new(parse_value(&mut ahead, target, terminators)?))
+        }
+        Some((spelling, Relation::Order(operator))) if !spelling.starts_with(':') => {
+            ahead.advance(spelling.len());
+            match parse_bound(&mut ahead, target.clone(), operator, terminators) {
+                // `<nil>` is text, and so is `>next` in a message.
+                Err(_) if spelling == "<" || *target == Target::Message => {
+                    return parse_value(cursor, target, terminators);
+                }
+                result => result?,
+            }
+        }
+        _ => return parse_value(cursor, target, terminators),
+    };
+    *cursor = ahead;
+    Ok(filter)
 }
 
 /// Reads the `""` of `field!=""`, which asks for the events that have a value.
@@ -130,8 +178,11 @@ fn parse_field(cursor: &mut Cursor<'_>) -> Parsed<Option<(Target, &'static str, 
 
 /// Whether an IPv6 address or network is next, whose first group could pass for a field name.
 fn is_at_ipv6(cursor: &Cursor<'_>) -> bool {
-    let address = cursor.peek_token().split('/').next().unwrap_or_default();
-    address.parse::<std::net::Ipv6Addr>().is_ok()
+    let rest = cursor.get_rest();
+    let tail = rest.trim_start_matches(|c: char| c.is_ascii_hexdigit() || ":.".contains(c));
+    let address = &rest[..rest.len() - tail.len()];
+    (tail.is_empty() || tail.starts_with(|c| c == '/' || is_delimiter(c)))
+        && address.parse::<std::net::Ipv6Addr>().is_ok()
 }
 
 fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {

@@ -23,9 +23,10 @@ pub(super) fn parse_bound(
     cursor: &mut Cursor<'_>,
     target: Target,
     operator: Operator,
+    terminators: &str,
 ) -> Parsed<Filter> {
     let start = cursor.position;
-    let text = cursor.read_segments("")?.join("*");
+    let text = cursor.read_segments(terminators)?.join("*");
     let bounds = match operator {
         Operator::Less => (Unbounded, Excluded(text.as_str())),
         Operator::LessOrEqual => (Unbounded, Included(text.as_str())),

@@ -92,7 +92,28 @@ pub(super) fn parse_value(
     let filters = tests
         .into_iter()
         .map(|test| build_filter(target.clone(), test));
-    Ok(combine_operands(filters.collect(), Filter::Or))
+    let raw_phrase = exact
+        .filter(|text| *target == Target::AnyValue && has_member_without_field(text))
+        .map(|_| build_filter(Target::Raw, Test::Phrase(Phrase::new(&segments))));
+    Ok(combine_operands(
+        filters.chain(raw_phrase).collect(),
+        Filter::Or,
+    ))
+}
+
+/// Whether `text` has a JSON member whose name is in no field: one that is null or empty, or a part of OTLP's
+/// encoding. Only the event's bytes have such text.
+pub(super) fn has_member_without_field(text: &str) -> bool {
+    const OTLP_KEYS: [&str; 4] = ["\"key", "\"attributes", "\"value", "Value"];
+    text.match_indices("\":").any(|(index, _)| {
+        let value = text[index + 2..].trim_start();
+        let is_empty = ["null", "[]", "{}", "[null"]
+            .iter()
+            .any(|empty| value.starts_with(empty));
+        is_empty
+            || value.starts_with(['"', '{', '['])
+                && OTLP_KEYS.iter().any(|key| text[..index].ends_with(key))
+    })
 }
 
 fn is_version(name: &str) -> bool {

@@ -5,6 +5,7 @@ use crate::Micros;
 use crate::duration::parse_nanoseconds;
 use insitu_formats::{EventReader, Format, FormatConfig, ReadState, Role, TimeSource};
 use jiff::civil::{DateTime, Time};
+use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, ToSpan, ZonedDateTime};
 use std::ops::ControlFlow;
@@ -37,6 +38,8 @@ pub enum TimeError {
         "the number can be a date with an hour, or seconds since the epoch: write \"2027-01-07 10:00\", or put @ before the seconds"
     )]
     AmbiguousNumber,
+    #[error("expected a time zone in the brackets, such as [Europe/Paris] or [+01:00]")]
+    Zone,
 }
 
 /// Parses `1.5s`, `15m` or a sum such as `1h30m`. `0` needs no unit.
@@ -55,6 +58,9 @@ pub fn parse_duration(text: &str) -> Result<Micros, TimeError> {
 /// Parses an absolute time, also in any form that the log parser reads, or a duration before `now`. A time without a
 /// zone is in the zone of `now`, and one without a date is its latest occurrence up to `now`.
 pub fn parse_time(text: &str, now: &ZonedDateTime) -> Result<Micros, TimeError> {
+    if let Some((time, zone)) = split_zone_annotation(text) {
+        return parse_time(time, &now.with_time_zone(zone.ok_or(TimeError::Zone)?));
+    }
     let logged = text.trim().trim_matches(['"', '[', ']']);
     let upper = logged.to_ascii_uppercase();
     let timestamp = match upper.as_str() {
@@ -79,6 +85,13 @@ pub fn parse_time(text: &str, now: &ZonedDateTime) -> Result<Micros, TimeError> 
         || parse_logged_time(logged, now),
         |timestamp| Ok(timestamp.as_microsecond()),
     )
+}
+
+/// Splits `2027-01-07T10:00[Europe/Paris]` into its time and its zone, which is `None` if it is unknown.
+fn split_zone_annotation(text: &str) -> Option<(&str, Option<TimeZone>)> {
+    let text = text.trim().trim_matches('"').strip_suffix(']')?;
+    let (time, name) = text.split_once('[').filter(|(time, _)| !time.is_empty())?;
+    Some((time, DateTimeParser::new().parse_time_zone(name).ok()))
 }
 
 /// Parses `15m`, `now-15m`, `2 hours ago` or `1mo`. `None` if `text` is no duration.

@@ -257,3 +257,96 @@ fn typographic_quotes_are_quotes() {
         assert!(parse_filter(text).is_err(), "{text}");
     }
 }
+
+#[test]
+fn a_sign_applies_to_names_and_paths_that_start_with_punctuation() {
+    check_line(
+        r#"{"path":"/cart","$ref":"a","msg":"NullPointerException costs -.5 or -$5"}"#,
+        &[
+            "-.path:/health",
+            "+.path:/cart",
+            "+*exception",
+            "+~\"Null\"",
+            "-$ref:b",
+            "-/health",
+            "!/health",
+            "-.5",
+            "-$5",
+        ],
+        &["-.path:/cart", "-$ref:a", "-/cart", "!/cart", "-.6"],
+    );
+}
+
+#[test]
+fn comparisons_and_ranges_work_among_the_values_of_a_field() {
+    check_line(
+        "level=error status=503 to=<ann@example.com> msg=failed",
+        &[
+            "status:(>=500 or 404)",
+            "status:(>500 and <= 503)",
+            "status:(404, >=500)",
+            "status:(>=500, 404)",
+            "status:([500 TO 599] or 404)",
+            "status:(!=200)",
+            "level:(>=warn or debug)",
+            "to:(<ann@example.com> or bob)",
+        ],
+        &["status:(>503 or 404)", "status:(not >=500)"],
+    );
+    assert!(parse_filter("status:(>=many or 404)").is_err());
+}
+
+#[test]
+fn an_ipv6_address_is_found_beside_a_label_or_a_port() {
+    for text in [
+        "reset by 2001:db8::7: timeout",
+        "peer:2001:db8::7",
+        "tcp6:peer:2001:db8::7:54321",
+        "[client 2001:db8::7:54321]",
+        "/2001:db8:0:0:0:0:0:7:8080",
+        "from 2001:db8::7.443",
+    ] {
+        let line = format!("2027-01-07T10:00:00Z INFO {text}");
+        check_line(line, &["2001:db8::7/128"], &["2001:db9::/32"]);
+    }
+    check_line("2027-01-07T10:00:00Z INFO std::io::add", &[], &["::/0"]);
+}
+
+#[test]
+fn pasted_json_finds_members_without_a_value() {
+    check_line(
+        r#"{"msg":"saved","carrier":null,"order":{"items":[]}}"#,
+        &[
+            r#""\"carrier\":null""#,
+            r#""carrier":null"#,
+            r#""msg":"saved","carrier":null"#,
+            r#""\"order\":{\"items\":[]}""#,
+            r#""items":[]"#,
+        ],
+        &[r#""\"order\":null""#, r#""order":null"#, "carrier:*"],
+    );
+    check_line(
+        r#"{"timeUnixNano":"1799312400000000000","attributes":[{"key":"verb","value":{"stringValue":"GET"}}]}"#,
+        &[r#""\"key\":\"verb\",\"value\":{\"stringValue\":\"GET\"}""#],
+        &[r#""\"key\":\"verb\",\"value\":{\"stringValue\":\"PUT\"}""#],
+    );
+}
+
+/// Spaces end a token, so the same list with spaces is the baseline. Without the fix, the ratio is over 50.
+#[test]
+fn values_without_spaces_parse_in_linear_time() {
+    let measure_parse = |text: &str| {
+        let durations = (0..5).map(|_| {
+            let start = std::time::Instant::now();
+            parse_filter(text).unwrap();
+            start.elapsed()
+        });
+        durations.min().unwrap()
+    };
+    let list = format!("order in ({}1)", "1, ".repeat(20_000));
+    let members = format!("{}\"a\":1", "\"a\":1, ".repeat(9000));
+    for spaced in [list, members] {
+        let compact = spaced.replace(", ", ",");
+        assert!(measure_parse(&compact) < 15 * measure_parse(&spaced));
+    }
+}

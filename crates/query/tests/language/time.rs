@@ -105,3 +105,18 @@ fn durations_round_trip() {
         assert_eq!(parse_duration(text), Err(TimeError::Duration), "{text}");
     }
 }
+
+#[test]
+fn a_zone_in_brackets_applies_to_the_time_before_it() {
+    for text in [
+        "2027-01-07T04:00:00[America/New_York]",
+        "2027-01-07 04:00 [America/New_York]",
+        "2027-01-07T04:00:00-05:00[America/New_York]",
+        "2027-01-07T09:00:00[UTC]",
+        "2027-01-07T18:00[+09:00]",
+    ] {
+        assert_eq!(parse(text), parse("2027-01-07T09:00:00Z"), "{text}");
+    }
+    assert_eq!(parse("2027-01-07[Asia/Tokyo]"), parse("2027-01-06T15:00Z"));
+    assert!(parse("2027-01-07T04:00:00[America/Gotham]").is_err());
+}

@@ -175,7 +175,9 @@ impl<'a> PredicateInfo<'a> {
                 });
                 Vec::new()
             }
-            Test::Regex(_) if predicate.target != Target::Raw => {
+            // The words of an event's bytes need not be those of its values.
+            _ if predicate.target == Target::Raw => vec![vec![Vec::new()]],
+            Test::Regex(_) => {
                 let split_all = |literals: &Alternatives| {
                     literals
                         .iter()

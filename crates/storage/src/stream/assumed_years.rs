@@ -7,7 +7,7 @@
 use crate::content::{Content, LocatedEvent, parse_events};
 use crate::index::SegmentSet;
 use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
-use insitu_formats::{Micros, ReadState, TimeSource};
+use insitu_formats::{MAX_DAYS_BACK, Micros, ReadState, TimeSource};
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
 use insitu_query::time::{DAY, HOUR};
@@ -18,12 +18,15 @@ const YEAR: Micros = 365 * DAY + 6 * HOUR;
 /// A large archive that seems to start at most this long before its modification time is not sampled, since that takes
 /// a pass over all of it.
 const MAX_ROTATION_PERIOD: Micros = 8 * DAY;
-/// The same for a large plain file.
+/// The same for a large plain file, if a few samples agree.
 const MAX_UNSAMPLED_SPAN: Micros = 2 * DAY;
 /// How far the first event may be after the last, and the last after the modification time.
 const TOLERANCE: Micros = 7 * DAY;
+const MAX_STEP_BACK: Micros = MAX_DAYS_BACK as Micros * DAY;
 const SAMPLE_BYTES: u64 = 8 << 10;
 const SAMPLE_COUNT: u64 = 64;
+/// The samples that show whether a large plain file needs more.
+const FIRST_SAMPLE_COUNT: u64 = 3;
 
 /// The result of sampling a file at one modification time.
 #[derive(Clone, Copy)]
@@ -94,16 +97,29 @@ fn find_year_start(
     let is_recent = |time: Micros| time.abs_diff(first_time) <= max_span as u64;
     let has_short_span = is_recent(generation.modified)
         || content.format.get_file_day_start().is_some_and(is_recent);
-    if has_short_span && generation.file_size > HEAD_BYTES as u64 {
+    // A file that starts a whole number of years ago also seems to be recent.
+    if has_short_span
+        && generation.file_size > HEAD_BYTES as u64
+        && match generation.is_compressed {
+            true => first_time < generation.modified,
+            false => sample_times(content, FIRST_SAMPLE_COUNT, work)?
+                .into_iter()
+                .all(is_recent),
+        }
+    {
         return Ok(None);
     }
-    let times = sample_times(content, work)?;
+    let times = sample_times(content, SAMPLE_COUNT, work)?;
     let (Some(&first), Some(&last)) = (times.first(), times.last()) else {
         return Ok(None);
     };
-    let get_step = |pair: &[Micros]| (pair[1] - pair[0] + YEAR / 2).rem_euclid(YEAR) - YEAR / 2;
-    let mut start = last - times.windows(2).map(get_step).sum::<Micros>();
-    // A pause of over half a year reads as a step back.
+    // A copy may be a concatenation in any order.
+    let max_step_back = match last.abs_diff(generation.modified) <= TOLERANCE as u64 {
+        true => MAX_STEP_BACK,
+        false => YEAR / 2,
+    };
+    let mut start = last - measure_span(&times, max_step_back);
+    // A long pause reads as a step back.
     if start > last.max(generation.modified) + TOLERANCE {
         start -= YEAR;
     }
@@ -116,11 +132,37 @@ fn find_year_start(
     Ok(start.map(|start| start.as_microsecond()))
 }
 
+/// The time from the first of `times` to the last, which are in file order and may each be off by whole years.
+fn measure_span(times: &[Micros], max_step_back: Micros) -> Micros {
+    let measure_step =
+        |from: Micros, to: Micros| (to - from + max_step_back).rem_euclid(YEAR) - max_step_back;
+    let is_near = |from: Micros, to: Micros| measure_step(from, to).abs() <= MAX_STEP_BACK;
+    let runs = Vec::from_iter(times.chunk_by(|&from, &to| is_near(from, to)));
+    let (mut span, mut previous) = (0, times[0]);
+    for (index, run) in runs.iter().enumerate() {
+        // A clock that was unset for a while, as after a boot, comes back to where it was.
+        let is_clock_error = index > 0
+            && !is_near(previous, run[0])
+            && runs
+                .get(index + 1)
+                .is_some_and(|next| measure_step(previous, next[0]).abs() <= TOLERANCE);
+        for &time in run.iter().filter(|_| !is_clock_error) {
+            span += measure_step(previous, time);
+            previous = time;
+        }
+    }
+    span
+}
+
 /// The times of events without a year in evenly spaced samples, from the first event to the last.
-fn sample_times(content: &Content, work: &Arc<Work>) -> Result<Vec<Micros>, ReadError> {
+fn sample_times(
+    content: &Content,
+    sample_count: u64,
+    work: &Arc<Work>,
+) -> Result<Vec<Micros>, ReadError> {
     let generation = &content.generation;
     let mut reader = content.open_reader(work);
-    let step = (content.estimate_length(generation.start, None) / SAMPLE_COUNT).max(SAMPLE_BYTES);
+    let step = (content.estimate_length(generation.start, None) / sample_count).max(SAMPLE_BYTES);
     let mut parser = content.create_parser(ReadState::default());
     let mut times = Vec::new();
     let mut sampled_end = generation.start;

@@ -215,7 +215,10 @@ fn a_long_file_without_years_ends_at_its_modification_time() {
         create_days(30),
         create_days(300),
         create_days(360),
+        create_days(366),
         create_days(800),
+        vec![0, 61 * DAY, 304 * DAY, 455 * DAY],
+        vec![0, 250 * DAY, 500 * DAY, 750 * DAY],
         vec![0, 340 * DAY],
         vec![0, 220 * DAY, 300 * DAY],
     ];
@@ -240,4 +243,16 @@ fn a_long_file_without_years_ends_at_its_modification_time() {
             check_times(&mut node, &times);
         }
     }
+}
+
+#[test]
+fn a_clock_that_was_unset_for_a_while_adds_no_year() {
+    let mut node = Node::new(false);
+    let log = ["Mar  4 00:00:00", "Jan  1 00:00:05", "Mar  5 00:00:00"]
+        .map(|time| format!("{time} web1 shop[7]: started\n"));
+    append(&node.get_log_path("syslog"), log.concat().as_bytes());
+    set_modified(&node.get_log_path("syslog"), MIDNIGHT);
+    let (_, lines) = search_lines(&*node.open_snapshot(), "*", Window::ALL);
+    let times = Vec::from_iter(lines.iter().map(|line| line.key.time));
+    assert_eq!(times[1..], [MIDNIGHT - DAY, MIDNIGHT]);
 }

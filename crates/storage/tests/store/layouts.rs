@@ -16,7 +16,9 @@ const CASES: [&str; 4] = [
 ];
 
 /// Further lines with a value that is not a substring of the event.
-const REWRITTEN_LINES: [&str; 3] = [
+const REWRITTEN_LINES: [&str; 5] = [
+    "2024-03-05T10:00:00Z INFO paid 4711\u{a0}EUR to 81723",
+    "Mar  5 10:00:02 app-1 rates[77]: #033[31mERROR#033[0m quote #033[3m71623#033[0m failed",
     r#"{"time":"2024-03-05T10:00:00Z","msg":"order 81723 paid"} by card 99120"#,
     r#"{"resourceLogs":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"cart 71623"}}]},"scopeLogs":[{"logRecords":[{"timeUnixNano":"1709632800000000000","body":{"stringValue":"paid 12345"}}]}]}]}"#,
     r#"{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":{"stringValue":"a 12345"}},{"body":{"stringValue":"b"}}]}],"resource":{"attributes":[{"key":"pod","value":{"stringValue":"cart 71623"}}]}}]}"#,

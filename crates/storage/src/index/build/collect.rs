@@ -313,17 +313,23 @@ impl Collector {
     }
 }
 
-/// Whether `raw` is one line in which no escape or colour code can hide a letter or digit.
+/// Whether `raw` is one line in which no escape, colour code or Unicode space can hide a letter, digit or space.
 pub fn has_only_simple_escapes(raw: &[u8]) -> bool {
-    let is_simple = |index: usize| {
-        matches!(
-            raw[index..],
-            [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..]
-        )
+    let is_simple = |index: usize| match &raw[index..] {
+        [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..] => true,
+        [b'#', rest @ ..] => !rest.starts_with(b"033["),
+        text @ [0x80..=0xff, ..] => {
+            let mut chunks = text[..text.len().min(3)].utf8_chunks();
+            !chunks
+                .next()
+                .is_some_and(|chunk| chunk.valid().starts_with(char::is_whitespace))
+        }
+        _ => false,
     };
     // Most escapes are of quotes.
     let match_block = |block| {
-        mask_any(block, [0x1b, b'\n']) | mask_any(block, [b'\\']) & !(mask_any(block, [b'"']) >> 1)
+        mask_any(block, [0x1b, b'\n', b'#', 0xc2, 0xe1, 0xe2, 0xe3])
+            | mask_any(block, [b'\\']) & !(mask_any(block, [b'"']) >> 1)
     };
     search_each(raw, 0, match_block, |index| {
         (!is_simple(index)).then_some(())

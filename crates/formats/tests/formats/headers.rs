@@ -1,0 +1,216 @@
+//! The IDs, service, level and time of a header, in layouts that loggers document.
+
+use crate::support::{SPAN, TRACE, get_field, is_searchable, list_values, read_one};
+
+#[track_caller]
+fn check_values(name: &str, cases: &[(&str, &str)]) {
+    for (line, expected) in cases {
+        assert_eq!(get_field(&read_one(line), name), *expected, "{line}");
+    }
+}
+
+#[test]
+fn an_id_column_may_follow_the_name_of_the_logger() {
+    let uuid = "0af76519-16cd-43dd-8448-eb211c80319c";
+    for (rest, expected) in [
+        ("[exec-1] INFO  c.e.Pay - [TRACE_ID] charging", TRACE),
+        ("INFO Pay - [ann] [TRACE_ID,SPAN_ID] charging", TRACE),
+        ("INFO c.e.Pay : [TRACE_ID] charging", TRACE),
+        ("INFO payments: [TRACE_ID] charging", TRACE),
+        ("INFO payments [TRACE_ID-SPAN_ID] charging", TRACE),
+        ("- payments - INFO - c.e.Pay - TRACE_ID - charging", TRACE),
+        (&format!("INFO c.e.Pay - [{uuid}] charging"), uuid),
+        ("INFO c.e.Pay - evicted [TRACE_ID] from the cache", "-"),
+        ("INFO c.e.Pay - TRACE_ID was evicted", "-"),
+        ("INFO Evicted [TRACE_ID] from the cache", "-"),
+        ("INFO Checksum: [TRACE_ID]", "-"),
+    ] {
+        let line = format!("2024-03-05 10:00:01.100 {rest}");
+        check_values("trace_id", &[(&line, expected)]);
+    }
+}
+
+#[test]
+fn brackets_and_quotes_are_no_part_of_an_id() {
+    for (open, close) in [
+        ("[", "]"),
+        ("(", ")"),
+        ("{", "}"),
+        ("<", ">"),
+        ("'", "'"),
+        ("\\\"", "\\\""),
+        ("['", "']"),
+        ("Some(\\\"", "\\\")"),
+        ("Optional[", "]"),
+    ] {
+        let event = read_one(&format!(
+            r#"{{"trace_id":"{open}TRACE_ID{close}","span_id":"{open}SPAN_ID{close}","request_id":"{open}k7Qm2x{close}"}}"#
+        ));
+        let ids = ["trace_id", "span_id", "request"].map(|name| get_field(&event, name));
+        assert_eq!(ids, [TRACE, SPAN, "k7Qm2x"], "{open}");
+    }
+    check_values(
+        "trace_id",
+        &[
+            ("2024-03-05 10:00:01 INFO traceId=[TRACE_ID] paid", TRACE),
+            ("2024-03-05 10:00:01 INFO traceId=[] paid", "-"),
+            ("2024-03-05 10:00:01 INFO traceId=[null] paid", "-"),
+            (r#"{"trace_id":"{{k7Qm2x}}"}"#, "-"),
+        ],
+    );
+}
+
+#[test]
+fn the_application_of_spring_boot_precedes_a_thread_name_of_any_length() {
+    for (groups, expected) in [
+        ("[payment] [http-nio-8080-exec-1]", "payment"),
+        ("[payment] [main]", "payment"),
+        ("[payment-2] [scheduling-1]", "payment-2"),
+        ("[payment] [Timer] [TRACE_ID-SPAN_ID]", "payment"),
+        ("[http-nio-8080-exec-1] [TRACE_ID-SPAN_ID]", "-"),
+        ("[Timer] [                                ]", "-"),
+        ("[http-nio-8080-exec-1] [ann]", "-"),
+        ("[main]", "-"),
+    ] {
+        let line = format!("2024-03-05T10:00:01.100Z ERROR 7 --- {groups} c.e.Charge : failed");
+        check_values("service", &[(&line, expected)]);
+    }
+}
+
+#[test]
+fn the_escapes_of_rsyslog_hide_no_level_or_id() {
+    for payload in [
+        "#033[2m2024-03-05T10:00:02.1Z#033[0m #033[31mERROR#033[0m quote failed #033[3mtrace_id#033[0m#033[2m=#033[0mTRACE_ID",
+        "#033[1;31m[ERROR]#033[m [TRACE_ID] quote failed",
+        "2024-03-05T10:00:02.100Z#011ERROR#011shop/cart.go:7#011quote failed#011{\"trace_id\": \"TRACE_ID\"}",
+        "ERROR#011TRACE_ID#011quote failed",
+    ] {
+        let event = read_one(&format!("Mar  5 10:00:02 app-1 rates[77]: {payload}"));
+        let values = ["level", "trace_id", "service"].map(|name| get_field(&event, name));
+        assert_eq!(values, ["error", TRACE, "rates"], "{payload}");
+    }
+    let event = read_one("Mar  5 10:00:02 app-1 shop[77]: orders #0331 and #0112 shipped");
+    assert!(is_searchable(&event, "#0331 and #0112"));
+}
+
+#[test]
+fn a_zone_before_further_header_columns_counts_although_the_first_lines_have_none() {
+    for (rest, expected) in [
+        ("+0200 ERROR unreachable", "2024-03-05T10:00:01Z"),
+        ("-0500 [main] unreachable", "2024-03-05T17:00:01Z"),
+        ("CET [12] LOG:  checkpoint", "2024-03-05T11:00:01Z"),
+        ("+0200 | error | unreachable", "2024-03-05T10:00:01Z"),
+        ("-0500 units sold", "2024-03-05T12:00:01Z"),
+    ] {
+        let log = "2024-03-05 06:00:00 INFO polling\n".repeat(5) + "2024-03-05 12:00:01 " + rest;
+        assert_eq!(list_values(&log, "time")[5], expected, "{rest}");
+    }
+}
+
+#[test]
+fn a_syslog_time_with_a_zone_outranks_an_inner_one_without() {
+    for (record, expected) in [
+        (r#"{"time":"2024-03-05T04:00:01","msg":"a"}"#, "10:00:02"),
+        (r#"time="2024-03-05 04:00:01" msg=a"#, "10:00:02"),
+        (r#"{"time":"2024-03-05T10:00:01Z","msg":"a"}"#, "10:00:01"),
+    ] {
+        let line = format!("2024-03-05T11:00:02+01:00 app-1 billing[41]: {record}");
+        check_values("time", &[(&line, &format!("2024-03-05T{expected}Z"))]);
+    }
+}
+
+#[test]
+fn zone_abbreviations_of_all_regions_are_read() {
+    for (zone, expected) in [
+        ("AST", "14:00"),
+        ("WITA", "02:00"),
+        ("WIT", "01:00"),
+        ("ChST", "00:00"),
+        ("MEZ", "09:00"),
+        ("MESZ", "08:00"),
+        ("NPT", "04:15"),
+        ("CLST", "13:00"),
+    ] {
+        let line = format!("2024-03-05 10:00:00 {zone} [12] LOG:  checkpoint");
+        check_values("time", &[(&line, &format!("2024-03-05T{expected}:00Z"))]);
+    }
+    let line = "2024-03-05 10:00:00 AST built in 3 ms";
+    check_values("time", &[(line, "2024-03-05T10:00:00Z")]);
+}
+
+#[test]
+fn a_time_in_a_cell_of_its_own_may_follow_the_level_and_other_cells() {
+    for line in [
+        "INFO   | jvm 1    | 2024/03/05 10:00:01 | server is listening",
+        "WARN\tworker pool\t2024-03-05 10:00:01\tqueue is full",
+    ] {
+        let log = "STATUS | wrapper  | 2024/03/05 09:00:00 | launching\n".repeat(2) + line;
+        assert_eq!(list_values(&log, "time")[2], "2024-03-05T10:00:01Z");
+    }
+}
+
+#[test]
+fn errors_have_a_level_in_every_layout() {
+    check_values(
+        "level",
+        &[
+            (
+                r#"{"ts":1709632801123.4,"caller":"a.go:1","msg":"sync failed","err":"back-off"}"#,
+                "error",
+            ),
+            (
+                r#"{"ts":1709632801123.4,"caller":"a.go:1","msg":"retry","v":0,"err":"back-off"}"#,
+                "info",
+            ),
+            (r#"{"logger":"","msg":"failed","error":"eof"}"#, "error"),
+            (
+                "2024-03-05T10:00:02Z [grpc-5  ERROR  c.e.Lookup  opId=] node lost",
+                "error",
+            ),
+            ("2024-03-05T10:00:02Z [async ERROR sink] INFO sent", "info"),
+            (
+                "kern  :err   : 2024-03-05T10:00:02,120000+00:00 usb 1-1: stopped",
+                "error",
+            ),
+            (
+                "daemon:warn  : [    3.120000] systemd[1]: unit is masked",
+                "warn",
+            ),
+            (
+                "2024-03-05T10:00:02.450+0000 E STORAGE  [conn7] disk is full",
+                "error",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn random_letters_after_a_prefix_are_an_id_and_words_are_none() {
+    for id in ["api_hatumeko", "req-bolikanu", "job_ranupesoda"] {
+        check_values("request", &[(&format!("request_id={id} msg=a"), id)]);
+    }
+    for words in [
+        "checkout-worker",
+        "inventory_sync",
+        "not-propagated",
+        "analytics-pipeline",
+        "outside-of-request",
+    ] {
+        check_values("request", &[(&format!("request_id={words} msg=a"), "-")]);
+    }
+}
+
+#[test]
+fn pairs_in_the_message_of_a_record_are_fields() {
+    for line in [
+        r#"{"level":"info","status":200,"msg":"charged order_id=7731 status=500 level=debug"}"#,
+        r#"level=info status=200 msg="charged order_id=7731 status=500 level=debug""#,
+    ] {
+        let event = read_one(line);
+        let values = ["order_id", "status", "level"].map(|name| get_field(&event, name));
+        assert_eq!(values, ["7731", "200", "info"], "{line}");
+    }
+    let event = read_one(r#"{"orderId":7,"msg":"paid order_id=7 traceId=TRACE_ID"}"#);
+    let values = ["orderId", "order_id", "traceId"].map(|name| get_field(&event, name));
+    assert_eq!(values, ["7", "-", TRACE]);
+}

@@ -1,0 +1,109 @@
+//! Records that look like parts of their neighbours, and parts of records that look like records.
+
+use crate::support::{TRACE, count_lines, expand_ids, list_values, read};
+
+#[test]
+fn a_record_with_the_layout_of_the_previous_one_starts_an_event() {
+    for (log, expected) in [
+        (
+            " WARNING 2024-03-05 08:00:00,100 cold\n    INFO 2024-03-05 09:00:00,100 warm\n   ERROR 2024-03-05 10:00:01,100 down\n",
+            &[1, 1, 1][..],
+        ),
+        (
+            "12345 2024-03-05 08:00:00 cold\n    7 2024-03-05 09:00:00 warm\n",
+            &[1, 1],
+        ),
+        (
+            "Shop 1.2\n    INFO 2024-03-05 09:00:00 warm\n   ERROR 2024-03-05 10:00:01 down\n",
+            &[1, 1, 1],
+        ),
+        (
+            "h2 2024-03-05T10:00:01.186641Z app/shop 200\nws 2024-03-05T10:00:02.186641Z app/shop 101\n",
+            &[1, 1],
+        ),
+        (
+            "web-1 2024-03-05 10:00:01 started\ngateway 2024-03-05 10:00:02 started\n",
+            &[1, 1],
+        ),
+        (
+            "2024-03-05 10:00:00 ERROR the job's output:\n    INFO 2024-03-05 09:00:00 started\n",
+            &[2],
+        ),
+    ] {
+        assert_eq!(count_lines(log), expected, "{log}");
+    }
+}
+
+#[test]
+fn the_inner_lines_of_an_error_stay_in_it() {
+    for record in [
+        "panic: nil pointer dereference\n[signal SIGSEGV: segmentation violation]\n\ngoroutine 1 [running]:\nmain.post(0x0)\n\t/app/post.go:12 +0x21",
+        "2024-03-05 10:00:01.000 ERROR query failed\nERROR: duplicate key\n  Detail: Key (id)=(7) exists.",
+        "F, [2024-03-05T10:00:01.100000 #7] FATAL -- : [TRACE_ID]\n[TRACE_ID] NoMethodError (undefined method):\n[TRACE_ID]\n[TRACE_ID] app/cart.rb:7:in `save'",
+        "{\"timestamp\": \"2024-03-05T10:00:01,789Z\", \"level\": \"ERROR\", \"message\": \"failed\" , \n\"stacktrace\": [\"a.LockException: held\",\n\"at a.Node.open(Node.java:12)\"] }",
+        "{\"level\":\"error\",\"msg\":\"failed\",\"causes\":[\n{\"code\":1},\n{\"code\":2}\n]}",
+    ] {
+        let record = expand_ids(record);
+        let line_count = record.lines().count();
+        let log = format!("{record}\n{record}\n");
+        assert_eq!(count_lines(&log), [line_count; 2], "{record}");
+    }
+    for log in [
+        "2024-03-05 10:00:01 INFO running the job\nERROR: the job failed\n",
+        "2024-03-05 10:00:01 ERROR query failed\nWARNING: the disk is slow\n",
+        "{\"level\":\"error\",\"msg\":\"cut\",\n{\"level\":\"info\",\"msg\":\"whole\"}\n",
+        "{\"level\":\"error\",\"tags\":[\n{\"level\":\"info\",\"msg\":\"whole\"}\n",
+    ] {
+        assert_eq!(count_lines(log), [1, 1], "{log}");
+    }
+}
+
+#[test]
+fn a_whole_record_after_a_cut_one_on_its_line_is_an_event() {
+    let cut =
+        r#"{"time":"2024-03-05T10:00:00Z","level":"info","tags":[1,{"a":2}],"msg":"started"}"#;
+    let whole =
+        r#"{"time":"2024-03-05T11:00:00Z","level":"error","msg":"b","trace_id":"TRACE_ID"}"#;
+    for length in 1..cut.len() {
+        let log = format!("{}{whole}\n", &cut[..length]);
+        assert_eq!(list_values(&log, "trace_id"), ["-", TRACE], "{log}");
+        assert_eq!(list_values(&log, "time")[1], "2024-03-05T11:00:00Z");
+    }
+    for length in 1..cut.len() {
+        assert_eq!(read(&cut[..length]).len(), 1, "{}", &cut[..length]);
+    }
+}
+
+#[test]
+fn the_pieces_of_a_container_line_join_across_many_lines_of_the_other_stream() {
+    let other_lines = "2024-03-05T10:00:01Z stderr F polling\n".repeat(3000);
+    let start = format!("2024-03-05T10:00:00Z stdout P {{\"msg\":\"paid\",\n{other_lines}");
+    let log = format!("{start}2024-03-05T10:00:02Z stdout F \"trace_id\":\"TRACE_ID\"}}\n");
+    let events = read(expand_ids(&log));
+    assert_eq!(events.len(), 3001);
+    assert_eq!(events[0].trace_id.as_deref(), Some(TRACE));
+
+    let events = read(start);
+    assert_eq!(events.len(), 3001);
+    assert_eq!(events[3000].frame.len(), other_lines.len() / 3000);
+}
+
+#[test]
+fn an_uncaught_traceback_is_no_part_of_a_record_that_reports_no_failure() {
+    for (level, function, expected) in [
+        ("info", "<module>", &[1, 4][..]),
+        ("debug", "_run_module_as_main", &[1, 4]),
+        ("info", "retry", &[5]),
+        ("error", "<module>", &[5]),
+    ] {
+        for head in [
+            format!("ts=2024-03-05T10:00:00Z level={level} msg=listening"),
+            format!("2024-03-05 10:00:00 [{level}] listening"),
+        ] {
+            let log = format!(
+                "{head}\nTraceback (most recent call last):\n  File \"run.py\", line 41, in {function}\n    main()\nMemoryError\n"
+            );
+            assert_eq!(count_lines(&log), expected, "{log}");
+        }
+    }
+}

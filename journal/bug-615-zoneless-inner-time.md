@@ -1,0 +1,11 @@
+# Bug 615: an inner time without a zone outranked syslog's
+
+**Found by** the independent test of parsing, run by a model.
+
+**Symptom.** A JSON record in UTC without a zone was read in the host's zone, although the syslog header had an offset.
+
+**Cause.** The inner time was assumed to have a zone.
+
+**Fix.** The header's time wins if only it has a zone.
+
+**Test.** `a_syslog_time_with_a_zone_outranks_an_inner_one_without`, in crates/formats/tests/formats/headers.rs.

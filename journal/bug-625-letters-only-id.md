@@ -1,0 +1,13 @@
+# Bug 625: an ID of letters joined nothing
+
+**Found by** the independent test of parsing, run by a model.
+
+**Symptom.** `api_hatumeko` counted as a placeholder.
+
+**Cause.** Beside a separator, every pronounceable run of letters was a word.
+
+**Fix.** An unlisted run of 8 or more letters must also end as English words do.
+
+**Test.** `random_letters_after_a_prefix_are_an_id_and_words_are_none`, in crates/formats/tests/formats/headers.rs.
+
+**Cost and attempts.** The form alone cannot tell all words from IDs. A random ID with such an ending still counts as a word.
