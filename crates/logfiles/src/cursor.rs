@@ -143,6 +143,17 @@ impl FileCursor {
         self.has_content_at(last_offset).map(drop)
     }
 
+    /// Decodes one step of an archive whose checksum must be verified before a read that ends at `offset`. Returns
+    /// whether it has done so.
+    pub fn step_verification(&mut self, offset: u64) -> Result<bool, ReadError> {
+        const PAST_END: u64 = u64::MAX - 1;
+        let is_needed = self.fingerprint.needs_verification(offset);
+        if is_needed && !self.step_toward(PAST_END)? {
+            self.has_content_at(PAST_END)?;
+        }
+        Ok(is_needed)
+    }
+
     /// Whether there is content at `offset`.
     fn has_content_at(&mut self, offset: u64) -> Result<bool, ReadError> {
         match self.read_at(offset, &mut [0]) {

@@ -28,8 +28,6 @@ use std::time::{Duration, Instant};
 /// are not worth caching.
 const SCAN_READ_LENGTH: u64 = 128 << 10;
 const SCAN_BYTES: u64 = 1 << 20;
-/// A file that has not changed for this long is assumed to have no writer.
-const WRITER_TIMEOUT: Duration = Duration::from_secs(3600);
 /// How long an append may take from setting the modification time to setting the size. The kernel throttles a
 /// writer of dirty pages for up to 200 ms at a time.
 const APPEND_TIMEOUT: Duration = Duration::from_millis(250);
@@ -67,6 +65,10 @@ impl LogFile {
         };
         let open_file = self.open_file.clone();
         proxy.run_call(move || open_file.get_stamp())
+    }
+
+    pub fn read_birth_time(&self) -> Option<i64> {
+        get_birth_time(&self.open_file.file.metadata().ok()?)
     }
 
     /// Whether this is still the file of `earlier`, and `touch` was its last change. Unlike a write, that sets the
@@ -137,8 +139,7 @@ impl OpenFile {
         };
         let file = File::from(file?);
         let stamp = Stamp::from(rustix::fs::fstat(&file)?);
-        let is_mapped =
-            stamp.get_age() < WRITER_TIMEOUT && locks_inode_on_read(&file, stamp.device)?;
+        let is_mapped = locks_inode_on_read(&file, stamp.device)?;
         if stamp.is_regular_file {
             // Pages that readahead loads past the end of a read would stay cached, and pass for the application's.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;

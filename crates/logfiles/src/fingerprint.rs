@@ -1,6 +1,8 @@
 //! Identifies the content of one file from a few short reads.
 
-use crate::decode::{Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH};
+use crate::decode::{
+    Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH, SPACING,
+};
 use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
 use crate::mark::{ContentMark, MARK_LENGTH};
@@ -99,6 +101,7 @@ impl Fingerprint {
         let mut min_start = 0;
         if let Some(previous) = previous.filter(|previous| previous.can_precede(&stamp, used_size))
             && previous.has_anchors(file)?
+            && !(previous.may_recur() && previous.is_recreated(&stamp, file.read_birth_time()))
         {
             if previous.get_used_size() == used_size || previous.prefix_hash.is_some() {
                 let anchors = [previous.anchors[0], end_anchor];
@@ -148,6 +151,12 @@ impl Fingerprint {
     fn can_precede(&self, stamp: &Stamp, used_size: u64) -> bool {
         let has_grown = self.compression.is_none() && used_size > self.get_used_size();
         has_grown || (used_size, stamp.modified) == (self.get_used_size(), self.stamp.modified)
+    }
+
+    /// Whether the file with `stamp` and `birth_time` was created and written after this one was last changed. A copy
+    /// that keeps its source's modification time was not.
+    pub fn is_recreated(&self, stamp: &Stamp, birth_time: Option<i64>) -> bool {
+        birth_time.is_some_and(|time| self.stamp.changed < time && time <= stamp.modified)
     }
 
     /// The size of the file without any padding at its end.
@@ -272,10 +281,12 @@ impl Fingerprint {
     }
 
     /// Takes over the end and the marks of `plain` if this gzip file has its start and its exact length, so that
-    /// compressing an indexed file costs no query a pass. The pass that builds checkpoints verifies the end.
+    /// compressing an indexed file costs no count a pass. The pass that builds checkpoints verifies the end, or else
+    /// the first read. A short file has no such pass, and is decoded at once.
     pub fn inherit_from(&self, plain: &Fingerprint) {
         let is_compressed_form = plain.compression.is_none()
             && self.trailer_length == Some(plain.get_used_size() as u32)
+            && plain.get_used_size() > SPACING
             && self.prefix_hash.is_some()
             && (self.start, self.prefix_hash) == (plain.start, plain.prefix_hash);
         if is_compressed_form {
@@ -290,6 +301,13 @@ impl Fingerprint {
             marks.retain(|mark| mark.offset & CONTENT_HASH_FLAG == 0);
             self.marks.lock().extend(marks);
         }
+    }
+
+    /// Whether the content before `offset` is only inferred to be that of the file that was compressed.
+    pub fn needs_verification(&self, offset: u64) -> bool {
+        self.compression.is_some()
+            && offset > self.start + PREFIX_LENGTH as u64
+            && (self.decoded_end.lock().as_ref()).is_some_and(|end| !end.is_verified)
     }
 
     /// Identifies the bytes of a compressed file, whose end holds a checksum of its content.
@@ -433,10 +451,11 @@ fn read_prefix(
             prefix.truncate(length);
             return Ok((start, prefix));
         }
-        start += hole_length as u64;
-        if compression.is_none() {
-            start = file.skip_hole(start, file_size)?;
-        }
+        let hole = start..start + hole_length as u64;
+        start = match compression {
+            None => file.skip_hole(hole)?.min(file_size),
+            Some(_) => hole.end,
+        };
     }
 }
 

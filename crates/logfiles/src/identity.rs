@@ -47,7 +47,7 @@ pub(crate) struct Identity {
 
 impl Identity {
     /// Whether `file` is the output of another run of the program, even if it starts with the same bytes.
-    fn is_repeated_by(&self, file: ObservedFile<'_>) -> bool {
+    fn is_repeated_by(&self, file: ObservedFile<'_>, comparer: &impl ContentComparer) -> bool {
         let (earlier, current) = (&self.fingerprint, file.fingerprint);
         if earlier.compression.is_some() || current.compression.is_some() {
             return false;
@@ -55,9 +55,14 @@ impl Identity {
         let has_same_path = *self.real_path == *file.member.real_path;
         let is_written_later =
             current.stamp.modified > earlier.stamp.modified && !current.is_touched;
+        let read_birth_time = || comparer.read_birth_time(&file.member.real_path);
         has_same_path
             && (current.get_used_size() < earlier.get_used_size()
-                || (is_written_later && current.may_be_edit_of(earlier) && !current.has_date()))
+                || (earlier.may_recur() && earlier.is_recreated(&current.stamp, read_birth_time()))
+                || (is_written_later
+                    && current.get_used_size() == earlier.get_used_size()
+                    && current.may_be_edit_of(earlier)
+                    && !current.has_date()))
     }
 
     /// Whether there is evidence, beyond equal bytes, that `file` of another stream has this content.
@@ -146,7 +151,7 @@ pub(crate) fn update_identities(
     let has_changed = used_ids.is_some() || !orphans.is_empty();
     for (key, file) in new_files {
         let may_have_moved = |orphan: &Identity| {
-            !orphan.is_repeated_by(file) && orphan.may_have_moved_to(file, comparer)
+            !orphan.is_repeated_by(file, comparer) && orphan.may_have_moved_to(file, comparer)
         };
         if let Some(orphan) = take_orphan(&mut orphans, file, may_have_moved, comparer)
             && let Some(stream) = streams.get_mut(key).map(Arc::make_mut)
@@ -218,7 +223,7 @@ fn assign_ids<'a>(
                 fingerprint,
             },
         );
-        let is_same_output = |orphan: &Identity| !orphan.is_repeated_by(file);
+        let is_same_output = |orphan: &Identity| !orphan.is_repeated_by(file, comparer);
         let orphan = take_orphan(&mut orphans, file, is_same_output, comparer);
         new_files.extend(orphan.is_none().then_some(file));
         let write_history = orphan.as_ref().map_or_else(

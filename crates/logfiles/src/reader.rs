@@ -38,7 +38,8 @@ impl ContentReader {
         if buffer.is_empty() {
             return Ok(0);
         }
-        match self.call_cursor(|cursor| cursor.read_at(offset, buffer))? {
+        let end = offset + buffer.len() as u64;
+        match self.read_verified(end, |cursor| cursor.read_at(offset, buffer))? {
             // copytruncate destroys what is written between its copy and its truncation.
             0 if length.is_some() => Err(ReadError::Gone),
             count => {
@@ -56,7 +57,10 @@ impl ContentReader {
         buffer: &mut [u8],
         report_progress: &dyn Fn(),
     ) -> Result<(), ReadError> {
-        self.call_cursor(|cursor| cursor.read_ranges(ranges, buffer, report_progress))?;
+        let end = ranges.last().map_or(0, |range| range.end);
+        self.read_verified(end, |cursor| {
+            cursor.read_ranges(ranges, buffer, report_progress)
+        })?;
         let mut rest = buffer;
         for range in ranges
             .iter()
@@ -68,6 +72,24 @@ impl ContentReader {
             self.translate_line_ends(range.start, bytes);
         }
         Ok(())
+    }
+
+    /// Calls `read`, which ends at `end`. A caller that knows the length need not read up to an archive's checksum,
+    /// so it gets the damage in place of bytes that may be altered.
+    fn read_verified<T>(
+        &mut self,
+        end: u64,
+        mut read: impl FnMut(&mut FileCursor) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        let result = self.call_cursor(|cursor| {
+            while cursor.step_verification(end)? {}
+            read(cursor)
+        })?;
+        let has_length = self.current.is_compressed && self.listed.length.is_some();
+        match has_length.then(|| self.current.fingerprint.get_damage()) {
+            Some(Some(cause)) => Err(ReadError::Damaged(cause)),
+            _ => Ok(result),
+        }
     }
 
     /// Replaces each CR that ends a line with LF, which keeps all offsets. `bytes` start at `offset`.
@@ -97,7 +119,10 @@ impl ContentReader {
     /// Decodes one short step of the way to `offset` in a file that is not seekable, and returns whether more
     /// steps may be needed. A read takes all the steps itself; this lets a caller report progress or give up.
     pub fn step_toward(&mut self, offset: u64) -> Result<bool, ReadError> {
-        Ok(self.current.is_compressed && self.call_cursor(|cursor| cursor.step_toward(offset))?)
+        let step = |cursor: &mut FileCursor| {
+            Ok(cursor.step_verification(offset)? || cursor.step_toward(offset)?)
+        };
+        Ok(self.current.is_compressed && self.call_cursor(step)?)
     }
 
     pub(crate) fn decode_to_end(&mut self, report_progress: &dyn Fn()) -> Result<(), ReadError> {

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(crate) const SPACING: u64 = 1 << 20;
 /// That of `zstd -19`.
 pub(super) const MAX_WINDOW_LENGTH: usize = 8 << 20;
-const FORMAT_VERSION: u64 = 3;
+const FORMAT_VERSION: u64 = 4;
 const WINDOW_COMPRESSION_LEVEL: i32 = 3;
 const HEADER_LENGTH: usize = 40;
 const SLOT_LENGTH: usize = 24;

@@ -3,14 +3,18 @@
 use super::memory::{DECODER_MEMORY, OVERHEAD_BYTES, Reservation, UNRESERVED_BYTES};
 use super::{Compression, INPUT_BUFFER_LENGTH};
 use crate::file::FileRange;
-use std::io::{self, BufReader, Read};
+use bzip2::bufread::BzDecoder;
+use liblzma::bufread::XzDecoder;
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::RangeInclusive;
 
 /// The binary logarithms of the window sizes. The largest is enough for `xz -9`.
 const WINDOW_LOGS: RangeInclusive<u32> = 21..=27;
 
 pub(super) struct SequentialDecoder {
-    decoder: Box<dyn Read + Send>,
+    decoder: Decoder,
+    /// The error that follows the bytes of the last read.
+    pending_error: Option<io::Error>,
     compression: Compression,
     input: FileRange,
     decoded_bytes: u64,
@@ -21,6 +25,7 @@ impl SequentialDecoder {
     pub fn new(compression: Compression, input: FileRange) -> io::Result<SequentialDecoder> {
         Ok(SequentialDecoder {
             decoder: create_decoder(compression, input.clone(), *WINDOW_LOGS.end())?,
+            pending_error: None,
             compression,
             input,
             decoded_bytes: 0,
@@ -45,9 +50,64 @@ impl Read for SequentialDecoder {
             self.reservation = Some(DECODER_MEMORY.reserve_bytes(self.measure_memory())?);
         }
         self.reservation.iter().for_each(Reservation::mark_used);
-        let count = self.decoder.read(buffer)?;
+        if let Some(error) = self.pending_error.take() {
+            return Err(error);
+        }
+        let count = match self.decoder.read(buffer) {
+            Ok(count) => count,
+            // The libraries report damage in the call that has decoded the bytes before it.
+            Err(error) => match self.decoder.count_output_bytes() - self.decoded_bytes {
+                0 => return Err(error),
+                count => {
+                    self.pending_error = Some(error);
+                    count as usize
+                }
+            },
+        };
         self.decoded_bytes += count as u64;
         Ok(count)
+    }
+}
+
+enum Decoder {
+    Xz(XzDecoder<BufReader<FileRange>>),
+    /// The library's decoder for several streams does not count its output.
+    Bzip2 {
+        /// `None` after the last stream.
+        stream: Option<BzDecoder<BufReader<FileRange>>>,
+        earlier_bytes: u64,
+    },
+}
+
+impl Decoder {
+    fn count_output_bytes(&self) -> u64 {
+        match self {
+            Decoder::Xz(decoder) => decoder.total_out(),
+            Decoder::Bzip2 {
+                stream,
+                earlier_bytes,
+            } => earlier_bytes + stream.as_ref().map_or(0, BzDecoder::total_out),
+        }
+    }
+
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let (stream, earlier_bytes) = match self {
+            Decoder::Xz(decoder) => return decoder.read(buffer),
+            Decoder::Bzip2 {
+                stream,
+                earlier_bytes,
+            } => (stream, earlier_bytes),
+        };
+        while let Some(decoder) = stream.as_mut().filter(|_| !buffer.is_empty()) {
+            if let count @ 1.. = decoder.read(buffer)? {
+                return Ok(count);
+            }
+            let has_next_stream = !decoder.get_mut().fill_buf()?.is_empty();
+            *earlier_bytes += decoder.total_out();
+            let finished = stream.take().filter(|_| has_next_stream);
+            *stream = finished.map(|decoder| BzDecoder::new(decoder.into_inner()));
+        }
+        Ok(0)
     }
 }
 
@@ -56,16 +116,19 @@ fn create_decoder(
     compression: Compression,
     input: FileRange,
     max_window_log: u32,
-) -> io::Result<Box<dyn Read + Send>> {
+) -> io::Result<Decoder> {
     let input = BufReader::with_capacity(INPUT_BUFFER_LENGTH, input);
     Ok(match compression {
         Compression::Xz => {
             use liblzma::stream::{CONCATENATED, Stream};
             let max_bytes = (1 << max_window_log) + OVERHEAD_BYTES;
             let stream = Stream::new_stream_decoder(max_bytes, CONCATENATED)?;
-            Box::new(liblzma::bufread::XzDecoder::new_stream(input, stream))
+            Decoder::Xz(XzDecoder::new_stream(input, stream))
         }
-        Compression::Bzip2 => Box::new(bzip2::bufread::MultiBzDecoder::new(input)),
+        Compression::Bzip2 => Decoder::Bzip2 {
+            stream: Some(BzDecoder::new(input)),
+            earlier_bytes: 0,
+        },
         Compression::Gzip | Compression::Zstd => {
             unreachable!("gzip and zstd have decoders with checkpoints")
         }

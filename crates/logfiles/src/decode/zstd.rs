@@ -187,6 +187,7 @@ fn complete_checkpoint(
     input: &FileRange,
     following: &[u8],
 ) -> Option<Checkpoint> {
+    FrameReader::restores_repeat_offsets(input, &checkpoint).then_some(())?;
     let decode = |window: &[u8]| {
         let mut reader = FrameReader::resume(input.clone(), &checkpoint, window).ok()?;
         let mut output = vec![0; window.len()];

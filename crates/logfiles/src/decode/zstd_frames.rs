@@ -19,6 +19,12 @@ const RAW_BLOCK: u32 = 0;
 const RLE_BLOCK: u32 = 1;
 const COMPRESSED_BLOCK: u32 = 2;
 
+/// The contents of two compressed blocks. Each has 3 raw literals, 3 sequences of one literal and a match of 16 bytes, one
+/// symbol for each table, and then the extra bits of the offsets. This one sets all repeat offsets to 125.
+const OFFSET_RESET_BLOCK: &[u8] = &[3 << 3, 0, 0, 0, 3, 0x54, 1, 7, 13, 0, 0, 0x20];
+/// Copies from each of the three repeat offsets.
+const OFFSET_PROBE_BLOCK: &[u8] = &[3 << 3, 0, 0, 0, 3, 0x54, 1, 1, 13, 0x0f];
+
 /// The frame that is being decoded.
 #[derive(Clone, Copy)]
 pub(super) struct Frame {
@@ -59,6 +65,37 @@ impl FrameReader {
         checkpoint: &Checkpoint,
         window: &[u8],
     ) -> io::Result<FrameReader> {
+        FrameReader::replay_blocks(input, checkpoint, window, None)
+    }
+
+    /// Whether the blocks that `checkpoint` replays determine all three repeat offsets. One that they only pass on is
+    /// wrong after a resumption, and may be used at any distance.
+    pub fn restores_repeat_offsets(input: &FileRange, checkpoint: &Checkpoint) -> bool {
+        let words = 0..checkpoint.window.len() as u32 / 4;
+        let distinct_bytes = Vec::from_iter(words.flat_map(u32::to_le_bytes));
+        let probe_offsets = |first_block| {
+            let input = input.clone();
+            let mut reader =
+                FrameReader::replay_blocks(input, checkpoint, &distinct_bytes, first_block).ok()?;
+            reader.append_block(
+                COMPRESSED_BLOCK,
+                OFFSET_PROBE_BLOCK.len(),
+                OFFSET_PROBE_BLOCK,
+            );
+            let mut output = [0; 64];
+            reader.decode_unit(&mut output).ok().map(|_| output)
+        };
+        let output = probe_offsets(None);
+        output.is_some() && output == probe_offsets(Some(OFFSET_RESET_BLOCK))
+    }
+
+    /// Like [`Self::resume`], and decodes the compressed `first_block` before the real ones.
+    fn replay_blocks(
+        input: FileRange,
+        checkpoint: &Checkpoint,
+        window: &[u8],
+        first_block: Option<&[u8]>,
+    ) -> io::Result<FrameReader> {
         let position = checkpoint.block_bit_offset / 8;
         let mut reader = FrameReader::new(FileRange { position, ..input })?;
         if window.is_empty() {
@@ -73,6 +110,9 @@ impl FrameReader {
         .concat();
         for chunk in window.chunks(MAX_BLOCK_LENGTH) {
             reader.append_block(RLE_BLOCK, chunk.len(), &[0]);
+        }
+        if let Some(block) = first_block {
+            reader.append_block(COMPRESSED_BLOCK, block.len(), block);
         }
         reader.discard_output(&mut discarded)?;
         while reader.get_position() < checkpoint.bit_offset / 8 {

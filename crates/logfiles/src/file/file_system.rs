@@ -12,10 +12,11 @@ const NFS_MAGIC: u32 = 0x6969;
 const OVERLAYFS_MAGIC: u32 = 0x794c_7630;
 const XFS_MAGIC: u32 = 0x5846_5342;
 
+static BY_DEVICE: RwLock<BTreeMap<u64, bool>> = RwLock::new(BTreeMap::new());
+
 /// Whether a buffered `read` of `file`, which is on `device`, holds the inode lock, also while it waits for the
 /// disk or for a core. The result is cached, since `fstatfs` is a round trip on NFS.
 pub(super) fn locks_inode_on_read(file: &File, device: u64) -> io::Result<bool> {
-    static BY_DEVICE: RwLock<BTreeMap<u64, bool>> = RwLock::new(BTreeMap::new());
     if let Some(&locks_inode) = BY_DEVICE.read().get(&device) {
         return Ok(locks_inode);
     }
@@ -23,4 +24,21 @@ pub(super) fn locks_inode_on_read(file: &File, device: u64) -> io::Result<bool> 
     let locks_inode = [CEPH_MAGIC, NFS_MAGIC, OVERLAYFS_MAGIC, XFS_MAGIC].contains(&magic);
     BY_DEVICE.write().insert(device, locks_inode);
     Ok(locks_inode)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::file::LogFile;
+    use crate::stamp::Stamp;
+
+    /// Only the system's own files have an old change time.
+    #[test]
+    fn idle_file_is_mapped_where_reads_lock() {
+        let path = std::fs::canonicalize("/bin/sh").unwrap();
+        BY_DEVICE
+            .write()
+            .insert(Stamp::read(&path).unwrap().device, true);
+        assert!(LogFile::open(&path).unwrap().open_file.is_mapped);
+    }
 }

@@ -4,14 +4,16 @@
 
 use super::LogFile;
 use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 
 const MIN_PADDING_LENGTH: u64 = 64;
 const PADDING_READ_LENGTH: u64 = 64 << 10;
-/// A leading run of NUL bytes is read in full up to this length, and then sampled.
-const MAX_UNSAMPLED_LENGTH: u64 = 64 << 20;
-/// The distance between two samples is at most their offset divided by this.
-const SAMPLE_DISTANCE_DIVISOR: u64 = 256;
-const SAMPLE_LENGTH: u64 = 4096;
+/// A leading run of NUL bytes is always read up to this length.
+const MIN_SKIPPED_OFFSET: u64 = 256 << 20;
+const BLOCK_LENGTH: u64 = 4096;
+/// A file system's metadata takes at most the allocated bytes divided by this.
+const METADATA_DIVISOR: u64 = 1024;
 
 impl LogFile {
     /// The offset of the NUL bytes that a preallocated file ends with, or `size` if it has only a few.
@@ -42,24 +44,27 @@ impl LogFile {
         Ok(0)
     }
 
-    /// An offset from `offset` to `size` that is not past the first data. Only NUL bytes precede `offset`.
+    /// The offset at which to continue after `hole`, the last read of a leading run of NUL bytes.
     ///
-    /// Advances while samples are NUL bytes, and halves their distance at each sample that is not.
-    pub fn skip_hole(&self, mut offset: u64, size: u64) -> io::Result<u64> {
-        if offset < MAX_UNSAMPLED_LENGTH {
-            return Ok(offset);
+    /// The rest of a long run is skipped if the data after it accounts for the file's allocated blocks. That is tested
+    /// whenever the run has doubled, since it can fail during a write.
+    pub fn skip_hole(&self, hole: Range<u64>) -> io::Result<u64> {
+        if hole.end < MIN_SKIPPED_OFFSET || hole.start.leading_zeros() == hole.end.leading_zeros() {
+            return Ok(hole.end);
         }
-        let mut max_distance = size;
-        while max_distance >= PADDING_READ_LENGTH {
-            let distance = max_distance.min(offset / SAMPLE_DISTANCE_DIVISOR);
-            let end = offset + distance;
-            if end < size && self.find_last_data(end - SAMPLE_LENGTH, end)?.is_none() {
-                offset = end;
-            } else {
-                max_distance = distance / 2;
-            }
-        }
-        Ok(offset)
+        let file = self.open_file.file.metadata()?;
+        let allocated_length = file.blocks() * 512;
+        let start = (file.size().next_multiple_of(BLOCK_LENGTH)).saturating_sub(allocated_length);
+        let max_start = start + allocated_length / METADATA_DIVISOR;
+        let has_data = |offset| {
+            io::Result::Ok(
+                self.find_last_data(offset, offset + BLOCK_LENGTH)?
+                    .is_some(),
+            )
+        };
+        let is_only_hole =
+            start > hole.end && !has_data(start - BLOCK_LENGTH)? && has_data(max_start)?;
+        Ok(if is_only_hole { start } else { hole.end })
     }
 
     /// The offset after the last byte from `start` to `end` that is not NUL.
@@ -88,7 +93,7 @@ mod tests {
         let log_file = LogFile::open(file.path()).unwrap();
         let used_size = log_file.find_padding(2 * DATA_OFFSET, None).unwrap();
         assert_eq!(used_size, DATA_OFFSET + 5);
-        assert!(log_file.skip_hole(4096, used_size).unwrap() <= DATA_OFFSET);
+        assert!(log_file.skip_hole(0..4096).unwrap() <= DATA_OFFSET);
         log_file
             .wait_for_append(log_file.get_stamp().unwrap())
             .unwrap();
@@ -96,15 +101,14 @@ mod tests {
     }
 
     #[test]
-    fn sampling_stops_just_before_the_first_data() {
+    fn skipping_stops_just_before_the_first_data() {
         for (data_offset, data_length) in [(20 << 30, 10), ((3 << 30) + 12_345, 30 << 20)] {
             let file = tempfile::NamedTempFile::new().unwrap();
             file.as_file()
                 .write_all_at(&vec![b'x'; data_length], data_offset)
                 .unwrap();
-            let size = data_offset + data_length as u64;
             let log_file = LogFile::open(file.path()).unwrap();
-            let offset = log_file.skip_hole(MAX_UNSAMPLED_LENGTH, size).unwrap();
+            let offset = log_file.skip_hole(0..MIN_SKIPPED_OFFSET).unwrap();
             assert!((data_offset - 2 * PADDING_READ_LENGTH..=data_offset).contains(&offset));
         }
     }

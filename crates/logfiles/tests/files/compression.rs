@@ -440,3 +440,71 @@ fn zstd_frames_have_checkpoints_inside() {
         check_random_reads(&generation, content, 20);
     }
 }
+
+#[test]
+fn corrupt_archive_of_a_known_file_returns_no_altered_bytes() {
+    for line_count in [3000, 30_000] {
+        let (logs, content) = (LogDirectory::new(), generate_lines(0..line_count));
+        logs.write("a.log.1", &content);
+        let catalog = logs.open_catalog();
+        catalog.list();
+        let mut archive = compress_gzip_at(content.as_bytes(), 0);
+        let index = memchr::memmem::find(&archive, b"line=1500 ").unwrap();
+        archive[index] ^= 1;
+        logs.write("a.log.2.gz", archive);
+        logs.remove("a.log.1");
+        let generation = list_generations(&catalog).remove(0);
+        let offset = content.find("line=1500 ").unwrap() as u64;
+        let result = generation.open_reader().read_at(offset, &mut [0; 10]);
+        // Without a length, a query reads to the end, and finds the damage there.
+        assert!(
+            generation.length.is_none() || matches!(result, Err(ReadError::Damaged(_))),
+            "{line_count} lines: {result:?}"
+        );
+    }
+}
+
+#[test]
+fn xz_and_bzip2_give_all_content_before_the_damage() {
+    let content = generate_lines(0..300);
+    let xz = liblzma::encode_all(content.as_bytes(), 1).unwrap();
+    let mut bzip2 = Vec::new();
+    bzip2::read::BzEncoder::new(content.as_bytes(), bzip2::Compression::fast())
+        .read_to_end(&mut bzip2)
+        .unwrap();
+    for (name, stream) in [("a.log.1.xz", xz), ("a.log.1.bz2", bzip2)] {
+        let mut archive = stream.repeat(2);
+        let footer_index = archive.len() - 2;
+        archive[footer_index] ^= 1;
+        let logs = LogDirectory::new();
+        logs.write(name, archive);
+        let (actual, error) = read_until_error(&list_generations(&logs.open_catalog())[0]);
+        assert_eq!(actual.len(), 2 * content.len(), "{name}");
+        assert!(matches!(error, Some(ReadError::Damaged(_))), "{name}");
+    }
+}
+
+/// Fixed-width lines use only a repeat offset, and the long line leaves the window after a checkpoint without a match.
+#[test]
+fn zstd_checkpoint_restores_repeat_offsets_that_are_used_late() {
+    const ALPHABET: &[u8] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+    for seed in 0..3 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut content = Vec::new();
+        for (line_count, token_length) in [(34_700, 200), (1, 800_000), (10_000, 200)] {
+            for _ in 0..line_count {
+                content.extend(b"2027-01-07T10:00:00Z INFO issued token=");
+                content.extend((0..token_length).map(|_| ALPHABET.choose(&mut random).unwrap()));
+                content.push(b'\n');
+            }
+        }
+        let logs = LogDirectory::new();
+        logs.write("a.log.1.zst", zstd::encode_all(&content[..], 1).unwrap());
+        let catalog = logs.open_catalog();
+        list_generations(&catalog)[0].build_checkpoints().unwrap();
+        let mut reader = list_generations(&catalog)[0].open_reader();
+        let (mut last_bytes, offset) = ([0; 4096], content.len() - 4096);
+        assert_eq!(reader.read_at(offset as u64, &mut last_bytes), Ok(4096));
+        assert!(last_bytes == content[offset..], "seed {seed}");
+    }
+}

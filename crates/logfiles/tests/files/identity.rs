@@ -128,3 +128,44 @@ fn file_that_differs_between_the_samples_is_no_copy() {
     logs.write("a.log", content.replace("line=1500 ", "line=XXXX "));
     assert_eq!(list_names(&logs.open_catalog()), ["a.log.bak", "a.log"]);
 }
+
+#[test]
+fn recreated_output_with_more_text_has_a_new_write_time() {
+    let logs = write_log("job.log", "backup failed\n");
+    let catalog = logs.open_catalog();
+    let yesterday = SystemTime::now() - Duration::from_secs(86_400);
+    let file = File::open(logs.get_path("job.log"));
+    file.unwrap().set_modified(yesterday).unwrap();
+    logs.wait_for_settled_stamps();
+    catalog.list();
+    logs.remove("job.log");
+    logs.write("job.log", "backup failed\nretry failed\n");
+    let file = list_generations(&catalog).remove(0);
+    assert_eq!(file.write_history.get_write_time(0), file.modified);
+}
+
+#[test]
+fn lines_between_long_holes_are_listed() {
+    let logs = write_log("a.log", "");
+    let file = File::options().write(true).open(logs.get_path("a.log"));
+    let file = file.unwrap();
+    file.write_all_at(b"first\n", 300_000_000).unwrap();
+    file.write_all_at(b"second\n", 900_000_000).unwrap();
+    assert_eq!(list_generations(&logs.open_catalog())[0].start, 300_000_000);
+}
+
+/// As `rsync -t` updates it.
+#[test]
+fn longer_copy_that_replaces_an_undated_log_keeps_its_id() {
+    let logs = write_log("job.log", "started\n");
+    let catalog = logs.open_catalog();
+    let ids = list_ids(&catalog);
+    let source_time = SystemTime::now();
+    logs.write(".job.log.part", "");
+    logs.wait_for_settled_stamps();
+    logs.write(".job.log.new", "started\nfinished\n");
+    let file = File::open(logs.get_path(".job.log.new"));
+    file.unwrap().set_modified(source_time).unwrap();
+    logs.rename(".job.log.new", "job.log");
+    assert_eq!(list_ids(&catalog), ids);
+}
