@@ -53,8 +53,10 @@ impl Identity {
             return false;
         }
         let has_same_path = *self.real_path == *file.member.real_path;
-        let is_written_later =
-            current.stamp.modified > earlier.stamp.modified && !current.is_touched;
+        // A modification time before the last known change was set, and is not that of a write.
+        let is_written_later = current.stamp.modified > earlier.stamp.modified
+            && current.stamp.modified >= earlier.stamp.changed
+            && !current.is_touched;
         let read_birth_time = || comparer.read_birth_time(&file.member.real_path);
         has_same_path
             && (current.get_used_size() < earlier.get_used_size()
