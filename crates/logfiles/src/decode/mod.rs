@@ -97,7 +97,7 @@ pub(crate) struct Archive {
 enum Decoder {
     Gzip(Box<GzipDecoder>),
     Zstd(Box<ZstdDecoder>),
-    Sequential(SequentialDecoder),
+    Sequential(Box<SequentialDecoder>),
 }
 
 impl Decoder {
@@ -310,7 +310,7 @@ impl Decompressor {
             (Compression::Zstd, None) => {
                 Decoder::Zstd(ZstdDecoder::new(input, create_writer())?.into())
             }
-            _ => Decoder::Sequential(SequentialDecoder::new(*compression, input)?),
+            _ => Decoder::Sequential(SequentialDecoder::new(*compression, input)?.into()),
         })
     }
 
