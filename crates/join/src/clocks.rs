@@ -192,6 +192,15 @@ impl Clocks {
         }
     }
 
+    /// Whether the clocks of some of `events` were measured further apart than the bound.
+    pub(crate) fn is_beyond_bound(&self, events: &[TraceEvent]) -> bool {
+        let offsets = events.iter().filter_map(|event| self.get_offset(event));
+        let (low, high) = offsets.fold((Micros::MIN, Micros::MAX), |(low, high), offset| {
+            (low.max(offset.low), high.min(offset.high))
+        });
+        low.saturating_sub(high) > self.skew
+    }
+
     /// The largest difference between two clocks that any test allows for.
     pub(crate) fn get_max_skew(&self) -> Micros {
         let offsets = self

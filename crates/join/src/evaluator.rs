@@ -1,6 +1,7 @@
 //! Decides whether one trace matches a pattern, and how certainly.
 
 use crate::clocks::{Clocks, TraceEvent};
+use crate::copies::remove_copies;
 use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
@@ -8,6 +9,9 @@ use insitu_model::record::Certainty;
 use insitu_query::Micros;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::time::Window;
+
+/// Why a trace that is named by a request ID is only possible while there is a gap.
+pub const UNPAIRED_REASON: &str = "a missing or partial node may link this request ID to a trace";
 
 /// In increasing order of certainty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +93,29 @@ pub fn find_match_with_duration(
     })
 }
 
+/// Like [`find_match`], for a trace that is known to match, and whose duration is not known.
+pub fn find_match_with_any_duration(
+    context: MatchContext<'_>,
+    events: &[TraceEvent],
+) -> Option<Match> {
+    let mut durations = vec![0];
+    list_duration_bounds(&context.pattern.root, &mut durations);
+    (durations.into_iter()).find_map(|duration| find_match_with_duration(context, events, duration))
+}
+
+fn list_duration_bounds(expression: &Expression, bounds: &mut Vec<Micros>) {
+    match expression {
+        Expression::Sequence(_) => {}
+        Expression::MinDuration(duration) => bounds.push(*duration),
+        Expression::And(left, right)
+        | Expression::AndNot(left, right)
+        | Expression::Or(left, right) => {
+            list_duration_bounds(left, bounds);
+            list_duration_bounds(right, bounds);
+        }
+    }
+}
+
 /// A match, named by what limits its certainty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -98,6 +125,8 @@ pub(crate) enum Outcome {
     UncoveredAbsence,
     UnsettledAbsence,
     PossibleNegatedMatch,
+    /// A `times` needs events that may be one record in several files.
+    PossibleCopies,
     /// The events, by index, on which a test passes only under the best error.
     UncertainPair(u32, u32),
     /// The search reached its step limit, so the trace may not match at all.
@@ -123,13 +152,14 @@ impl Outcome {
             Outcome::Absence | Outcome::UncoveredAbsence => {
                 "a node is missing or partial in the range of a negated step".into()
             }
-            Outcome::UnpairedRequest => {
-                "a missing or partial node may link this request ID to a trace".into()
-            }
+            Outcome::UnpairedRequest => UNPAIRED_REASON.into(),
             Outcome::UnsettledAbsence => {
                 "newer than --settle, so a negated step may still occur".into()
             }
             Outcome::PossibleNegatedMatch => "the negated pattern has a possible match".into(),
+            Outcome::PossibleCopies => {
+                "events with the same time in two files may be one record".into()
+            }
             Outcome::Undecided => "too many combinations of events to test them all".into(),
             Outcome::UncertainPair(first, second) => {
                 describe_pair(&events[first as usize], &events[second as usize], clocks)
@@ -186,7 +216,11 @@ pub(crate) struct Evaluator<'a> {
     /// The steps that are not negated.
     positive_steps: StepMask,
     max_skew: Micros,
-    small_search: SmallSearch<'a>,
+    /// The clocks without their measurements.
+    bound: Clocks,
+    /// Set while a negated expression is evaluated by `bound` alone.
+    ignores_offsets: bool,
+    small_search: SmallSearch,
     /// The events of the last match.
     witness: Vec<u32>,
     /// Of the trace that is evaluated next.
@@ -200,7 +234,12 @@ impl<'a> Evaluator<'a> {
             context,
             positive_steps,
             max_skew: context.clocks.get_max_skew(),
-            small_search: SmallSearch::new(context.clocks),
+            bound: Clocks {
+                skew: context.clocks.skew,
+                offsets: Vec::new(),
+            },
+            ignores_offsets: false,
+            small_search: SmallSearch::new(context.clocks.skew),
             witness: Vec::new(),
             duration: 0,
         }
@@ -251,6 +290,36 @@ impl<'a> Evaluator<'a> {
             .then_some(match_time)
     }
 
+    #[inline(always)]
+    fn evaluate_sequence(&mut self, sequence: &Sequence, events: &[TraceEvent]) -> Option<Outcome> {
+        let start = self.witness.len();
+        let outcome = self.search_sequence(sequence, events)?;
+        if outcome == Outcome::Certain
+            && sequence.groups.iter().any(|group| group.count > 1)
+            && let Some(distinct) = remove_copies(sequence, events)
+        {
+            let middle = self.witness.len();
+            if self.search_sequence(sequence, &distinct) != Some(Outcome::Certain) {
+                self.witness.truncate(middle);
+                return Some(Outcome::PossibleCopies);
+            }
+            self.witness.drain(start..middle);
+        }
+        Some(outcome)
+    }
+
+    #[inline(always)]
+    fn search_sequence(&mut self, sequence: &Sequence, events: &[TraceEvent]) -> Option<Outcome> {
+        let (clocks, max_skew) = match self.ignores_offsets {
+            true => (&self.bound, self.bound.skew),
+            false => (self.context.clocks, self.max_skew),
+        };
+        match events.len() <= small_search::MAX_EVENTS {
+            true => (self.small_search).find_match(sequence, events, clocks, &mut self.witness),
+            false => large_search::find(sequence, events, clocks, max_skew, &mut self.witness),
+        }
+    }
+
     /// Appends the events of a match to the witness. Without a match, what it appends is to be discarded.
     fn evaluate_expression(
         &mut self,
@@ -266,16 +335,7 @@ impl<'a> Evaluator<'a> {
                     .push(events.iter().position(|event| event.has_step(step))? as u32);
                 Some(Outcome::Certain)
             }
-            Expression::Sequence(sequence) if events.len() <= small_search::MAX_EVENTS => self
-                .small_search
-                .find_match(sequence, events, &mut self.witness),
-            Expression::Sequence(sequence) => large_search::find(
-                sequence,
-                events,
-                self.context.clocks,
-                self.max_skew,
-                &mut self.witness,
-            ),
+            Expression::Sequence(sequence) => self.evaluate_sequence(sequence, events),
             Expression::MinDuration(min_duration) => {
                 (self.duration >= *min_duration).then_some(Outcome::Certain)
             }
@@ -287,7 +347,12 @@ impl<'a> Evaluator<'a> {
             Expression::AndNot(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;
                 let witness_length = self.witness.len();
-                let absence = match self.evaluate_expression(right, events, is_settled) {
+                // A certain match removes the trace, and the count must not depend on the coordinator's measurements.
+                let ignores_offsets = !self.context.clocks.is_beyond_bound(events);
+                let outer_ignores = std::mem::replace(&mut self.ignores_offsets, ignores_offsets);
+                let negated = self.evaluate_expression(right, events, is_settled);
+                self.ignores_offsets = outer_ignores;
+                let absence = match negated {
                     None if self.context.has_gaps => Outcome::UncoveredAbsence,
                     None if is_settled => Outcome::Absence,
                     None => Outcome::UnsettledAbsence,

@@ -19,6 +19,7 @@ mod clocks;
 mod collector;
 mod column_search;
 mod constraints;
+mod copies;
 mod evaluator;
 mod id_filter;
 mod large_search;
@@ -35,7 +36,10 @@ mod trace_table;
 pub use batch_writer::{BatchWriter, MAX_PARTITIONS, filter_run, measure_groups};
 pub use clocks::{ClockOffset, Clocks, OffsetPeriod, TraceEvent};
 pub use collector::{JoinResult, Winner};
-pub use evaluator::{Match, MatchContext, Verdict, find_match, find_match_with_duration};
+pub use evaluator::{
+    Match, MatchContext, UNPAIRED_REASON, Verdict, find_match, find_match_with_any_duration,
+    find_match_with_duration,
+};
 pub use id_filter::IdFilter;
 pub use owner::{JoinRequest, count_useful_threads, join_batches, join_passes, read_fingerprints};
 pub use steps::{

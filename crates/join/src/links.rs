@@ -114,6 +114,16 @@ impl LinkRequest {
         }
     }
 
+    /// False if the request lists children, in ascending order, and `id` is none of them.
+    pub fn has_child(&self, id: Id) -> bool {
+        match self {
+            LinkRequest::Parents { children, .. } => {
+                children.binary_search(&id.fingerprint).is_ok()
+            }
+            _ => true,
+        }
+    }
+
     /// Whether its ranks are those of `fields`.
     pub fn is_valid(&self, fields: &IdFields) -> bool {
         match self {
@@ -150,6 +160,8 @@ pub struct LinkReply {
     pub links: Vec<Link>,
     /// The requested parents that are the primary ID of an event, each with a spelling.
     pub found_parents: Vec<(Id, String)>,
+    /// The children whose links are left out for some hour, since they have too many parents in it.
+    pub constants: Vec<Id>,
 }
 
 impl LinkReply {
@@ -159,5 +171,8 @@ impl LinkReply {
         self.found_parents.append(&mut other.found_parents);
         self.found_parents.sort_unstable();
         self.found_parents.dedup_by_key(|found| found.0);
+        self.constants.append(&mut other.constants);
+        self.constants.sort_unstable();
+        self.constants.dedup();
     }
 }

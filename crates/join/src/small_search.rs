@@ -4,6 +4,7 @@
 use crate::clocks::{Clocks, ResolvedEvent, TraceEvent};
 use crate::constraints::iterate_constraints;
 use crate::evaluator::Outcome;
+use insitu_query::Micros;
 use insitu_query::pattern::{MAX_STEPS, Sequence};
 
 /// Bit `i` stands for event `i`.
@@ -11,8 +12,9 @@ type EventSet = u8;
 pub(crate) const MAX_EVENTS: usize = EventSet::BITS as usize;
 
 /// Keeps its arrays between traces, so that it does not have to initialize them.
-pub(crate) struct SmallSearch<'a> {
-    clocks: &'a Clocks,
+pub(crate) struct SmallSearch {
+    /// Without measurements, which the resolved events have.
+    bound: Clocks,
     events: [ResolvedEvent; MAX_EVENTS],
     candidates_by_group: [EventSet; MAX_STEPS],
     /// All empty between searches.
@@ -27,10 +29,14 @@ struct Prefix {
     uncertain_pair: Option<(u8, u8)>,
 }
 
-impl<'a> SmallSearch<'a> {
-    pub fn new(clocks: &'a Clocks) -> SmallSearch<'a> {
+impl SmallSearch {
+    /// For clocks that differ by at most `skew`.
+    pub fn new(skew: Micros) -> SmallSearch {
         SmallSearch {
-            clocks,
+            bound: Clocks {
+                skew,
+                offsets: Vec::new(),
+            },
             events: Default::default(),
             candidates_by_group: [0; _],
             chosen_by_group: [0; _],
@@ -43,6 +49,7 @@ impl<'a> SmallSearch<'a> {
         &mut self,
         sequence: &Sequence,
         events: &[TraceEvent],
+        clocks: &Clocks,
         witness: &mut Vec<u32>,
     ) -> Option<Outcome> {
         for (candidates, group) in self.candidates_by_group.iter_mut().zip(&sequence.groups) {
@@ -54,7 +61,7 @@ impl<'a> SmallSearch<'a> {
             }
         }
         for (resolved, event) in self.events.iter_mut().zip(events) {
-            *resolved = self.clocks.resolve_event(event);
+            *resolved = clocks.resolve_event(event);
         }
         let prefix = Prefix {
             events: 0,
@@ -123,7 +130,7 @@ impl<'a> SmallSearch<'a> {
         for (first_group, test) in iterate_constraints(sequence, group) {
             for first in iterate_events(self.chosen_by_group[first_group]) {
                 let result =
-                    self.clocks
+                    self.bound
                         .test_resolved_pair(test, get_event(first), get_event(event));
                 if !result.is_certain {
                     prefix.uncertain_pair = Some((first, event));

@@ -4,6 +4,7 @@
 
 use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::links::QueryFields;
+use crate::record::trim_span_id;
 use crate::timeline::{LoggedDuration, find_logged_duration, is_proxy};
 use insitu_formats::Event;
 use insitu_query::extract::build_predicate;
@@ -102,8 +103,8 @@ impl FactSpec {
         let facts = EventFacts {
             value: value.filter(|_| is_error || !self.needs_errors),
             error: is_error.then(|| ErrorSpans {
-                span: event.span_id.map(xxh3_64),
-                parent: event.parent_span_id.map(xxh3_64),
+                span: event.span_id.map(trim_span_id).map(xxh3_64),
+                parent: event.parent_span_id.map(trim_span_id).map(xxh3_64),
                 duration: find_logged_duration(event).map(|duration| {
                     let service =
                         String::from_utf8_lossy(event.service.unwrap_or(source.service.as_bytes()));

@@ -2,7 +2,7 @@
 
 mod content;
 
-pub use content::{ContentFields, LineContent, SpanBytes};
+pub use content::{ContentFields, LineContent, SpanBytes, trim_span_id};
 
 use crate::aggregate::Row;
 use crate::causes::differences::Difference;

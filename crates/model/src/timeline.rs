@@ -17,7 +17,7 @@ pub use first_error::{ErrorEvent, find_evident_first_error};
 pub use logged_duration::{LoggedDuration, find_logged_duration};
 pub use proxies::is_proxy;
 
-use crate::record::{Line, Placement, Span};
+use crate::record::{Line, Placement, Span, trim_span_id};
 use crate::store::get_log_id;
 use clocks::Schedule;
 use first_error::find_first_error;
@@ -101,7 +101,7 @@ fn find_first_error_line(
     let indexes = Vec::from_iter((0..lines.len()).filter(|index| is_error(&lines[*index])));
     let mut errors = Vec::from_iter(indexes.iter().map(|index| {
         let line = &lines[*index];
-        let hash_id = |id: &str| xxh3_64(id.as_bytes());
+        let hash_id = |id: &str| xxh3_64(trim_span_id(id.as_bytes()));
         ErrorEvent {
             time: line.get_range(line.key.time).1,
             resolution: line.resolution,

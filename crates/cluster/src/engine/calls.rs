@@ -57,6 +57,8 @@ struct OpenCall {
     blocks: Vec<(Block, Reservation)>,
     /// The current pass has made or reused it.
     is_used: bool,
+    /// See [`Calls::expire_calls`].
+    is_expired: bool,
 }
 
 #[derive(Clone, Default)]
@@ -166,6 +168,7 @@ impl Calls {
             round,
             blocks: Vec::new(),
             is_used: true,
+            is_expired: false,
         };
         self.calls.insert(number, open_call);
         number
@@ -223,10 +226,19 @@ impl Calls {
         numbers.find(|number| {
             let open = &self.calls[number];
             open.is_reusable()
+                && !open.is_expired
                 && open.call.mode == mode
                 && open.call.task == *task
                 && open.has_target(target)
         })
+    }
+
+    /// Makes later rounds repeat the calls whose task passes `is_expired`, since a node may have dropped their effect.
+    pub fn expire_calls(&mut self, is_expired: impl Fn(&Task) -> bool) {
+        for open in (self.calls.values_mut()).filter(|open| is_expired(&open.call.task)) {
+            open.is_expired = true;
+            open.blocks.clear();
+        }
     }
 
     /// Drops the replies that were kept only for the rounds of early calls.
@@ -308,6 +320,7 @@ impl Calls {
             .block
             .as_ref()
             .filter(|_| (self.keeps_blocks || self.has_early_calls) && open.is_reusable())
+            && !open.is_expired
             && let Some(reservation) = budget.try_reserve(block.get_size_bytes() as u64)
         {
             open.blocks.push((block.clone(), reservation));

@@ -38,6 +38,8 @@ pub(super) struct Manifest {
     has_hidden_lines: bool,
     /// Those logs can have events of a step.
     has_hidden_tuples: bool,
+    /// See [`Manifest::mark_unlinked_events`].
+    has_unlinked_tuples: bool,
     /// The lowest of the nodes that have answered the first round.
     min_feature_level: Option<FeatureLevel>,
 }
@@ -110,6 +112,7 @@ impl Manifest {
                 || scopes.contains(&NodeScope::Deselected {
                     may_have_tuples: true,
                 }),
+            has_unlinked_tuples: false,
             min_feature_level: None,
         }
     }
@@ -218,6 +221,16 @@ impl Manifest {
     pub fn require_all_nodes(&mut self) {
         (self.nodes.iter_mut()).for_each(|state| state.has_no_tuples = false);
         self.has_hidden_tuples = self.has_hidden_lines;
+    }
+
+    /// Declares that some events are not linked to their traces. Before the count is frozen, those include tuples.
+    pub fn mark_unlinked_events(&mut self) {
+        self.has_hidden_lines = true;
+        self.has_unlinked_tuples |= !self.is_count_frozen;
+    }
+
+    pub fn has_unlinked_tuples(&self) -> bool {
+        self.has_unlinked_tuples
     }
 
     pub fn has_lost_counted_node(&self) -> bool {
@@ -383,6 +396,7 @@ impl Manifest {
         let has_gap = |state: &NodeState| !state.has_no_tuples && !state.is_complete();
         self.frozen_tuple_gaps.unwrap_or_else(|| {
             self.has_hidden_tuples
+                || self.has_unlinked_tuples
                 || !self.is_whole_window_searched()
                 || self.nodes.iter().any(has_gap)
         })
@@ -403,6 +417,7 @@ impl Manifest {
                     .all(|gap| is_retention_gap(gap) || gap.round == Some(Round::Fetch))
         };
         self.is_whole_window_searched()
+            && !self.has_unlinked_tuples
             && self
                 .nodes
                 .iter()

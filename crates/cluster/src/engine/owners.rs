@@ -138,6 +138,9 @@ impl Pass<'_> {
         for (node, report) in output.reports {
             self.manifest.add_later_report(node, report, O::ROUND);
         }
+        if output.has_constant {
+            self.report_constant();
+        }
         output.result.ok_or(GapReason::Failed)
     }
 

@@ -13,6 +13,7 @@ use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
 use crate::protocol::{BASE_LEVEL, Cursor, Frame, Losses, NodeIndex, ToClient};
 use crate::runtime::{run_until, to_duration};
 use crate::timelines::TimelinePage;
+use insitu_join::links::MAX_PARENT_COUNT;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{self, Count, Progress, Record, Status, Summary};
 use insitu_model::request::Request;
@@ -57,6 +58,8 @@ pub(super) struct Pass<'a> {
     pub manifest: Manifest,
     pub summary: SummaryDraft,
     pub has_first_round: bool,
+    /// The link set of the join if owners have made it, and the nodes that hold it, in increasing order.
+    pub held_links: Option<(u64, Vec<NodeIndex>)>,
     /// Those that the client knows of.
     announced_losses: Option<Losses>,
 }
@@ -185,6 +188,7 @@ impl<'a> Pass<'a> {
             manifest: Manifest::new(session, &context.plan.scopes),
             summary: SummaryDraft::default(),
             has_first_round: false,
+            held_links: None,
             announced_losses: None,
         };
         pass.set_total(0);
@@ -236,6 +240,15 @@ impl<'a> Pass<'a> {
 
     pub fn truncate(&mut self, reason: impl Into<String>) {
         self.summary.truncation.get_or_insert(reason.into());
+    }
+
+    /// Records that the result lacks events whose ID has too many parents to be linked.
+    pub fn report_constant(&mut self) {
+        self.manifest.mark_unlinked_events();
+        self.truncate(format!(
+            "a linked ID is logged with too many traces to tell a batch from a placeholder, so its events are in none of them \
+             (the limit is {MAX_PARENT_COUNT} in an hour on one node, or 100 for a reused request ID)"
+        ));
     }
 
     pub fn set_total(&mut self, total: u64) {

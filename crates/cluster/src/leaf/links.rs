@@ -6,7 +6,8 @@ use crate::agent::admission::Reservation;
 use crate::protocol::tag_struct;
 use bytes::Bytes;
 use insitu_join::links::{
-    Link, LinkContext, LinkGraph, LinkGraphBuilder, SortedIds, get_partition, pack_partitions,
+    Link, LinkContext, LinkGraph, LinkGraphBuilder, LinkRequest, SortedIds, get_partition,
+    pack_partitions,
 };
 use insitu_model::coverage::GapReason;
 use insitu_model::links::IdPresence;
@@ -216,6 +217,12 @@ impl Leaf {
         set.graph.clone().ok_or(GapReason::Failed)
     }
 
+    /// The links of the set `id` that answer `request`, if this node has that set.
+    pub fn find_held_links(&self, id: u64, range: Window, request: &LinkRequest) -> Vec<Link> {
+        let graph = self.get_link_graph(id, range);
+        graph.map_or(Vec::new(), |graph| graph.links.answer_request(request))
+    }
+
     /// Frees the large lists of IDs and sets of links, which belong to an earlier window or pass.
     pub(super) fn drop_large_links(&self) {
         self.links.sets.lock().retain(|set| !set.is_large);
@@ -240,19 +247,15 @@ impl Leaf {
         let context = self.get_link_context(window, range);
         let mut memory = self.create_link_memory();
         let reserve_bytes = |byte_count| memory.try_resize(byte_count);
-        let encoded = pack_partitions(
+        let packed = pack_partitions(
             &*self.get_snapshot(),
             context,
             rank,
             partition.count,
             reserve_bytes,
         );
-        let encoded = Vec::from_iter(
-            encoded
-                .map_err(|_| GapReason::Budget)?
-                .into_iter()
-                .map(Bytes::from),
-        );
+        let encoded = packed.map_err(|_| GapReason::Budget)?;
+        let encoded = Vec::from_iter(encoded.into_iter().map(Bytes::from));
         self.check_cancellation()?;
         let pack = encoded[partition.index as usize].clone();
         packs.push(LinkPacks {

@@ -38,8 +38,10 @@ pub(crate) struct OwnerOutput<T> {
     pub lost: Vec<(NodeIndex, GapReason)>,
     pub reports: Vec<(NodeIndex, LeafReport)>,
     pub usage: Usage,
+    /// The ID of a tuple has too many parents, and is not linked to them.
+    pub has_constant: bool,
 }
-tag_struct!(impl[T: Value] OwnerOutput<T> { 1: result, 2: lost, 3: reports, 4: usage });
+tag_struct!(impl[T: Value] OwnerOutput<T> { 1: result, 2: lost, 3: reports, 4: usage, 5: has_constant });
 
 /// Whether owners pull with the operator of `task`. Their tokens allow no other, and none of these returns a line.
 pub(crate) fn is_pulled(task: &Task) -> bool {

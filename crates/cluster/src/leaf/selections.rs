@@ -392,7 +392,11 @@ impl Leaf {
         let visit_selected =
             |run: &TupleRun| match selection.graph.as_ref().filter(|_| !is_resolved) {
                 Some(graph) => {
-                    visit(&selection.apply_filter(&graph.links.resolve_run(fields, run)))
+                    _ = graph.links.resolve_run(fields, run, |resolved| {
+                        visit(&selection.apply_filter(resolved));
+                        (self.check_cancellation())
+                            .map_or(ControlFlow::Break(()), ControlFlow::Continue)
+                    });
                 }
                 None => visit(&selection.apply_filter(run)),
             };

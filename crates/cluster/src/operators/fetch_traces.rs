@@ -3,7 +3,7 @@
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, Slicing, TraceSet};
 use crate::protocol::{Block, tag_struct};
-use crate::timelines::{LineWriter, measure_line};
+use crate::timelines::{LineWriter, is_unpaired, measure_line};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -34,11 +34,14 @@ pub(crate) struct FetchedLines {
     pub is_oversized: bool,
     /// Contains the times of all lines. `None` without any.
     pub extent: Option<Window>,
+    /// A line's trace is a request ID without a parent.
+    pub is_unpaired: bool,
 }
 tag_struct!(FetchedLines {
     1: byte_count,
     2: is_oversized,
-    3: extent
+    3: extent,
+    4: is_unpaired
 });
 
 impl FetchedLines {
@@ -49,6 +52,7 @@ impl FetchedLines {
     pub(super) fn merge(&mut self, other: FetchedLines) {
         self.byte_count = self.byte_count.saturating_add(other.byte_count);
         self.is_oversized |= other.is_oversized;
+        self.is_unpaired |= other.is_unpaired;
         other
             .extent
             .into_iter()
@@ -114,6 +118,7 @@ fn fetch_lines(
         let byte_count = measure_line(&line);
         let (output, writer) = &mut *state.lock();
         output.byte_count += byte_count;
+        output.is_unpaired |= is_unpaired(&line);
         if output.byte_count > max_bytes {
             return ControlFlow::Break(());
         }

@@ -20,8 +20,10 @@ pub(crate) struct FindLinks<const IS_FOR_FETCH: bool> {
     pub request: LinkRequest,
     /// Contains the events to link.
     pub window: Window,
+    /// A node that holds this link set adds its links, since their pairs may be on a lost node.
+    pub link_set: Option<u64>,
 }
-tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window });
+tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window, 3: link_set });
 
 impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     const TAG: u32 = if IS_FOR_FETCH { 34 } else { 33 };
@@ -51,6 +53,9 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
             }
             let output = answer_request(&*leaf.get_snapshot(), context, &operator.request);
             let mut output = output.map_err(|_| GapReason::Budget)?;
+            if let Some(id) = operator.link_set {
+                (output.links).extend(leaf.find_held_links(id, range, &operator.request));
+            }
             let bytes = encode_links(std::mem::take(&mut output.links), &[]);
             let frame =
                 (!bytes.is_empty()).then(|| Frame::new(leaf.node, FrameKind::Binary, bytes));

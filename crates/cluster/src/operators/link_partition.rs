@@ -174,37 +174,39 @@ impl Owner<'_> {
         let senders =
             (self.operator.link_senders.iter()).filter(|sender| request.is_for_node(sender.1));
         let targets = senders.map(|sender| sender.0.clone()).collect();
-        let frames = match &request {
+        let (output, frames) = match &request {
             &LinkRequest::Parents { rank, ref children }
                 if children
                     .iter()
                     .all(|&fingerprint| partition.contains(Id { rank, fingerprint })) =>
             {
-                self.pull(
-                    ReadLinkPartition {
-                        rank,
-                        partition,
-                        window,
-                    },
-                    targets,
+                let operator = ReadLinkPartition {
+                    rank,
+                    partition,
+                    window,
+                };
+                (
+                    LinkReply::default(),
+                    self.pull(operator, targets).await?.frames,
                 )
-                .await?
-                .frames
             }
             _ => {
                 let request = request.clone().compress();
-                self.pull(FindLinks::<false> { request, window }, targets)
-                    .await?
-                    .frames
+                let operator = FindLinks::<false> {
+                    request,
+                    window,
+                    link_set: None,
+                };
+                let reply = self.pull(operator, targets).await?;
+                (reply.output, reply.frames)
             }
         };
-        let is_requested = |link: &Link| match &request {
-            LinkRequest::Parents { children, .. } => {
-                children.binary_search(&link.child.fingerprint).is_ok()
-            }
-            _ => true,
-        };
-        decode_link_frames(LinkReply::default(), &frames, is_requested)
+        let is_requested = |link: &Link| request.has_child(link.child);
+        let mut reply = decode_link_frames(output, &frames, is_requested)?;
+        let markers = reply.links.extract_if(.., |link| link.child == link.parent);
+        reply.constants.extend(markers.map(|link| link.child));
+        self.output.has_constant |= (reply.constants.iter()).any(|&id| request.has_child(id));
+        Ok(reply)
     }
 
     /// Fails if one of `targets` is lost.

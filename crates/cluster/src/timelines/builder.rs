@@ -6,7 +6,9 @@ use crate::runtime::{JobKind, Runtime, run_blocking};
 use crate::statement::Statement;
 use compact_str::CompactString;
 use foldhash::HashMap;
-use insitu_join::{Match, TraceEvent, Winner, find_match_with_duration, measure_duration};
+use insitu_join::{
+    Match, TraceEvent, UNPAIRED_REASON, Winner, find_match_with_duration, measure_duration,
+};
 use insitu_model::record::{Certainty, ContentFields, Line, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_model::shares::split_into_shares;
@@ -131,7 +133,7 @@ impl TimelineBuilder {
                         ..winner
                     },
                     lines,
-                    None,
+                    Some(UNPAIRED_REASON.into()),
                 )
             };
             return by_id.into_values().map(build_trace).collect();
@@ -224,7 +226,7 @@ impl TimelineBuilder {
         });
         let (events, spans) = stitch_timeline(lines, &|node, time| self.get_clock(node, time));
         Trace {
-            is_whole: self.page.is_whole,
+            is_whole: self.page.is_whole && !is_truncated,
             trace_id,
             certainty,
             reason,

@@ -91,8 +91,13 @@ pub(crate) fn get_trace_event(node: NodeIndex, line: &Line) -> TraceEvent {
         position: line.position,
         steps: line.steps,
         resolution: line.resolution,
-        is_unpaired: line.ids.as_ref().is_some_and(|ids| ids.is_unpaired),
+        is_unpaired: is_unpaired(line),
     }
+}
+
+/// Whether the trace of `line` is a request ID without a parent.
+pub(crate) fn is_unpaired(line: &Line) -> bool {
+    line.ids.as_ref().is_some_and(|ids| ids.is_unpaired)
 }
 
 #[derive(Clone, Debug, Default)]
@@ -104,17 +109,21 @@ pub(crate) struct TraceSize {
     pub byte_count: u64,
     /// That of the latest line.
     pub last_time: Option<Micros>,
+    /// By [`is_unpaired`], for any line.
+    pub is_unpaired: bool,
 }
 tag_struct!(TraceSize {
     1: trace_id,
     2: event_count,
     3: byte_count,
-    4: last_time
+    4: last_time,
+    5: is_unpaired
 });
 
 impl TraceSize {
     pub fn add_line(&mut self, line: &Line) {
         self.last_time = self.last_time.max(Some(line.key.time));
+        self.is_unpaired |= is_unpaired(line);
         self.add(
             line.get_trace_name().unwrap_or_default(),
             1,
@@ -124,6 +133,7 @@ impl TraceSize {
 
     pub fn merge(&mut self, other: &TraceSize) {
         self.last_time = self.last_time.max(other.last_time);
+        self.is_unpaired |= other.is_unpaired;
         self.add(&other.trace_id, other.event_count, other.byte_count);
     }
 

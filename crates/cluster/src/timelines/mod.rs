@@ -10,7 +10,7 @@ mod matcher;
 mod received_lines;
 
 pub(crate) use builder::build_traces;
-pub(crate) use lines::{LineWriter, TraceSize, get_trace_event, measure_line};
+pub(crate) use lines::{LineWriter, TraceSize, get_trace_event, is_unpaired, measure_line};
 pub(crate) use matcher::Matcher;
 pub(crate) use received_lines::{PageLines, ReceivedLines};
 

@@ -1,9 +1,10 @@
 //! One request with several IDs is one trace. `docs/linked-ids.md` has the rule.
 
 use crate::cause_routes::Server;
-use crate::support::{FLEET_START, find_sample, share_machine, start_cluster};
-use insitu_testkit::LocalCluster;
+use crate::exports::run_export;
+use crate::support::{ALL_TIME, FLEET_START, find_sample, share_machine, start_cluster};
 use insitu_testkit::time::{MINUTE, SECOND, format_time};
+use insitu_testkit::{LocalCluster, Query};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::sync::RwLockReadGuard;
@@ -590,4 +591,222 @@ fn join_is_planned_by_the_bytes_of_its_group_values() {
         assert!(plan.contains(expected_plan), "{plan}");
         assert_eq!(answer.get_counts().0, 4_000);
     }
+}
+
+/// `job` is a field that `request_count` traces log over `minute_count` minutes, and one failure logs alone.
+fn start_batch_fleet(job: &str, request_count: i64, minute_count: i64) -> Fleet {
+    let format_line = |index| format!("INFO enqueued trace_id={index:08x}{} {job}", &T[8..]);
+    let lines = Vec::from_iter((1..=request_count).map(format_line));
+    let minutes = (0..minute_count).cycle();
+    let mut events = Vec::from_iter(
+        minutes
+            .zip(&lines)
+            .map(|(minute, line)| ("api", minute, &line[..])),
+    );
+    let failure = format!("ERROR failed {job}");
+    events.push(("worker", minute_count, &failure));
+    Fleet::start(&events)
+}
+
+#[test]
+fn a_large_batch_is_in_all_its_traces() {
+    for (job, minute_count) in [("job_id=J-1", 30), ("R", 5)] {
+        let fleet = start_batch_fleet(job, 1_500, minute_count);
+        let answer = fleet.run(&[
+            "traces",
+            "{enqueued} and {failed}",
+            "--link=job_id",
+            "--limit=2",
+        ]);
+        assert_eq!(answer.summary["status"], "complete");
+        assert_eq!(answer.get_counts(), (1_500, 1_500));
+        assert_eq!(
+            Vec::from_iter(answer.list_sizes().iter().map(|size| size.1 + size.2)),
+            [2, 2]
+        );
+        assert_eq!(
+            fleet.count(&["{enqueued} and not {failed}", "--link=job_id"]),
+            0
+        );
+    }
+}
+
+#[test]
+fn a_constant_is_flagged_if_the_result_needs_its_links() {
+    for (job, value, request_count) in [("job_id=J-1", "J-1", 10_001), ("R", R, 101)] {
+        let fleet = start_batch_fleet(job, request_count, 30);
+        for plan in PLANS {
+            let run = |arguments: &[&str]| {
+                fleet.run_once(&[arguments, plan, &["--link=job_id"]].concat())
+            };
+            let absences = run(&["traces", "{enqueued} and not {failed}", "--limit=0"]);
+            assert_eq!(absences.summary["status"], "truncated", "{plan:?}");
+            assert_eq!(absences.summary["count"]["exact"], false);
+            assert_eq!(absences.get_counts().1, 0);
+            let timelines = run(&["traces", "{enqueued}", "--limit=1"]);
+            assert_eq!(timelines.summary["status"], "truncated");
+            assert_eq!(timelines.summary["count"]["exact"], true);
+            assert_eq!(run(&["trace", value]).summary["status"], "truncated");
+            assert_eq!(
+                run(&["traces", "{enqueued}", "--limit=0"]).summary["status"],
+                "complete"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_constant_without_lines_of_its_own_is_not_flagged() {
+    let lines = Vec::from_iter(
+        (1..=150).map(|index| format!("INFO started trace_id={index:08x}{} R", &T[8..])),
+    );
+    let mut events = Vec::from_iter(
+        (0..30)
+            .cycle()
+            .zip(&lines)
+            .map(|(minute, line)| ("api", minute, &line[..])),
+    );
+    events.push(("proxy", 0, "INFO served S"));
+    assert_eq!(
+        Fleet::start(&events).run(&["traces", "{*}"]).summary["status"],
+        "complete"
+    );
+}
+
+#[test]
+fn lookup_of_a_request_id_is_possible_while_its_pair_may_be_missing() {
+    let mut fleet = Fleet::start(&[
+        ("proxy", 0, "INFO served R"),
+        ("proxy", 0, "INFO served U"),
+        ("backend", 0, "INFO started T R"),
+    ]);
+    fleet.cluster.kill_agent("backend").unwrap();
+    for (id, certain_count, expected) in [(R, 0, "possible"), (U, 1, "certain")] {
+        let answer = fleet.run_once(&["trace", id, "--coordinator=proxy"]);
+        assert_eq!(answer.get_counts(), (1, certain_count));
+        assert_eq!(answer.traces[0]["match"], expected);
+    }
+}
+
+#[test]
+fn without_links_a_request_id_has_its_low_half_in_the_join_and_in_the_timeline() {
+    let request = format!("INFO served request_id={T}");
+    let short = format!("ERROR failed trace_id={}", &T[16..]);
+    let fleet = Fleet::start(&[
+        ("proxy", 0, &request),
+        ("backend", 0, &short),
+        ("backend", 0, "INFO started U order_id=ORD-1"),
+    ]);
+    for flags in [&["--no-link"][..], &["--no-link", "--link=order_id"]] {
+        let answer = fleet.run(&[&["traces", "{served} or {failed}"], flags].concat());
+        assert_eq!(answer.list_sizes(), [(T, 2, 0)], "{flags:?}");
+        assert_eq!(answer.get_counts(), (1, 1));
+    }
+}
+
+#[test]
+fn truncated_timeline_keeps_a_match_with_two_duration_bounds() {
+    let mut events = vec![("api", 0, "INFO polled T"); 50];
+    events.push(("api", 2, "ERROR failed T"));
+    let pattern = "{failed} and duration>1m and duration<5m";
+    let answer = Fleet::start(&events).run_once(&["traces", pattern, "--max-timeline-events=10"]);
+    let trace = &answer.traces[0];
+    assert_eq!(
+        trace["events"].as_array().unwrap().last().unwrap()["matched"],
+        true
+    );
+    assert_eq!(
+        (&trace["truncated"], &trace["whole"]),
+        (&json!(true), &json!(false))
+    );
+}
+
+#[test]
+fn linked_lines_outlast_the_loss_of_their_pairs_in_the_fetch() {
+    const TRACE_COUNT: usize = 20_000;
+    let format_lines = |index| {
+        let request = format!("request_id={index:08x}{}", &R[8..]);
+        let trace = format!("trace_id={index:08x}{}", &T[8..]);
+        [
+            ("proxy", format!("INFO served {request}")),
+            ("gateway", format!("INFO received {trace} {request}")),
+            ("backend", format!("ERROR failed {trace}")),
+        ]
+    };
+    let lines = Vec::from_iter((1..=TRACE_COUNT).flat_map(format_lines));
+    let mut fleet = Fleet::start(&Vec::from_iter(
+        lines.iter().map(|(node, line)| (*node, 0, &line[..])),
+    ));
+    let client = fleet.cluster.client.clone();
+    let query = Query::traces("{served} and {failed}", ALL_TIME)
+        .with_limit(None)
+        .with_arguments(&["--coordinator=backend", "--plan-owner-count=2"]);
+    let answer = run_export(&client, &query, || {
+        fleet.cluster.kill_agent("gateway").unwrap()
+    });
+    assert_eq!(answer.traces.len(), TRACE_COUNT);
+    let sizes = Vec::from_iter(answer.traces.iter().map(|trace| trace.events.len()));
+    assert_eq!((sizes[0], sizes.iter().min()), (3, Some(&2)));
+}
+
+#[test]
+fn later_revision_over_the_tuple_budget_keeps_the_healthy_nodes() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let mut texts: BTreeMap<&str, String> = BTreeMap::new();
+    // After a burst, the search for the window that fits takes several steps, and each links the proxy's IDs.
+    let times = (0..20_000)
+        .map(|index| index * 100)
+        .chain((10..610).map(|second| second * SECOND));
+    for (index, time) in times.enumerate() {
+        let request = format!("request_id={index:08x}{}", &R[8..]);
+        let trace = format!("trace_id=1{index:07x}{}", &T[8..]);
+        let mut add_line = |node, delay, line: String| {
+            let time = format_time(FLEET_START + time + delay);
+            *texts.entry(node).or_default() += &format!("{time} INFO {line}\n");
+        };
+        add_line("gateway", 0, format!("received {trace} {request}"));
+        if index % 2 == 0 {
+            add_line(
+                if index % 90 == 0 {
+                    "late"
+                } else {
+                    ["payment-0", "payment-1"][index / 2 % 2]
+                },
+                20,
+                format!("retrying {trace}"),
+            );
+        }
+        for delay in [50, 60, 70] {
+            add_line("proxy", delay, format!("proxied {request}"));
+        }
+    }
+    for (node, text) in texts {
+        std::fs::create_dir(logs.path().join(node)).unwrap();
+        std::fs::write(logs.path().join(node).join("app.log"), text).unwrap();
+        std::fs::write(
+            logs.path().join(node).join("insitu.toml"),
+            "[limits]\nmax_join_tuples = 8000",
+        )
+        .unwrap();
+    }
+    let cluster = start_cluster(logs.path());
+    let query = Query::traces(
+        "{retrying} then {proxied}",
+        FLEET_START - 45 * MINUTE..FLEET_START + 15 * MINUTE,
+    )
+    .with_limit(Some(0))
+    .with_arguments(&["--coordinator=gateway", "--stall-timeout=5m"]);
+    cluster.pause_agent("late").unwrap();
+    let query = Query {
+        revisions: true,
+        ..query
+    };
+    let answer = run_export(&cluster.client, &query, || {
+        cluster.resume_agent("late").unwrap()
+    });
+    for node in &answer.summary.coverage.nodes {
+        assert_eq!(node.reason.as_deref(), Some("budget"), "{node:?}");
+    }
+    assert!(answer.summary.count.total > 0);
 }

@@ -1,16 +1,20 @@
 //! Follows links from children to parents.
 
-use super::Link;
+use super::{Link, LinkRequest};
 use crate::scale_hash;
+use foldhash::HashSet;
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun};
 use insitu_query::Micros;
 use insitu_query::ids::{Id, IdFields, KEY_RANK, Rank};
 use insitu_query::time::Window;
+use std::ops::ControlFlow;
 
 /// A resolved run may have many tuples for one event. Runs are at least one position per byte apart, so this shift
-/// keeps them apart with up to 32 traces per byte of an event. Positions leave these bits free.
-const POSITION_SHIFT: u32 = 5;
+/// keeps them apart with up to 256 traces per byte of an event. Positions leave these bits free.
+const POSITION_SHIFT: u32 = 8;
+/// A resolved run ends after the event that takes it to this many tuples.
+const MAX_RESOLVED_TUPLES: usize = 1 << 16;
 /// The links that a lookup searches on average.
 const LINKS_PER_BUCKET: usize = 8;
 
@@ -184,6 +188,23 @@ impl LinkGraph {
         links
     }
 
+    /// The links that answer `request`, unless that has a filter.
+    pub fn answer_request(&self, request: &LinkRequest) -> Vec<Link> {
+        match request {
+            &LinkRequest::Parents { rank, ref children } => (children.iter())
+                .flat_map(|&fingerprint| self.find_links(Id { rank, fingerprint }))
+                .collect(),
+            LinkRequest::FilteredParents { .. } => Vec::new(),
+            LinkRequest::Children { parents, .. } => {
+                let parents = HashSet::from_iter(parents);
+                let links = self.list_links();
+                links
+                    .filter(|link| parents.contains(&link.parent))
+                    .collect()
+            }
+        }
+    }
+
     /// Replaces `ids`, the primary IDs of an event at `time`, with the IDs of its traces, one for each fingerprint.
     pub fn resolve_ids(&self, fields: &IdFields, time: Micros, ids: &mut Vec<Id>) {
         let max_rank = ids.iter().map(|id| id.rank).max().unwrap_or(KEY_RANK);
@@ -209,8 +230,14 @@ impl LinkGraph {
         ids.dedup_by_key(|id| id.fingerprint);
     }
 
-    /// Gives each event of `run` one tuple for each of its traces. Resolve all runs of a node or none.
-    pub fn resolve_run(&self, fields: &IdFields, run: &TupleRun) -> TupleRun {
+    /// Gives each event of `run` one tuple for each of its traces, and passes them to `emit` in runs of a bounded
+    /// size. Resolve all runs of a node or none.
+    pub fn resolve_run(
+        &self,
+        fields: &IdFields,
+        run: &TupleRun,
+        mut emit: impl FnMut(&TupleRun) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
         let mut resolved = TupleRun {
             stream: run.stream,
             position: run.position << POSITION_SHIFT,
@@ -220,6 +247,12 @@ impl LinkGraph {
         let mut ids = Vec::new();
         let mut index = 0;
         for tuples in run.tuples.chunk_by(|_, next| next.origin.is_same_event) {
+            if resolved.tuples.len() >= MAX_RESOLVED_TUPLES {
+                emit(&resolved)?;
+                resolved.position += resolved.tuples.len() as u64;
+                resolved.tuples.clear();
+                resolved.groups.clear();
+            }
             ids.clear();
             ids.extend(tuples.iter().map(Tuple::get_id));
             if ids.iter().any(|id| id.rank != KEY_RANK) {
@@ -238,6 +271,6 @@ impl LinkGraph {
             }
             index += tuples.len();
         }
-        resolved
+        emit(&resolved)
     }
 }

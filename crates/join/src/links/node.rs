@@ -1,6 +1,6 @@
 //! One node's answers to the requests for links.
 
-use super::collect::{LinkCollector, MAX_PARENT_COUNT};
+use super::collect::LinkCollector;
 use super::{
     Link, LinkContext, LinkReply, LinkRequest, encode_links, get_partition, round_to_hours,
 };
@@ -43,10 +43,8 @@ pub fn answer_request(
     request: &LinkRequest,
 ) -> Result<LinkReply, TooManyLinks> {
     let find_parents = |rank, children: Children<'_>| {
-        Ok(LinkReply {
-            links: find_links(snapshot, context, rank, children, context.get_pair_window())?,
-            found_parents: Vec::new(),
-        })
+        let window = context.get_pair_window();
+        find_links(snapshot, context, (rank, children), window, |_| true)
     };
     match request {
         LinkRequest::Parents { rank, children } => find_parents(*rank, Children::Listed(children)),
@@ -66,7 +64,7 @@ pub fn answer_request(
 }
 
 /// All links of `rank`, with their times cut to the context's window, encoded by the partition of their child.
-/// Fails once `reserve_bytes` refuses their size so far.
+/// A constant has a link to itself. Fails once `reserve_bytes` refuses their size so far.
 pub fn pack_partitions(
     snapshot: &dyn LinkSnapshot,
     context: LinkContext<'_>,
@@ -83,7 +81,7 @@ pub fn pack_partitions(
     let mut since = window.since;
     while since < window.until {
         let until = since.saturating_add_unsigned(length).min(window.until);
-        let pack_links = |mut links: Vec<Link>| {
+        let mut pack_links = |mut links: Vec<Link>| {
             links.retain_mut(|link| {
                 link.times = link.times.intersect(context.window);
                 link.times.since < link.times.until
@@ -98,7 +96,21 @@ pub fn pack_partitions(
             reserve_bytes(packs.iter().map(Vec::len).sum())
         };
         let hour = Window { since, until };
-        visit_links(snapshot, context, (rank, Children::All), hour, pack_links)?;
+        let constants = visit_links(
+            snapshot,
+            context,
+            (rank, Children::All),
+            hour,
+            &mut pack_links,
+        )?;
+        let build_marker = |child| Link {
+            child,
+            parent: child,
+            times: context.window,
+        };
+        if !pack_links(constants.into_iter().map(build_marker).collect()) {
+            return Err(TooManyLinks);
+        }
         since = until;
     }
     Ok(packs)
@@ -109,35 +121,37 @@ fn is_short_key(context: LinkContext<'_>, rank: Rank) -> bool {
     context.fields.is_low_half(rank, KEY_RANK)
 }
 
-/// The links of `children`, which have `rank`, from the pairs in `window`, which is whole hours.
+/// The links of `children`, which have `rank`, that pass `is_needed`, from the pairs in `window`, which is whole hours.
 fn find_links(
     snapshot: &dyn LinkSnapshot,
     context: LinkContext<'_>,
-    rank: Rank,
-    children: Children<'_>,
+    (rank, children): (Rank, Children<'_>),
     window: Window,
-) -> Result<Vec<Link>, TooManyLinks> {
+    is_needed: impl Fn(&Link) -> bool,
+) -> Result<LinkReply, TooManyLinks> {
     let mut links = Vec::new();
-    visit_links(snapshot, context, (rank, children), window, |mut part| {
-        links.append(&mut part);
+    let constants = visit_links(snapshot, context, (rank, children), window, |part| {
+        links.extend(part.into_iter().filter(&is_needed));
         links.len() <= MAX_REPLY_LINKS
     })?;
-    Ok(links)
+    Ok(LinkReply {
+        links,
+        found_parents: Vec::new(),
+        constants,
+    })
 }
 
-/// Passes what [`find_links`] returns to `accept` in parts of a bounded size, each from one read of the pairs. Fails
-/// if that returns false.
+/// Passes the links of [`find_links`] to `accept` in parts of a bounded size, each from one read of the pairs. Fails
+/// if that returns false. Returns the constants.
 fn visit_links(
     snapshot: &dyn LinkSnapshot,
     context: LinkContext<'_>,
     (rank, children): (Rank, Children<'_>),
     window: Window,
     mut accept: impl FnMut(Vec<Link>) -> bool,
-) -> Result<(), TooManyLinks> {
-    let max_parent_count = match is_short_key(context, rank) {
-        true => usize::MAX,
-        false => MAX_PARENT_COUNT,
-    };
+) -> Result<Vec<Id>, TooManyLinks> {
+    let drops_constants = !is_short_key(context, rank);
+    let mut constants = Vec::new();
     let (listed, filter) = match children {
         Children::All => (None, None),
         Children::Listed(fingerprints) => (Some(fingerprints), None),
@@ -147,17 +161,18 @@ fn visit_links(
         |pair: &Pair| filter.is_none_or(|filter| filter.contains(pair.child.fingerprint));
     let mut next_child = Some(LOWEST_ID);
     while let Some(first_child) = next_child {
-        let collector = Mutex::new(LinkCollector::new(context, max_parent_count, first_child));
+        let collector = Mutex::new(LinkCollector::new(context, drops_constants, first_child));
         snapshot.visit_pairs(rank, listed, window, &|pairs| {
             (collector.lock()).add_pairs(pairs.iter().copied().filter(is_needed))
         });
-        let links;
-        (links, next_child) = collector.into_inner().finish()?;
-        if !accept(links) {
+        let collected = collector.into_inner().finish()?;
+        next_child = collected.next_child;
+        constants.extend(collected.constants);
+        if !accept(collected.links) {
             return Err(TooManyLinks);
         }
     }
-    Ok(())
+    Ok(constants)
 }
 
 fn find_children(
@@ -167,7 +182,7 @@ fn find_children(
     child_ranks: RankMask,
 ) -> Result<LinkReply, TooManyLinks> {
     let parent_set: HashSet<Id> = parents.iter().copied().collect();
-    let candidates = Mutex::new(LinkCollector::new(context, usize::MAX, LOWEST_ID));
+    let candidates = Mutex::new(LinkCollector::new(context, false, LOWEST_ID));
     let found_parents = Mutex::new(BTreeMap::new());
     let pair_times = Mutex::new(None::<Window>);
     snapshot.visit_linking_events(parents, child_ranks, context.get_pair_window(), &|event| {
@@ -198,23 +213,28 @@ fn find_children(
         ControlFlow::Continue(())
     });
     let window = round_to_hours(pair_times.into_inner().unwrap_or(Window::ALL));
-    let (candidates, None) = candidates.into_inner().finish()? else {
+    let candidates = candidates.into_inner().finish()?;
+    if candidates.next_child.is_some() {
         return Err(TooManyLinks);
+    }
+    let mut reply = LinkReply {
+        found_parents: found_parents.into_inner().into_iter().collect(),
+        ..LinkReply::default()
     };
-    let mut links = Vec::new();
-    for candidates in candidates.chunk_by(|left, right| left.child.rank == right.child.rank) {
+    for candidates in candidates
+        .links
+        .chunk_by(|left, right| left.child.rank == right.child.rank)
+    {
         let rank = candidates[0].child.rank;
         if is_short_key(context, rank) {
-            links.extend(candidates);
+            reply.links.extend(candidates);
             continue;
         }
         // Whether a child is a constant depends on its other parents.
         let children = Vec::from_iter(candidates.iter().map(|link| link.child.fingerprint));
-        let all_links = find_links(snapshot, context, rank, Children::Listed(&children), window)?;
-        links.extend((all_links.into_iter()).filter(|link| parent_set.contains(&link.parent)));
+        let children = (rank, Children::Listed(&children));
+        let is_needed = |link: &Link| parent_set.contains(&link.parent);
+        reply.merge(find_links(snapshot, context, children, window, is_needed)?);
     }
-    Ok(LinkReply {
-        links,
-        found_parents: found_parents.into_inner().into_iter().collect(),
-    })
+    Ok(reply)
 }

@@ -72,3 +72,32 @@ fn only_a_measurement_beyond_the_bound_adds_a_match() {
         assert_eq!(found.map(|found| found.verdict), expected);
     }
 }
+
+#[test]
+fn a_measurement_within_the_bound_removes_no_trace_by_an_absence() {
+    let pattern = parse_pattern("{a} and not ({b} then {c})").unwrap();
+    let create_offset = |offset| {
+        let (low, high, window) = (offset, offset, Window::ALL);
+        Some(ClockOffset {
+            periods: vec![OffsetPeriod { low, high, window }],
+        })
+    };
+    for event_count in [1, 20] {
+        let mut events =
+            Vec::from_iter((0..event_count).map(|index| create_event(0, index, 0, 0b011)));
+        events.push(create_event(1, 0, 100 * MILLISECOND, 0b100));
+        for (offsets, expected) in [
+            (vec![], Some(Verdict::Possible)),
+            (vec![0, 0], Some(Verdict::Possible)),
+            (vec![2 * SKEW, 0], None),
+        ] {
+            let offsets = offsets.into_iter().map(create_offset).collect();
+            let clocks = Clocks {
+                skew: SKEW,
+                offsets,
+            };
+            let found = find_match(create_context(&pattern, &clocks), &events);
+            assert_eq!(found.map(|found| found.verdict), expected);
+        }
+    }
+}

@@ -90,6 +90,31 @@ fn has_match(
     })
 }
 
+/// Of the events of a repeated step with one node and time, only those of one stream certainly differ.
+fn remove_copies(sequence: &Sequence, events: &[TraceEvent]) -> Vec<TraceEvent> {
+    let mut distinct = events.to_vec();
+    for group in sequence.groups.iter().filter(|group| group.count > 1) {
+        for event in &mut distinct {
+            let count_tied = |stream| {
+                let key = (event.node, event.time, stream, 1);
+                let get_key = |other: &TraceEvent| {
+                    (
+                        other.node,
+                        other.time,
+                        other.stream,
+                        other.steps >> group.step & 1,
+                    )
+                };
+                events.iter().filter(|other| get_key(other) == key).count()
+            };
+            if event.stream != u32::from(count_tied(1) > count_tied(0)) {
+                event.steps &= !(1 << group.step);
+            }
+        }
+    }
+    distinct
+}
+
 fn generate_sequence(random: &mut StdRng, group_count: usize) -> String {
     let text = if group_count == 1 {
         format!("{{a}} times {}", [1, 1, 2, 3].choose(random).unwrap())
@@ -161,9 +186,13 @@ fn sequences_equal_an_exhaustive_search() {
             skew: *[0, SKEW].choose(random).unwrap(),
         };
 
+        let distinct = remove_copies(sequence, &events);
         let expected = [(true, Verdict::Certain), (false, Verdict::Possible)]
             .into_iter()
-            .find(|&(is_worst, _)| has_match(sequence, &events, &clocks, is_worst, &[]));
+            .find(|&(is_worst, _)| {
+                let events = if is_worst { &distinct } else { &events };
+                has_match(sequence, events, &clocks, is_worst, &[])
+            });
         let actual = find_match(create_context(&pattern, &clocks), &events);
         assert_eq!(
             actual.as_ref().map(|found| found.verdict),
@@ -219,6 +248,23 @@ fn equal_microsecond_timestamps_on_two_streams_have_no_certain_order() {
             evaluate("{a} then {b}", &[first, second]).unwrap().verdict,
             expected
         );
+    }
+}
+
+#[test]
+fn one_record_in_two_files_is_no_certain_repetition() {
+    for record_count in [1, 2, 10] {
+        let events = Vec::from_iter((0..2 * record_count).map(|index| TraceEvent {
+            stream: index as u32 % 2,
+            ..create_event(0, index, index as i64 / 2 * SECOND, 1)
+        }));
+        let get_verdict = |count| {
+            evaluate(&format!("{{a}} times {count}"), &events)
+                .unwrap()
+                .verdict
+        };
+        assert_eq!(get_verdict(record_count), Verdict::Certain);
+        assert_eq!(get_verdict(record_count + 1), Verdict::Possible);
     }
 }
 

@@ -94,8 +94,8 @@ impl LineContent {
         let mut rest = &self.0[..];
         let [span_id, parent_span_id, _, service] = [(); 4].map(|()| read_string(&mut rest));
         SpanBytes {
-            span_id,
-            parent_span_id,
+            span_id: span_id.map(trim_span_id),
+            parent_span_id: parent_span_id.map(trim_span_id),
             service,
         }
     }
@@ -160,6 +160,11 @@ impl fmt::Debug for LineContent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.get_fields().fmt(formatter)
     }
+}
+
+/// The form in which a span ID equals itself with or without leading zeros, which Jaeger's clients leave out.
+pub fn trim_span_id(id: &[u8]) -> &[u8] {
+    &id[id.iter().take_while(|&&byte| byte == b'0').count()..]
 }
 
 #[cfg(test)]

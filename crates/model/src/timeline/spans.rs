@@ -16,7 +16,7 @@ pub(super) struct LoggedTree {
     pub parents: Vec<Option<usize>>,
 }
 
-/// The events of one service on one node that have the same span ID, or none.
+/// The events of one service on one node that have the same span ID, or none and the same parent.
 pub(super) struct TreeSpan {
     /// An index into [`SpanTree::node_lines`].
     pub node: usize,
@@ -68,13 +68,25 @@ impl SpanTree {
         };
         let strings = Vec::from_iter(lines.iter().map(|line| line.content.get_span_bytes()));
         let mut indexes = HashMap::default();
+        // By the parent and the service, for the spans without an ID.
+        let mut call_indexes = HashMap::default();
         for chunk in lines.chunk_by(|left, right| left.key.node == right.key.node) {
             let start = tree.line_spans.len();
             indexes.clear();
+            call_indexes.clear();
             for (line, own_strings) in chunk.iter().zip(&strings[start..]) {
                 let key = (own_strings.span_id, own_strings.service);
-                let span = *indexes.entry(key).or_insert(tree.spans.len());
-                tree.add_line(line, own_strings, span);
+                let span = indexes.entry(key).or_insert(tree.spans.len());
+                // A line that names neither a span nor a parent continues the latest call.
+                if let (None, Some(parent)) = (own_strings.span_id, own_strings.parent_span_id) {
+                    let has_parent =
+                        (tree.spans.get(*span)).is_some_and(|span| span.parent_id_line.is_some());
+                    let unused = if has_parent { tree.spans.len() } else { *span };
+                    *span = *call_indexes
+                        .entry((parent, own_strings.service))
+                        .or_insert(unused);
+                }
+                tree.add_line(line, own_strings, *span);
             }
             tree.node_lines.push(start..tree.line_spans.len());
         }

@@ -195,3 +195,23 @@ fn large_and_deep_traces_keep_both_orders() {
         }
     }
 }
+
+#[test]
+fn a_span_id_is_equal_with_and_without_leading_zeros() {
+    for (own, named) in [("0a", "a"), ("a", "00a")] {
+        let events = [("x", 10, own, ""), ("y", 5, "b", named)];
+        check_timeline(&events, &[0, 1], &format!("{own}0 b1"));
+    }
+}
+
+#[test]
+fn each_call_to_a_service_without_span_ids_follows_its_own_parent() {
+    let events = [
+        ("x", 100, "a", ""),
+        ("x", 200, "b", ""),
+        ("y", 10, "", "a"),
+        ("y", 20, "", ""),
+        ("y", 30, "", "b"),
+    ];
+    check_timeline(&events, &[0, 2, 3, 1, 4], "a0 -1 b0 -1");
+}

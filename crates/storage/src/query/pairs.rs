@@ -61,7 +61,7 @@ impl NodeSnapshot {
                     |task| search.scan(task),
                 );
             }
-            Some(IdField::ShortTrace) => IdKinds::TRACE,
+            Some(IdField::ShortTrace) => get_key_kinds(fields),
             _ => 0,
         };
         let filter = fields.build_presence_filter(1 << rank);
@@ -124,6 +124,12 @@ pub fn get_linking_kinds(fields: &IdFields, child_ranks: RankMask) -> u8 {
     }
 }
 
+/// The [`IdKinds`] of the events that have a trace ID as their key. With `--no-link`, a lone request ID is one.
+fn get_key_kinds(fields: &IdFields) -> u8 {
+    let is_request_key = fields.find_rank(&IdField::Request).is_none();
+    IdKinds::TRACE | (IdKinds::LONE_REQUEST * u8::from(is_request_key))
+}
+
 /// Whether IDs of `rank` may be primary, and whether they may be children, in events with `kinds`.
 fn get_rank_presence(fields: &IdFields, rank: Rank, kinds: IdKinds) -> (bool, bool) {
     let has = |kind| kinds.has_any(kind);
@@ -131,7 +137,9 @@ fn get_rank_presence(fields: &IdFields, rank: Rank, kinds: IdKinds) -> (bool, bo
     match (fields.get_field(rank), fields.has_trace_key()) {
         (Some(IdField::Trace), true) => (kinds != IdKinds::default(), false),
         (Some(IdField::Trace), false) => (has(IdKinds::TRACE), has(IdKinds::TRACE)),
-        (Some(IdField::ShortTrace), true) => (has(IdKinds::SHORT_TRACE), has(IdKinds::TRACE)),
+        (Some(IdField::ShortTrace), true) => {
+            (has(IdKinds::SHORT_TRACE), has(get_key_kinds(fields)))
+        }
         (Some(IdField::ShortTrace), false) => (
             has(IdKinds::SHORT_TRACE),
             has(IdKinds::TRACE | IdKinds::SHORT_TRACE),

@@ -10,7 +10,7 @@ use insitu_streams::order::{AgeKey, FileNaming, Order, Runs, StartTimes};
 use std::sync::Arc;
 
 /// A position in a stream is a generation's rank above an offset of this many bits.
-const OFFSET_BITS: u32 = 44;
+const OFFSET_BITS: u32 = 41;
 
 /// Where a file is in its stream.
 #[derive(Default)]

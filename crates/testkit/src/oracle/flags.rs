@@ -106,6 +106,12 @@ pub fn check_flags(query: &Query, answer: &Answer) -> Result<()> {
             trace.trace_id
         );
         require!(
+            !trace.truncated || trace.whole != Some(true),
+            Flags,
+            "the truncated timeline of {} looks whole",
+            trace.trace_id
+        );
+        require!(
             !trace.truncated || status == Status::Truncated,
             Flags,
             "the timeline of {} is truncated, but the status is {status:?}",

@@ -59,10 +59,14 @@ pub fn group_traces<'a>(
         }
         for Path {
             key,
-            inclusions,
+            mut inclusions,
             is_unpaired,
         } in paths.drain(..).filter(|path| (batch.has_trace)(path.key))
         {
+            // A link that the join has used holds in the fetch too, even if its pairs are lost by then.
+            if event.occurrence.steps != 0 && inclusions.count == Inclusion::Required {
+                inclusions.fetch = claims.get_inclusions(event).fetch;
+            }
             let trace = traces.entry(key).or_insert(KnownTrace {
                 key,
                 members: Vec::new(),

@@ -99,6 +99,9 @@ async fn read_first_errors(
         max_event_count,
     };
     let mut outlines = pass.gather(operator, arguments).await.output;
+    if pass.manifest.has_fetch_gaps() {
+        pass.truncate("a node or a log was lost after the count, so some first errors are chosen without its events");
+    }
     let list_values = move || {
         let find_value = |trace| find_first_error_value(outlines.remove(&trace)?, &clocks);
         Vec::from_iter(traces.into_iter().map(find_value))

@@ -10,6 +10,7 @@ use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::{plan_link_shuffle, should_link_from_source};
 use crate::leaf::{IdPartition, MAX_COORDINATOR_IDS, SelectionKey};
+use crate::operators::Operator;
 use crate::operators::add_links::AddLinks;
 use crate::operators::find_links::{FindLinks, decode_link_frames};
 use crate::operators::join_partition::borrow_batches;
@@ -61,6 +62,7 @@ pub(super) async fn link_tuples(
     source_steps: StepMask,
     source_count: u64,
 ) {
+    pass.held_links = None;
     let child_ranks = pass.manifest.get_id_presence().child_ranks;
     let fields = &pass.session.leaf.statement.fields.ids;
     // Unless some node has 128-bit IDs, those of 64 bits are keys.
@@ -233,7 +235,7 @@ async fn find_parents(
 ) -> Result<LinkGraph, GapReason> {
     let mut search = ParentSearch::new(ids, pass.manifest.get_id_presence().child_ranks);
     while let Some(request) = search.take_request() {
-        let (reply, sources) = find_links::<false>(pass, request.compress(), window).await?;
+        let (reply, sources) = find_links::<false>(pass, request, window).await?;
         selections.links.sources.extend(sources);
         search.add_reply(reply);
     }
@@ -265,24 +267,70 @@ async fn send_links(
         select: Some(select),
         has_listed_ids: !selections.links.is_from_source,
     };
+    let task = pass.encode_task(&operator);
+    (pass.calls).expire_calls(|other| other.tag == AddLinks::TAG && *other != task);
     let reply = pass.gather(operator, arguments).await;
     selections.replace_linked(reply);
 }
 
-/// One round on the nodes that `request` is for. Also returns those that have sent links.
+/// The reply to `request`, and the nodes that have sent links. Flags the result if it needs the links of a constant.
 pub(super) async fn find_links<const IS_FOR_FETCH: bool>(
     pass: &mut Pass<'_>,
     request: LinkRequest,
     window: Window,
 ) -> Result<(LinkReply, Vec<NodeIndex>), GapReason> {
-    let presences = pass.manifest.list_id_presences();
-    let nodes = presences
-        .into_iter()
-        .filter(|entry| request.is_for_node(entry.1));
-    let targets = Vec::from_iter(nodes.map(|entry| (entry.0, ())));
-    let reply = pass
-        .gather(FindLinks::<IS_FOR_FETCH> { request, window }, targets)
-        .await;
+    let sent = match IS_FOR_FETCH {
+        true => request.clone(),
+        false => request.clone().compress(),
+    };
+    let (reply, sources) = gather_links::<IS_FOR_FETCH>(pass, sent, window).await?;
+    let is_constant_needed = match request {
+        _ if reply.constants.is_empty() => false,
+        // Only an event whose primary ID is the constant would have been linked.
+        LinkRequest::Children { .. } => {
+            let request = LinkRequest::Children {
+                parents: reply.constants.clone(),
+                child_ranks: RankMask::MAX,
+            };
+            let (found, _) = gather_links::<IS_FOR_FETCH>(pass, request, window).await?;
+            !found.found_parents.is_empty()
+        }
+        _ => reply.constants.iter().any(|&id| request.has_child(id)),
+    };
+    if is_constant_needed {
+        pass.report_constant();
+    }
+    Ok((reply, sources))
+}
+
+/// One round on the nodes that `request` is for. The links that the join has used hold even if their pairs' node is
+/// lost, so then the round also asks the nodes that hold them.
+async fn gather_links<const IS_FOR_FETCH: bool>(
+    pass: &mut Pass<'_>,
+    request: LinkRequest,
+    window: Window,
+) -> Result<(LinkReply, Vec<NodeIndex>), GapReason> {
+    let needs_held_links = |pass: &Pass<'_>| {
+        IS_FOR_FETCH && pass.held_links.is_some() && pass.manifest.has_fetch_gaps()
+    };
+    let reply = loop {
+        let held_links = pass.held_links.as_ref().filter(|_| needs_held_links(pass));
+        let is_holder = |node| held_links.is_some_and(|held| held.1.binary_search(&node).is_ok());
+        let presences = pass.manifest.list_id_presences().into_iter();
+        let nodes = presences.filter(|entry| request.is_for_node(entry.1) || is_holder(entry.0));
+        let targets = Vec::from_iter(nodes.map(|entry| (entry.0, ())));
+        let link_set = held_links.map(|held| held.0);
+        let request = request.clone();
+        let operator = FindLinks::<IS_FOR_FETCH> {
+            request,
+            window,
+            link_set,
+        };
+        let reply = pass.gather(operator, targets).await;
+        if link_set.is_some() || !needs_held_links(pass) {
+            break reply;
+        }
+    };
     let sources = reply.frames.iter().map(|frame| frame.header.node).collect();
     Ok((
         decode_link_frames(reply.output, &reply.frames, |_| true)?,
@@ -316,6 +364,7 @@ async fn link_on_owners(
     };
     selections.links.sources = sources;
     let nodes = Vec::from_iter(lists.iter().map(|list| list.node));
+    pass.held_links = Some((link_set, nodes.clone()));
     let select = assign_link_set(pass, selections, link_set, nodes.clone());
     let reply = pass
         .gather(select, nodes.into_iter().map(|node| (node, ())))
@@ -357,6 +406,7 @@ async fn run_owners(
     {
         return Ok(Ok((link_set, sources)));
     }
+    pass.calls.expire_calls(|task| task.tag == AddLinks::TAG);
     template.link_set = pass.calls.take_call_number().into();
     let all_nodes = lists
         .iter()
@@ -376,6 +426,8 @@ async fn run_owners(
             return Ok(Err(reason));
         }
     }
-    pass.calls.last_link_round = Some((request, template.link_set));
+    // Only the owners' replies say that an ID is a constant.
+    pass.calls.last_link_round =
+        (!pass.manifest.has_unlinked_tuples()).then_some((request, template.link_set));
     Ok(Ok((template.link_set, sources)))
 }

@@ -14,7 +14,7 @@ use crate::protocol::{Cursor, NodeIndex};
 use crate::runtime::{JobKind, run_blocking};
 use crate::timelines::{Matcher, SampledMatch, TimelinePage, TraceSize};
 use insitu_join::links::{LinkGraph, Member};
-use insitu_join::{Clocks, Verdict, Winner, find_match_with_duration};
+use insitu_join::{Clocks, Verdict, Winner, find_match_with_any_duration};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::ids::KEY_RANK;
@@ -96,7 +96,7 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
     let mut winners = Vec::from_iter(traces.iter().map(build_winner));
     if winners.len() > 1 {
         winners = fetch.order_lookup(&winners, &graph).await;
-        set_lookup_total(pass, winners.len().max(usize::from(has_own_lines)));
+        set_lookup_total(pass, &winners, has_own_lines);
         let winners = skip_preceding_matches(pass, &winners).await;
         emit_winners(pass, winners, &matcher, &graph).await;
         return;
@@ -108,14 +108,48 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
         true => reply,
         false => fetch.fetch_page(&winners, None).await,
     };
-    let has_lines = has_own_lines || reply.output.byte_count > 0;
-    set_lookup_total(fetch.pass, usize::from(has_lines));
+    let has_lines = reply.output.byte_count > 0;
+    (winners.iter_mut())
+        .for_each(|winner| winner.verdict = get_lookup_verdict(reply.output.is_unpaired));
+    exclude_retired_nodes(
+        fetch.pass,
+        reply.output.extent.filter(|_| !reply.output.is_oversized),
+    );
+    set_lookup_total(
+        fetch.pass,
+        if has_lines { &winners } else { &[] },
+        has_own_lines,
+    );
     fetch.emit_page(&winners, Some(reply)).await;
 }
 
-/// All rounds so far have determined `trace_count`, so it is exact only if none of them has lost anything.
-fn set_lookup_total(pass: &mut Pass<'_>, trace_count: usize) {
-    pass.set_total(trace_count as u64);
+/// A trace that is named by a request ID would be replaced by a pair that a gap hides.
+fn get_lookup_verdict(is_unpaired: bool) -> Verdict {
+    match is_unpaired {
+        true => Verdict::CertainIfCovered,
+        false => Verdict::Certain,
+    }
+}
+
+/// `extent` contains the times of all lines of a lookup.
+fn exclude_retired_nodes(pass: &mut Pass<'_>, extent: Option<Window>) {
+    let margin = pass.request.options.margin;
+    if let Some(extent) = extent {
+        (pass.manifest).exclude_retired_outside(extent.widen(margin, margin));
+    }
+}
+
+/// All rounds so far have determined `winners`, so their count is exact only if none of them has lost anything.
+fn set_lookup_total(pass: &mut Pass<'_>, winners: &[Winner], has_own_lines: bool) {
+    pass.set_total(winners.len().max(usize::from(has_own_lines)) as u64);
+    pass.manifest.freeze_certainty();
+    if pass.manifest.has_tuple_gaps() {
+        let possible = winners
+            .iter()
+            .filter(|winner| winner.verdict != Verdict::Certain);
+        pass.summary.count.possible = possible.count() as u64;
+        pass.summary.count.certain -= pass.summary.count.possible;
+    }
     pass.summary.count.exact = pass.summary.truncation.is_none() && !pass.manifest.has_fetch_gaps();
     pass.manifest.freeze_count();
 }
@@ -250,8 +284,10 @@ impl Fetch<'_, '_> {
             self.members = find_members(self.pass, &list_fingerprints(page), graph).await;
             let sizes = self.measure_traces(page).await;
             ordered.extend(page.iter().filter_map(|winner| {
+                let size = sizes.get(&winner.fingerprint)?;
                 Some(Winner {
-                    match_time: sizes.get(&winner.fingerprint)?.last_time?,
+                    match_time: size.last_time?,
+                    verdict: get_lookup_verdict(size.is_unpaired),
                     ..*winner
                 })
             }));
@@ -374,9 +410,7 @@ impl Fetch<'_, '_> {
         let find = move || {
             let context = matcher.get_context(leaf.statement.get_pattern()?);
             // The join has tested the duration, which these events do not give.
-            let mut found = [0, Micros::MAX]
-                .into_iter()
-                .find_map(|duration| find_match_with_duration(context, &events, duration))?;
+            let mut found = find_match_with_any_duration(context, &events)?;
             let matched_events = found.events.iter().map(|&index| events[index]).collect();
             found.events = (0..found.events.len()).collect();
             Some(SampledMatch {
@@ -406,14 +440,9 @@ impl Fetch<'_, '_> {
         if let Operation::Trace { .. } = pass.request.operation {
             // A lookup learns the clocks only with its lines.
             matcher.clocks.offsets = pass.manifest.list_clock_offsets(None);
-            let margin = pass.request.options.margin;
-            if let Some(extent) = reply
-                .output
-                .extent
-                .filter(|_| pass.summary.count.total <= winners.len() as u64)
-            {
-                pass.manifest
-                    .exclude_retired_outside(extent.widen(margin, margin));
+            matcher.has_gaps = pass.manifest.has_tuple_gaps();
+            if pass.summary.count.total <= winners.len() as u64 {
+                exclude_retired_nodes(pass, reply.output.extent);
             }
         }
         let page = TimelinePage {

@@ -75,13 +75,14 @@ async fn aggregate_ranges(pass: &mut Pass<'_>, hash_ranges: Vec<(u64, u64)>) -> 
     aggregate_exactly(pass, operator).await
 }
 
-/// `None` if the query is due, or if the selected groups do not fit.
+/// `None` if the query is due, if the selected groups do not fit, or if they lack events that the first scan has counted.
 async fn aggregate_exactly(pass: &mut Pass<'_>, operator: AggregateLines) -> Option<Aggregate> {
-    if pass.context.is_due() {
+    if pass.context.is_due() || pass.manifest.has_fetch_gaps() {
         return None;
     }
     let groups = pass.gather_from_all(operator).await.output;
-    Some(groups.aggregate).filter(|aggregate| !aggregate.is_capped())
+    Some(groups.aggregate)
+        .filter(|aggregate| !aggregate.is_capped() && !pass.manifest.has_fetch_gaps())
 }
 
 /// The exact counts of the first groups of `capped`, and an upper bound of any other group's count.

@@ -74,7 +74,8 @@ tag_enum!(LinkRequest {
 });
 tag_struct!(LinkReply {
     1: links,
-    2: found_parents
+    2: found_parents,
+    3: constants
 });
 tag_struct!(Member {
     1: id,
