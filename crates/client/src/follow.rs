@@ -21,7 +21,7 @@ use insitu_model::record::{Line, Progress, Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, get_current_time};
-use node_counts::{NodeCounts, is_included};
+use node_counts::{CountKey, NodeCounts, is_included};
 use returned_lines::ReturnedLines;
 use skipped_lines::SkippedLines;
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,6 +100,13 @@ fn list_lost_nodes(coverage: &Coverage) -> BTreeSet<String> {
         .filter(is_lost)
         .map(|node| node.node.clone())
         .collect()
+}
+
+/// The nodes of which the request with `summary` may have missed a line.
+fn list_unread_nodes(summary: &Summary) -> BTreeSet<String> {
+    let nodes = summary.coverage.nodes.iter();
+    let unread = nodes.filter(|node| summary.status > Status::Partial || node.status.is_failed());
+    unread.map(|node| node.node.clone()).collect()
 }
 
 /// Names the nodes whose lines are delayed.
@@ -266,16 +273,13 @@ impl Follower<'_> {
         if summary.status <= Status::Partial {
             // The count of lines that were deleted would hide as many new ones.
             let lost_nodes = list_lost_nodes(&summary.coverage);
-            let is_empty = |(bucket, node): &node_counts::CountKey| {
-                is_included(node.as_ref(), &lost_nodes)
-                    && !counts.contains_key(&floor_time(*bucket, step))
-            };
-            self.fetched_counts.remove_counts(window, is_empty);
-            // A file that cannot be read may come back, and its left-out lines would then count as new.
-            if let Some(skipped_lines) = &mut self.skipped_lines
-                && summary.status == Status::Complete
-            {
-                skipped_lines.counts.remove_counts(window, is_empty);
+            let is_empty =
+                |(bucket, _): &CountKey| !counts.contains_key(&floor_time(*bucket, step));
+            (self.fetched_counts).remove_counts(window, |key| {
+                is_included(key.1.as_ref(), &lost_nodes) && is_empty(key)
+            });
+            if let Some(skipped_lines) = &mut self.skipped_lines {
+                skipped_lines.remove_empty_buckets(window, &list_unread_nodes(&summary), is_empty);
             }
         }
         Ok((counts, summary))
@@ -310,9 +314,18 @@ impl Follower<'_> {
         if summary.status > Status::Partial && lost_nodes.is_empty() {
             return Ok(summary);
         }
+        // Fetching a minute whose left-out lines are not counted would find no late line.
+        let uncounted_end = (self.skipped_lines.as_ref())
+            .filter(|skipped_lines| skipped_lines.retry_time > get_current_time())
+            .map(|skipped_lines| skipped_lines.first_key.time.min(skipped_lines.start));
         for (minute, count) in counts {
+            if self.runner.interrupt.is_cancelled() {
+                return Ok(summary);
+            }
             let window = get_bucket_window(minute, MINUTE);
-            if self.fetched_counts.has_changed(window, count, &lost_nodes) {
+            if uncounted_end < Some(window.until)
+                && self.fetched_counts.has_changed(window, count, &lost_nodes)
+            {
                 let update = match self.get_step(minute) {
                     MINUTE => self.fetch(minute, minute).await?,
                     _ => self.poll(window).await?,
@@ -380,19 +393,20 @@ impl Follower<'_> {
         let mut lines = select_lines(records);
         let failed_nodes = summary.coverage.list_failed_nodes();
         run_coverage::replace_window(&mut self.coverage, window, failed_nodes.iter().copied());
-        self.fetched_counts.remove_counts(
-            Window {
-                since: start,
-                ..window
-            },
-            |_| true,
-        );
+        let buckets = Window {
+            since: start,
+            ..window
+        };
+        self.fetched_counts.remove_counts(buckets, |_| true);
         self.add_fetched_counts(&lines);
-        let is_complete = summary.status == Status::Complete;
         if let Some(skipped_lines) = &mut self.skipped_lines {
-            skipped_lines.remove_from(&mut lines, is_complete, |line| {
-                self.returned_lines.contains(line)
-            });
+            let is_returned = |line: &Line| self.returned_lines.contains(line);
+            skipped_lines.remove_from(
+                &mut lines,
+                buckets,
+                &list_unread_nodes(&summary),
+                is_returned,
+            );
         }
         let now = get_current_time();
         let has_all_nodes =
@@ -434,6 +448,12 @@ impl Follower<'_> {
         if let Some(skipped_lines) = &self.skipped_lines {
             total += skipped_lines.line_count;
             summary.count.exact = skipped_lines.uncounted_nodes.is_empty();
+            if let Some(cause) = &skipped_lines.failure {
+                summary.status = Status::Truncated;
+                summary.reason = Some(format!(
+                    "late lines may be missing, since those that --limit left out could not be counted: {cause}"
+                ));
+            }
         } else {
             summary.count.exact = true;
         }

@@ -7,8 +7,8 @@ use insitu_query::time::get_current_time;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-/// Fields that a container runtime adds to every line.
-const ENVELOPE_FIELDS: [&[u8]; 2] = [b"stream", b"time"];
+/// The fields in which a logger names its own host, which the line's source shows.
+const HOST_FIELDS: [&[u8]; 5] = [b"host", b"hostname", b"host.name", b"_HOSTNAME", b"node"];
 
 /// Untrusted text, with invalid UTF-8 replaced.
 #[derive(Default)]
@@ -177,7 +177,13 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
             header.extend([" ", &String::from_utf8_lossy(value)]);
             continue;
         }
-        if ENVELOPE_FIELDS.contains(&field.name) || value == line.key.node.as_bytes() {
+        let is_from_envelope = event.envelope.is_some()
+            && matches!(
+                (field.name, value),
+                (b"stream", b"stdout" | b"stderr") | (b"time", _)
+            );
+        let is_own_host = HOST_FIELDS.contains(&field.name) && value == line.key.node.as_bytes();
+        if is_from_envelope || is_own_host {
             continue;
         }
         let quote = if value.is_empty() || value.contains(&b' ') {

@@ -1,7 +1,7 @@
 //! Combines the coverage of a follower's requests into that of its whole window.
 
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus};
-use insitu_query::time::Window;
+use insitu_query::time::{Window, get_current_time};
 use std::collections::BTreeMap;
 
 /// Replaces what `coverage` says about `window` for each node of `updates`.
@@ -59,6 +59,22 @@ fn merge_windows(next: &mut Window, merged: &mut Window) -> bool {
 }
 
 fn update_node(node: &mut NodeCoverage, window: Window, update: &NodeCoverage) {
+    // A node that a window's lack of matches excludes keeps the matches of other times.
+    let covered_update;
+    let update = if update.status == NodeStatus::Excluded
+        && update.reason.is_none()
+        && !node.ranges.is_empty()
+    {
+        let until = window.until.min(get_current_time());
+        covered_update = NodeCoverage {
+            status: NodeStatus::Complete,
+            ranges: Vec::from_iter((window.since < until).then_some(Window { until, ..window })),
+            ..update.clone()
+        };
+        &covered_update
+    } else {
+        update
+    };
     let kept_ranges = node
         .ranges
         .iter()
@@ -92,4 +108,48 @@ fn update_node(node: &mut NodeCoverage, window: Window, update: &NodeCoverage) {
         node.status = NodeStatus::Partial;
     }
     (node.ranges, node.gaps) = (ranges, gaps);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_poll_after_a_nodes_retirement_keeps_its_earlier_gap() {
+        let gap = Gap {
+            window: Window {
+                since: 0,
+                until: 50,
+            },
+            reason: GapReason::Retired,
+            path: None,
+            round: None,
+            detail: None,
+        };
+        let retired = NodeCoverage {
+            node: "old".to_owned(),
+            status: NodeStatus::Missing,
+            reason: Some(GapReason::Retired),
+            ranges: Vec::new(),
+            gaps: vec![gap],
+            services: Vec::new(),
+            assumed: Vec::new(),
+            last_seen: None,
+        };
+        let excluded = NodeCoverage {
+            status: NodeStatus::Excluded,
+            gaps: Vec::new(),
+            ..retired.clone()
+        };
+        let mut node = retired.clone();
+        update_node(
+            &mut node,
+            Window {
+                since: 90,
+                until: 100,
+            },
+            &excluded,
+        );
+        assert_eq!(node, retired);
+    }
 }

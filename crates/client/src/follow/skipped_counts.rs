@@ -1,15 +1,15 @@
 //! Counts the lines that `--limit` left out: at the start, and for a node that was missing then, when it returns.
 
 use super::node_counts::NodeCounts;
-use super::skipped_lines::SkippedLines;
+use super::skipped_lines::{SkippedLines, create_min_key};
 use super::{Follower, list_lost_nodes, select_lines};
 use crate::runner::Stop;
 use insitu_model::coverage::Coverage;
-use insitu_model::record::{EventId, Line, LineKey, Status, Summary};
+use insitu_model::record::{Line, LineKey, Status, Summary};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::syntax::quote_value;
-use insitu_query::time::{MINUTE, SECOND, Window, get_current_time};
+use insitu_query::time::{SECOND, Window, get_current_time};
 use std::collections::BTreeSet;
 
 /// The time between two attempts to count, each of which covers the whole window.
@@ -20,6 +20,13 @@ fn is_counted(summary: &Summary, nodes: &BTreeSet<String>) -> bool {
     summary.status <= Status::Partial && list_lost_nodes(&summary.coverage).is_disjoint(nodes)
 }
 
+/// A bucket that splits those of `counts` in two halves, if it has two.
+fn find_middle_bucket(counts: &NodeCounts) -> Option<Micros> {
+    let mut buckets = Vec::from_iter(counts.0.keys().map(|(bucket, _)| *bucket));
+    buckets.dedup();
+    (buckets.len() > 1).then(|| buckets[buckets.len() / 2])
+}
+
 impl Follower<'_> {
     /// Counts the matches before `lines`, the result with `summary` of the search that began at `start`.
     pub(super) async fn count_skipped_lines(
@@ -28,28 +35,10 @@ impl Follower<'_> {
         summary: &Summary,
         start: Micros,
     ) -> Result<(), Stop> {
-        let start_key = LineKey {
-            time: start,
-            node: "".into(),
-            id: EventId {
-                generation: 0,
-                offset: 0,
-            },
-        };
-        // A line from the future must not hide those that are written before its time comes.
-        let first_key = lines
-            .last()
-            .map(|line| line.key.clone())
-            .filter(|key| key.time < start)
-            .unwrap_or(start_key);
-        let nodes = summary.coverage.nodes.iter().map(|node| node.node.clone());
-        self.skipped_lines = Some(SkippedLines::new(
-            first_key,
-            lines,
-            nodes.collect(),
-            summary.count.total,
-        ));
-        self.count_returned_nodes(&summary.coverage).await
+        let skipped_lines = SkippedLines::new(lines, summary, start);
+        let end_key = skipped_lines.first_key.clone();
+        self.skipped_lines = Some(skipped_lines);
+        self.count_new_nodes(&summary.coverage, &end_key).await
     }
 
     /// Counts the left-out lines of the nodes that `coverage` is the first to include.
@@ -57,32 +46,59 @@ impl Follower<'_> {
         let Some(skipped_lines) = &self.skipped_lines else {
             return Ok(());
         };
-        let nodes = &skipped_lines.uncounted_nodes - &list_lost_nodes(coverage);
-        if nodes.is_empty() || get_current_time() < skipped_lines.retry_time {
-            return Ok(());
-        }
-        let counts = self.count_nodes(skipped_lines, &nodes, coverage).await?;
-        if let Some(skipped_lines) = &mut self.skipped_lines {
-            let Some(counts) = counts else {
-                skipped_lines.retry_time = get_current_time() + RETRY_INTERVAL;
-                return Ok(());
+        // A line from the future must not hide those that were written since the start.
+        let end_key = create_min_key(skipped_lines.start).min(skipped_lines.first_key.clone());
+        self.count_new_nodes(coverage, &end_key).await
+    }
+
+    /// Takes the lines before `end_key` as left out, on the uncounted nodes that `coverage` includes.
+    async fn count_new_nodes(
+        &mut self,
+        coverage: &Coverage,
+        end_key: &LineKey,
+    ) -> Result<(), Stop> {
+        let mut lost_nodes = list_lost_nodes(coverage);
+        while let Some(skipped_lines) = &self.skipped_lines {
+            let nodes = &skipped_lines.uncounted_nodes - &lost_nodes;
+            if nodes.is_empty() || get_current_time() < skipped_lines.retry_time {
+                break;
+            }
+            let result = self
+                .count_nodes(skipped_lines, &nodes, coverage, end_key)
+                .await?;
+            let Some(skipped_lines) = &mut self.skipped_lines else {
+                break;
             };
-            self.fetched_counts.add_counts(&counts);
-            skipped_lines.add_counts(&counts);
-            skipped_lines
-                .uncounted_nodes
-                .retain(|node| !nodes.contains(node));
+            match result {
+                Ok(counts) => {
+                    self.fetched_counts.add_counts(&counts);
+                    skipped_lines.add_counts(&counts);
+                    skipped_lines
+                        .uncounted_nodes
+                        .retain(|node| !nodes.contains(node));
+                }
+                Err(_) if self.runner.interrupt.is_cancelled() => break,
+                // The other nodes do not wait for those that were lost meanwhile.
+                Err(summary) if summary.status <= Status::Partial => {
+                    lost_nodes.extend(list_lost_nodes(&summary.coverage));
+                }
+                Err(summary) => {
+                    skipped_lines.failure = Some(summary.reason.unwrap_or_default());
+                    skipped_lines.retry_time = get_current_time() + RETRY_INTERVAL;
+                }
+            }
         }
         Ok(())
     }
 
-    /// The left-out lines of `nodes` by bucket, or `None` if one of them did not answer.
+    /// The lines of `nodes` before `end_key` by bucket, or the summary of a request that has not covered them.
     async fn count_nodes(
         &self,
         skipped_lines: &SkippedLines,
         nodes: &BTreeSet<String>,
         coverage: &Coverage,
-    ) -> Result<Option<NodeCounts>, Stop> {
+        end_key: &LineKey,
+    ) -> Result<Result<NodeCounts, Summary>, Stop> {
         let mut filter = self.filter.to_owned();
         let other_nodes = coverage
             .nodes
@@ -93,33 +109,52 @@ impl Follower<'_> {
         if !other_nodes.is_empty() {
             filter = format!("not node:({}) ({filter})", other_nodes.join(" or "));
         }
-        let first_key = &skipped_lines.first_key;
         let since = self.request.window.since;
-        let seconds_start = skipped_lines.seconds_start.max(since);
+        let mut bounds = [
+            since,
+            skipped_lines.by_node_start,
+            skipped_lines.seconds_start,
+            end_key.time,
+        ]
+        .map(|time| time.min(end_key.time).max(since));
+        bounds.sort_unstable();
+        let mut windows = Vec::from_iter(
+            bounds
+                .array_windows()
+                .map(|&[since, until]| Window { since, until }),
+        );
+        windows.retain(|window| window.since < window.until);
         let mut counts = NodeCounts::default();
-        for (since, until, step) in [
-            (since, seconds_start, MINUTE),
-            (seconds_start, first_key.time, SECOND),
-        ] {
-            if since < until {
-                let (step_counts, summary) = self
-                    .count_filter(
-                        &filter,
-                        Window { since, until },
-                        step,
-                        skipped_lines.is_by_node,
-                    )
-                    .await?;
-                if !is_counted(&summary, nodes) {
-                    return Ok(None);
+        while let Some(window) = windows.pop() {
+            let step = skipped_lines.get_step(window.since);
+            let is_by_node = window.since >= skipped_lines.by_node_start;
+            let (part, summary) = self.count_filter(&filter, window, step, is_by_node).await?;
+            match find_middle_bucket(&part) {
+                _ if is_counted(&summary, nodes) => counts.add_counts(&part),
+                // An aggregate has a limit in bytes.
+                Some(middle)
+                    if summary.status == Status::Truncated
+                        && !self.runner.interrupt.is_cancelled() =>
+                {
+                    windows.push(Window {
+                        until: middle,
+                        ..window
+                    });
+                    windows.push(Window {
+                        since: middle,
+                        ..window
+                    });
                 }
-                counts.add_counts(&step_counts);
+                _ => return Ok(Err(summary)),
             }
+        }
+        if end_key.node.is_empty() {
+            return Ok(Ok(counts));
         }
         // Of the lines that have the time of the first returned line, only those with smaller keys were left out.
         let window = Window {
-            since: first_key.time,
-            until: first_key.time + 1,
+            since: end_key.time,
+            until: end_key.time + 1,
         };
         let operation = Operation::Search { filter, context: 0 };
         let (records, summary) = self
@@ -127,14 +162,14 @@ impl Follower<'_> {
             .collect(self.build_request(operation, window))
             .await?;
         if !is_counted(&summary, nodes) {
-            return Ok(None);
+            return Ok(Err(summary));
         }
         for line in select_lines(records)
             .iter()
-            .filter(|line| line.key < *first_key)
+            .filter(|line| line.key < *end_key)
         {
             counts.add_count(skipped_lines.get_count_key(line), 1);
         }
-        Ok(Some(counts))
+        Ok(Ok(counts))
     }
 }

@@ -4,53 +4,80 @@
 //! minute before that. If a bucket gains k lines, the last k of each file in it include them.
 
 use super::floor_time;
-use super::node_counts::{CountKey, NodeCounts};
+use super::node_counts::{CountKey, NodeCounts, is_included};
 use super::returned_lines::{FileKey, get_file_key};
 use foldhash::HashMap;
-use insitu_model::record::{Line, LineKey};
+use insitu_model::record::{EventId, Line, LineKey, Summary};
 use insitu_query::Micros;
-use insitu_query::time::{HOUR, MINUTE, SECOND};
+use insitu_query::time::{HOUR, MINUTE, SECOND, Window};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// If the left-out lines may need more counts than this, one count stands for all nodes.
-const MAX_NODE_COUNTS: u64 = 100_000;
+/// If the left-out lines may need more counts than this, one count stands for all nodes in the older buckets.
+const MAX_NODE_COUNTS: u64 = 250_000;
 
 pub struct SkippedLines {
-    /// The lines before this key were left out.
+    /// The lines before this key were left out. It is after `start` if lines are dated ahead.
     pub first_key: LineKey,
+    /// When the first search began.
+    pub start: Micros,
     /// The buckets before this time are minutes.
     pub seconds_start: Micros,
-    /// The nodes whose left-out lines are not counted yet. All their lines before `first_key` count as left out.
+    /// The buckets before this time have one count for all nodes.
+    pub by_node_start: Micros,
+    /// The nodes whose left-out lines are not counted yet. All their lines before `first_key` and `start` count as left out.
     pub uncounted_nodes: BTreeSet<String>,
     /// When counting them may be tried again.
     pub retry_time: Micros,
-    pub is_by_node: bool,
-    /// The number of lines that were left out on the counted nodes.
+    /// Why a count has failed although its nodes answered. Late lines were taken as left out until one succeeded.
+    pub failure: Option<String>,
+    /// The number of lines that were left out on the counted nodes, and not returned since.
     pub line_count: u64,
     /// The lines before `first_key` that are not new.
-    pub counts: NodeCounts,
+    counts: NodeCounts,
     /// For each file, the offset of its last line in the first result. No line before it is new.
     initial_offsets: HashMap<FileKey, u64>,
 }
 
+/// A key below those of all lines at `time`.
+pub fn create_min_key(time: Micros) -> LineKey {
+    let id = EventId {
+        generation: 0,
+        offset: 0,
+    };
+    LineKey {
+        time,
+        node: "".into(),
+        id,
+    }
+}
+
 impl SkippedLines {
-    pub fn new(
-        first_key: LineKey,
-        first_result: &[Line],
-        nodes: BTreeSet<String>,
-        match_count: u64,
-    ) -> SkippedLines {
+    /// `first_result` and `summary` are those of the search that began at `start`.
+    pub fn new(first_result: &[Line], summary: &Summary, start: Micros) -> SkippedLines {
         let mut initial_offsets = HashMap::default();
         for line in first_result {
             let offset = initial_offsets.entry(get_file_key(line)).or_default();
             *offset = line.key.id.offset.max(*offset);
         }
+        let first_key =
+            (first_result.last()).map_or(create_min_key(Micros::MAX), |line| line.key.clone());
+        let end = floor_time(first_key.time.min(start), SECOND);
+        let seconds_start = floor_time(end - HOUR, MINUTE);
+        let nodes = &summary.coverage.nodes;
+        let bucket_count = (MAX_NODE_COUNTS / nodes.len().max(1) as u64) as Micros;
+        let by_node_start = match bucket_count - (end - seconds_start) / SECOND {
+            _ if summary.count.total <= MAX_NODE_COUNTS => Micros::MIN,
+            minute_count @ 0.. => seconds_start - minute_count * MINUTE,
+            _ => end - bucket_count * SECOND,
+        };
         SkippedLines {
-            seconds_start: floor_time(first_key.time.saturating_sub(HOUR), MINUTE),
             first_key,
-            uncounted_nodes: nodes,
+            start,
+            seconds_start,
+            by_node_start,
+            uncounted_nodes: nodes.iter().map(|node| node.node.clone()).collect(),
             retry_time: Micros::MIN,
-            is_by_node: match_count <= MAX_NODE_COUNTS,
+            failure: None,
             line_count: 0,
             counts: NodeCounts::default(),
             initial_offsets,
@@ -68,7 +95,10 @@ impl SkippedLines {
 
     pub fn get_count_key(&self, line: &Line) -> CountKey {
         let bucket = floor_time(line.key.time, self.get_step(line.key.time));
-        (bucket, self.is_by_node.then(|| line.key.node.to_string()))
+        (
+            bucket,
+            (bucket >= self.by_node_start).then(|| line.key.node.to_string()),
+        )
     }
 
     /// Adds `counts` to the left-out lines.
@@ -77,25 +107,45 @@ impl SkippedLines {
         self.line_count += counts.0.values().sum::<u64>();
     }
 
-    /// Removes the left-out lines from `lines`, which holds whole buckets, newest first, but none for which
-    /// `is_returned` holds. `is_complete` says that no node's lines are missing from it.
+    /// Forgets the counts of the buckets in `window` for which `is_empty` holds, since the count of lines that were
+    /// deleted would hide as many new ones. The lines of `failed_nodes` may come back, and would then count as new.
+    pub fn remove_empty_buckets(
+        &mut self,
+        window: Window,
+        failed_nodes: &BTreeSet<String>,
+        is_empty: impl Fn(&CountKey) -> bool,
+    ) {
+        let failed_nodes = failed_nodes - &self.uncounted_nodes;
+        (self.counts).remove_counts(window, |key| {
+            is_included(key.1.as_ref(), &failed_nodes) && is_empty(key)
+        });
+    }
+
+    /// Removes the left-out lines from `lines`, but none for which `is_returned` holds. `lines` holds the whole buckets
+    /// of `window`, newest first, and may lack lines of `failed_nodes`.
     pub fn remove_from(
         &mut self,
         lines: &mut Vec<Line>,
-        is_complete: bool,
+        window: Window,
+        failed_nodes: &BTreeSet<String>,
         is_returned: impl Fn(&Line) -> bool,
     ) {
-        let mut older = lines.split_off(lines.partition_point(|line| line.key >= self.first_key));
-        older.retain(|line| !self.uncounted_nodes.contains(line.key.node.as_str()));
         let mut buckets: BTreeMap<CountKey, Vec<Line>> = BTreeMap::new();
-        for line in older {
-            buckets
-                .entry(self.get_count_key(&line))
-                .or_default()
-                .push(line);
+        for line in lines.split_off(lines.partition_point(|line| line.key >= self.first_key)) {
+            let key = self.get_count_key(&line);
+            if self.uncounted_nodes.contains(line.key.node.as_str()) {
+                lines.extend((line.key.time >= self.start).then_some(line));
+            } else if key.0 <= self.start || self.counts.0.contains_key(&key) {
+                buckets.entry(key).or_default().push(line);
+            } else {
+                lines.push(line);
+            }
         }
+        self.remove_empty_buckets(window, failed_nodes, |key| !buckets.contains_key(key));
+        let failed_nodes = failed_nodes - &self.uncounted_nodes;
         for (bucket, mut bucket_lines) in buckets {
             let count = bucket_lines.len() as u64;
+            let is_complete = is_included(bucket.1.as_ref(), &failed_nodes);
             let known_count = self.counts.0.entry(bucket).or_default();
             let new_count = count.saturating_sub(*known_count);
             if is_complete || new_count > 0 {
@@ -111,6 +161,14 @@ impl SkippedLines {
                 *later_count += 1;
                 (*later_count <= new_count && is_after_first_result) || is_returned(line)
             });
+            // The others of the last lines are left-out ones.
+            let added_count = bucket_lines
+                .iter()
+                .filter(|line| !is_returned(line))
+                .count() as u64;
+            self.line_count = self
+                .line_count
+                .saturating_sub(added_count.saturating_sub(new_count));
             lines.append(&mut bucket_lines);
         }
         lines.sort_by(|left, right| right.key.cmp(&left.key));

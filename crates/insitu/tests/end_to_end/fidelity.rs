@@ -147,3 +147,21 @@ fn a_step_of_years_is_rendered_while_a_node_is_missing() {
         }
     }
 }
+
+#[test]
+fn text_output_leaves_out_only_the_envelope_and_the_nodes_own_name() {
+    let _machine = share_machine();
+    let plain = format_event(
+        "elected",
+        r#""stream":"stdout","leader":"alpha","host":"alpha""#,
+    );
+    let wrapped = r#"2026-03-01T10:00:01.000000000Z stderr F {"msg":"wrapped","stream":"orders"}"#;
+    let (cluster, logs) = start_with_log(&plain);
+    fs::write(logs.path().join("beta/app.log"), format!("{wrapped}\n")).unwrap();
+    let output = read_output(&cluster, &["search", "*", "--full"]);
+    assert!(
+        output.contains("elected stream=stdout leader=alpha\n"),
+        "{output}"
+    );
+    assert!(output.contains("wrapped stream=orders\n"), "{output}");
+}

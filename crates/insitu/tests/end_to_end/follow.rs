@@ -238,3 +238,142 @@ fn the_summary_covers_the_whole_window_and_a_returned_nodes_lines() {
         assert!(node["ranges"][0].to_string().contains(since), "{summary}");
     }
 }
+
+/// Returns once the follower has begun a poll after this call, and has finished the work that preceded it.
+fn wait_for_poll(follower: &Follower, path: &Path, message: &str) {
+    for index in 0..2 {
+        let message = format!("{message} {index}");
+        append_text(path, &format_line(0, &message));
+        follower.wait_for_text(&message);
+    }
+}
+
+#[test]
+fn late_lines_are_found_among_more_left_out_ones_than_an_aggregate_holds() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |node: &str| logs.path().join(node.repeat(12)).join("app.log");
+    let ages = (1..=48_000).rev().map(|minute| 60 * minute);
+    let log = String::from_iter(ages.map(|age| format_line(age, "old")));
+    append_text(&get_path("alpha"), &log);
+    append_text(&get_path("gamma"), &log);
+    let cluster = start_cluster(logs.path());
+    let follower =
+        Follower::start_with_format(&cluster, "ndjson", &["*", "--since=40d", "--limit=1"]);
+    follower.wait_for_text("old");
+    append_text(&get_path("alpha"), &format_line(30 * 86_400, "late"));
+    follower.wait_for_text("late");
+    let summary = follower.read_summary();
+    assert_eq!(
+        (&summary["status"], &summary["returned"]),
+        (&"complete".into(), &2.into())
+    );
+    assert_eq!(
+        (&summary["count"]["total"], &summary["count"]["exact"]),
+        (&96_001.into(), &true.into())
+    );
+}
+
+#[test]
+fn a_dead_nodes_many_left_out_lines_hide_no_late_line_of_another_node() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+    let old_line = format_line(600, "old");
+    append_text(&beta, &old_line.repeat(260_000));
+    append_text(&alpha, &format_line(300, "newest"));
+    let mut cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["*", "--coordinator=alpha", "--limit=1"]);
+    follower.wait_for_text("newest");
+    cluster.kill_agent("beta").unwrap();
+    append_text(&alpha, &old_line.replace("old", "late"));
+    assert_eq!(follower.wait_for_text("late\n").lines().count(), 2);
+}
+
+#[test]
+fn deleted_left_out_lines_hide_no_late_line_of_their_second() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta, pod] =
+        ["alpha/app.log", "beta/app.log", "beta/pod.log"].map(|path| logs.path().join(path));
+    let old_line = format_line(600, "old");
+    append_text(&alpha, &(old_line.clone() + &format_line(300, "newest")));
+    append_text(&beta, &format_line(900, "older"));
+    append_text(&pod, &old_line.replace("old", "deleted").repeat(5));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["*", "--limit=1"]);
+    follower.wait_for_text("newest");
+    fs::remove_file(pod).unwrap();
+    // Only a sweep finds this line, and it has then seen the deletion too.
+    append_text(&alpha, &format_line(400, "swept"));
+    follower.wait_for_text("swept");
+    append_text(&beta, &old_line.replace("old", "late"));
+    assert_eq!(follower.wait_for_text("late\n").lines().count(), 3);
+}
+
+#[test]
+fn a_left_out_line_that_a_late_one_brings_along_counts_once() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let paths = ["web", "jobs", "mail"].map(|name| logs.path().join(format!("alpha/{name}.log")));
+    let old_line = format_line(60, "old");
+    for (index, path) in paths.iter().enumerate() {
+        append_text(path, &old_line.replace("old", &format!("old {index}")));
+    }
+    append_text(&paths[0], &format_line(30, "newest"));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["*", "--limit=1"]);
+    follower.wait_for_text("newest");
+    append_text(&paths[1], &old_line.replace("old", "late"));
+    follower.wait_for_text("late");
+    assert_eq!(follower.read_summary()["count"]["total"], 5);
+}
+
+#[test]
+fn the_limit_also_leaves_out_lines_that_are_dated_ahead() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [ahead, current] =
+        ["ahead", "current"].map(|name| logs.path().join(format!("alpha/{name}.log")));
+    let start = jiff::Timestamp::now() + Duration::from_secs(3_600);
+    let format_future_line =
+        |index| format!("{:.3} ERROR ahead\n", start + Duration::from_secs(index));
+    append_text(&ahead, &String::from_iter((0..50).map(format_future_line)));
+    append_text(&current, &format_line(60, "left out"));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["*", "--limit=5"]);
+    follower.wait_for_text("ERROR ahead");
+    wait_for_poll(&follower, &current, "current");
+    append_text(&ahead, &format_future_line(3).replace("ahead", "late"));
+    follower.wait_for_text("late");
+    let summary = follower.read_summary();
+    assert_eq!(
+        (&summary["returned"], &summary["count"]["total"]),
+        (&8.into(), &54.into())
+    );
+}
+
+#[test]
+fn a_node_with_a_printed_line_is_not_excluded_by_its_label() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+    let format_event = |age, message| format_line(age, &format!("{message} env=prod"));
+    append_text(&alpha, &format_event(900, "old"));
+    append_text(&beta, &format_event(600, "overrides"));
+    fs::write(
+        logs.path().join("beta/insitu.toml"),
+        "labels = { env = \"stage\" }",
+    )
+    .unwrap();
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["env:prod"]);
+    follower.wait_for_text("overrides");
+    wait_for_poll(&follower, &alpha, "env=prod polled");
+    let summary = follower.read_summary();
+    let beta_coverage = &summary["coverage"]["nodes"][1];
+    assert_eq!(
+        (&beta_coverage["node"], &beta_coverage["status"]),
+        (&"beta".into(), &"complete".into())
+    );
+}
