@@ -11,8 +11,8 @@ use insitu_query::ids::IdKinds;
 use insitu_query::time::{SECOND, Window};
 use serde::{Deserialize, Serialize};
 use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 /// Fits the L2 cache, so that the parser reads what the kernel has just copied.
 pub const READ_BYTES: usize = 256 << 10;
@@ -143,6 +143,8 @@ pub struct Content {
     pub year_start: Option<Micros>,
     /// The first timestamp, which the events before it cannot be later than.
     pub first_time: Option<Micros>,
+    /// Why a read has failed. The format, the dates or the order of the file may then be wrong, also if later reads succeed.
+    pub read_error: Arc<OnceLock<ReadError>>,
 }
 
 #[derive(Clone)]
@@ -168,6 +170,7 @@ impl Content {
             assumed_start: None,
             year_start: None,
             first_time: None,
+            read_error: Arc::default(),
         }
     }
 
@@ -244,13 +247,21 @@ impl Reader {
 
     /// Returns 0 only at the end of the generation's own content.
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
-        while self.inner.step_toward(offset)? {
+        let record_error = |error: &ReadError| {
+            if let ReadError::Unreadable(_) = error {
+                self.content.read_error.get_or_init(|| error.clone());
+            }
+        };
+        while self.inner.step_toward(offset).inspect_err(record_error)? {
             self.work.report_progress();
             if self.work.is_cancelled.load(Ordering::Relaxed) {
                 return Err(ReadError::Unreadable("the query was cancelled".to_owned()));
             }
         }
-        let length = self.inner.read_at(offset, buffer)?;
+        let length = self
+            .inner
+            .read_at(offset, buffer)
+            .inspect_err(record_error)?;
         self.work
             .log_bytes_read
             .fetch_add(length as u64, Ordering::Relaxed);

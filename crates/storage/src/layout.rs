@@ -206,6 +206,9 @@ impl Layout {
                     }
                 }
                 content.first_time = head.first_time;
+                if content.read_error.get().is_some() {
+                    parts.retain(|part| matches!(part, Part::Indexed(_)));
+                }
                 files.push(LogFile {
                     head,
                     visible_start: generation.start,
@@ -317,7 +320,7 @@ fn split_range(
     parts
 }
 
-/// A file whose head cannot be read becomes a gap when it is scanned.
+/// A file whose head cannot be read becomes a gap. See [`Content::read_error`].
 fn find_head(shared: &Shared, content: &Content, parts: &[Part], work: &Arc<Work>) -> Head {
     let indexed_head = parts.iter().rev().find_map(|part| match part {
         Part::Indexed(extent) => Some(extent.head),

@@ -12,6 +12,7 @@ use crate::observe::StreamObservation;
 use crate::reconcile::StreamStates;
 use crate::stamp::FileId;
 use foldhash::{HashMap, HashSet};
+use std::ffi::OsStr;
 use std::sync::Arc;
 
 /// Two programs that start within one second can write equal lines with equal timestamps.
@@ -40,7 +41,9 @@ pub(crate) fn remove_copies_between_streams(
     let files = list_files(observations, previous);
     let mut removed_keys = HashSet::default();
     let replacements = find_olddir_copies(&files, comparer, &mut removed_keys);
+    find_moved_archives(&files, comparer, &mut removed_keys);
     find_new_copies(&files, comparer, &mut removed_keys);
+    find_earlier_copies(&files, comparer, &mut removed_keys);
     for [source, copy] in replacements {
         let groups = observations[source.0].get_groups(source.1);
         add_groups(observations, copy, &groups);
@@ -185,7 +188,86 @@ fn find_new_copies(
     }
 }
 
+/// Finds the archives of plain files in other streams. Log4j's `app-1.log.gz` joins `app.log` once `app-1.log` is deleted,
+/// which can be after that was observed.
+fn find_moved_archives(
+    files: &[ListedFile<'_>],
+    comparer: &impl ContentComparer,
+    removed_keys: &mut HashSet<(usize, usize)>,
+) {
+    let plain_files = files
+        .iter()
+        .filter(|file| file.file.member.rank == NameRank::Live);
+    let by_path =
+        HashMap::from_iter(plain_files.map(|file| (file.file.member.real_path.as_os_str(), file)));
+    for archive in files
+        .iter()
+        .filter(|file| file.file.fingerprint.compression.is_some())
+    {
+        let path = archive.file.member.real_path.with_extension("");
+        if by_path.get(path.as_os_str()).is_some_and(|source| {
+            archive.may_repeat(source, removed_keys)
+                && comparer.read_size(&source.file.member.real_path).is_none()
+        }) {
+            removed_keys.insert(archive.key);
+        }
+    }
+}
+
+/// Finds the copies whose source no listing had seen before them. Their evidence is dated events, a name that adds
+/// digits to the source's, and a later creation.
+fn find_earlier_copies(
+    files: &[ListedFile<'_>],
+    comparer: &impl ContentComparer,
+    removed_keys: &mut HashSet<(usize, usize)>,
+) {
+    if files.iter().all(|file| file.identity.is_some()) {
+        return;
+    }
+    let count_digits = |name: &OsStr| {
+        name.as_encoded_bytes()
+            .iter()
+            .filter(|byte| byte.is_ascii_digit())
+            .count()
+    };
+    let mut sources: HashMap<_, Vec<_>> = HashMap::default();
+    for file in files
+        .iter()
+        .filter(|file| file.file.member.rank == NameRank::Live)
+    {
+        sources.entry(file.get_first_line()).or_default().push(file);
+    }
+    for copy in files.iter().filter(|file| file.identity.is_none()) {
+        let name = copy.file.member.get_name();
+        let read_birth_micros = |file: &ListedFile<'_>| {
+            Some(comparer.read_birth_time(&file.file.member.real_path)? / 1000)
+        };
+        let is_source = |source: &&ListedFile<'_>| {
+            count_digits(name) > count_digits(source.stream.get_name())
+                && copy.stream.source_index == source.stream.source_index
+                && copy.may_repeat(source, removed_keys)
+                && is_derived_name(name, source.stream.get_name())
+                && copy.file.fingerprint.is_distinctive()
+                && (read_birth_micros(copy).zip(read_birth_micros(source)))
+                    .is_some_and(|(own, other)| own - other > MIN_COPY_DELAY_MICROS)
+                && (comparer.is_prefix(copy.file, source.file)
+                    || copy.has_overtaken(source, comparer))
+        };
+        if sources
+            .get(copy.get_first_line())
+            .is_some_and(|it| it.iter().any(is_source))
+        {
+            removed_keys.insert(copy.key);
+        }
+    }
+}
+
 impl ListedFile<'_> {
+    fn get_first_line(&self) -> &[u8] {
+        let head = &self.file.fingerprint.head;
+        &head[..memchr::memchr(b'\n', head).unwrap_or(head.len())]
+    }
+
     fn may_be_rotation_of(&self, source: &ListedFile<'_>) -> bool {
         self.file.member.parent_stream.as_ref() == Some(&source.stream.real_path)
     }

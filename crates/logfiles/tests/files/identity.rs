@@ -169,3 +169,15 @@ fn longer_copy_that_replaces_an_undated_log_keeps_its_id() {
     logs.rename(".job.log.new", "job.log");
     assert_eq!(list_ids(&catalog), ids);
 }
+
+#[test]
+fn copy_with_a_derived_name_adds_nothing_in_the_first_listing() {
+    let logs = write_log("messages", &generate_lines(0..100));
+    std::thread::sleep(Duration::from_millis(1100));
+    logs.copy("messages", "messages-202701");
+    logs.append("messages", generate_lines(100..101));
+    let catalog = logs.open_catalog();
+    for _ in 0..2 {
+        assert_eq!(list_names(&catalog), ["messages"]);
+    }
+}

@@ -73,6 +73,12 @@ fn format_segment_id(id: u64) -> String {
     format!("{id:012x}")
 }
 
+/// Whether `id` is a count from 0, as in earlier releases, or the microseconds of a time from 2023 to 2112. The digits of a
+/// date or an epoch time in another program's file name are neither.
+fn is_own_id(id: u64) -> bool {
+    matches!(id, ..0x1_0000_0000 | 0x6_0000_0000_0000..0x10_0000_0000_0000)
+}
+
 impl Disk {
     /// Publishes the valid segments, and deletes the others and what an interrupted write left behind.
     /// A directory that cannot be read counts as empty, and the first write reports the cause.
@@ -100,18 +106,19 @@ impl Disk {
             let segment = segment.and_then(|path| Segment::open(*id, path.clone()).ok());
             let segment = segment
                 .filter(|segment| segment.header.fingerprint_seed == shared.fingerprint_seed);
-            if segment.is_none() {
+            if segment.is_none() && is_own_id(*id) {
                 remove_file(path);
             }
             segment.map(Arc::new)
         });
-        shared
-            .index
-            .publish(segments.into_iter().flatten().collect());
+        let segments = Vec::from_iter(segments.into_iter().flatten());
         // Index files name each other by ID. Starting at the time keeps the IDs apart from those of any earlier
         // index, whose files a restored backup may bring back.
         let first_id = insitu_query::time::get_current_time().unsigned_abs();
-        let next_id = files.iter().map(|(id, _)| id + 1).fold(first_id, u64::max);
+        let next_id = (segments.iter().map(|segment| segment.id))
+            .chain(files.iter().map(|file| file.0).filter(|&id| is_own_id(id)))
+            .fold(first_id, |next_id, id| next_id.max(id + 1));
+        shared.index.publish(segments);
         Disk {
             shared,
             config,

@@ -320,11 +320,9 @@ impl Rechecker {
         for (&id, content) in contents {
             let version = Version::new(&content.generation);
             let state = self.files.entry(id).or_default();
-            let is_checked = match (state.checked_version, version) {
-                _ if segments.get_extents(id).is_empty() => true,
-                (Some(Version::Plain(_)), Version::Compressed(..)) => true,
-                (checked_version, _) => checked_version == Some(version),
-            };
+            // A compression hides whether the plain file was edited since its last check.
+            let is_checked =
+                segments.get_extents(id).is_empty() || state.checked_version == Some(version);
             let checked_version = is_checked.then_some(version);
             self.is_state_changed |=
                 std::mem::replace(&mut state.checked_version, checked_version) != checked_version;

@@ -49,6 +49,12 @@ impl NodeSnapshot {
         };
         let shapes = table.dictionary.shapes.iter();
         let row_counts = Vec::from_iter(shapes.map(|shape| shape.row_count));
+        // The shapes of a merged segment still count the rows of the extents that the merge has dropped.
+        let blocks = (self.shared.index).load_block_table(&used.segment, &self.work)?;
+        let row_count: u64 = blocks.iter().map(|block| u64::from(block.row_count)).sum();
+        if row_counts.iter().copied().fold(0, u64::saturating_add) != row_count {
+            return Ok(false);
+        }
         let mut batch = Batch::default();
         for (name, shapes) in shapes_by_name {
             let counts = shapes.ones().map(|shape| row_counts[shape]);

@@ -130,8 +130,19 @@ impl NodeSnapshot {
             && read_previous_byte().is_ok_and(|bytes| !matches!(bytes[..], [] | [b'\n' | 0]))
     }
 
+    /// Also those of reads whose callers go on without their result. Such a read may affect any event of its file.
+    fn list_read_gaps(&self) -> Vec<Gap> {
+        let mut findings = self.findings.lock();
+        for file in &self.files {
+            if let Some(error) = file.content.read_error.get() {
+                findings.add_error(file, Window::ALL, error);
+            }
+        }
+        findings.gaps.clone()
+    }
+
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
-        let mut gaps = self.findings.lock().gaps.clone();
+        let mut gaps = self.list_read_gaps();
         let untimed_paths: BTreeSet<&String> = self
             .files
             .iter()

@@ -19,7 +19,7 @@ impl Layout {
             let owner = &mut older[owner_index];
             let file = &mut newer[0];
             if file.head.could_continue && file.position.has_predecessor() {
-                // A read error becomes a gap when the file is scanned.
+                // The content records a read error, which becomes a gap.
                 let _ = join_continuation(scan_cache, owner, file, work);
             }
             if Some(file.visible_start) != file.content.generation.length {
@@ -101,6 +101,10 @@ fn read_continuation(
     loop {
         let mut head = reader.read_prefix(content.generation.start, max_length)?;
         let length = content.format.measure_continuation(Some(frame), &head);
+        // With only empty lines left, the file has no frame of its own that the next file could continue.
+        if length > 0 && head.len() < max_length && head[length..].trim_ascii().is_empty() {
+            return Ok(head);
+        }
         let has_next_line = head[length..].trim_ascii_start().contains(&b'\n');
         if has_next_line || head.len() < max_length || max_length >= MAX_FRAME_BYTES {
             head.truncate(length);

@@ -386,3 +386,16 @@ fn a_later_header_renames_the_columns() {
         }
     }
 }
+
+#[test]
+fn event_continues_past_a_whole_file_that_ends_with_an_empty_line() {
+    let pieces: [&[u8]; 3] = [
+        b"2027-01-07T10:01:00Z ERROR thread dump follows\n",
+        b"\"worker-1\" RUNNABLE\n\tat shop.Cart.add(Cart.java:10)\n\n",
+        b"   Locked synchronizers:\n\t- ReentrantLock\n",
+    ];
+    for boundary in ALL_BOUNDARIES {
+        let lines = search_pieces(&pieces, boundary, "ReentrantLock");
+        assert_one_event(&lines, pieces.concat().trim_ascii_end());
+    }
+}

@@ -2,9 +2,11 @@
 
 use crate::indexer::{Node, create_content};
 use crate::support::*;
+use insitu_model::coverage::GapReason;
 use insitu_model::store::{LogStore, Work};
 use insitu_query::time::Window;
 use insitu_storage::open_store;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -133,6 +135,60 @@ fn recheck_keeps_the_merged_segments_of_unchanged_content() {
     std::thread::sleep(Duration::from_secs(5));
     assert!(segments.iter().all(|path| path.exists()));
     assert_eq!(count_matches(&*store, "retrying"), (1_200, 0));
+}
+
+#[test]
+fn edit_just_before_a_compression_leaves_the_index() {
+    let node = Node::new(30_000);
+    drop(node.open());
+    let content = String::from_utf8(create_content(0..30_000)).unwrap();
+    let edited = content.replace("o-10105007", "o-XXXXXXXX");
+    write_log(&node.logs.join("app.log.1.gz"), edited.as_bytes());
+    fs::remove_file(node.logs.join("app.log")).unwrap();
+    let store = node.open();
+    wait_until(|| count_matches(&*store, "xxxxxxxx").0 == 1);
+}
+
+#[test]
+fn file_whose_format_could_not_be_read_is_a_gap() {
+    const VARIABLE: &str = "INSITU_TEST_IN_OWN_PROCESS";
+    if std::env::var_os(VARIABLE).is_none() {
+        let output = Command::new(std::env::current_exe().unwrap())
+            .args(["--exact", std::thread::current().name().unwrap()])
+            .env(VARIABLE, "1")
+            .output()
+            .unwrap();
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        return assert!(stdout.contains(" 1 passed"), "{stdout}");
+    }
+    let node = Node::new(0);
+    let path = node.logs.join("app.log");
+    write_log(
+        &path,
+        b"#Fields: date time sc-status\n2027-01-07 10:00:00 500\n",
+    );
+    let is_settled = |path| insitu_logfiles::Stamp::read(path).unwrap().is_settled();
+    wait_until(|| is_settled(&path) && is_settled(&node.logs));
+    let store = open_scanning(&node.logs);
+    store.list_services();
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: Some(3),
+            ..limit
+        },
+    )
+    .unwrap();
+    let snapshot = store.open_snapshot(Arc::default());
+    setrlimit(Resource::Nofile, limit).unwrap();
+    assert_eq!(
+        find_lines(&*snapshot, "not sc-status:500", Window::ALL, 0).0,
+        0
+    );
+    let gaps = snapshot.get_report(Window::ALL).gaps;
+    assert!(gaps.iter().any(|gap| gap.reason == GapReason::Unreadable));
+    assert_eq!(count_matches(&*store, "sc-status:500").0, 1);
 }
 
 #[test]

@@ -8,8 +8,13 @@ use std::fs;
 fn files_of_other_programs_are_kept() {
     let node = Node::new(0);
     write_log(&node.logs.join("app.log"), &create_content(0..2_000));
-    let paths =
-        ["20270108.tmp", "feed.tmp", "1.segment"].map(|name| node.index.directory.join(name));
+    let paths = [
+        "202701081200.partial",
+        "1799409600000.segment",
+        "feed.partial",
+        "1.segment",
+    ]
+    .map(|name| node.index.directory.join(name));
     fs::create_dir_all(&node.index.directory).unwrap();
     for path in &paths {
         fs::write(path, "a log line\n").unwrap();

@@ -2,12 +2,16 @@
 
 use crate::random::LogGenerator;
 use crate::support::*;
+use insitu_model::aggregate::{AggregateSpec, GroupBy};
 use insitu_model::store::LogStore;
+use insitu_query::filter::Filter;
+use insitu_query::time::Window;
 use insitu_storage::{IndexConfig, StoreConfig, open_store};
 use rand::prelude::*;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 use tempfile::TempDir;
 
 pub fn get_trace_id(line_number: u64) -> String {
@@ -60,7 +64,7 @@ impl Node {
         }
     }
 
-    pub fn open(&self) -> std::sync::Arc<dyn LogStore> {
+    pub fn open(&self) -> Arc<dyn LogStore> {
         open_indexed(&self.logs, self.index.clone())
     }
 
@@ -130,6 +134,33 @@ fn a_restart_and_compression_keep_the_index_and_deletion_frees_it() {
     assert_eq!(list_segments(&node.index.directory), segments);
     fs::remove_file(node.logs.join("app.log.1.gz")).unwrap();
     wait_until(|| list_segments(&node.index.directory).is_empty());
+}
+
+#[test]
+fn field_counts_lack_the_events_of_files_that_a_merge_has_dropped() {
+    let node = Node::new(0);
+    let get_path = |number: u64| node.logs.join(format!("app.log.{}.gz", 4 - number));
+    for number in 0..4 {
+        write_log(
+            &get_path(number),
+            &create_content(number * 5000..(number + 1) * 5000),
+        );
+    }
+    let store = node.open();
+    wait_until(|| list_segments(&node.index.directory).len() == 1);
+    let segments = list_segments(&node.index.directory);
+    (0..3).for_each(|number| fs::remove_file(get_path(number)).unwrap());
+    wait_until(|| !segments[0].exists());
+    wait_until_indexed(&*store);
+    let spec = AggregateSpec {
+        by: GroupBy::FieldName,
+        ..AggregateSpec::default()
+    };
+    let [actual, expected] = [store, open_scanning(&node.logs)].map(|store| {
+        let snapshot = store.open_snapshot(Arc::default());
+        snapshot.aggregate(&Filter::And(Vec::new()), Window::ALL, &spec)
+    });
+    assert_eq!(actual, expected);
 }
 
 #[test]
