@@ -1,20 +1,18 @@
 //! Keeps the state between listings, and lets one thread list at a time.
 
-use crate::access::GroupHistory;
 use crate::cache::Cache;
-use crate::discovery::Discovery;
+use crate::config::CatalogConfig;
 use crate::error::{GlobError, Problem, SkippedFile};
 use crate::generation::Generation;
 use crate::mounts::{MountGuard, Mounts};
 use crate::observe::FileObserver;
 use crate::pattern::{Pattern, SourcePaths};
 use crate::reconcile::{CatalogState, ReaderContext, reconcile_observation};
+use crate::stored_state::StoredState;
 use crate::stream::Stream;
-use crate::volumes::Volumes;
 use insitu_scheduler::{ThreadWatch, get_current_work, pin_thread, start_wait};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -59,14 +57,15 @@ impl Listing {
 }
 
 pub(crate) struct SharedCatalog {
+    config: CatalogConfig,
     patterns: Vec<Pattern>,
     cache: Arc<Cache>,
     mounts: Arc<Mounts>,
     /// Never held during a system call on a log or its directory.
     latest: Mutex<Latest>,
     listing_ended: Condvar,
-    /// Orders the writes of the state file.
-    save_lock: Mutex<()>,
+    /// Another catalog writes the state file now. The lock orders the writes.
+    is_superseded: Mutex<bool>,
 }
 
 #[derive(Default)]
@@ -111,50 +110,56 @@ impl Drop for Turn {
 }
 
 impl Catalog {
-    /// `cache_directory` holds decompression checkpoints and other facts that can be computed again.
+    /// A catalog without access groups.
     pub fn new(
         sources: Vec<SourcePaths>,
         cache_directory: Option<PathBuf>,
     ) -> Result<Catalog, GlobError> {
-        let sources = sources.into_iter().map(|paths| (paths, None));
-        Catalog::with_access_groups(sources.collect(), cache_directory)
+        Catalog::open(CatalogConfig {
+            sources: sources.into_iter().map(|paths| (paths, None)).collect(),
+            cache_directory,
+            private_directory: None,
+        })
     }
 
-    /// Each source has its access group, or `None` for the default one.
-    pub fn with_access_groups(
-        sources: Vec<(SourcePaths, Option<String>)>,
-        cache_directory: Option<PathBuf>,
+    pub fn open(config: CatalogConfig) -> Result<Catalog, GlobError> {
+        Catalog::create(config, None)
+    }
+
+    /// A catalog of `config` that knows all that this one has learned. This one stays usable.
+    pub fn reopen(&self, config: CatalogConfig) -> Result<Catalog, GlobError> {
+        match config == self.0.config {
+            true => Ok(Catalog(self.0.clone())),
+            false => Catalog::create(config, Some(&self.0)),
+        }
+    }
+
+    fn create(
+        config: CatalogConfig,
+        predecessor: Option<&SharedCatalog>,
     ) -> Result<Catalog, GlobError> {
-        let mut hasher = DefaultHasher::new();
-        Vec::from_iter(sources.iter().map(|(paths, _)| paths)).hash(&mut hasher);
-        let mut group_paths = BTreeSet::new();
-        for (paths, group) in &sources {
-            for hash in paths.list_hashes() {
-                group_paths.extend(group.as_deref().map(|name| (name.into(), hash)));
+        let patterns = Pattern::parse_sources(&config)?;
+        let cache = Arc::new(Cache::open(config.cache_directory.clone()));
+        let stored_state = match predecessor {
+            Some(predecessor) => {
+                *predecessor.is_superseded.lock() = true;
+                cache.mark_dirty();
+                let state = predecessor.latest.lock().state.clone();
+                StoredState::copy_from(&state)
             }
-        }
-        let patterns = Pattern::parse_sources(sources)?;
-        let cache = Arc::new(Cache::open(cache_directory));
-        // The state files of earlier releases end after the first part.
-        let (mut state, (mut group_history, olddirs)): (CatalogState, (GroupHistory, _)) = (cache
-            .load_state())
-        .unwrap_or_else(|| (cache.load_state().unwrap_or_default(), Default::default()));
-        state.discovery = Arc::new(Discovery::from_olddirs(olddirs));
-        group_history.apply_config(group_paths);
-        state.group_history = Arc::new(group_history);
-        if std::mem::replace(&mut state.sources_hash, hasher.finish()) != hasher.finish() {
-            state.volumes = Volumes::default();
-        }
+            None => StoredState::load(&cache),
+        };
         Ok(Catalog(Arc::new(SharedCatalog {
-            patterns,
-            cache,
-            mounts: Arc::new(Mounts::open()),
             latest: Mutex::new(Latest {
-                state: Arc::new(state),
+                state: Arc::new(stored_state.restore(&config, &patterns)),
                 ..Latest::default()
             }),
+            config,
+            patterns,
+            cache,
+            mounts: predecessor.map_or_else(|| Arc::new(Mounts::open()), |it| it.mounts.clone()),
             listing_ended: Condvar::new(),
-            save_lock: Mutex::new(()),
+            is_superseded: Mutex::new(false),
         })))
     }
 
@@ -220,7 +225,10 @@ impl SharedCatalog {
     }
 
     fn save_state(&self) {
-        let _guard = self.save_lock.lock();
+        let is_superseded = self.is_superseded.lock();
+        if *is_superseded {
+            return;
+        }
         let get_state = || {
             let latest = self.latest.lock();
             // A running listing may have marked the cache dirty for a state that it has not published yet.
@@ -228,8 +236,8 @@ impl SharedCatalog {
                 self.cache.mark_dirty();
             }
             let state = latest.state.clone();
-            let olddirs = state.discovery.olddirs.clone();
-            (state.clone(), (state.group_history.clone(), olddirs))
+            drop(latest);
+            StoredState::new(&state)
         };
         let body = self.cache.encode_dirty_state(get_state);
         body.inspect(|body| self.cache.write_state(body));

@@ -93,6 +93,8 @@ pub(crate) struct Discovery {
     pub streams: Vec<Arc<StreamFiles>>,
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
+    /// Without their modification times, which change unseen.
+    pub unsupported_files: Vec<Problem>,
     /// By the mount point of each mount that has not responded, the sources that lead into it.
     pub mount_accesses: HashMap<PathBuf, Access>,
     /// The real paths of the subdirectories without an archive's name that hold rotations, or held some when they
@@ -115,6 +117,7 @@ impl Discovery {
             .iter()
             .for_each(|pattern| walk.visit_pattern(pattern));
         walk.add_unmatched_rotations(previous);
+        let unsupported_files = walk.list_unsupported_files();
         let skipped = walk.list_skipped_files();
         let (problems, mount_accesses) = walk.failures.into_problems();
         let mut streams: Vec<_> = walk.streams.into_values().collect();
@@ -128,6 +131,7 @@ impl Discovery {
             streams: streams.into_iter().map(Arc::new).collect(),
             problems,
             skipped,
+            unsupported_files,
             mount_accesses,
             olddirs: walk.olddirs,
             dependencies: walk

@@ -90,6 +90,19 @@ impl Generation {
         self.fingerprint.stamp.changed.div_euclid(1000)
     }
 
+    /// The device and the inode of the file.
+    pub fn get_file_id(&self) -> (u64, u64) {
+        self.fingerprint.stamp.get_file_id()
+    }
+
+    /// Decodes a compressed file to its end, where its damage shows.
+    pub fn check_archive(self: &Arc<Self>) -> Result<(), ReadError> {
+        if self.is_compressed {
+            self.open_reader().decode_to_end(&|| ())?;
+        }
+        (self.fingerprint.get_damage()).map_or(Ok(()), |cause| Err(ReadError::Damaged(cause)))
+    }
+
     /// Whether [`Generation::build_checkpoints`] would read the file.
     pub fn needs_checkpoints(&self) -> bool {
         let end = self.fingerprint.decoded_end.lock();

@@ -21,6 +21,7 @@
 mod access;
 mod cache;
 mod catalog;
+mod config;
 mod consistency;
 mod copies;
 mod cursor;
@@ -42,11 +43,13 @@ mod reconcile;
 mod screening;
 mod service;
 mod stamp;
+mod stored_state;
 mod stream;
 mod volumes;
 
 pub use access::Access;
 pub use catalog::{Catalog, Listing};
+pub use config::CatalogConfig;
 pub use discovery::MAX_FILE_COUNT;
 pub use error::{GlobError, Problem, ReadError, SkippedFile};
 pub use generation::Generation;

@@ -35,6 +35,8 @@ pub(crate) struct Observation {
     pub discovery: Arc<Discovery>,
     /// Directories, mounts and whole streams that could not be observed.
     pub problems: Vec<Problem>,
+    /// The logs that belong to no stream because their names show an unsupported format.
+    pub unsupported_files: Vec<Problem>,
     /// For a problem whose sources are unknown.
     pub every_source: Access,
     /// Before and after the streams were observed.
@@ -110,7 +112,18 @@ impl<'a> FileObserver<'a> {
         let removed_mount_points = (self.previous.volumes.list_mount_points())
             .filter(|path| !table.is_mount_point(path) && self.guard.is_reachable(path))
             .filter(|path| path.try_exists().is_ok_and(|exists| !exists));
+        let read_modification_time = |file: &Problem| {
+            let stamp = Some(&file.path)
+                .filter(|path| self.guard.is_reachable(path))
+                .and_then(|path| Stamp::read(path).ok());
+            Problem {
+                modified: stamp.map(|stamp| stamp.get_modified_micros()),
+                ..file.clone()
+            }
+        };
+        let unsupported_files = outcome.last_discovery.unsupported_files.iter();
         Observation {
+            unsupported_files: unsupported_files.map(read_modification_time).collect(),
             streams: outcome.observations,
             discovery: outcome.last_discovery,
             problems,

@@ -1,14 +1,15 @@
 //! Sources as patterns over path components.
 
 use crate::access::GroupSet;
+use crate::config::CatalogConfig;
 use crate::error::GlobError;
 use crate::names;
 use globset::{GlobBuilder, GlobMatcher};
 use std::ffi::{OsStr, OsString};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, PartialEq)]
 pub enum SourcePaths {
     /// Absolute globs. Rotated and compressed siblings are found without being listed, and a directory
     /// stands for every log file below it.
@@ -25,6 +26,8 @@ pub(crate) struct Pattern {
     pub root: PathBuf,
     pub directories: Vec<Component>,
     pub file: Component,
+    /// The real path of a directory whose files this pattern does not select.
+    pub excluded_directory: Option<PathBuf>,
 }
 
 pub(crate) enum Component {
@@ -113,11 +116,9 @@ impl SourcePaths {
 }
 
 impl Pattern {
-    pub fn parse_sources(
-        sources: Vec<(SourcePaths, Option<String>)>,
-    ) -> Result<Vec<Pattern>, GlobError> {
+    pub fn parse_sources(config: &CatalogConfig) -> Result<Vec<Pattern>, GlobError> {
         let mut patterns = Vec::new();
-        for (source_index, (source, group)) in sources.into_iter().enumerate() {
+        for (source_index, (source, group)) in config.sources.iter().cloned().enumerate() {
             let groups = GroupSet::from_iter(group);
             match source {
                 SourcePaths::Directory(root) => {
@@ -128,6 +129,7 @@ impl Pattern {
                         root,
                         directories,
                         file: Component::Any,
+                        excluded_directory: None,
                     });
                 }
                 SourcePaths::Globs(globs) => {
@@ -141,6 +143,16 @@ impl Pattern {
                         }
                     }
                 }
+            }
+        }
+        if let Some(directory) = &config.private_directory {
+            let real_path = directory
+                .canonicalize()
+                .unwrap_or_else(|_| directory.clone());
+            for pattern in &mut patterns {
+                let prefix = pattern.get_literal_prefix();
+                let is_named = prefix.starts_with(directory) || prefix.starts_with(&real_path);
+                pattern.excluded_directory = (!is_named).then(|| real_path.clone());
             }
         }
         Ok(patterns)
@@ -164,6 +176,30 @@ impl Pattern {
             root: "/".into(),
             directories,
             file: file.unwrap_or(Component::Any),
+            excluded_directory: None,
         })
+    }
+
+    /// The path up to the first wildcard.
+    fn get_literal_prefix(&self) -> PathBuf {
+        let mut prefix = self.root.clone();
+        for component in self.directories.iter().chain([&self.file]) {
+            let Component::Literal(name) = component else {
+                break;
+            };
+            prefix.push(name);
+        }
+        prefix
+    }
+
+    /// Whether this may select files below `directory`, as far as names tell.
+    pub fn may_enter(&self, directory: &Path) -> bool {
+        let Ok(names) = directory.strip_prefix(&self.root) else {
+            return self.root.starts_with(directory);
+        };
+        let components = self.directories.iter().chain([&self.file]);
+        (components.zip(names))
+            .take_while(|(component, _)| !matches!(component, Component::Recursive))
+            .all(|(component, name)| component.matches(name))
     }
 }

@@ -18,7 +18,7 @@ use crate::stream::Stream;
 use crate::volumes::Volumes;
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -32,7 +32,9 @@ pub(crate) struct CatalogState {
     pub volumes: Volumes,
     /// A hash of the sources whose logs were on `volumes`.
     pub sources_hash: u64,
-    /// Stored after the rest.
+    /// A hash of each of their paths. This and the following are stored by [`crate::stored_state`].
+    #[serde(skip)]
+    pub path_hashes: Arc<BTreeSet<u64>>,
     #[serde(skip)]
     pub group_history: Arc<GroupHistory>,
     #[serde(skip)]
@@ -95,6 +97,7 @@ pub(crate) fn reconcile_observation(
         skipped: observation.discovery.skipped.clone(),
         ..Listing::default()
     };
+    listing.problems.append(&mut observation.unsupported_files);
     update_volumes(&mut state, &observation, &mut listing);
     remove_copies_between_streams(&mut observation.streams, &previous.streams, comparer);
     // A directory that cannot be read now may be readable again soon, with the same files.
@@ -198,7 +201,12 @@ fn update_volumes(state: &mut CatalogState, observation: &Observation, listing: 
         let access = state.group_history.get_volume_access(mount_point);
         access.unwrap_or(&observation.every_source).clone()
     };
-    let problems = volumes.find_missing(table_after, observation.time, get_access);
+    let problems = volumes.find_missing(
+        table_after,
+        observation.time,
+        &observation.streams,
+        get_access,
+    );
     listing.problems.extend(problems);
 }
 

@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::Path;
 
-/// How long a volume is reported after it was first missed, in microseconds.
+/// How long a volume is reported after it was first missed, in microseconds, if its mount point holds logs again.
 const MISSING_VOLUME_TIMEOUT: i64 = 7 * 86_400_000_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Volume {
-    /// The latest modification time of its logs. Both times are microseconds since the Unix epoch.
+    /// The latest modification time of its logs, or the maximum if other hosts can write them. Both times are microseconds since the Unix epoch.
     modified: i64,
     missing_since: Option<i64>,
 }
@@ -50,6 +50,10 @@ impl Volumes {
             let Some(mount_point) = table.find_mount_point(directory.as_ref()) else {
                 continue;
             };
+            let modified = match table.is_remote(mount_point) {
+                true => i64::MAX,
+                false => modified,
+            };
             let volume = self.0.entry(mount_point.into()).or_insert(Volume {
                 modified,
                 missing_since: None,
@@ -63,6 +67,7 @@ impl Volumes {
         &mut self,
         table: &MountTable,
         now: i64,
+        streams: &[StreamObservation],
         get_access: impl Fn(&Path) -> Access,
     ) -> Vec<Problem> {
         let mut problems = Vec::new();
@@ -71,8 +76,11 @@ impl Volumes {
                 volume.missing_since = None;
                 return true;
             }
-            let is_reported =
-                now - *volume.missing_since.get_or_insert(now) < MISSING_VOLUME_TIMEOUT;
+            let has_replaced_volume =
+                |stream: &StreamObservation| stream.files.real_path.starts_with(mount_point);
+            let is_reported = now - *volume.missing_since.get_or_insert(now)
+                < MISSING_VOLUME_TIMEOUT
+                || !streams.iter().any(has_replaced_volume);
             problems.extend(is_reported.then(|| Problem {
                 path: mount_point.into(),
                 modified: Some(volume.modified),

@@ -102,16 +102,21 @@ impl IndexerHandle {
             self.control.wake_indexer();
         }
     }
-}
 
-impl Drop for IndexerHandle {
-    fn drop(&mut self) {
+    /// Returns when the indexer has ended.
+    pub fn stop_indexer(&self) {
         self.control
             .work
             .is_cancelled
             .store(true, Ordering::Relaxed);
         self.control.wake_indexer();
-        let _ = self.end.get_mut().recv();
+        let _ = self.end.lock().recv();
+    }
+}
+
+impl Drop for IndexerHandle {
+    fn drop(&mut self) {
+        self.stop_indexer();
     }
 }
 

@@ -40,4 +40,4 @@ pub use config::{IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;
 pub use insitu_scheduler::Scheduler;
 pub use source::Source;
-pub use store::open_store;
+pub use store::{Store, open_store};

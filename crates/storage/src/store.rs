@@ -14,11 +14,12 @@ use crate::scan_cache::ScanCache;
 use crate::source::Source;
 use crate::tail_cache::TailCache;
 use crate::tuple_cache::{TUPLE_CACHE_BYTES, TupleCache};
-use insitu_logfiles::{Catalog, Listing, Stream};
+use insitu_logfiles::{Catalog, CatalogConfig, Listing, Stream};
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 /// A query that finds more unindexed bytes wakes the indexer early.
@@ -60,7 +61,7 @@ impl Shared {
     }
 }
 
-struct Store {
+pub struct Store {
     shared: Arc<Shared>,
     indexer: Option<IndexerHandle>,
     /// The access groups that this view of the store is limited to.
@@ -69,46 +70,84 @@ struct Store {
 
 /// Validates `config` and starts the background indexer, which stops when the store is dropped.
 pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
-    let sources = config
-        .sources
-        .iter()
-        .map(|source| Source::new(&config, source).map(Arc::new));
-    let paths = config
-        .sources
-        .iter()
-        .map(|source| (source.paths.clone(), source.group.clone()))
-        .collect();
-    let cache_directory = config
-        .index
-        .as_ref()
-        .map(|index| index.directory.join("files"));
-    let shared = Arc::new(Shared {
-        node: config.node.clone(),
-        fingerprint_seed: config.fingerprint_seed,
-        sources: sources.collect::<Result<_, _>>()?,
-        catalog: Catalog::with_access_groups(paths, cache_directory)
-            .map_err(|error| OpenError(error.to_string()))?,
-        scan_cache: ScanCache::default(),
-        tail_cache: TailCache::default(),
-        tuple_cache: TupleCache::new(TUPLE_CACHE_BYTES),
-        id_row_cache: IdRowCache::default(),
-        index: Index::default(),
-        indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
-        pool: Pool {
-            scheduler: config.scheduler,
-        },
-    });
-    // The indexer grants a quota once it has measured the directory.
-    shared.catalog.set_cache_quota(0);
-    let indexer = config
-        .index
-        .zip(shared.indexer.clone())
-        .map(|(index, control)| IndexerHandle::start(shared.clone(), control, index));
-    Ok(Arc::new(Store {
-        shared,
-        indexer: indexer.transpose()?,
-        groups: None,
-    }))
+    Ok(Arc::new(Store::open(config, None)?))
+}
+
+impl Store {
+    /// Like [`open_store`]. Only a source that spells out `private_directory` reads the files in it.
+    pub fn open(
+        config: StoreConfig,
+        private_directory: Option<PathBuf>,
+    ) -> Result<Store, OpenError> {
+        Store::create(config, private_directory, None)
+    }
+
+    /// A store of `config` that knows all that this one has learned about the files. Unless `config` is invalid, this
+    /// one stops indexing, since they may share a directory. It still answers queries.
+    pub fn reopen(
+        &self,
+        config: StoreConfig,
+        private_directory: Option<PathBuf>,
+    ) -> Result<Store, OpenError> {
+        Store::create(config, private_directory, Some(self))
+    }
+
+    fn create(
+        config: StoreConfig,
+        private_directory: Option<PathBuf>,
+        predecessor: Option<&Store>,
+    ) -> Result<Store, OpenError> {
+        let create_source = |source| Source::new(&config, source).map(Arc::new);
+        let sources = config
+            .sources
+            .iter()
+            .map(create_source)
+            .collect::<Result<_, _>>()?;
+        let catalog_config = CatalogConfig {
+            sources: Vec::from_iter(
+                config
+                    .sources
+                    .iter()
+                    .map(|source| (source.paths.clone(), source.group.clone())),
+            ),
+            cache_directory: (config.index.as_ref()).map(|index| index.directory.join("files")),
+            private_directory,
+        };
+        let catalog = match predecessor {
+            Some(store) => store.shared.catalog.reopen(catalog_config),
+            None => Catalog::open(catalog_config),
+        };
+        let catalog = catalog.map_err(|error| OpenError(error.to_string()))?;
+        if let Some(indexer) = predecessor.and_then(|store| store.indexer.as_ref()) {
+            indexer.stop_indexer();
+        }
+        let shared = Arc::new(Shared {
+            node: config.node.clone(),
+            fingerprint_seed: config.fingerprint_seed,
+            sources,
+            catalog,
+            scan_cache: ScanCache::default(),
+            tail_cache: TailCache::default(),
+            tuple_cache: TupleCache::new(TUPLE_CACHE_BYTES),
+            id_row_cache: IdRowCache::default(),
+            index: Index::default(),
+            indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
+            pool: Pool {
+                scheduler: config.scheduler,
+            },
+        });
+        // The indexer grants a quota once it has measured the directory.
+        shared.catalog.set_cache_quota(0);
+        let indexer = config
+            .index
+            .zip(shared.indexer.clone())
+            .map(|(index, control)| IndexerHandle::start(shared.clone(), control, index));
+        Ok(Store {
+            shared,
+            indexer: indexer.transpose()?,
+            groups: None,
+        })
+    }
 }
 
 impl LogStore for Store {

@@ -6,14 +6,13 @@ use crate::config::{AgentFile, ConfigText, LimitsTable};
 use anyhow::{Context, ensure};
 use insitu_cluster::Limits;
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
-use insitu_storage::{Scheduler, StoreConfig, open_store};
+use insitu_storage::{Scheduler, Store, StoreConfig};
 use insitu_trust::{Node, TrustStore, Verifier};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
 use tokio::signal::unix::Signal;
 use tokio::sync::watch;
 
@@ -33,35 +32,20 @@ const THREAD_KEYS: [&str; 3] = [
     "limits.network_cores",
     "limits.nice",
 ];
-/// How long a reload waits for the calls that are listing the old sources.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-const DRAIN_POLL_PERIOD: Duration = Duration::from_millis(1);
 
 /// The current store. A snapshot of an earlier one stays valid.
-pub struct ReloadableStore(RwLock<Arc<dyn LogStore>>);
+pub struct ReloadableStore(RwLock<Arc<Store>>);
 
 impl ReloadableStore {
-    fn get_store(&self) -> Arc<dyn LogStore> {
+    fn get_store(&self) -> Arc<Store> {
         self.0.read().clone()
     }
 
-    /// Stops the old indexer before the new one starts, since they share a directory.
-    fn reopen(&self, config: StoreConfig) -> anyhow::Result<()> {
-        let scanning_store = open_store(StoreConfig {
-            index: None,
-            ..config.clone()
-        })?;
-        let old_store = std::mem::replace(&mut *self.0.write(), scanning_store);
-        let deadline = Instant::now() + DRAIN_TIMEOUT;
-        while Arc::strong_count(&old_store) > 1 && Instant::now() < deadline {
-            std::thread::sleep(DRAIN_POLL_PERIOD);
-        }
-        if Arc::strong_count(&old_store) > 1 {
-            *self.0.write() = old_store;
-            anyhow::bail!("the log files could not be listed within {DRAIN_TIMEOUT:?}");
-        }
-        drop(old_store);
-        *self.0.write() = open_store(config)?;
+    /// The old store answers until the new one is ready.
+    fn reopen(&self, config: StoreConfig, audit_directory: PathBuf) -> anyhow::Result<()> {
+        let old_store = self.get_store();
+        let store = old_store.reopen(config, Some(audit_directory))?;
+        *self.0.write() = Arc::new(store);
         Ok(())
     }
 }
@@ -126,14 +110,10 @@ impl Reloader {
         parts: LimitedParts,
     ) -> anyhow::Result<Reloader> {
         let seed = trust.get_inventory().fingerprint_seed;
-        let store = open_store(build_store_config(
-            config,
-            node,
-            seed,
-            parts.scheduler.clone(),
-        )?)?;
+        let store_config = build_store_config(config, node, seed, parts.scheduler.clone())?;
+        let store = Store::open(store_config, Some(config.get_audit_directory()))?;
         Ok(Reloader {
-            store: Arc::new(ReloadableStore(RwLock::new(store))),
+            store: Arc::new(ReloadableStore(RwLock::new(Arc::new(store)))),
             path: path.to_owned(),
             values: read_values(path)?,
             node: node.clone(),
@@ -188,7 +168,8 @@ impl Reloader {
         if applied_keys.iter().any(|key| is_listed(key, &STORE_KEYS))
             || node.labels != self.node.labels
         {
-            self.store.reopen(store_config)?;
+            self.store
+                .reopen(store_config, config.get_audit_directory())?;
             self.node = node.clone();
         }
         for key in &applied_keys {

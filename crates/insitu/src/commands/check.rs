@@ -7,12 +7,14 @@ use crate::ExitStatus;
 use crate::config::{AgentFile, NODE_SETTINGS_FILE_NAME, read_node_sources};
 use crate::output::finish_output;
 use insitu_formats::FormatConfig;
-use insitu_logfiles::{Catalog, Listing, SourcePaths};
+use insitu_logfiles::{Catalog, CatalogConfig, Listing, SourcePaths, Stream};
 use insitu_storage::{Source, SourceConfig, StoreConfig};
 use report::SourceReport;
 use sample::StreamSample;
+use std::collections::HashMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("sources").required(true))]
@@ -40,12 +42,12 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let mut status = ExitStatus::Complete;
-    for mut source in collect_sources(&arguments)? {
+    for (mut source, listing) in list_sources(&arguments)? {
         source.format.timezone = arguments.timezone.clone().or(source.format.timezone);
         if arguments.pattern.is_some() {
             (source.format.format, source.format.pattern) = (None, arguments.pattern.clone());
         }
-        let report = examine_source(source, arguments.events)?;
+        let report = examine_source(source, listing, arguments.events)?;
         if !report.find_errors().is_empty() {
             status = ExitStatus::Failure;
         }
@@ -54,16 +56,88 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     Ok(status)
 }
 
-fn collect_sources(arguments: &Arguments) -> anyhow::Result<Vec<SourceConfig>> {
+/// What one source finds.
+struct SourceListing {
+    /// Its streams are those that the agent reads with this source.
+    listing: Listing,
+    /// Each stream that another source reads instead, with that source's number.
+    shadowed_streams: Vec<(PathBuf, usize)>,
+    /// Lets the readers of `listing` follow a rotation.
+    _catalog: Rc<Catalog>,
+}
+
+/// Each `PATH` stands alone, and the sources of a config compete for files as they do in an agent.
+fn list_sources(arguments: &Arguments) -> anyhow::Result<Vec<(SourceConfig, SourceListing)>> {
     let Some(config) = &arguments.config else {
-        let sources = arguments.paths.iter().map(|path| create_path_sources(path));
-        return Ok(sources.collect::<anyhow::Result<Vec<_>>>()?.concat());
+        let mut listings = Vec::new();
+        for path in &arguments.paths {
+            listings.extend(list_competing_sources(create_path_sources(path)?, None)?);
+        }
+        return Ok(listings);
     };
     if config.ends_with(NODE_SETTINGS_FILE_NAME) && config.try_exists()? {
-        return read_node_sources(&std::path::absolute(config)?.with_file_name(""));
+        let sources = read_node_sources(&std::path::absolute(config)?.with_file_name(""))?;
+        return list_competing_sources(sources, None);
     }
     let file = AgentFile::load(config)?;
-    file.resolve_sources(file.log_directory.as_deref().unwrap_or(Path::new("/")))
+    let sources = file.resolve_sources(file.log_directory.as_deref().unwrap_or(Path::new("/")))?;
+    list_competing_sources(sources, Some(file.get_audit_directory()))
+}
+
+fn list_competing_sources(
+    sources: Vec<SourceConfig>,
+    audit_directory: Option<PathBuf>,
+) -> anyhow::Result<Vec<(SourceConfig, SourceListing)>> {
+    let open_catalog = |sources: &[SourceConfig]| {
+        let sources = sources
+            .iter()
+            .map(|it| (it.paths.clone(), it.group.clone()));
+        Catalog::open(CatalogConfig {
+            sources: sources.collect(),
+            cache_directory: None,
+            private_directory: audit_directory.clone(),
+        })
+    };
+    let catalog = Rc::new(open_catalog(&sources)?);
+    let streams = catalog.list().streams;
+    let source_indexes: HashMap<_, _> = (streams.iter())
+        .flat_map(|stream| {
+            stream
+                .generations
+                .iter()
+                .map(|file| (file.get_file_id(), stream.source_index))
+        })
+        .collect();
+    let mut listings = Vec::new();
+    for (index, source) in sources.into_iter().enumerate() {
+        let mut listing = open_catalog(std::slice::from_ref(&source))?.list();
+        let find_other_source = |stream: &Stream| {
+            let mut indexes = (stream.generations.iter())
+                .filter_map(|file| source_indexes.get(&file.get_file_id()));
+            let other_index = indexes.find(|other_index| **other_index != index)?;
+            Some((stream.path.clone(), other_index + 1))
+        };
+        let shadowed_streams = listing
+            .streams
+            .iter()
+            .filter_map(find_other_source)
+            .collect();
+        listing.streams = Vec::from_iter(
+            streams
+                .iter()
+                .filter(|it| it.source_index == index)
+                .cloned(),
+        );
+        listings.push((
+            source,
+            SourceListing {
+                listing,
+                shadowed_streams,
+                _catalog: catalog.clone(),
+            },
+        ));
+    }
+    Ok(listings)
 }
 
 /// A directory is read as `insitu local` reads a node's. A path that does not exist is a glob.
@@ -86,7 +160,11 @@ fn create_path_sources(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
     }])
 }
 
-fn examine_source(config: SourceConfig, example_count: usize) -> anyhow::Result<SourceReport> {
+fn examine_source(
+    config: SourceConfig,
+    listing: SourceListing,
+    example_count: usize,
+) -> anyhow::Result<SourceReport> {
     // The node's name and labels do not affect parsing.
     let store = StoreConfig {
         node: String::new(),
@@ -97,12 +175,11 @@ fn examine_source(config: SourceConfig, example_count: usize) -> anyhow::Result<
         scheduler: insitu_storage::Scheduler::new(1, 0)?,
     };
     let source = Source::new(&store, &config)?;
-    let catalog = Catalog::new(vec![config.paths.clone()], None)?;
     let Listing {
         streams,
         problems,
         skipped,
-    } = catalog.list();
+    } = listing.listing;
     let samples = streams
         .into_iter()
         .map(|stream| StreamSample::read(stream, &source.format, example_count));
@@ -110,6 +187,7 @@ fn examine_source(config: SourceConfig, example_count: usize) -> anyhow::Result<
         samples: samples.collect(),
         problems,
         skipped,
+        shadowed_streams: listing.shadowed_streams,
         config,
         source,
     })

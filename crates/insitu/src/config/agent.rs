@@ -148,6 +148,10 @@ impl AgentFile {
             .collect()
     }
 
+    pub fn get_audit_directory(&self) -> PathBuf {
+        self.state_directory.join("audit")
+    }
+
     pub fn get_index_config(&self) -> Option<IndexConfig> {
         let IndexTable {
             enabled,

@@ -7,7 +7,7 @@ const JSON_LINE: &str =
     "{\"ts\":\"2024-03-05 10:00:00\",\"level\":\"warn\",\"flow\":\"f1\",\"msg\":\"slow\\u0007\"}\n";
 
 /// Runs the command in a directory with `files`, and returns its exit code and output.
-fn run_check(files: &[(&str, &str)], arguments: &[&str]) -> (i32, String) {
+fn run_check(files: &[(&str, impl AsRef<[u8]>)], arguments: &[&str]) -> (i32, String) {
     let directory = tempfile::tempdir().unwrap();
     for (name, content) in files {
         std::fs::write(directory.path().join(name), content).unwrap();
@@ -52,6 +52,36 @@ fn a_path_shows_its_files_format_shares_and_events() {
         "warning: no event has a trace ID",
     ];
     assert_output(result, 0, &expected);
+}
+
+#[test]
+fn a_source_shows_no_events_of_a_file_that_an_earlier_one_reads() {
+    let config = "[[source]]\npaths = ['*.log']\ntimezone = 'UTC'\n\
+        [[source]]\npaths = ['app.log']\ntimezone = 'Asia/Tokyo'\n";
+    let files = [("app.log", JSON_LINE), ("agent.toml", config)];
+    let result = run_check(&files, &["--config", "agent.toml"]);
+    assert!(!result.1.contains("T01:00:00Z"), "{}", result.1);
+    assert_output(result, 0, &["T10:00:00Z", "source number 1 reads"]);
+}
+
+#[test]
+fn a_damaged_archive_past_the_sample_fails_it() {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
+    let lines = JSON_LINE.replace("slow", "old").repeat(5000);
+    std::io::Write::write_all(&mut encoder, lines.as_bytes()).unwrap();
+    let archive = encoder.finish().unwrap();
+    let live_content = JSON_LINE.repeat(70_000);
+    for (length, exit_code) in [(archive.len(), 0), (archive.len() / 2, 1)] {
+        let files = [
+            ("app.log.1.gz", &archive[..length]),
+            ("app.log", live_content.as_bytes()),
+        ];
+        assert_output(
+            run_check(&files, &["app.log"]),
+            exit_code,
+            &["app.log.1.gz"],
+        );
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames};
 use super::failures::Failures;
 use super::{MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
 use crate::access::{Access, GroupSet};
-use crate::error::SkippedFile;
+use crate::error::{Problem, ReadError, SkippedFile};
 use crate::links::LinkChain;
 use crate::mounts::MountGuard;
 use crate::names::{self, NameRank};
@@ -32,6 +32,7 @@ pub(super) struct Selector<'a> {
     pub file: &'a Component,
     /// The pattern has no wildcard in its last two components.
     names_stream: bool,
+    excluded_directory: Option<&'a Path>,
 }
 
 /// A directory, with the path that a source gives it.
@@ -77,6 +78,8 @@ pub(super) struct Walk<'a> {
     pub streams: BTreeMap<PathBuf, StreamFiles>,
     pub claims: Claims,
     pub failures: Failures,
+    /// The logs that `*` leaves out because their names show an unsupported format, by real path.
+    unsupported_files: BTreeMap<PathBuf, Problem>,
     skipped: BTreeMap<PathBuf, SkippedFile>,
     pub dependencies: HashMap<PathBuf, Option<Stamp>>,
     pub is_reusable: bool,
@@ -105,6 +108,7 @@ impl<'a> Walk<'a> {
             streams: BTreeMap::new(),
             claims: Claims::default(),
             failures: Failures::default(),
+            unsupported_files: BTreeMap::new(),
             skipped: BTreeMap::new(),
             dependencies: HashMap::default(),
             is_reusable: true,
@@ -124,6 +128,7 @@ impl<'a> Walk<'a> {
             directories: &pattern.directories,
             file: &pattern.file,
             groups: &pattern.groups,
+            excluded_directory: pattern.excluded_directory.as_deref(),
             names_stream: matches!(
                 (pattern.directories.last(), &pattern.file),
                 (None | Some(Component::Literal(_)), Component::Literal(_))
@@ -258,7 +263,17 @@ impl<'a> Walk<'a> {
                 }
                 None => {
                     if let Some(cause) = names::describe_unreadable_log(name).filter(|_| is_any) {
-                        self.add_skipped_file(selector, path(), cause);
+                        let real_path = visited.directory.real_path.join(name);
+                        let file =
+                            self.unsupported_files
+                                .entry(real_path)
+                                .or_insert_with(|| Problem {
+                                    path: path(),
+                                    modified: None,
+                                    error: ReadError::Unreadable(cause.to_owned()),
+                                    access: Access::default(),
+                                });
+                        file.access.add_source(selector.groups);
                     }
                 }
             }
@@ -388,9 +403,10 @@ impl<'a> Walk<'a> {
                 .insert(path.to_owned(), directory.ok().map(Rc::new));
         }
         self.failures.add_selector(selector, path);
-        Some(VisitedDirectory {
+        let directory = self.directories[path].clone()?;
+        (selector.excluded_directory != Some(&directory.real_path)).then(|| VisitedDirectory {
             path: path.to_owned(),
-            directory: self.directories[path].clone()?,
+            directory,
         })
     }
 
@@ -462,6 +478,17 @@ impl<'a> Walk<'a> {
                 access: Access::default(),
             });
         file.access.add_source(selector.groups);
+    }
+
+    /// Those that no other pattern has selected.
+    pub fn list_unsupported_files(&self) -> Vec<Problem> {
+        let files = self.unsupported_files.iter();
+        let unclaimed = files.filter(|(real_path, _)| !self.claimed_files.contains(*real_path));
+        let create_problem = |(_, file): (_, &Problem)| Problem {
+            access: Access::new(file.access.get_required_groups().clone()),
+            ..file.clone()
+        };
+        unclaimed.map(create_problem).collect()
     }
 
     /// Those that no other pattern has selected.

@@ -1,13 +1,13 @@
 //! Which access groups a file is in, and what a limited user learns of the others.
 
 use crate::support::*;
-use insitu_logfiles::{Catalog, Listing, ReadError, SourcePaths};
+use insitu_logfiles::{Catalog, CatalogConfig, Listing, ReadError, SourcePaths};
 use rand::prelude::*;
 use std::collections::BTreeSet;
 use std::fs;
 
 /// Each source is a glob, with its group after a space.
-pub fn open_catalog(directory: &LogDirectory, sources: &[&str]) -> Catalog {
+pub fn create_config(directory: &LogDirectory, sources: &[&str]) -> CatalogConfig {
     let parse_source = |source: &&str| {
         let mut words = source.split(' ');
         let glob = directory.get_path(words.next().unwrap());
@@ -15,7 +15,15 @@ pub fn open_catalog(directory: &LogDirectory, sources: &[&str]) -> Catalog {
         (paths, words.next().map(str::to_owned))
     };
     let sources = sources.iter().map(parse_source).collect();
-    Catalog::with_access_groups(sources, Some(directory.get_cache_path())).unwrap()
+    CatalogConfig {
+        sources,
+        cache_directory: Some(directory.get_cache_path()),
+        private_directory: Some(directory.get_path("state/audit")),
+    }
+}
+
+pub fn open_catalog(directory: &LogDirectory, sources: &[&str]) -> Catalog {
+    Catalog::open(create_config(directory, sources)).unwrap()
 }
 
 /// Gives each file distinct content.
@@ -99,6 +107,42 @@ fn a_file_has_the_groups_of_the_sources_that_select_it() {
             assert_eq!(all_names.split(' ').count(), names.split(' ').count());
         }
     }
+}
+
+#[test]
+fn only_a_source_that_names_the_private_directory_reads_it() {
+    let directory = create_logs("app/a.log state/audit/queries.ndjson");
+    directory.create_symlink("app/audit", "../state/audit");
+    directory.create_symlink("app/b.log", "../state/audit/queries.ndjson");
+    for source in ["", "app", "**/*"] {
+        assert_views(
+            &directory,
+            &open_catalog(&directory, &[source]),
+            ["", "app/a.log"],
+        );
+    }
+    let catalog = open_catalog(&directory, &["", "state/audit partner"]);
+    assert_views(
+        &directory,
+        &catalog,
+        ["state/audit/queries.ndjson", "app/a.log"],
+    );
+}
+
+#[test]
+fn a_reopened_catalog_knows_the_groups_of_renamed_files() {
+    let directory = create_logs("a.log");
+    let create_config = |sources| CatalogConfig {
+        cache_directory: None,
+        ..create_config(&directory, sources)
+    };
+    let catalog = Catalog::open(create_config(&["a.log partner", "*.log"])).unwrap();
+    catalog.list();
+    directory.rename("a.log", "saved.log");
+    let catalog = catalog
+        .reopen(create_config(&["a.log partner", "*"]))
+        .unwrap();
+    assert_views(&directory, &catalog, ["saved.log", ""]);
 }
 
 #[test]

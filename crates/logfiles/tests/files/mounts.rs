@@ -121,6 +121,25 @@ fn an_unmounted_volume_is_a_gap_only_for_the_groups_of_its_logs() {
 }
 
 #[test]
+fn an_unmounted_volume_is_a_gap_while_any_source_leads_into_it() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = create_logs("a.log");
+    let volume = Mount::new(logs.get_path("data"), "tmpfs", "");
+    logs.write("data/b.log", generate_lines(50..55));
+    open_catalog(&logs, &["data/b.log"]).list();
+    drop(volume);
+    for sources in [&["data/b.log", "a.log"][..], &["*/*.log"]] {
+        assert_eq!(
+            list_problem_paths(&open_catalog(&logs, sources)),
+            [logs.get_path("data")]
+        );
+    }
+    assert_views(&logs, &open_catalog(&logs, &["a.log"]), ["", "a.log"]);
+}
+
+#[test]
 fn a_hung_mount_is_a_gap_only_for_the_groups_that_lead_into_it() {
     if !enter_mount_namespace() {
         return;

@@ -91,16 +91,23 @@ fn first_line_decides_about_an_ambiguous_extension() {
         "audit.csv",
         "# Audit\n\ntime,user\n2027-01-07 10:00:00,ada\n",
     );
-    logs.write("journal/user-1000.journal", "LPKSHHRH\0\0\0\0");
-    logs.write("logs-2026.tar.gz", compress_gzip("archive"));
     let catalog = logs.open_catalog();
     assert_content(&catalog, &generate_lines(0..3));
-    assert_eq!(
-        list_skipped_names(&catalog),
-        ["audit.csv", "logs-2026.tar.gz", "user-1000.journal"]
-    );
+    assert_eq!(list_skipped_names(&catalog), ["audit.csv"]);
     let catalog = logs.open_glob_catalog(&["*", "audit.csv"]);
     assert_eq!(list_names(&catalog)[0], "audit.csv");
+}
+
+#[test]
+fn a_journal_or_a_tar_archive_in_a_directory_source_is_a_problem() {
+    let logs = LogDirectory::new();
+    let names = ["journal/user-1000.journal", "logs-2026.tar.gz"];
+    logs.write(names[0], "LPKSHHRH\0\0\0\0");
+    logs.write(names[1], compress_gzip("archive"));
+    let problems = logs.open_catalog().list().problems;
+    assert!(problems.iter().all(|problem| problem.modified.is_some()));
+    let paths = Vec::from_iter(problems.into_iter().map(|problem| problem.path));
+    assert_eq!(paths, names.map(|name| logs.get_path(name)));
 }
 
 #[test]

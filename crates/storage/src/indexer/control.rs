@@ -150,7 +150,7 @@ impl Control {
         demand.is_closed.store(true, Relaxed);
     }
 
-    /// The number of passes once it exceeds `pass_count`. `None` if `work` is cancelled or the indexer is blocked.
+    /// The number of passes once it exceeds `pass_count`. `None` if `work` is cancelled or the indexer is blocked or stopped.
     fn wait_for_pass(&self, pass_count: u64, work: &Work) -> Option<u64> {
         let _wait = start_wait();
         let mut progress = self.work.progress.load(Relaxed);
@@ -170,8 +170,9 @@ impl Control {
             if std::mem::replace(&mut progress, new_progress) != new_progress {
                 progress_time = Instant::now();
             }
-            is_abandoned =
-                work.is_cancelled.load(Relaxed) || progress_time.elapsed() > BLOCKED_TIMEOUT;
+            is_abandoned = work.is_cancelled.load(Relaxed)
+                || self.work.is_cancelled.load(Relaxed)
+                || progress_time.elapsed() > BLOCKED_TIMEOUT;
         }
         if is_reporter {
             state.has_reporter = false;

@@ -7,7 +7,7 @@ use insitu_logfiles::{Problem, SkippedFile, SourcePaths};
 use insitu_storage::{Source, SourceConfig};
 use std::fmt::{self, Display, Formatter};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const MAX_LISTED_FILES: usize = 8;
 
@@ -18,6 +18,8 @@ pub struct SourceReport {
     /// Files and directories that could not be listed.
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
+    /// Each stream that another source reads instead, with that source's number.
+    pub shadowed_streams: Vec<(PathBuf, usize)>,
 }
 
 impl SourceReport {
@@ -38,6 +40,9 @@ impl SourceReport {
             .samples
             .iter()
             .flat_map(|sample| sample.format_counts.keys());
+        if self.samples.is_empty() && !self.shadowed_streams.is_empty() {
+            return errors;
+        }
         let cause = if self.samples.is_empty() {
             "no readable log file with content matches the paths"
         } else if self.sum_counts(|sample| sample.event_count) == 0 {
@@ -154,8 +159,18 @@ impl Display for SourceReport {
             let path = escape_path(path);
             writeln!(output, "  warning: {path} is not read, because {cause}")?;
         }
+        for (path, number) in &self.shadowed_streams {
+            let path = escape_path(path);
+            writeln!(
+                output,
+                "  warning: source number {number} reads {path}, so only the `group` of this one applies to it"
+            )?;
+        }
         let errors = self.find_errors();
-        if errors.is_empty() && self.sum_counts(|sample| sample.trace_id_count) == 0 {
+        if errors.is_empty()
+            && !self.samples.is_empty()
+            && self.sum_counts(|sample| sample.trace_id_count) == 0
+        {
             writeln!(
                 output,
                 "  warning: no event has a trace ID, so trace queries skip this source; `fields` names one"

@@ -48,6 +48,7 @@ impl StreamSample {
         let mut remaining_bytes = SAMPLE_BYTES;
         for generation in generations.iter().rev() {
             let (bytes, error) = read_start(generation, remaining_bytes);
+            let error = error.or_else(|| generation.check_archive().err());
             let is_end = bytes.len() < remaining_bytes;
             remaining_bytes -= bytes.len();
             sample.is_whole &= is_end;

@@ -7,9 +7,11 @@ use crate::support::BINARY;
 use insitu_testkit::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
+use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::net::UnixDatagram;
 use std::process::{Command, Stdio};
+use std::time::{Duration, UNIX_EPOCH};
 
 fn count_lines(installation: &Installation, filter: &str) -> usize {
     let arguments = [
@@ -99,6 +101,72 @@ fn sighup_reloads_sources_and_labels_and_ignores_an_invalid_config() {
         "the config is not reloaded",
     );
     assert_eq!(count_lines(&installation, "tier:gold"), 2 * LINES_PER_NODE);
+}
+
+#[test]
+fn a_reload_keeps_the_write_times_of_undated_lines() {
+    let installation = Installation::start(&["a"]);
+    let config = fs::read_to_string(installation.get_path("a/agent.toml")).unwrap();
+    let config = format!("{config}[index]\nenabled = false\n");
+    reload_config(&installation, config.clone(), "reloaded the config");
+    let path = installation.get_path("a/logs/job.log");
+    let count_early_lines = || {
+        let window = [
+            "--since=2024-05-01T00:00:00Z",
+            "--until=2024-05-02T00:00:00Z",
+        ];
+        let arguments = [&["search", "undated"][..], &window].concat();
+        installation
+            .admin
+            .run_ndjson(&arguments)
+            .unwrap()
+            .lines
+            .len()
+    };
+    let staged_path = installation.get_path("a/job.staged");
+    let mut file = fs::File::create(&staged_path).unwrap();
+    file.write_all(b"undated first\n").unwrap();
+    // 2024-05-01T12:00:00Z.
+    file.set_modified(UNIX_EPOCH + Duration::from_secs(1_714_564_800))
+        .unwrap();
+    fs::rename(staged_path, path).unwrap();
+    assert_eq!(count_early_lines(), 1);
+    file.write_all(b"undated second\n").unwrap();
+    for addition in [
+        "[labels]\ntier = 'gold'",
+        "[[source]]\npaths = ['extra/*.log']",
+    ] {
+        reload_config(
+            &installation,
+            format!("{config}{addition}"),
+            "reloaded the config",
+        );
+        assert_eq!(count_early_lines(), 1, "{addition}");
+    }
+}
+
+#[test]
+fn a_directory_source_does_not_read_the_audit_log() {
+    let installation = Installation::start(&["a"]);
+    let config = fs::read_to_string(installation.get_path("a/agent.toml")).unwrap();
+    let directory = installation.get_path("a");
+    let source = format!("[[source]]\npaths = ['{}']", directory.display());
+    reload_config(
+        &installation,
+        format!("{config}{source}"),
+        "reloaded the config",
+    );
+    let search = || {
+        let answer = installation.admin.run_ndjson(&["search", "unloggedword"]);
+        answer.unwrap().lines.len()
+    };
+    search();
+    let is_recorded = || {
+        let text = fs::read_to_string(directory.join("state/audit/queries.ndjson"));
+        Ok(text.is_ok_and(|text| text.contains("unloggedword")))
+    };
+    wait_until("the query is recorded", TIMEOUT, is_recorded).unwrap();
+    assert_eq!(search(), 0);
 }
 
 #[test]

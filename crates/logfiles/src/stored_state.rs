@@ -1,0 +1,72 @@
+//! The state as it passes to the next catalog, through the state file or in a reload.
+
+use crate::access::GroupHistory;
+use crate::cache::Cache;
+use crate::config::CatalogConfig;
+use crate::discovery::Discovery;
+use crate::pattern::Pattern;
+use crate::reconcile::CatalogState;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredState {
+    /// The state files of earlier releases end after it.
+    state: CatalogState,
+    group_history: GroupHistory,
+    olddirs: BTreeSet<OsString>,
+    path_hashes: BTreeSet<u64>,
+}
+
+impl StoredState {
+    pub fn new(state: &CatalogState) -> StoredState {
+        StoredState {
+            state: state.clone(),
+            group_history: GroupHistory::clone(&state.group_history),
+            olddirs: state.discovery.olddirs.clone(),
+            path_hashes: BTreeSet::clone(&state.path_hashes),
+        }
+    }
+
+    pub fn load(cache: &Cache) -> StoredState {
+        cache.load_state().unwrap_or_else(|| StoredState {
+            state: cache.load_state().unwrap_or_default(),
+            ..StoredState::default()
+        })
+    }
+
+    /// A copy without the parts that refer to the catalog of `state`.
+    pub fn copy_from(state: &CatalogState) -> StoredState {
+        let bytes = postcard::to_vec(&StoredState::new(state)).unwrap_or_default();
+        postcard::from_bytes(&bytes).unwrap_or_default()
+    }
+
+    /// The state of a catalog of `config`, whose sources are `patterns`.
+    pub fn restore(mut self, config: &CatalogConfig, patterns: &[Pattern]) -> CatalogState {
+        let mut hasher = DefaultHasher::new();
+        Vec::from_iter(config.sources.iter().map(|(paths, _)| paths)).hash(&mut hasher);
+        let (mut path_hashes, mut group_paths) = (BTreeSet::new(), BTreeSet::new());
+        for (paths, group) in &config.sources {
+            for hash in paths.list_hashes() {
+                path_hashes.insert(hash);
+                group_paths.extend(group.as_deref().map(|name| (name.into(), hash)));
+            }
+        }
+        let has_every_path = self.state.sources_hash == hasher.finish()
+            || (!self.path_hashes.is_empty() && self.path_hashes.is_subset(&path_hashes));
+        self.state.volumes.remove_volumes(|mount_point| {
+            !has_every_path && !patterns.iter().any(|it| it.may_enter(mount_point))
+        });
+        self.group_history.apply_config(group_paths);
+        CatalogState {
+            sources_hash: hasher.finish(),
+            path_hashes: Arc::new(path_hashes),
+            group_history: Arc::new(self.group_history),
+            discovery: Arc::new(Discovery::from_olddirs(self.olddirs)),
+            ..self.state
+        }
+    }
+}
