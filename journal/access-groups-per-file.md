@@ -17,3 +17,6 @@ The filter for a limited user is then a function of the listing, without a syste
 
 **Cost.** A limited query lists once instead of once plus twice for each group. An `olddir` without an archive's name, which a source
 without a group also matches, needs both groups unless the agent saw its files before they moved.
+
+**Found on the way.** While any directory was unreadable, no stream's state was removed, so a file that was renamed to another stream lost its ID
+and with it its groups. Only the streams whose files may still exist are kept now. `a_renamed_file_keeps_its_group_while_another_directory_is_unreadable` shows it.

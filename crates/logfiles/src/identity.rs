@@ -103,11 +103,11 @@ impl Identity {
 }
 
 /// Gives each of `observations` a state with an identity for each log, and returns whether any identity has changed.
-/// With `removes_streams`, removes the states of all other streams.
+/// Removes the states of all other streams, except `hidden_streams`.
 pub(crate) fn update_identities(
     state: &mut CatalogState,
     observations: &[StreamObservation],
-    removes_streams: bool,
+    hidden_streams: &HashSet<Arc<OsStr>>,
     comparer: &impl ContentComparer,
 ) -> bool {
     let CatalogState {
@@ -140,12 +140,13 @@ pub(crate) fn update_identities(
         orphans.extend(stream_orphans);
         new_files.extend(files.into_iter().map(|file| (key, file)));
     }
-    if removes_streams && streams.len() > observations.len() {
+    if streams.len() > observations.len() {
         let observed_keys: HashSet<_> = observations
             .iter()
             .map(|stream| stream.files.get_key())
             .collect();
-        let removed = streams.extract_if(|key, _| !observed_keys.contains(&**key));
+        let removed = streams
+            .extract_if(|key, _| !observed_keys.contains(&**key) && !hidden_streams.contains(key));
         for (_, stream) in removed {
             orphans.extend(stream.identities.values().cloned());
         }

@@ -2,22 +2,24 @@
 
 use crate::access::{Access, PathGroups};
 use crate::cache::Cache;
-use crate::consistency::{IMMEDIATE_ATTEMPT_COUNT, Observer, observe_streams};
+use crate::consistency::{IMMEDIATE_ATTEMPT_COUNT, Observer, Outcome, observe_streams};
 use crate::copies::{Candidate, remove_copies};
 use crate::discovery::{Discovery, Member, StreamFiles};
 use crate::error::{Problem, ReadError, SkippedFile};
 use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
+use crate::identity::Identity;
 use crate::mounts::{MountGuard, MountTable, Mounts};
 use crate::names::strip_compression;
 use crate::pattern::Pattern;
 use crate::reconcile::{CatalogState, StreamState};
 use crate::screening::{FileKind, screen_file};
 use crate::stamp::{FileId, Stamp};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rustix::fs::{Mode, OFlags};
+use std::ffi::OsStr;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use xxhash_rust::xxh3::xxh3_64;
@@ -37,6 +39,8 @@ pub(crate) struct Observation {
     pub problems: Vec<Problem>,
     /// The logs that belong to no stream because their names show an unsupported format.
     pub unsupported_files: Vec<Problem>,
+    /// The keys of the previous streams that `problems` may have kept from being observed.
+    pub hidden_streams: HashSet<Arc<OsStr>>,
     /// For a problem whose sources are unknown.
     pub every_source: Access,
     /// Before and after the streams were observed.
@@ -122,7 +126,12 @@ impl<'a> FileObserver<'a> {
             }
         };
         let unsupported_files = outcome.last_discovery.unsupported_files.iter();
+        let hidden_streams = match problems.is_empty() {
+            true => HashSet::default(),
+            false => self.find_hidden_streams(&outcome),
+        };
         Observation {
+            hidden_streams,
             unsupported_files: unsupported_files.map(read_modification_time).collect(),
             streams: outcome.observations,
             discovery: outcome.last_discovery,
@@ -135,6 +144,25 @@ impl<'a> FileObserver<'a> {
                 .unwrap_or_default()
                 .as_micros() as i64,
         }
+    }
+
+    /// The previous streams that `outcome` lacks, although their files may still exist.
+    fn find_hidden_streams(&self, outcome: &Outcome<StreamObservation>) -> HashSet<Arc<OsStr>> {
+        let observed_keys: HashSet<_> = (outcome.observations.iter())
+            .map(|stream| stream.files.get_key())
+            .collect();
+        let may_exist = |identity: &Identity| {
+            let path = Path::new(&*identity.real_path);
+            !self.guard.is_reachable(path) || path.try_exists().unwrap_or(true)
+        };
+        let is_hidden = |(key, stream): &(&Arc<OsStr>, &Arc<StreamState>)| {
+            let is_unstable = |files: &Arc<StreamFiles>| files.get_key() == &***key;
+            !observed_keys.contains(&***key)
+                && (outcome.unstable_streams.iter().any(is_unstable)
+                    || stream.identities.values().any(may_exist))
+        };
+        let streams = self.previous.streams.iter().filter(is_hidden);
+        streams.map(|(key, _)| key.clone()).collect()
     }
 
     /// The fingerprint of `member`, or `None` if it is empty.

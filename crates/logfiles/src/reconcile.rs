@@ -100,9 +100,12 @@ pub(crate) fn reconcile_observation(
     listing.problems.append(&mut observation.unsupported_files);
     update_volumes(&mut state, &observation, &mut listing);
     remove_copies_between_streams(&mut observation.streams, &previous.streams, comparer);
-    // A directory that cannot be read now may be readable again soon, with the same files.
-    let removes_streams = observation.problems.is_empty();
-    if update_identities(&mut state, &observation.streams, removes_streams, comparer) {
+    if update_identities(
+        &mut state,
+        &observation.streams,
+        &observation.hidden_streams,
+        comparer,
+    ) {
         context.cache.mark_dirty();
     }
     for observed in &observation.streams {

@@ -1,10 +1,12 @@
 //! Which access groups a file is in, and what a limited user learns of the others.
 
+use crate::discovery::run_without_privileges;
 use crate::support::*;
 use insitu_logfiles::{Catalog, CatalogConfig, Listing, ReadError, SourcePaths};
 use rand::prelude::*;
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 /// Each source is a glob, with its group after a space.
 pub fn create_config(directory: &LogDirectory, sources: &[&str]) -> CatalogConfig {
@@ -143,6 +145,23 @@ fn a_reopened_catalog_knows_the_groups_of_renamed_files() {
         .reopen(create_config(&["a.log partner", "*"]))
         .unwrap();
     assert_views(&directory, &catalog, ["saved.log", ""]);
+}
+
+#[test]
+fn a_renamed_file_keeps_its_group_while_another_directory_is_unreadable() {
+    let directory = create_logs("a.log private/b.log");
+    let set_mode = |mode| {
+        let permissions = fs::Permissions::from_mode(mode);
+        fs::set_permissions(directory.get_path("private"), permissions).unwrap();
+    };
+    run_without_privileges(|| {
+        let catalog = open_catalog(&directory, &["a.log partner", "*.log", "private audit"]);
+        set_mode(0o000);
+        assert_views(&directory, &catalog, ["a.log", ""]);
+        directory.rename("a.log", "renamed.log");
+        assert_views(&directory, &catalog, ["renamed.log", ""]);
+        set_mode(0o700);
+    });
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn list_problems(catalog: &Catalog) -> Vec<String> {
 }
 
 /// Runs `action` on a thread that, unlike root, is bound by file permissions.
-fn run_without_privileges(action: impl FnOnce() + Send) {
+pub fn run_without_privileges(action: impl FnOnce() + Send) {
     let run = || {
         let mut capabilities = rustix::thread::capabilities(None).unwrap();
         capabilities.effective = rustix::thread::CapabilitySet::empty();
