@@ -20,3 +20,4 @@ without a group also matches, needs both groups unless the agent saw its files b
 
 **Found on the way.** While any directory was unreadable, no stream's state was removed, so a file that was renamed to another stream lost its ID
 and with it its groups. Only the streams whose files may still exist are kept now. `a_renamed_file_keeps_its_group_while_another_directory_is_unreadable` shows it.
+A file that was unreadable for one listing lost them too, with its write times: `a_renamed_file_keeps_its_group_and_its_id_while_it_is_unreadable`.

@@ -123,7 +123,8 @@ pub(crate) fn update_identities(
         let contents = &observation.contents;
         if streams.get(key).is_some_and(|stream| {
             let is_known = |(_, file): &(_, Arc<_>)| is_known(&stream.identities, file);
-            stream.identities.len() == contents.len() && contents.iter().all(is_known)
+            stream.identities.len() == contents.len() + observation.unreadable_files.len()
+                && contents.iter().all(is_known)
         }) {
             continue;
         }
@@ -203,6 +204,7 @@ fn assign_ids<'a>(
     let known_files: HashSet<FileId> = known
         .iter()
         .map(|(_, file)| file.stamp.get_file_id())
+        .chain(observation.unreadable_files.keys().copied())
         .collect();
     // An orphan's file was deleted or truncated. Its content may live on in a copy or an archive.
     let mut orphans: Vec<_> = identities

@@ -14,7 +14,7 @@ use crate::names::strip_compression;
 use crate::pattern::Pattern;
 use crate::reconcile::{CatalogState, StreamState};
 use crate::screening::{FileKind, screen_file};
-use crate::stamp::{FileId, Stamp};
+use crate::stamp::{FileId, Stamp, get_birth_time};
 use foldhash::{HashMap, HashSet};
 use rustix::fs::{Mode, OFlags};
 use std::ffi::OsStr;
@@ -60,6 +60,8 @@ pub(crate) struct StreamObservation {
     pub fingerprints: Vec<Arc<Fingerprint>>,
     /// By the index of a member, the groups of the removed links to it and copies of it.
     pub added_groups: HashMap<usize, PathGroups>,
+    /// The files of `problems` that had an identity, which they keep, each with the index of its problem.
+    pub unreadable_files: HashMap<FileId, usize>,
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
 }
@@ -218,6 +220,7 @@ impl Observer for FileObserver<'_> {
             contents: Vec::new(),
             fingerprints: Vec::with_capacity(files.members.len()),
             added_groups: HashMap::default(),
+            unreadable_files: HashMap::default(),
             problems: Vec::new(),
             skipped: Vec::new(),
         };
@@ -256,14 +259,14 @@ impl Observer for FileObserver<'_> {
             }
         }
         for (member, error) in failures {
-            observation.add_failure(member, error, &candidates);
+            observation.add_failure(member, error, &candidates, previous);
         }
         match remove_copies(&mut candidates, self.cache) {
             Ok(()) => {}
             Err(ReadError::Gone) => return None,
-            Err(error) => candidates
-                .drain(..)
-                .for_each(|file| observation.add_failure(file.member, error.clone(), &[])),
+            Err(error) => candidates.drain(..).for_each(|file| {
+                observation.add_failure(file.member, error.clone(), &[], previous)
+            }),
         }
         candidates.sort_unstable_by_key(|candidate| candidate.member_index);
         observation.contents = candidates
@@ -300,7 +303,13 @@ impl StreamObservation {
     }
 
     /// A compressor's output is unreadable at first, and adds nothing while its source is among `logs`.
-    fn add_failure(&mut self, member: &Member, error: ReadError, logs: &[Candidate<'_>]) {
+    fn add_failure(
+        &mut self,
+        member: &Member,
+        error: ReadError,
+        logs: &[Candidate<'_>],
+        previous: Option<&Arc<StreamState>>,
+    ) {
         let is_output = strip_compression(member.get_name()).len() < member.get_name().len();
         let is_source = |log: &Candidate<'_>| log.may_be_source_of(member);
         if member.is_tentative {
@@ -310,6 +319,16 @@ impl StreamObservation {
             );
         } else if !(is_output && logs.iter().any(is_source)) {
             let stamp = Stamp::read(&member.real_path).ok();
+            let identity = stamp.and_then(|stamp| previous?.identities.get(&stamp.get_file_id()));
+            if let Some((stamp, identity)) = stamp.zip(identity)
+                && stamp.size >= identity.fingerprint.stamp.size
+                && member.real_path.metadata().is_ok_and(|file| {
+                    get_birth_time(&file) <= Some(identity.fingerprint.stamp.changed)
+                })
+            {
+                self.unreadable_files
+                    .insert(stamp.get_file_id(), self.problems.len());
+            }
             self.problems.push(Problem {
                 path: member.path.clone(),
                 modified: stamp.map(|stamp| stamp.get_modified_micros()),

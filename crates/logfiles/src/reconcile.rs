@@ -114,7 +114,16 @@ pub(crate) fn reconcile_observation(
         };
         let stream = create_stream(stream_state, &mut state.group_history, observed, context);
         listing.streams.extend(split_stream(stream));
-        listing.problems.extend(observed.problems.iter().cloned());
+        let mut problems = observed.problems.clone();
+        for (file_id, &index) in &observed.unreadable_files {
+            let identity = stream_state.identities.get(file_id);
+            if let Some(identity) = identity {
+                state
+                    .group_history
+                    .add_known_groups(identity.id, &mut problems[index].access);
+            }
+        }
+        listing.problems.extend(problems);
         listing.skipped.extend(observed.skipped.iter().cloned());
     }
     if state.group_history.has_named_group() {

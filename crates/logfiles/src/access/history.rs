@@ -75,6 +75,14 @@ impl GroupHistory {
         (access, (previous != Some(&known)).then_some(known))
     }
 
+    /// Adds the groups of the generation `id` to `access`, which its path alone has given it.
+    pub fn add_known_groups(&self, id: u64, access: &mut Access) {
+        let known = self.generations.get(&id);
+        for groups in known.into_iter().flat_map(|known| &known.named_sets) {
+            access.add_source(groups);
+        }
+    }
+
     pub fn set_known_groups(&mut self, id: u64, known: KnownGroups) {
         self.generations.insert(id, known);
     }

@@ -165,6 +165,26 @@ fn a_renamed_file_keeps_its_group_while_another_directory_is_unreadable() {
 }
 
 #[test]
+fn a_renamed_file_keeps_its_group_and_its_id_while_it_is_unreadable() {
+    let directory = create_logs("a.log");
+    let set_mode = |mode| {
+        let permissions = fs::Permissions::from_mode(mode);
+        fs::set_permissions(directory.get_path("renamed.log"), permissions).unwrap();
+    };
+    run_without_privileges(|| {
+        let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
+        let ids = list_ids(&catalog);
+        directory.rename("a.log", "renamed.log");
+        assert_views(&directory, &catalog, ["renamed.log", ""]);
+        set_mode(0o000);
+        assert_views(&directory, &catalog, ["gap:renamed.log", ""]);
+        set_mode(0o600);
+        assert_views(&directory, &catalog, ["renamed.log", ""]);
+        assert_eq!(list_ids(&catalog), ids);
+    });
+}
+
+#[test]
 fn no_stream_has_files_of_different_groups() {
     let directory = create_logs("t.1.log t.2.log t.3.log");
     let listing = open_catalog(&directory, &["*.log", "t.2.log partner"]).list();
