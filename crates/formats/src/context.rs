@@ -48,6 +48,8 @@ pub(crate) struct FileLayout {
     /// At most half of the text lines with a level have a JSON object, so the logger does not write one.
     pub has_plain_messages: bool,
     pub prevalent_names: PrevalentNames,
+    /// The offset in seconds, if the zone of the timestamps is a number that could also start their messages.
+    pub offset_before_message: Option<i32>,
 }
 
 impl FileContext {
@@ -138,9 +140,17 @@ impl FileLayout {
             .iter()
             .filter_map(|(line, header)| Some(&line[header.time.as_ref()?.1.start..]))
             .collect();
+        let number = find_number_after_time(&headers);
+        layout.offset_before_message = number.and_then(|number| number.zone_offset);
         layout.header_rules.suffixes = SuffixRules {
             half_day: weigh_suffix(&timestamps, 0),
-            zone: find_number_after_time(&headers).unwrap_or_else(|| weigh_suffix(&timestamps, 1)),
+            zone: match number {
+                Some(NumberAfterTime {
+                    bare_length,
+                    zone_offset: None,
+                }) => Evidence::Absent(bare_length),
+                _ => weigh_suffix(&timestamps, 1),
+            },
         };
         layout.has_prefixed_records = headers.iter().any(|(line, header)| {
             header.syslog.is_some() || prefixed::split_severity(line).is_some()
@@ -208,9 +218,17 @@ impl FileLayout {
     }
 }
 
-/// [`Evidence::Absent`] if messages start with a number that reads as an offset, such as `-1200`. A logger writes its zone
-/// on every line, and the zone has at most two offsets, which are an hour apart and in civil use.
-fn find_number_after_time(headers: &[(&[u8], Header<'_>)]) -> Option<Evidence> {
+/// A number such as `-1200` between the timestamps and the messages of a file.
+#[derive(Clone, Copy)]
+struct NumberAfterTime {
+    /// The length of the date and time before it.
+    bare_length: u8,
+    /// Its first value in seconds, if it is a zone.
+    zone_offset: Option<i32>,
+}
+
+/// A logger writes its zone on every line, and the zone has at most two offsets, which are an hour apart and in civil use.
+fn find_number_after_time(headers: &[(&[u8], Header<'_>)]) -> Option<NumberAfterTime> {
     // For each timestamp: its bare length, its offset, and whether that directly precedes the message.
     let describe = |(line, header): &(&[u8], Header<'_>)| {
         let start = header.time.as_ref()?.1.start;
@@ -231,7 +249,7 @@ fn find_number_after_time(headers: &[(&[u8], Header<'_>)]) -> Option<Evidence> {
         Some((bare_length, offset, is_number && precedes_message))
     };
     let timestamps = Vec::from_iter(headers.iter().filter_map(describe));
-    let &(length, ..) = timestamps.iter().find(|timestamp| timestamp.2)?;
+    let &(length, first_offset, _) = timestamps.iter().find(|timestamp| timestamp.2)?;
     let similar = timestamps.iter().filter(|timestamp| timestamp.0 == length);
     let [number_count, offset_count] = [
         similar.clone().filter(|timestamp| timestamp.2).count(),
@@ -240,7 +258,10 @@ fn find_number_after_time(headers: &[(&[u8], Header<'_>)]) -> Option<Evidence> {
     let offsets = similar.map(|timestamp| timestamp.1.filter(|&seconds| is_civil_offset(seconds)));
     let is_zone = offsets.clone().min()?.zip(offsets.max()?);
     let is_zone = is_zone.is_some_and(|(min, max)| max - min <= 3600);
-    (!is_zone && 2 * number_count > offset_count).then_some(Evidence::Absent(length as u8))
+    (2 * number_count > offset_count).then_some(NumberAfterTime {
+        bare_length: length as u8,
+        zone_offset: first_offset.filter(|_| is_zone),
+    })
 }
 
 /// What `lines`, which each start with a timestamp, show about its first (AM or PM) or second (zone) suffix.

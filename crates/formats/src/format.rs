@@ -5,6 +5,7 @@ use crate::path::find_path_date;
 use crate::tables::layouts::RECOGNISED_FORMATS;
 use crate::time::clock::DateOrder;
 use crate::time::suffix::parse_offset;
+use crate::time::timestamp::MICROS_PER_SECOND;
 use crate::{Micros, Role};
 use jiff::tz::TimeZone;
 use regex::bytes::Regex;
@@ -182,6 +183,27 @@ impl Format {
         } else {
             self.zone.clone()
         }
+    }
+
+    /// The other reading of the local time of `time`, if that is in the first pass of an hour that the zone repeats.
+    pub fn find_second_pass(&self, time: Micros) -> Option<Micros> {
+        let zone = self.get_zone();
+        let local = zone.to_datetime(jiff::Timestamp::from_microsecond(time).ok()?);
+        let later = zone.to_ambiguous_timestamp(local).later().ok()?;
+        Some(later.as_microsecond()).filter(|&later| later > time)
+    }
+
+    /// How far the events of the file move if the number after their timestamps, which is read as their zone, starts
+    /// the message instead. `None` unless the file has such a number. `time` selects the source's offset.
+    pub fn measure_doubtful_zone(&self, time: Micros) -> Option<Micros> {
+        let stated = self.context.layout.offset_before_message?;
+        Some(Micros::from(stated) * MICROS_PER_SECOND - self.get_zone_offset(time))
+    }
+
+    /// How far east of UTC the zone of timestamps that state none is at `time`.
+    pub fn get_zone_offset(&self, time: Micros) -> Micros {
+        let instant = jiff::Timestamp::from_microsecond(time).unwrap_or_default();
+        Micros::from(self.get_zone().to_offset(instant).seconds()) * MICROS_PER_SECOND
     }
 
     /// The name of the zone of timestamps that state none.

@@ -3,6 +3,7 @@
 pub mod continuation;
 pub mod envelope;
 pub mod frame;
+pub mod interleaved;
 pub mod line;
 pub mod prefixed;
 pub mod repeated_header;

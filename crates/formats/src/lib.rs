@@ -2,7 +2,7 @@
 //!
 //! A *frame* is a contiguous byte range of whole lines that parses without its neighbours. It nearly
 //! always holds one event. It holds several when a line has several OTLP records, or when the pieces of
-//! a container runtime's stdout and stderr interleave. Reading a frame alone gives the same events as
+//! a container runtime's stdout and stderr or the lines of several threads interleave. Reading a frame alone gives the same events as
 //! reading it inside its file, except for their time and resolution, which may depend on earlier frames.
 //!
 //! [`EventReader::read`] takes these steps for each frame:

@@ -6,7 +6,12 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
 /// The most named fields of one event. Later ones are searched as unnamed text, though they still supply
 /// canonical fields.
-pub const MAX_FIELD_COUNT: usize = 10_000;
+pub const MAX_FIELD_COUNT: usize = 100_000;
+
+/// From this many fields on, a JSON array adds only its first [`MIN_ARRAY_LENGTH`] elements, which leaves room for the
+/// members after it.
+pub(crate) const MAX_ARRAY_FIELD_COUNT: usize = MAX_FIELD_COUNT / 10 * 9;
+pub(crate) const MIN_ARRAY_LENGTH: usize = 100;
 
 /// A JSON value that is nested deeper is one field, whose value is its JSON text.
 pub const MAX_JSON_DEPTH: usize = 64;

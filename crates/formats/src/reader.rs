@@ -5,6 +5,7 @@ use crate::format::Syntax;
 use crate::framing::continuation::Classifier;
 use crate::framing::envelope::Envelope;
 use crate::framing::frame::{Frame, Framer, Piece};
+use crate::framing::interleaved::Run;
 use crate::framing::line::{Line, decode_text, trim_line};
 use crate::framing::stack_trace;
 use crate::skeleton::{Effort, SkeletonCache};
@@ -158,7 +159,9 @@ impl EventReader {
         let mut is_stopped = false;
         while !is_stopped && let Some(frame) = framer.find_frame(&mut self.classifier) {
             let mut visit = |event: &Event<'_>| is_stopped |= visit(event).is_break();
-            if framer.pieces.is_empty() {
+            if !framer.runs.is_empty() {
+                self.read_runs(bytes, &frame, &mut framer.runs, &mut visit);
+            } else if framer.pieces.is_empty() {
                 self.read_lines(bytes, &frame, &mut visit);
                 if !self.format.context.layout.columns.is_empty() {
                     self.read_header(&bytes[frame.range.start..frame.text_end]);
@@ -262,6 +265,40 @@ impl EventReader {
         .parse(None, text, location, index_in_frame.is_none(), visit)
     }
 
+    #[cold]
+    fn read_runs(
+        &mut self,
+        bytes: &[u8],
+        frame: &Frame,
+        runs: &mut [Run],
+        visit: &mut impl FnMut(&Event<'_>),
+    ) {
+        runs.sort_by_key(|run| run.event_index);
+        let events = runs.chunk_by(|left, right| left.event_index == right.event_index);
+        for (index_in_frame, runs) in events.enumerate() {
+            self.arena.reset();
+            let mut parts = Vec::from_iter(runs.iter().map(|run| run.range.clone()));
+            if let Some(last) = parts.last_mut().filter(|last| bytes[last.end - 1] == b'\n') {
+                last.end -= 1;
+            }
+            let raw = join_parts(bytes, &parts, &self.arena);
+            let location = Location {
+                frame,
+                index_in_frame,
+                parts: &parts,
+                raw,
+            };
+            let text = decode_text(raw, frame.has_color, &self.arena);
+            TextParser {
+                classifier: &mut self.classifier,
+                clock: &mut self.clock,
+                arena: &self.arena,
+                skeletons: &mut self.skeletons,
+            }
+            .parse(None, text, location, false, visit);
+        }
+    }
+
     fn read_pieces(
         &mut self,
         bytes: &[u8],
@@ -284,16 +321,7 @@ impl EventReader {
             } = self;
             let text = join_output(pieces, arena);
             let parts = collect_parts(pieces, arena);
-            let raw = match parts {
-                [part] => &bytes[part.clone()],
-                _ => arena.alloc_slice_copy(
-                    &parts
-                        .iter()
-                        .map(|part| &bytes[part.clone()])
-                        .collect::<Vec<_>>()
-                        .concat(),
-                ),
-            };
+            let raw = join_parts(bytes, parts, arena);
             let location = Location {
                 frame,
                 index_in_frame,
@@ -408,6 +436,15 @@ fn emit_event(
         skeleton,
         columns: clock.state.columns.as_ref(),
     });
+}
+
+fn join_parts<'a>(bytes: &'a [u8], parts: &[Range<usize>], arena: &'a Bump) -> &'a [u8] {
+    match parts {
+        [part] => &bytes[part.clone()],
+        _ => arena.alloc_slice_copy(
+            &Vec::from_iter(parts.iter().map(|part| &bytes[part.clone()])).concat(),
+        ),
+    }
 }
 
 /// The text that the program wrote.

@@ -120,6 +120,11 @@ impl Generation {
         self.is_compressed && self.fingerprint.compression != Some(Compression::Gzip)
     }
 
+    /// Whether a reader returns LF for a lone CR at `offset`.
+    pub fn translates_line_ends(&self, offset: u64) -> bool {
+        offset < self.fingerprint.cr_lines_end
+    }
+
     /// Whether a read at any offset is cheap: the file is plain, small, or has dense checkpoints.
     pub fn is_seekable(&self) -> bool {
         let end = self.fingerprint.decoded_end.lock();

@@ -26,15 +26,17 @@ fn compile_regex(pattern: &str) -> Regex {
 }
 
 /// Each rule captures a stem and, if its number or date stands before the extension, that extension.
-static SUFFIX_RULES: LazyLock<[Regex; 10]> = LazyLock::new(|| {
+static SUFFIX_RULES: LazyLock<[Regex; 11]> = LazyLock::new(|| {
     [
         format!(r"^(.+?)(?:{COMPRESSION_EXTENSION}|\.(?:tmp|old|bak|backup|orig))()$"),
-        format!(r"^(.+?)[-_.]{DATE}({KEPT_EXTENSION}|)$"),
+        format!(r"^(.+?)(?:__|[-_.]){DATE}({KEPT_EXTENSION}|)$"),
         format!(r"^(.*[A-Za-z]){CALENDAR_DATE}({LOG_EXTENSION})$"),
         format!(r"^{DATE}[-_]([A-Za-z].*)()$"),
         format!(r"^{DATE}\.([A-Za-z].*{LOG_EXTENSION})()$"),
         format!(r"^(.+{LOG_EXTENSION})(?:[-_]?\d+|[-_.](?:Mon|Tue|Wed|Thu|Fri|Sat|Sun))()$"),
-        format!(r"^(.+{LOG_EXTENSION}(?:[-_.]\d[^/]*)?)\.(?:tar|tgz)()$"),
+        format!(r"^(.+{LOG_EXTENSION}(?:[-_.]\d[^/]*)?)\.(?:tar|tgz|br)()$"),
+        // Without a number, `.br` may end a domain name.
+        r"^(.+[-_.]\d+)\.br()$".to_owned(),
         format!(r"^(.+{LOG_EXTENSION})[-_.]\d+(?:[-_T]\d+)+()$"),
         r"^(.+)\.\d+()$".to_owned(),
         // A digit before the number makes it part of a version or an address, as in `10.0.0.1.log`.
@@ -265,7 +267,7 @@ mod tests {
             a.log.2027-01-07-10 a.3.log.gz a-2027-01-07.log a-2027-01-07T10-00-00.000.log.gz a.2027-01-07.3.log
             a-2027-01-07-1.log.gz a.log.20270107-101010.gz a.log.tmp a.log.1.gz-2027010710.backup a.log-3
             a.log8812345.tmp a.log.2027-01-07_10-00-00 a_20270107.log a-01-07-2027-1.log.gz a.log.1.bz2
-            a.log-2027-w01 a-2027-01-07T10-00-00.000-size.log a20270107.log a20270107_002.log a2027-01-07.log
+            a.log-2027-w01 a__2027-01-07_10-00-00.log.gz a.log.2.br a-2027-01-07T10-00-00.000-size.log a20270107.log a20270107_002.log a2027-01-07.log
             20270107-1015-02-a.log.gz 2027-01-07.a.log a.log.Mon a.log.2027-Jan-07 a.log.01-07 a.log.2.tar.gz
             a.log.2027-01-07-PM";
         for name in names.split_whitespace() {

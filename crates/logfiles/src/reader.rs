@@ -33,6 +33,17 @@ impl ContentReader {
     /// which the next read reports. Never returns bytes of other content. Ascending reads of a compressed file
     /// continue one decoder, and reading one from start to end stores its checkpoints in the cache directory.
     pub fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, ReadError> {
+        let count = self.read_untranslated(offset, buffer)?;
+        self.translate_line_ends(offset, &mut buffer[..count]);
+        Ok(count)
+    }
+
+    /// Like [`ContentReader::read_at`], but a CR that ends a line stays a CR.
+    pub fn read_untranslated(
+        &mut self,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<usize, ReadError> {
         let length = self.listed.fingerprint.get_length();
         let buffer = clip_buffer(buffer, offset, length.unwrap_or(u64::MAX));
         if buffer.is_empty() {
@@ -42,10 +53,7 @@ impl ContentReader {
         match self.read_verified(end, |cursor| cursor.read_at(offset, buffer))? {
             // copytruncate destroys what is written between its copy and its truncation.
             0 if length.is_some() => Err(ReadError::Gone),
-            count => {
-                self.translate_line_ends(offset, &mut buffer[..count]);
-                Ok(count)
-            }
+            count => Ok(count),
         }
     }
 

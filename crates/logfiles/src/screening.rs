@@ -10,6 +10,8 @@ use std::ffi::OsStr;
 use std::sync::LazyLock;
 
 const TAR_MAGIC_OFFSET: usize = 257;
+/// This many bytes of compressed data nearly always have a control character.
+const BROTLI_SAMPLE_LENGTH: usize = 256;
 
 /// What a file with content is.
 pub(crate) enum FileKind {
@@ -30,10 +32,19 @@ pub(crate) fn screen_file(
         let damage = fingerprint.get_damage().map(ReadError::Damaged);
         return damage.map_or(Ok(FileKind::Other), Err);
     }
+    // Brotli has no header.
+    let is_brotli = member.get_name().as_encoded_bytes().ends_with(b".br")
+        && fingerprint.compression.is_none()
+        && !head
+            .iter()
+            .take(BROTLI_SAMPLE_LENGTH)
+            .all(|&byte| byte >= b' ' || b"\t\n\r\x1b".contains(&byte));
     if member.is_tentative {
         return Ok(screen_first_lines(head));
     }
-    if let Some(format) = detect_unsupported_format(fingerprint) {
+    if let Some(format) =
+        detect_unsupported_format(fingerprint).or(is_brotli.then_some("Brotli compression"))
+    {
         return Err(ReadError::Unreadable(format!("{format} is not supported")));
     }
     let is_text = !fingerprint.is_binary && fingerprint.stamp.size >= MAGIC_LENGTH as u64;

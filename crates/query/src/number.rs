@@ -27,12 +27,35 @@ impl Number {
         }
     }
 
+    /// Parses a number whose thousands commas separate, such as `12,250` or `1,204,331.5`.
+    pub fn parse_grouped(text: &[u8]) -> Option<Number> {
+        let digits = text.strip_prefix(b"-").unwrap_or(text);
+        let integer = digits.split(|&byte| byte == b'.').next()?;
+        let mut groups = integer.split(|&byte| byte == b',');
+        let is_grouped = matches!(groups.next()?, first @ [b'1'..=b'9', ..] if first.len() <= 3 && first.len() < integer.len())
+            && groups.all(|group| group.len() == 3)
+            && !digits[integer.len()..].contains(&b',');
+        is_grouped
+            .then(|| Vec::from_iter(text.iter().copied().filter(|&byte| byte != b',')))
+            .and_then(|plain| Number::parse(&plain))
+    }
+
     pub fn to_f64(self) -> f64 {
         match self {
             Number::Integer(integer) => integer as f64,
             Number::Float(float) => float,
         }
     }
+}
+
+/// Whether a comma between digits groups thousands in the field `name`. In a field of codes, it separates a list.
+pub fn has_grouped_digits(name: &str) -> bool {
+    const CODE_SUFFIXES: [&str; 5] = ["status", "statuses", "code", "id", "port"];
+    let name = name.to_ascii_lowercase();
+    let singular = name.strip_suffix('s').unwrap_or(&name);
+    !CODE_SUFFIXES
+        .iter()
+        .any(|suffix| name.ends_with(suffix) || singular.ends_with(suffix))
 }
 
 /// The elements of a list in one value, as nginx writes `504, 200` or `0.1 : 0.2` after a retry. Each element

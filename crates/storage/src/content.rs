@@ -141,6 +141,8 @@ pub struct Content {
     pub assumed_start: Option<Micros>,
     /// The time of the first event, if the file has no years and is long. See [`crate::stream::assumed_years`].
     pub year_start: Option<Micros>,
+    /// See [`crate::stream::repeated_hour`].
+    pub starts_in_second_pass: bool,
     /// The first timestamp, which the events before it cannot be later than.
     pub first_time: Option<Micros>,
     /// Why a read has failed. The format, the dates or the order of the file may then be wrong, also if later reads succeed.
@@ -169,15 +171,18 @@ impl Content {
             continuation: None,
             assumed_start: None,
             year_start: None,
+            starts_in_second_pass: false,
             first_time: None,
             read_error: Arc::default(),
         }
     }
 
     pub fn get_start(&self) -> Cursor {
+        let mut state = ReadState::new(self.assumed_start).with_year_start(self.year_start);
+        state.starts_in_second_pass = self.starts_in_second_pass;
         Cursor {
             offset: self.generation.start,
-            state: ReadState::new(self.assumed_start).with_year_start(self.year_start),
+            state,
         }
     }
 
@@ -185,6 +190,7 @@ impl Content {
     pub fn has_dates_of(&self, cursor: &Cursor) -> bool {
         cursor.state.get_assumed_start() == self.assumed_start
             && cursor.state.get_year_start() == self.year_start
+            && cursor.state.starts_in_second_pass == self.starts_in_second_pass
     }
 
     /// Whether a last frame that ended at `offset` when it was read is still the same, and still the last.

@@ -10,6 +10,7 @@ use crate::store::Shared;
 use crate::stream::assumed_dates::assume_dates;
 use crate::stream::assumed_years::assume_years;
 use crate::stream::order::{StreamPosition, order_files};
+use crate::stream::repeated_hour::choose_pass;
 use foldhash::HashMap;
 use insitu_formats::Micros;
 use insitu_logfiles::{Listing, Stream};
@@ -204,6 +205,10 @@ impl Layout {
                     if content.year_start.is_some() {
                         parts = split_content(&content, &segments, work);
                     }
+                }
+                choose_pass(&mut content, &mut head, stream, &segments, work);
+                if content.starts_in_second_pass {
+                    parts = split_content(&content, &segments, work);
                 }
                 content.first_time = head.first_time;
                 if content.read_error.get().is_some() {

@@ -4,6 +4,7 @@ pub mod assumed_dates;
 pub mod assumed_years;
 pub mod continuation;
 pub mod order;
+pub mod repeated_hour;
 mod tail;
 pub mod undated;
 pub mod zone_check;

@@ -142,6 +142,13 @@ pub struct MultilineState {
     repeated_header: Option<RepeatedHeader>,
 }
 
+impl MultilineState {
+    /// Whether the event has a stack trace whose every line has a header.
+    pub fn has_prefixed_trace(&self) -> bool {
+        self.repeated_header.is_some() || self.traceback.is_some()
+    }
+}
+
 /// Parses lines on trial. The parser shares its name table.
 pub struct Classifier {
     pub format: Arc<Format>,
@@ -199,6 +206,35 @@ impl Classifier {
             return Membership::Tentative;
         }
         trial.classify_line(state, text)
+    }
+
+    /// Whether `line` has the header that the stack trace of `state` repeats, so that the same thread wrote it.
+    pub fn repeats_header(&mut self, state: &MultilineState, line: &Line) -> bool {
+        let trial = self.start_trial();
+        let text = decode_text(line.bytes, line.has_color, trial.arena);
+        let header = state.repeated_header.as_ref();
+        header.is_some_and(|header| header.is_shared(&state.head, text, trial.file.header_rules))
+    }
+
+    /// Whether `line` has the header of `head` and continues its stack trace, although other events lie between them.
+    pub fn continues_after_gap(
+        &mut self,
+        state: &mut Option<MultilineState>,
+        head: &Line,
+        line: &Line,
+    ) -> bool {
+        let mut trial = self.start_trial();
+        let arena = trial.arena;
+        let state = state.get_or_insert_with(|| {
+            trial.begin_event(decode_text(head.bytes, head.has_color, arena))
+        });
+        let text = decode_text(line.bytes, line.has_color, arena);
+        state
+            .traceback
+            .as_mut()
+            .is_some_and(|traceback| traceback.is_continued_by(text))
+            || trial.continues_repeated_header(state, text)
+                && trial.has_time_of_record(&state.head, text)
     }
 
     /// Whether the container output `line` continues the event from `head` to `last`.

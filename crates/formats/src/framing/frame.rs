@@ -2,6 +2,7 @@
 
 use crate::framing::continuation::{Classifier, Membership, MultilineState, is_obvious_boundary};
 use crate::framing::envelope::Envelope;
+use crate::framing::interleaved::{Interleaving, Run};
 use crate::framing::line::{Ending, Line, trim_line};
 use crate::limits::MAX_FRAME_BYTES;
 use crate::scan::skip_while;
@@ -44,6 +45,8 @@ pub struct Framer<'a> {
     envelope: Option<Envelope<'a>>,
     /// The lines of the last frame if it consists of container records, and otherwise empty.
     pub pieces: Vec<Piece<'a>>,
+    /// The lines of the last frame if it has several events whose plain lines interleave, and otherwise empty.
+    pub runs: Vec<Run>,
 }
 
 impl<'a> Framer<'a> {
@@ -55,6 +58,7 @@ impl<'a> Framer<'a> {
             lookahead: None,
             envelope: None,
             pieces: Vec::new(),
+            runs: Vec::new(),
         }
     }
 
@@ -63,6 +67,7 @@ impl<'a> Framer<'a> {
     pub fn find_frame(&mut self, classifier: &mut Classifier) -> Option<Frame> {
         let head = self.find_head()?;
         self.pieces.clear();
+        self.runs.clear();
         let frame = match self.envelope {
             Some(envelope) => self.collect_pieces(
                 Piece {
@@ -75,7 +80,7 @@ impl<'a> Framer<'a> {
             None => {
                 let mut multiline = None;
                 let mut previous = head.bytes;
-                self.extend_frame(head, |line, envelope| {
+                let frame = self.extend_frame(head, |line, envelope| {
                     let previous = std::mem::replace(&mut previous, line.bytes);
                     let columns = classifier.format.context.layout.columns.first();
                     let may_continue = envelope.is_none()
@@ -93,7 +98,11 @@ impl<'a> Framer<'a> {
                     } else {
                         Membership::Unrelated
                     }
-                })
+                })?;
+                match multiline.filter(MultilineState::has_prefixed_trace) {
+                    Some(state) => self.collect_runs(frame, head, state, classifier),
+                    None => Some(frame),
+                }
             }
         }?;
         self.consumed = frame.range.end;
@@ -167,6 +176,38 @@ impl<'a> Framer<'a> {
                     frame.has_color = has_color;
                 }
             }
+        }
+        Some(frame)
+    }
+
+    /// Extends `frame`, which is one event with a stack trace, to the lines of that trace after other events.
+    #[inline(never)]
+    fn collect_runs(
+        &mut self,
+        frame: Frame,
+        head: Line<'a>,
+        state: MultilineState,
+        classifier: &mut Classifier,
+    ) -> Option<Frame> {
+        // Without a next line, the input or the size limit has ended the frame.
+        if self.lookahead.take().is_none() {
+            return Some(frame);
+        }
+        let lines = Line {
+            bytes: &self.bytes[head.start..frame.text_end],
+            has_color: frame.has_color,
+            ..head
+        };
+        let mut interleaving = Interleaving::new(head, state, frame.range);
+        let frame = self.extend_frame(lines, |line, envelope| match envelope {
+            Some(_) => Membership::Unrelated,
+            None => interleaving.add_line(line, classifier),
+        })?;
+        interleaving
+            .runs
+            .retain(|run| run.range.start < frame.range.end);
+        if interleaving.runs.len() > 1 {
+            self.runs = interleaving.runs;
         }
         Some(frame)
     }

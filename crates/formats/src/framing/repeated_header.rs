@@ -88,9 +88,11 @@ impl RepeatedHeader {
     }
 
     /// Whether the headers of `head` and `line` differ only in their timestamps.
-    fn is_shared(&self, head: &[u8], line: &[u8], rules: HeaderRules) -> bool {
+    pub fn is_shared(&self, head: &[u8], line: &[u8], rules: HeaderRules) -> bool {
         let time_range = Header::parse_time(line, rules).map_or(0..0, |(_, range)| range);
-        (0..self.length).all(|index| head[index] == line[index] || time_range.contains(&index))
+        line.len() >= self.length
+            && (0..self.length)
+                .all(|index| head[index] == line[index] || time_range.contains(&index))
     }
 }
 

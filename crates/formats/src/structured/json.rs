@@ -6,7 +6,7 @@ use crate::fields::meaning::Meaning;
 use crate::fields::name_table::{Key, KeySyntax, NameId};
 use crate::fields::predicted::{self, Position};
 use crate::fields::record::Record;
-use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
+use crate::limits::{MAX_ARRAY_FIELD_COUNT, MAX_JSON_DEPTH, MAX_NAME_BYTES, MIN_ARRAY_LENGTH};
 use crate::scan::{find_any, find_closing_quote};
 use crate::structured::json_scanner::{Scalar, Scanner, find_literal_end};
 use bumpalo::Bump;
@@ -52,7 +52,7 @@ pub fn add_object<'a>(record: &mut Record<'a>, text: &'a [u8], is_derived: bool)
         }
         position = add_unpredicted_member(record, text, position, is_derived)?;
     }
-    if record.is_full() {
+    if record.fields.len() >= MAX_ARRAY_FIELD_COUNT {
         record.add_column(unescape(&text[..scanner.index], record.arena));
     }
     Some(scanner.index)
@@ -259,7 +259,12 @@ impl<'r, 'a> Flattener<'r, 'a> {
         } else {
             let outer_depth = self.nesting.depth;
             self.nesting.depth += 2;
+            let mut length = 0;
             scanner.take_array(|scanner| {
+                length += 1;
+                if length > MIN_ARRAY_LENGTH && self.record.fields.len() >= MAX_ARRAY_FIELD_COUNT {
+                    return scanner.skip_value().map(drop);
+                }
                 self.nesting.shared_depth = self.nesting.shared_depth.min(outer_depth + 1);
                 self.add_value(scanner, key, depth)
             })?;

@@ -32,6 +32,8 @@ pub struct ReadState {
     previous: Option<PreviousTime>,
     assumed_start: Option<Micros>,
     year_start: Option<Micros>,
+    /// The first timestamp is in the second pass of an hour that daylight saving repeats.
+    pub starts_in_second_pass: bool,
     /// Those of the last header, unless they are the file's initial ones.
     pub(crate) columns: Option<Arc<Columns>>,
 }
@@ -291,6 +293,7 @@ impl Clock {
         let second_pass = first + REORDER_TOLERANCE..second + (second - first);
         match self.state.previous {
             Some(previous) if second_pass.contains(&previous.time) => second,
+            None if self.state.starts_in_second_pass => second,
             _ => first,
         }
     }

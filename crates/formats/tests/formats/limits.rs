@@ -127,3 +127,25 @@ fn repetitive_lines_are_read_in_linear_time() {
     ));
     assert_eq!(events[0].fields.len(), 1);
 }
+
+#[test]
+fn a_long_array_hides_no_later_field() {
+    for length in [30_000, 3 * MAX_FIELD_COUNT] {
+        let elements = "1,".repeat(length);
+        let line = format!(
+            r#"{{"ids":[{elements}"needle"],"result":{{"outcome":"rejected","tags":["late"]}}}}"#
+        );
+        let event = read_between_neighbours(&line).remove(0);
+        assert!(
+            event
+                .fields
+                .iter()
+                .filter(|field| field.name == "ids")
+                .count()
+                >= 30_000
+        );
+        assert_eq!(get_field(&event, "result.outcome"), "rejected");
+        assert_eq!(get_field(&event, "result.tags"), "late");
+        assert!(is_searchable(&event, "needle"));
+    }
+}

@@ -107,3 +107,34 @@ fn an_uncaught_traceback_is_no_part_of_a_record_that_reports_no_failure() {
         }
     }
 }
+
+#[test]
+fn the_lines_of_other_threads_do_not_split_a_stack_trace() {
+    let layouts: [fn(&str, &str) -> String; 2] = [
+        |thread, text| format!("2024-03-05 10:00:01,123 ERROR [stderr] (task-{thread}) {text}\n"),
+        |process, text| format!("Mar  5 10:00:01 web1 shop[{process}]: {text}\n"),
+    ];
+    // Each line is a thread, and an exception, a frame or a message. The result has the line numbers of each event.
+    for (lines, expected) in [
+        ("1e 1f 2m 1f 2m", "013 2 4"),
+        ("1e 1f 2e 1f 2f 3m 2f 1f 2f", "0137 2468 5"),
+        ("1e 1f 2m 1e 1f", "01 2 34"),
+        ("1e 1f 2m 3e 3f", "01 2 34"),
+    ] {
+        for format_line in layouts {
+            let log = String::from_iter(lines.split(' ').enumerate().map(|(number, line)| {
+                let text = match &line[1..] {
+                    "e" => format!("java.lang.IllegalStateException: @{number}"),
+                    "f" => format!("\tat a.B.c(B@{number}.java:7)"),
+                    _ => format!("healthy @{number}"),
+                };
+                format_line(&line[..1], &text)
+            }));
+            let events = read(&log);
+            let numbers = events.iter().map(|event| {
+                String::from_iter(event.message.split('@').skip(1).map(|rest| &rest[..1]))
+            });
+            assert_eq!(Vec::from_iter(numbers).join(" "), expected, "{log}");
+        }
+    }
+}

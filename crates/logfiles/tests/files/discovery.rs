@@ -240,6 +240,10 @@ fn undecodable_files_are_named_problems() {
     let logs = LogDirectory::new();
     logs.write("a.log", generate_lines(0..5));
     logs.write("a.log.1.lz4", [0x04, 0x22, 0x4d, 0x18, 0x64, 0x40]);
+    logs.write(
+        "a.log.1.br",
+        [0x1b, 0x3f, 0x07, 0xf8, 0x25, 0x8a, 0x11, 0xc2],
+    );
     logs.write("a.log.2.gz", &compress_gzip("text")[..10]);
     logs.write("a.log.3.gz", [9, 0].repeat(50));
     logs.write("windows.log", b"\xff\xfea\0b\0\n\0");
@@ -249,6 +253,7 @@ fn undecodable_files_are_named_problems() {
     assert_eq!(
         problems,
         [
+            "a.log.1.br: unreadable: Brotli compression is not supported",
             "a.log.1.lz4: unreadable: lz4 compression is not supported",
             "a.log.2.gz: damaged: unexpected end of file at content offset 0",
             "a.log.3.gz: damaged: the file lacks the header that its extension implies",

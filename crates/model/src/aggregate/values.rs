@@ -2,7 +2,7 @@
 
 use super::AggregateSpec;
 use insitu_query::duration::{get_field_unit, parse_nanoseconds};
-use insitu_query::number::{Number, split_list};
+use insitu_query::number::{Number, has_grouped_digits, split_list};
 use serde::{Deserialize, Serialize};
 
 /// The length in nanoseconds of the unit for the durations of a field whose name has none: a millisecond.
@@ -37,7 +37,11 @@ impl ValueKinds {
         text: &[u8],
     ) -> impl Iterator<Item = f64> {
         split_list(text).filter_map(move |element| {
-            if let Some(number) = Number::parse(element) {
+            let parse_grouped = || {
+                Number::parse_grouped(element)
+                    .filter(|_| spec.value.as_deref().is_some_and(has_grouped_digits))
+            };
+            if let Some(number) = Number::parse(element).or_else(parse_grouped) {
                 self.has_numbers = true;
                 return Some(number.to_f64());
             }

@@ -15,6 +15,8 @@ pub struct Compare {
     pub numbers: Option<Interval<Number>>,
     /// For values with a unit, in nanoseconds. `None` if neither the bounds nor the field's name have a unit.
     pub durations: Option<Interval<f64>>,
+    /// See [`crate::number::has_grouped_digits`].
+    pub has_grouped_digits: bool,
 }
 
 impl Compare {
@@ -24,7 +26,8 @@ impl Compare {
     }
 
     pub fn matches(&self, value: &[u8]) -> bool {
-        if let Some(number) = Number::parse(value) {
+        let parse_grouped = || Number::parse_grouped(value).filter(|_| self.has_grouped_digits);
+        if let Some(number) = Number::parse(value).or_else(parse_grouped) {
             return self.matches_number(number);
         }
         let parse_duration = || parse_nanoseconds(str::from_utf8(value).ok()?);

@@ -6,7 +6,7 @@ use super::value::{build_filter, build_level_filter};
 use crate::Level;
 use crate::duration::{get_field_unit, parse_nanoseconds};
 use crate::filter::{Compare, Filter, Interval, Target, Test};
-use crate::number::Number;
+use crate::number::{Number, has_grouped_digits};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 
@@ -123,6 +123,7 @@ fn build_compare(name: &str, bounds: Interval<&str>) -> Option<Compare> {
         return Some(Compare {
             numbers: Some(numbers),
             durations,
+            has_grouped_digits: has_grouped_digits(name),
         });
     }
     let durations = convert_bounds(bounds, |text| {
@@ -132,6 +133,7 @@ fn build_compare(name: &str, bounds: Interval<&str>) -> Option<Compare> {
     Some(Compare {
         numbers,
         durations: Some(durations),
+        has_grouped_digits: has_grouped_digits(name),
     })
 }
 

@@ -278,6 +278,23 @@ fn get_window(locators: &[Locator]) -> Window {
     }
 }
 
+/// The bytes of an event of several lines, if the lines of its file end in CR, which the parser saw as LF.
+fn read_untranslated_text(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Option<Vec<u8>> {
+    let (event, generation) = (located.event, &file.content.generation);
+    if !generation.translates_line_ends(located.locator.offset) || !event.raw.contains(&b'\n') {
+        return None;
+    }
+    let (mut reader, mut text) = (generation.open_reader(), event.raw.to_vec());
+    let mut rest = text.as_mut_slice();
+    for part in event.parts {
+        let bytes = rest.split_off_mut(..part.len())?;
+        reader
+            .read_untranslated(located.buffer_offset + part.start as u64, bytes)
+            .ok()?;
+    }
+    Some(text)
+}
+
 pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Line {
     let (event, locator, source) = (located.event, &located.locator, file.get_fields());
     let [span_id, parent_span_id, trace_id, service] = [
@@ -287,13 +304,14 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         event.service,
     ]
     .map(|bytes| bytes.map(String::from_utf8_lossy));
+    let untranslated = read_untranslated_text(file, located);
     let content = ContentFields {
         span_id: span_id.as_deref(),
         parent_span_id: parent_span_id.as_deref(),
         trace_id: trace_id.as_deref(),
         service: service.as_deref().unwrap_or(&source.service),
         path: &source.path,
-        text: event.raw,
+        text: untranslated.as_deref().unwrap_or(event.raw),
     };
     let mut parts = Vec::new();
     // Most events have one part, which the line does not list.

@@ -17,6 +17,9 @@ use std::sync::atomic::Ordering;
 /// How much later than a file's modification time its timestamps can be: a zone's largest offset from UTC.
 const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 
+/// How much of a gzip file without checkpoints is decoded again to tell whether an event starts a line.
+const MAX_REREAD_BYTES: u64 = 64 << 20;
+
 /// What a snapshot's calls have met so far.
 #[derive(Default)]
 pub struct Findings {
@@ -114,20 +117,25 @@ impl NodeSnapshot {
         }
     }
 
-    /// Only the byte before the event can tell, so it is read only in a plain file, and only for an event that
-    /// takes its time from the previous one.
+    /// Only the byte before the event can tell, so it is read only for an event that takes its time from the previous
+    /// one, and not if that would decode a large archive again.
     fn is_rest_of_cut_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) -> bool {
         let start = located.buffer_offset + located.event.frame.start as u64;
-        let read_previous_byte = || {
-            file.content
-                .open_reader(&self.work)
-                .read_prefix(start - 1, 1)
+        let generation = &file.content.generation;
+        let read_previous_byte = || match located.event.frame.start.checked_sub(1) {
+            Some(index) => Some(located.buffer[index]),
+            None if generation.is_seekable()
+                || start < MAX_REREAD_BYTES && !generation.needs_decoder_memory() =>
+            {
+                let mut reader = file.content.open_reader(&self.work);
+                reader.read_prefix(start - 1, 1).ok()?.pop()
+            }
+            None => None,
         };
         located.event.time_source != TimeSource::Own
             && file.head.first_time.is_some()
             && start >= MIN_CUT_BYTES as u64
-            && !file.content.generation.is_compressed
-            && read_previous_byte().is_ok_and(|bytes| !matches!(bytes[..], [] | [b'\n' | 0]))
+            && read_previous_byte().is_some_and(|byte| !matches!(byte, b'\n' | 0))
     }
 
     /// Also those of reads whose callers go on without their result. Such a read may affect any event of its file.

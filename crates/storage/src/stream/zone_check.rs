@@ -1,4 +1,4 @@
-//! Detects a growing file whose timestamps state no zone and are in another zone than its source's.
+//! Detects a file whose timestamps are read in another zone than they were written in.
 
 use crate::content::parse_events;
 use crate::layout::{LogFile, Part};
@@ -14,11 +14,13 @@ const SEARCHED_BYTES: u64 = 8 << 10;
 const OFFSET_STEP: Micros = 30 * MINUTE;
 /// How long a logger may buffer a line before it writes it.
 const MAX_WRITE_DELAY: Micros = 2 * MINUTE;
+/// The same where the zone has other evidence.
+const MAX_BUFFERED_DELAY: Micros = 15 * MINUTE;
 /// The largest difference between two zones.
 const MAX_OFFSET: Micros = 26 * HOUR;
 
-/// A notice if `file` was written in `window` and in the day before `now`, and its last timestamp is a zone's offset
-/// away from that time.
+/// A notice if `file` was written in `window`, and its last timestamp is a zone's offset away from that time. Unless
+/// the file itself suggests that offset, it must have been written in the day before `now`.
 pub fn describe_wrong_zone(
     file: &LogFile,
     window: Window,
@@ -29,19 +31,36 @@ pub fn describe_wrong_zone(
     let content = &file.content;
     let generation = &content.generation;
     let modified = generation.modified;
-    let is_growing = !generation.is_compressed
-        && modified > now - DAY
-        && modified >= window.since
-        && modified < window.until;
-    if !is_growing
+    let number_shift = content
+        .format
+        .measure_doubtful_zone(modified)
+        .filter(|&shift| shift != 0);
+    if generation.is_compressed
+        || !window.contains(modified)
+        || modified <= now - DAY && number_shift.is_none()
         || file.get_known_window(scan_cache).until.abs_diff(modified) < (OFFSET_STEP / 2) as u64
     {
         return None;
     }
     let state = find_last_state(file, work)?;
-    let lead = state.get_time().filter(|_| state.is_zone_assumed())? - modified;
+    let lead = state.get_time()? - modified;
+    if !state.is_zone_assumed() {
+        return number_shift.filter(|shift| (lead + shift).abs() <= MAX_WRITE_DELAY).map(|_| {
+            format!(
+                "in {}, the number after each timestamp is read as its time zone, but the time of writing suggests that it starts the message; give the source a `pattern`",
+                file.get_stream_path(),
+            )
+        });
+    }
     let zone_offset = (lead + OFFSET_STEP / 2).div_euclid(OFFSET_STEP) * OFFSET_STEP;
-    (zone_offset != 0 && zone_offset.abs() <= MAX_OFFSET && (lead - zone_offset).abs() <= MAX_WRITE_DELAY).then(|| {
+    // No delay puts a line after its write, and UTC is the usual other zone.
+    let max_delay =
+        match zone_offset > 0 || zone_offset == -content.format.get_zone_offset(modified) {
+            true => MAX_BUFFERED_DELAY,
+            false => MAX_WRITE_DELAY,
+        };
+    let is_zone = (-max_delay..=MAX_WRITE_DELAY).contains(&(lead - zone_offset));
+    (zone_offset != 0 && zone_offset.abs() <= MAX_OFFSET && is_zone).then(|| {
         format!(
             "in {}, timestamps without a time zone are read as {}, which puts the newest line {} h {} it was written; set the source's `timezone`",
             file.get_stream_path(),
@@ -58,7 +77,11 @@ fn find_last_state(file: &LogFile, work: &Arc<Work>) -> Option<ReadState> {
     match file.parts.as_slice() {
         [.., Part::Indexed(extent)] => return Some(extent.chunk.end.state.clone()),
         [.., Part::Indexed(_), Part::Unindexed { start, .. }]
-            if start.state.get_time().is_some() && !start.state.is_zone_assumed() =>
+            if start
+                .state
+                .get_time()
+                .is_some_and(|time| file.content.format.measure_doubtful_zone(time).is_none())
+                && !start.state.is_zone_assumed() =>
         {
             return None;
         }

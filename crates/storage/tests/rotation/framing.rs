@@ -399,3 +399,39 @@ fn event_continues_past_a_whole_file_that_ends_with_an_empty_line() {
         assert_one_event(&lines, pieces.concat().trim_ascii_end());
     }
 }
+
+#[test]
+fn an_event_keeps_the_carriage_returns_between_its_lines() {
+    let record = "2027-01-07T10:01:00Z ERROR declined\r\tat a.B.c(B.java:7)\r\tat a.B.d(B.java:9)";
+    let log = format!("2027-01-07T09:00:00Z INFO started\r{record}\r");
+    for boundary in [Boundary::Append, Boundary::CompressedRotation] {
+        let pieces = [log.as_bytes(), b"2027-01-07T11:00:00Z INFO stopped\r"];
+        assert_one_event(
+            &search_pieces(&pieces, boundary, "declined"),
+            record.as_bytes(),
+        );
+    }
+}
+
+#[test]
+fn the_last_part_of_a_cut_line_in_an_archive_has_a_notice() {
+    let line = format!(
+        "2027-01-07T10:01:00Z INFO {}needle\n",
+        "payload ".repeat(17 << 17)
+    );
+    let mut node = Node::new(false);
+    let log = [
+        &generate_filler(0)[..],
+        line.as_bytes(),
+        &generate_filler(2),
+        b"{\"msg\":\"whole\"}\n",
+    ]
+    .concat();
+    append(&node.get_log_path("a.log.1.gz"), &compress_gzip(&log));
+    for (filter, has_notice) in [("needle", true), ("whole", false)] {
+        let snapshot = node.open_snapshot();
+        assert_eq!(search_lines(&*snapshot, filter, Window::ALL).0, 1);
+        let notices = snapshot.get_report(Window::ALL).notices.concat();
+        assert_eq!(notices.contains("size limit"), has_notice, "{filter}");
+    }
+}

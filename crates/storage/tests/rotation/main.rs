@@ -9,3 +9,4 @@ mod order;
 mod support;
 mod times;
 mod undated;
+mod zones;

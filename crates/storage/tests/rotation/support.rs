@@ -27,6 +27,7 @@ pub struct Node {
     is_indexed: bool,
     /// The number of threads that query the store while it is open.
     pub load_thread_count: usize,
+    pub timezone: &'static str,
 }
 
 /// Queries and indexer passes that see the files in every intermediate state. Their answers are not checked:
@@ -80,6 +81,7 @@ impl Node {
             directory,
             is_indexed,
             load_thread_count: 0,
+            timezone: "UTC",
         };
         fs::create_dir(node.get_log_path("")).unwrap();
         node
@@ -96,7 +98,7 @@ impl Node {
     /// Opens the store, unless it is open.
     pub fn get_store(&mut self) -> Arc<dyn LogStore> {
         let format = FormatConfig {
-            timezone: Some("UTC".to_owned()),
+            timezone: Some(self.timezone.to_owned()),
             ..FormatConfig::default()
         };
         let paths = SourcePaths::Directory(self.get_log_path(""));

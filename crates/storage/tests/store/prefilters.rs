@@ -72,3 +72,26 @@ fn a_parent_span_id_in_base64_is_found_by_its_hex_form() {
         assert_eq!(count_matches(&*store, filter).0, expected, "{filter}");
     }
 }
+
+#[test]
+fn a_comparison_reads_grouped_digits() {
+    let format_line = |index: i64| {
+        let time = format_utc(START + index);
+        format!(
+            "{time} INFO served elapsed_ms={},{:03} status=200,404\n",
+            1 + index / 1000,
+            index % 1000
+        )
+    };
+    let node = Node::new(0);
+    let log = String::from_iter((0..3000).map(format_line));
+    write_log(&node.logs.join("app.log"), log.as_bytes());
+    for store in [
+        open_scanning(&node.logs),
+        open_indexed(&node.logs, node.index.clone()),
+    ] {
+        assert_eq!(count_matches(&*store, "elapsed_ms>=3500").0, 500);
+        assert_eq!(count_matches(&*store, "elapsed_ms<1.5s").0, 500);
+        assert_eq!(count_matches(&*store, "status>=500").0, 0);
+    }
+}

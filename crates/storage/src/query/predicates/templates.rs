@@ -258,7 +258,7 @@ fn has_form(test: &Test, masked_text: &[u8]) -> bool {
             starts_like_number
                 && (is_list
                     || compare.durations.is_some()
-                    || masked_text.iter().all(|byte| b"0+-.eE".contains(byte)))
+                    || masked_text.iter().all(|byte| b"0+-.,eE".contains(byte)))
         }
         Test::Subnet(subnet) if subnet.is_ipv4() => {
             memchr::memmem::find(masked_text, b"0.0.0.0").is_some()

@@ -1,0 +1,81 @@
+//! Local times that have two readings, or whose zone contradicts the time of writing.
+
+use crate::support::{Node, append, search_lines, set_modified};
+use insitu_query::Micros;
+use insitu_query::time::{MINUTE, Window, get_current_time};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+
+/// When Berlin's clocks go back from 03:00 to 02:00.
+const TRANSITION: Micros = 1_792_890_000_000_000;
+
+fn format_time(time: Micros, zone: &str) -> String {
+    let zone = TimeZone::get(zone).unwrap();
+    let local = zone.to_datetime(Timestamp::from_microsecond(time).unwrap());
+    local.strftime("%F %T").to_string()
+}
+
+#[test]
+fn a_file_may_start_in_either_pass_of_the_repeated_hour() {
+    let minute_lists: [&[&[Micros]]; 4] = [
+        &[&[-10, 9], &[10, 59, 61]],
+        &[&[-70, -51], &[-50, -1, 10, 61]],
+        &[&[-90, -61], &[-60, -1], &[0, 59], &[60]],
+        &[&[-40, -5], &[5], &[20, 30]],
+    ];
+    for (files, is_indexed) in minute_lists
+        .iter()
+        .flat_map(|files| [(files, false), (files, true)])
+    {
+        let mut node = Node::new(is_indexed);
+        node.timezone = "Europe/Berlin";
+        let to_time = |minute: &Micros| TRANSITION + minute * MINUTE;
+        for (age, minutes) in files.iter().rev().enumerate() {
+            let path = node.get_log_path(format!("a.log.{age}").trim_end_matches(".0"));
+            for time in minutes.iter().map(to_time) {
+                let line = format!(
+                    "{} INFO polling at {time}\n",
+                    format_time(time, node.timezone)
+                );
+                append(&path, line.as_bytes());
+                set_modified(&path, time);
+            }
+        }
+        let expected = Vec::from_iter(files.concat().iter().map(to_time));
+        for _ in 0..2 {
+            let (_, lines) = search_lines(&*node.open_snapshot(), "*", Window::ALL);
+            let times = Vec::from_iter(lines.iter().map(|line| line.key.time));
+            assert_eq!(times, expected, "{files:?}");
+            node.wait_until_indexed();
+            node.close_store();
+        }
+    }
+}
+
+/// The notices about `text`, which a process on a host in Tokyo last wrote at `modified`.
+fn list_notices(text: &str, modified: Micros) -> Vec<String> {
+    let mut node = Node::new(false);
+    node.timezone = "Asia/Tokyo";
+    append(&node.get_log_path("a.log"), text.as_bytes());
+    set_modified(&node.get_log_path("a.log"), modified);
+    node.open_snapshot().get_report(Window::ALL).notices
+}
+
+#[test]
+fn a_buffered_log_in_another_zone_has_a_notice() {
+    let modified = get_current_time() - MINUTE;
+    for (zone, has_notice) in [("UTC", true), ("Pacific/Guam", true), ("Asia/Tokyo", false)] {
+        let line = format!("{} INFO served\n", format_time(modified - 7 * MINUTE, zone));
+        let notices = list_notices(&line, modified);
+        assert_eq!(notices.concat().contains("time zone"), has_notice, "{zone}");
+    }
+}
+
+#[test]
+fn a_number_that_is_read_as_a_zone_has_a_notice_if_the_time_of_writing_contradicts_it() {
+    for (zone, has_notice) in [("Asia/Tokyo", true), ("America/Lima", false)] {
+        let line = format!("{} -0500 units sold\n", format_time(TRANSITION, zone));
+        let notices = list_notices(&line.repeat(2), TRANSITION);
+        assert_eq!(notices.concat().contains("time zone"), has_notice, "{zone}");
+    }
+}

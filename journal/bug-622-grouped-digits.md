@@ -1,0 +1,13 @@
+# Bug 622: a comparison skipped `12,250`
+
+**Found by** the independent test of parsing, run by a model.
+
+**Symptom.** `elapsed_ms>900` found 950, but not 12,250.
+
+**Cause.** The value was no number.
+
+**Fix.** Comparisons and `--value` read commas before groups of three digits as thousands, except in fields of codes and IDs, where `200,404` is a list.
+
+**Test.** `a_comparison_reads_grouped_digits`, in crates/storage/tests/store/prefilters.rs.
+
+**Cost and attempts.** A decimal comma with exactly three digits reads as thousands too, unless the number starts with 0.

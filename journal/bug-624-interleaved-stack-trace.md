@@ -1,0 +1,13 @@
+# Bug 624: another thread's line split a stack trace
+
+**Found by** the independent test of parsing, run by a model.
+
+**Symptom.** In WildFly's log, the frames after another thread's line were an event of their own.
+
+**Cause.** The lines of a plain event had to be adjacent.
+
+**Fix.** After a stack trace that repeats its header, the next 16 lines are assigned to events. If one continues the trace, the events share a frame, as those of a container do.
+
+**Test.** `the_lines_of_other_threads_do_not_split_a_stack_trace`, in crates/formats/tests/formats/whole_records.rs.
+
+**Cost and attempts.** A line between an exception and its first frame still splits them, unless another trace is open: finding that would take a lookahead after every line. The first attempt let a trace go on after its own thread's next event, which an older test caught.

@@ -1,0 +1,13 @@
+# Bug 804: a late field did not match, and the end of a cut line had no notice
+
+**Found by** the independent test of the documented limits, run by a model.
+
+**Symptom.** `outcome:rejected` missed a record with that field after an array of 12,000. The last part of a 17 MiB line in gzip looked whole.
+
+**Cause.** Array elements used up the 10,000 fields of an event. The byte before an event was read only in a plain file.
+
+**Fix.** The limit is 100,000, and long arrays leave a tenth of it to later members. The previous byte is read wherever that is cheap.
+
+**Test.** `a_long_array_hides_no_later_field` in crates/formats/tests/formats/limits.rs, and `the_last_part_of_a_cut_line_in_an_archive_has_a_notice` in crates/storage/tests/rotation/framing.rs.
+
+**Cost and attempts.** An event at the limit takes about 10 MB while it is parsed. Values past it still match only bare words. A sequential archive is not decoded twice, so there the last part has no notice.
