@@ -3,6 +3,7 @@
 //! Most traces of a broad join are such. They have only one assignment of events to steps, so there is nothing
 //! to search, and no branch depends on a trace.
 
+use crate::chains::is_chain;
 use crate::clocks::{Clocks, TestResult, TraceEvent};
 use crate::collector::{MAX_MATCHES, Matches};
 use crate::constraints::{PairTest, iterate_constraints};
@@ -17,6 +18,10 @@ pub(crate) struct ColumnSearch {
     tests: BTreeMap<(usize, usize), PairTest>,
     /// By step and trace, the index of the event.
     columns: Box<[[u32; MAX_MATCHES]; MAX_STEPS]>,
+    /// The tests of pairs do not decide a match that is not certain.
+    has_chain: bool,
+    /// The traces that need the evaluator for that reason.
+    pub undecided_traces: Vec<u32>,
 }
 
 impl ColumnSearch {
@@ -25,6 +30,8 @@ impl ColumnSearch {
         let mut search = ColumnSearch {
             tests: BTreeMap::new(),
             columns: Box::new([[0; _]; _]),
+            has_chain: false,
+            undecided_traces: Vec::new(),
         };
         search.add_tests(&pattern.root).then_some(search)
     }
@@ -32,6 +39,7 @@ impl ColumnSearch {
     fn add_tests(&mut self, expression: &Expression) -> bool {
         match expression {
             Expression::Sequence(sequence) => {
+                self.has_chain |= is_chain(sequence);
                 for (index, group) in sequence.groups.iter().enumerate() {
                     let constraints =
                         iterate_constraints(sequence, index).filter(|&(first, _)| first != index);
@@ -73,6 +81,14 @@ impl ColumnSearch {
                 pass.events,
                 &mut results[..traces.len()],
             );
+        }
+        if self.has_chain {
+            for (&trace, result) in traces.iter().zip(&mut results) {
+                if result.is_possible && !result.is_certain {
+                    self.undecided_traces.push(trace);
+                    result.is_possible = false;
+                }
+            }
         }
         let window = context.window;
         let columns = traces.iter().zip(&results).zip(&match_times);

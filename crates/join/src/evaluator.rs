@@ -1,5 +1,6 @@
 //! Decides whether one trace matches a pattern, and how certainly.
 
+use crate::chains::{Chain, find_chain, is_chain};
 use crate::clocks::{Clocks, TraceEvent};
 use crate::copies::remove_copies;
 use crate::large_search;
@@ -314,9 +315,23 @@ impl<'a> Evaluator<'a> {
             true => (&self.bound, self.bound.skew),
             false => (self.context.clocks, self.max_skew),
         };
-        match events.len() <= small_search::MAX_EVENTS {
+        let start = self.witness.len();
+        let outcome = match events.len() <= small_search::MAX_EVENTS {
             true => (self.small_search).find_match(sequence, events, clocks, &mut self.witness),
             false => large_search::find(sequence, events, clocks, max_skew, &mut self.witness),
+        }?;
+        if !is_chain(sequence) || !matches!(outcome, Outcome::UncertainPair(..)) {
+            return Some(outcome);
+        }
+        match find_chain(sequence, events, clocks) {
+            Chain::Found(chosen, uncertain_pair) => {
+                self.witness.splice(start.., chosen);
+                Some(uncertain_pair.map_or(Outcome::Certain, |(first, second)| {
+                    Outcome::UncertainPair(first, second)
+                }))
+            }
+            Chain::Impossible => None,
+            Chain::Unknown => Some(outcome),
         }
     }
 

@@ -15,6 +15,7 @@
 mod batch;
 mod batch_reader;
 mod batch_writer;
+mod chains;
 mod clocks;
 mod collector;
 mod column_search;

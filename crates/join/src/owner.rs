@@ -183,6 +183,7 @@ impl<'a> Joiner<'a> {
         let (trace_steps, steps, mut matches) =
             (&pass.table.trace_steps, self.required_steps, Matches::new());
         let mut column_steps = TraceSteps::default();
+        let mut undecided_traces = Vec::new();
         if let Some(search) = &mut self.column_search {
             column_steps = TraceSteps::from_one_to_one(steps);
             select_indexes(
@@ -193,16 +194,18 @@ impl<'a> Joiner<'a> {
                 search.find_matches(&self.context, pass, chunk, &mut matches);
                 self.collector.add_matches(&mut matches, pass);
             }
+            undecided_traces.append(&mut search.undecided_traces);
         }
         let repeated_steps = self.repeated_steps;
         let needs_search = trace_steps
             .iter()
             .map(|&trace| trace.may_have(steps, repeated_steps) & (trace != column_steps));
         // This loop vectorizes, and the selection does not.
-        if needs_search.clone().map(u32::from).sum::<u32>() == 0 {
+        if needs_search.clone().map(u32::from).sum::<u32>() == 0 && undecided_traces.is_empty() {
             return;
         }
         select_indexes(needs_search, &mut self.selected_traces);
+        self.selected_traces.append(&mut undecided_traces);
         let root = &self.context.pattern.root;
         if !could_match(root, steps) {
             self.selected_traces

@@ -810,3 +810,18 @@ fn later_revision_over_the_tuple_budget_keeps_the_healthy_nodes() {
     }
     assert!(answer.summary.count.total > 0);
 }
+
+#[test]
+fn chain_that_no_clock_error_allows_is_no_match() {
+    let fleet = Fleet::start(&[
+        ("checkout", 0, "INFO confirmed T"),
+        ("payment", 0, "INFO charged T"),
+        ("checkout", 0, "INFO cancelled T"),
+        ("checkout", 0, "INFO cancelled U"),
+        ("checkout", 0, "INFO confirmed U"),
+        ("payment", 0, "INFO charged U"),
+    ]);
+    let answer = fleet.run(&["traces", "{cancelled} then {charged} then {confirmed}"]);
+    assert_eq!(answer.get_counts(), (1, 0));
+    assert_eq!(answer.list_sizes(), [(U, 3, 0)]);
+}

@@ -43,6 +43,25 @@ fn get_elapsed(
     )
 }
 
+/// Whether the groups that are not adjacent can be in order, unless a file's order contradicts its timestamps.
+fn is_consistent(events: &[TraceEvent], clocks: &Clocks, chosen: &[(usize, usize)]) -> bool {
+    let (mut has_inversion, mut is_ordered) = (false, true);
+    for &(first_group, first) in chosen {
+        for &(group, second) in chosen {
+            let (first, second) = (&events[first], &events[second]);
+            let is_one_file = (first.node, first.stream) == (second.node, second.stream);
+            let is_timely = get_elapsed(clocks, first, second, false).1 >= 0;
+            has_inversion |= group == first_group + 1 && is_one_file && !is_timely;
+            is_ordered &= group <= first_group + 1
+                || match is_one_file {
+                    true => first.position < second.position || first.time < second.time,
+                    false => is_timely,
+                };
+        }
+    }
+    has_inversion || is_ordered
+}
+
 /// Tries every assignment of events to the slots after `chosen`, which holds (group, event).
 fn has_match(
     sequence: &Sequence,
@@ -57,7 +76,7 @@ fn has_match(
         .enumerate()
         .flat_map(|(index, group)| vec![index; group.count]);
     let Some(group) = slots.nth(chosen.len()) else {
-        return true;
+        return is_worst || is_consistent(events, clocks, chosen);
     };
     events.iter().enumerate().any(|(index, event)| {
         let passes_tests = |&(earlier_group, earlier_index): &(usize, usize)| {
@@ -265,6 +284,26 @@ fn one_record_in_two_files_is_no_certain_repetition() {
         };
         assert_eq!(get_verdict(record_count), Verdict::Certain);
         assert_eq!(get_verdict(record_count + 1), Verdict::Possible);
+    }
+}
+
+#[test]
+fn a_chain_needs_one_clock_error_for_all_its_pairs() {
+    let pattern = "{a} then {b} then {c}";
+    for (last_node, last_time, expected) in [
+        (0, 0, None),
+        (2, -200, None),
+        (2, 0, Some(Verdict::Possible)),
+    ] {
+        let events = [
+            create_event(0, 1, 400 * MILLISECOND, 1),
+            create_event(1, 0, 200 * MILLISECOND, 2),
+            create_event(last_node, 0, last_time * MILLISECOND, 4),
+        ];
+        assert_eq!(
+            evaluate(pattern, &events).map(|found| found.verdict),
+            expected
+        );
     }
 }
 

@@ -204,7 +204,7 @@ impl Search<'_> {
         let groups = self.sequence.groups.iter().enumerate();
         let mut slots = groups.flat_map(|(index, group)| std::iter::repeat_n(index, group.count));
         let Some(group) = slots.nth(chosen.len()) else {
-            return true;
+            return self.goal == Certainty::Certain || self.is_consistent(chosen);
         };
         // The events of one group are interchangeable, so only ascending choices are tried.
         let first_event = chosen
@@ -228,6 +228,26 @@ impl Search<'_> {
             }
         }
         false
+    }
+
+    /// Whether the groups that are not adjacent can be in order, unless a file's order contradicts its timestamps.
+    fn is_consistent(&self, chosen: &[Choice]) -> bool {
+        let (mut has_inversion, mut is_ordered) = (false, true);
+        for earlier in chosen {
+            for later in chosen {
+                let (first, second) = (&self.events[earlier.event], &self.events[later.event]);
+                let skew = self.clock_skew * i64::from(first.node != second.node);
+                let is_timely = second.time + second.resolution + skew > first.time;
+                let is_one_file = first.stream == second.stream;
+                has_inversion |= later.group == earlier.group + 1 && is_one_file && !is_timely;
+                is_ordered &= later.group <= earlier.group + 1
+                    || match is_one_file {
+                        true => first.position < second.position || first.time < second.time,
+                        false => is_timely,
+                    };
+            }
+        }
+        has_inversion || is_ordered
     }
 
     fn passes_tests(&self, earlier: Choice, later: Choice) -> bool {

@@ -1,0 +1,146 @@
+//! Tests an uncertain chain of three or more groups as a whole.
+//!
+//! The searches test each group against the previous one, and each pair chooses its own clock error. So `a` may precede
+//! `b` and `b` may precede `c`, although no error puts `a` before `c`.
+
+use crate::clocks::{Clocks, TraceEvent};
+use crate::constraints::{PairTest, iterate_constraints};
+use insitu_query::pattern::Sequence;
+
+/// Past either limit, a chain stays possible.
+const MAX_CHAIN_EVENTS: usize = 64;
+const MAX_TESTS: usize = 200_000;
+
+pub(crate) enum Chain {
+    /// The indexes of its events, and of a pair of them that is not certain.
+    Found(Vec<u32>, Option<(u32, u32)>),
+    Impossible,
+    Unknown,
+}
+
+/// Whether pairs of adjacent groups do not decide if `sequence` is possible.
+pub(crate) fn is_chain(sequence: &Sequence) -> bool {
+    sequence.groups.len() > 2
+}
+
+struct ChainSearch<'a> {
+    sequence: &'a Sequence,
+    events: &'a [TraceEvent],
+    clocks: &'a Clocks,
+    /// The group of each event to choose.
+    slots: Vec<usize>,
+    /// The index of the event in each of the first slots.
+    chosen: Vec<usize>,
+    remaining_tests: usize,
+}
+
+/// Searches `events` for a possible match in which the groups that are not adjacent can be in order too.
+#[cold]
+pub(crate) fn find_chain(sequence: &Sequence, events: &[TraceEvent], clocks: &Clocks) -> Chain {
+    let groups = sequence.groups.iter().enumerate();
+    let slots = groups.flat_map(|(index, group)| std::iter::repeat_n(index, group.count));
+    let mut search = ChainSearch {
+        sequence,
+        events,
+        clocks,
+        slots: slots.take(MAX_CHAIN_EVENTS + 1).collect(),
+        chosen: Vec::new(),
+        remaining_tests: MAX_TESTS,
+    };
+    if search.slots.len() > MAX_CHAIN_EVENTS {
+        return Chain::Unknown;
+    }
+    if !search.fill_slots() {
+        return match search.remaining_tests {
+            0 => Chain::Unknown,
+            _ => Chain::Impossible,
+        };
+    }
+    let mut tests = (0..search.slots.len()).flat_map(|slot| search.list_tests(slot));
+    let uncertain = tests.find(|&(test, first, second)| {
+        !(clocks.test_pair(test, &events[first], &events[second])).is_certain
+    });
+    Chain::Found(
+        search.chosen.iter().map(|&index| index as u32).collect(),
+        uncertain.map(|(_, first, second)| (first as u32, second as u32)),
+    )
+}
+
+impl ChainSearch<'_> {
+    fn fill_slots(&mut self) -> bool {
+        let slot = self.chosen.len();
+        let Some(&group) = self.slots.get(slot) else {
+            self.remaining_tests = self.remaining_tests.saturating_sub(slot * slot);
+            return self.is_consistent();
+        };
+        // The events of one group are interchangeable.
+        let first_index = match slot.checked_sub(1) {
+            Some(previous) if self.slots[previous] == group => self.chosen[previous] + 1,
+            _ => 0,
+        };
+        for index in first_index..self.events.len() {
+            self.remaining_tests = self.remaining_tests.saturating_sub(slot + 1);
+            if self.remaining_tests == 0 {
+                return false;
+            }
+            if !self.events[index].has_step(self.sequence.groups[group].step)
+                || self.chosen.contains(&index)
+            {
+                continue;
+            }
+            self.chosen.push(index);
+            let is_possible = self.list_tests(slot).all(|(test, first, second)| {
+                (self
+                    .clocks
+                    .test_pair(test, &self.events[first], &self.events[second]))
+                .is_possible
+            });
+            if is_possible && self.fill_slots() {
+                return true;
+            }
+            self.chosen.pop();
+        }
+        false
+    }
+
+    /// The tests of the event in `slot` with those of the earlier slots, each with the indexes of its two events.
+    fn list_tests(&self, slot: usize) -> impl Iterator<Item = (PairTest, usize, usize)> {
+        iterate_constraints(self.sequence, self.slots[slot]).flat_map(move |(group, test)| {
+            let earlier = (0..slot).filter(move |&earlier| self.slots[earlier] == group);
+            earlier.map(move |earlier| (test, self.chosen[earlier], self.chosen[slot]))
+        })
+    }
+
+    /// The pairs of chosen events whose groups' distance passes `is_selected`.
+    fn list_pairs(
+        &self,
+        is_selected: fn(usize) -> bool,
+    ) -> impl Iterator<Item = (&TraceEvent, &TraceEvent)> {
+        let pairs =
+            (0..self.slots.len()).flat_map(|second| (0..second).map(move |first| (first, second)));
+        pairs
+            .filter(move |&(first, second)| is_selected(self.slots[second] - self.slots[first]))
+            .map(|(first, second)| {
+                (
+                    &self.events[self.chosen[first]],
+                    &self.events[self.chosen[second]],
+                )
+            })
+    }
+
+    fn is_consistent(&self) -> bool {
+        let is_one_file = |first: &TraceEvent, second: &TraceEvent| {
+            (first.node, first.stream) == (second.node, second.stream)
+        };
+        // Where a file's order contradicts its timestamps, those say nothing about the other events.
+        let has_inversion = (self.list_pairs(|distance| distance == 1))
+            .any(|(first, second)| is_one_file(first, second) && second.get_end() < first.time);
+        has_inversion
+            || (self.list_pairs(|distance| distance > 1)).all(|(first, second)| {
+                self.clocks
+                    .test_pair(PairTest::ORDER, first, second)
+                    .is_possible
+                    || is_one_file(first, second) && second.time > first.time
+            })
+    }
+}
