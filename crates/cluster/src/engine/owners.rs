@@ -31,6 +31,7 @@ impl Pass<'_> {
         Senders {
             targets: self.build_targets(arguments),
             ineligible_nodes: self.calls.tree.list_ineligible_nodes(),
+            may_skip_slow_nodes: self.rule != CutRule::Complete,
         }
     }
 
@@ -87,7 +88,7 @@ impl Pass<'_> {
                 senders.targets.iter().map(|target| target.node),
             );
             for target in &senders.targets {
-                if !self.is_sender_awaited(target.node) {
+                if !self.is_sender_awaited(target.node) || !self.manifest.is_live(target.node) {
                     self.remove_node(target.node);
                     is_unchanged = false;
                 }
@@ -131,6 +132,9 @@ impl Pass<'_> {
         for (node, reason) in output.lost {
             if reason == GapReason::Unreachable {
                 unreached.push(node);
+            } else if reason == GapReason::Pending {
+                self.calls.tree.add_ineligible_node(node);
+                self.remove_node(node);
             } else if self.manifest.is_live(node) {
                 self.calls.add_loss(node, reason);
             }

@@ -1,6 +1,6 @@
 //! Runs a query's first scan in slices, newest first. Hedges share it, and a preview returns what it has finished.
 
-use super::slicer::{IndexUse, Slicer, Slicing, count_unindexed_bytes, lacks_index};
+use super::slicer::{IndexUse, Slicer, Slicing, lacks_index};
 use super::{Leaf, NodeCall};
 use crate::agent::admission::Rank;
 use crate::operators::{Operator, Reply, ReplyMerger};
@@ -15,9 +15,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-
-/// What half a core outlines in about half of the default timeout.
-const MAX_AWAITED_BYTES: u64 = 6 << 30;
 
 /// A scan returns its permit after this long, so that long scans cannot keep short ones waiting.
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
@@ -152,18 +149,6 @@ async fn run_scan<O: Operator>(
     }
 }
 
-/// Waits for the index of the window and its margins, unless that takes too long. Returns whether it has waited.
-/// Each earlier slice would cost a revision, whose rounds take the CPU from the indexer and then wait for the margin.
-fn wait_for_timelines(leaf: &Leaf) -> bool {
-    let window = leaf.get_timeline_window();
-    let extents = leaf.get_snapshot().list_extents(window);
-    let is_short = count_unindexed_bytes(&extents) <= MAX_AWAITED_BYTES;
-    if is_short {
-        leaf.wait_for_index(window);
-    }
-    is_short
-}
-
 impl<O: Operator> Scan<O> {
     /// The block of the whole range, or `None` if the scan is stopped before.
     async fn read_slices(
@@ -199,12 +184,9 @@ impl<O: Operator> Scan<O> {
     fn read_slice(&mut self, leaf: &Leaf) -> Result<Block, GapReason> {
         let window = self.operator.get_window(leaf);
         let slicer = self.slicer.get_or_insert_with(|| {
-            let mut extents = leaf.get_snapshot().list_extents(window);
+            let extents = leaf.get_snapshot().list_extents(window);
             if !leaf.statement.has_regex() && lacks_index(&extents) {
                 leaf.work.mark_unindexed();
-                if leaf.statement.get_pattern().is_some() && wait_for_timelines(leaf) {
-                    extents = leaf.get_snapshot().list_extents(window);
-                }
             }
             let past = Window {
                 since: Micros::MIN,

@@ -4,6 +4,7 @@
 
 use super::NodeCall;
 use crate::fanout::{Merger, Tree};
+use crate::liveness::timeouts::ROUND_TIMEOUT;
 use crate::operators::add_links::AddLinks;
 use crate::operators::find_links::FindLinks;
 use crate::operators::list_keyless_ids::ListKeylessIds;
@@ -13,8 +14,14 @@ use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
 use crate::protocol::{
     Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Task, Usage, tag_struct,
 };
+use crate::runtime::run_until;
 use futures::StreamExt;
 use insitu_model::coverage::GapReason;
+use std::collections::BTreeSet;
+use tokio::time::{Instant, sleep_until};
+
+/// If more than one sender in this many is slow, a join without them shows too little.
+const SENDERS_PER_SKIPPED_SENDER: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct Senders {
@@ -22,10 +29,13 @@ pub(crate) struct Senders {
     pub targets: Vec<Target>,
     /// The nodes that must not become relays.
     pub ineligible_nodes: Vec<NodeIndex>,
+    /// A later pass can follow, so the owner need not wait for a few slow senders.
+    pub may_skip_slow_nodes: bool,
 }
 tag_struct!(Senders {
     1: targets,
-    2: ineligible_nodes
+    2: ineligible_nodes,
+    3: may_skip_slow_nodes
 });
 
 /// The output of an operator that runs on an owner.
@@ -34,7 +44,8 @@ pub(crate) struct OwnerOutput<T> {
     /// `None` if a sender is lost. The coordinator then starts again without it, since all partitions must stand for
     /// the same nodes.
     pub result: Option<T>,
-    /// `Unreachable` says only that this owner does not reach the sender, and `Stalled` that its disk hangs.
+    /// `Unreachable` says only that this owner does not reach the sender, `Stalled` that its disk hangs, and `Pending` that
+    /// it is slow.
     pub lost: Vec<(NodeIndex, GapReason)>,
     pub reports: Vec<(NodeIndex, LeafReport)>,
     pub usage: Usage,
@@ -70,6 +81,15 @@ impl NodeCall {
         for node in senders.ineligible_nodes {
             tree.add_ineligible_node(node);
         }
+        let started = Instant::now();
+        let mut outstanding = BTreeSet::from_iter(senders.targets.iter().map(|target| target.node));
+        let max_skipped_count = match senders.may_skip_slow_nodes {
+            true => {
+                (outstanding.len().div_ceil(SENDERS_PER_SKIPPED_SENDER)).min(outstanding.len() / 2)
+            }
+            false => 0,
+        };
+        let (mut slow_nodes, mut skip_time) = (BTreeSet::new(), None);
         let call = Call {
             number: self.number,
             mode: CallMode::Later,
@@ -86,9 +106,28 @@ impl NodeCall {
         let mut merger = ReplyMerger::new(operator, session.inventory.clone());
         let mut output = OwnerOutput::default();
         let mut updates = tree.call(call, &self.contact);
-        while output.lost.is_empty()
-            && let Some(update) = updates.next().await
-        {
+        while output.lost.is_empty() {
+            let next = match skip_time {
+                Some(time) => run_until(updates.next(), sleep_until(time)).await,
+                None => Some(updates.next().await),
+            };
+            let Some(next) = next else {
+                (output.lost).extend(outstanding.iter().map(|&node| (node, GapReason::Pending)));
+                break;
+            };
+            let Some(update) = next else { break };
+            slow_nodes.extend(&update.slow);
+            for node in update.list_finished_nodes() {
+                outstanding.remove(&node);
+            }
+            if (1..=max_skipped_count).contains(&outstanding.len())
+                && outstanding.is_subset(&slow_nodes)
+            {
+                // Starting again without them repeats the time so far.
+                skip_time.get_or_insert(Instant::now() + started.elapsed().max(ROUND_TIMEOUT));
+            } else {
+                skip_time = None;
+            }
             let stalled = update
                 .liveness
                 .iter()

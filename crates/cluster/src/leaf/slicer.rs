@@ -61,7 +61,7 @@ pub(super) fn lacks_index(extents: &[Extent]) -> bool {
     count_unindexed_bytes(extents) as f64 > FIRST_SLICE_COST * MAX_LAST_SLICE_FACTOR
 }
 
-pub(super) fn count_unindexed_bytes(extents: &[Extent]) -> u64 {
+fn count_unindexed_bytes(extents: &[Extent]) -> u64 {
     let unindexed = extents.iter().filter(|extent| !extent.is_indexed);
     unindexed.map(|extent| extent.byte_count).sum()
 }

@@ -218,6 +218,7 @@ impl Owner<'_> {
         let senders = Senders {
             targets,
             ineligible_nodes: self.operator.id_senders.ineligible_nodes.clone(),
+            may_skip_slow_nodes: self.operator.id_senders.may_skip_slow_nodes,
         };
         let (reply, output) = self.call.pull::<O, ()>(operator, senders).await;
         self.output.lost.extend(output.lost);

@@ -2,13 +2,14 @@
 
 use crate::checker::check_answer;
 use crate::fleet::*;
-use crate::revisions::{run_with_revisions, with_revisions};
+use crate::revisions::{list_incomplete_nodes, run_with_revisions, with_revisions};
 use crate::runtime::START_TIME;
 use crate::store::Event;
+use futures::future::join;
 use insitu_cluster::Limits;
 use insitu_model::coverage::{GapReason, NodeStatus};
 use insitu_model::record::{Record, Status};
-use insitu_model::request::Request;
+use insitu_model::request::{Request, SemiJoin};
 use insitu_query::Micros;
 use insitu_query::time::{DAY, MILLISECOND, SECOND, Window};
 use rand::rngs::StdRng;
@@ -237,5 +238,54 @@ fn estimate_waits_for_a_late_node() {
             .iter()
             .find_map(|answer| answer.summary.count.estimate);
         assert_eq!(estimated.unwrap().value, total);
+    });
+}
+
+#[test]
+fn unindexed_node_finishes_its_newest_range_before_it_waits_for_older_logs() {
+    simulate(async {
+        let fleet = start_fleet(7, WINDOW, Limits::default()).await;
+        fleet.remove_index(1, 5 << 30, Duration::from_millis(600));
+        let mut request = build_traces_request("{error}");
+        request.options.timeout = SECOND;
+        let answer = fleet.run_query(0, &request).await;
+        let range = answer.summary.coverage.nodes[1].ranges[0];
+        let first_window = fleet.nodes[1].logs.awaited_windows.lock()[0];
+        assert!(range.since > WINDOW.since && first_window.since >= range.since);
+    });
+}
+
+#[test]
+fn slow_sender_does_not_delay_the_join_of_the_other_nodes() {
+    const SLOW_NODE: usize = 4;
+    const SLOW_READ: Duration = Duration::from_secs(10);
+    simulate(async {
+        let fleet = start_fleet(8, WINDOW, Limits::default()).await;
+        let mut request = with_revisions(build_traces_request("{ok} then {retry}"));
+        request.options.plan.owner_count = Some(2);
+        request.options.plan.semi_join = Some(SemiJoin::Off);
+        request.options.timeout = 600 * SECOND;
+        // The first round has started with the usual latency by then.
+        let slow_down = async {
+            while fleet.nodes[SLOW_NODE]
+                .logs
+                .awaited_windows
+                .lock()
+                .is_empty()
+            {
+                sleep(Duration::from_micros(100)).await;
+            }
+            fleet.slow_down_disk(SLOW_NODE, SLOW_READ);
+        };
+        let (revisions, ()) = join(run_with_revisions(&fleet, 2, &request), slow_down).await;
+        assert!(
+            revisions[0].elapsed < SLOW_READ / 4,
+            "{:?}",
+            revisions[0].elapsed
+        );
+        assert_eq!(list_incomplete_nodes(&revisions[0]), [SLOW_NODE]);
+        assert_eq!(revisions[0].summary.coverage.nodes[SLOW_NODE].ranges, []);
+        assert!(revisions[0].summary.count.total > 0 && revisions.len() <= 3);
+        assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
     });
 }

@@ -37,6 +37,8 @@ pub struct Logs {
     pub padding: AtomicUsize,
     /// The unindexed bytes that the events stand for, which decide the slices of a scan.
     pub unindexed_bytes: AtomicUsize,
+    /// The windows for whose index a query has waited.
+    pub awaited_windows: parking_lot::Mutex<Vec<Window>>,
     pub panics: AtomicBool,
     /// A scan for tuples panics when it has emitted all runs but one.
     pub panics_in_last_run: AtomicBool,
@@ -279,6 +281,16 @@ impl Snapshot for StoreSnapshot {
             byte_count: self.logs.unindexed_bytes.load(Relaxed) as u64,
             is_indexed: false,
         }))
+    }
+
+    fn wait_for_index(
+        &self,
+        window: Window,
+        _: &[&Filter],
+        _: Micros,
+    ) -> Option<Arc<dyn Snapshot>> {
+        self.logs.awaited_windows.lock().push(window);
+        None
     }
 
     fn get_report(&self, _: Window) -> SnapshotReport {
