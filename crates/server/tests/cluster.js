@@ -60,8 +60,18 @@ export async function startCluster(source, serverEnvironment = {}) {
     "127.0.0.1:0",
     ...hostNames,
   );
+  const servers = [serve];
   return {
     config,
+    /** Starts a second server with a self-signed certificate, and returns its URL. */
+    async startTlsServer() {
+      const [certificate, key] = ["certificate.pem", "key.pem"].map((name) => join(directory, name));
+      const request = ["req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=localhost"];
+      execFileSync("openssl", [...request, "-out", certificate, "-keyout", key], { stdio: "pipe" });
+      const flags = ["--listen", "127.0.0.1:0", "--tls-certificate", certificate, "--tls-key", key];
+      servers.push(await startCommand({}, "serve", "--config", config, ...flags));
+      return new URL(servers.at(-1).line.split(" ")[1]);
+    },
     appendBytes,
     appendEvents,
     url: new URL(serve.line.split(" ")[1]),
@@ -69,7 +79,7 @@ export async function startCluster(source, serverEnvironment = {}) {
       process.kill(Number(readFileSync(join(state, "nodes", node, "pid"), "utf8")), signal),
     stopServer: () => stopCommand(serve),
     async stop() {
-      await stopCommand(serve);
+      for (const server of servers) await stopCommand(server);
       await stopCommand(local);
       rmSync(directory, { recursive: true });
     },

@@ -51,6 +51,26 @@ for (const [name, changeBody, message] of [
   });
 }
 
+test("a refused query is no empty result, and no healthy fleet", async (context) => {
+  await ui.page.route(/api\/v1\/(search|status)/, async (route) => {
+    const response = await route.fetch();
+    const summary = JSON.parse((await response.text()).trim().split("\n").at(-1));
+    const refusal = {
+      ...summary,
+      status: "refused",
+      reason: "too busy",
+      returned: 0,
+      count: { total: 0, exact: false },
+    };
+    await route.fulfill({ response, body: `${JSON.stringify(refusal)}\n` });
+  });
+  context.after(() => ui.page.unrouteAll({ behavior: "ignoreErrors" }));
+  await ui.openQuery("failed");
+  await ui.waitForText("#coverage .incomplete", /^REFUSED.*too busy/);
+  await ui.page.click(':text("Fleet")');
+  await ui.waitForText("#error", "too busy");
+});
+
 test("after a node has died, Export and More name it, and the bars follow", async () => {
   await ui.openQuery("failed");
   await ui.waitForText("#patterns .row", "450");

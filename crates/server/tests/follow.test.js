@@ -40,15 +40,26 @@ test("both cuts of the list are stated", async () => {
   await ui.waitForText("#summary", "holds 10,000 lines, and has dropped 2,100");
 });
 
-test("followers leave connections for other tabs, and take turns", async (context) => {
-  const browserContext = await ui.browser.newContext();
+/** Returns a function that opens a tab of one browser at `url`, and waits for a text in it. */
+async function createTabOpener(context, url) {
+  const browserContext = await ui.browser.newContext({ ignoreHTTPSErrors: true });
   context.after(() => browserContext.close());
-  const openTab = async (parameters, selector, hasText) => {
+  return async (parameters, selector, hasText) => {
     const page = await browserContext.newPage();
-    await page.goto(`${ui.cluster.url.origin}/?${new URLSearchParams(parameters)}${ui.cluster.url.hash}`);
+    await page.goto(`${url.origin}/?${new URLSearchParams(parameters)}${url.hash}`);
     await page.locator(selector, { hasText }).waitFor();
     return page;
   };
+}
+
+test("over TLS, seven tabs follow at once", async (context) => {
+  const openTab = await createTabOpener(context, await ui.cluster.startTlsServer());
+  for (let index = 0; index < 7; index++)
+    await openTab({ query: "deployed", ...FOLLOW }, "#results .row", "deployed");
+});
+
+test("followers leave connections for other tabs, and take turns", async (context) => {
+  const openTab = await createTabOpener(context, ui.cluster.url);
   const tabs = [];
   for (let index = 0; index < 6; index++) {
     tabs.push(

@@ -35,6 +35,13 @@ const ui = setUpUi({
     ...repeat(4, () => createEvent(0, "info", "crashed\n  at main\nKeyError: 'a'")),
     ...repeat(3, () => createEvent(0, "info", "crashed")),
   ],
+  queue: [0, 5, 100].map((second, index) =>
+    createEvent(second, "warn", "queued", { trace_id: getTraceId(500 + (index % 2)) }),
+  ),
+  batch: [
+    ...[600, 601].map((index) => createEvent(1, "info", "submitted", { trace_id: getTraceId(index) })),
+    createEvent(2, "info", `merged trace_id=${getTraceId(600)} trace_id=${getTraceId(601)}`),
+  ],
   routes: repeat(60, (index) =>
     createEvent(index, "info", "routed", { path: index % 3 ? "/pay" : "/Pay", node: `n${index % 4}` }),
   ),
@@ -81,6 +88,18 @@ test("a group of traces opens exactly its traces, or has no link", async () => {
   }
 });
 
+test("a bar of traces opens only if its window has just the traces that it counted", async () => {
+  await ui.openQuery("{queued}");
+  await ui.page.locator(".bucket").first().click();
+  await ui.waitForText("#link-note", "counts the 1 trace");
+  await ui.page.click('#link-note a:has-text("the 2 traces")');
+  await ui.waitForText("#summary", /^2 traces/);
+  await ui.openQuery("{queued}");
+  await ui.page.locator(".bucket").nth(3).click();
+  await ui.waitForText("#summary", /^1 trace/);
+  await ui.waitForText("#timeline header", getTraceId(500));
+});
+
 test("a group of lines opens exactly its lines, whatever its value", async () => {
   await ui.openQuery("login || absent", { by: "user" });
   const rows = await listRows("#groups");
@@ -117,6 +136,17 @@ test("filter and exclude test exactly the logged value, also of `path` and `node
     await ui.page.locator(".field", { hasText: value }).getByText(action).click();
     await ui.page.waitForURL((url) => url.searchParams.get("query") !== "routed || absent");
     assert.equal((await openRow({ label: value, count, href: ui.page.url() }, "search")).length, count);
+  }
+});
+
+test("an event that two traces share is in the timeline of each", async () => {
+  assert.equal(ui.runCli("traces", "{merged}")[1].shared_events.length, 1);
+  await ui.openQuery("{merged}");
+  for (const index of [600, 601]) {
+    await ui.page.click(`#results .trace[title="${getTraceId(index)}"]`);
+    await ui.waitForText("#timeline header", new RegExp(`${getTraceId(index)}.*2 events`));
+    await ui.page.click("#timeline .matched");
+    await ui.waitForText("#inspector .message", "merged");
   }
 });
 

@@ -27,11 +27,12 @@ function pauseAgent(context, node) {
 test("a node that is paused for 20 s completes the result, the charts, More and Export", async (context) => {
   pauseAgent(context, "old");
   await ui.openQuery("failed", { by: "node" });
+  const pause = setTimeout(20_000);
   await ui.waitForText("#summary", "150 lines in the covered logs");
   await ui.waitForText("#histogram .notice", "not covered: old");
   assert.ok(await ui.isOnScreen("#histogram .notice"));
   await ui.waitForText("#patterns .notice", "not covered: old");
-  await setTimeout(20_000);
+  await pause;
   assert.match(await ui.page.textContent("#coverage"), /^SO FAR/);
   ui.cluster.killAgent("old", "SIGCONT");
   await ui.waitForText("#coverage", /^COMPLETE 3\/3/);
@@ -42,6 +43,24 @@ test("a node that is paused for 20 s completes the result, the charts, More and 
   assert.deepEqual(listIds((await ui.exportResult()).records), listIds(expected));
   await ui.page.click('#actions :text("More")');
   await ui.waitForText("#summary", /^450 lines .*newest 200/);
+});
+
+test("an export that is cancelled on the fleet screen is truncated", async (context) => {
+  await ui.openQuery("failed");
+  await ui.waitForText("#patterns .row[href]", "450");
+  pauseAgent(context, "old");
+  const exported = ui.exportResult();
+  const fleet = await ui.browser.newPage();
+  context.after(() => fleet.close());
+  const running = fleet.locator(".running", { hasText: "failed" });
+  do {
+    await fleet.goto("about:blank");
+    await fleet.goto(`${ui.cluster.url.origin}/?view=fleet${ui.cluster.url.hash}`);
+    await fleet.locator("#fleet header").waitFor();
+  } while ((await running.count()) === 0 && (await ui.page.textContent("#export")) === "Exporting");
+  await running.getByText("Cancel").click();
+  assert.equal((await exported).name, "insitu-truncated.ndjson");
+  await ui.waitForText("#export .incomplete", "TRUNCATED");
 });
 
 test("`all` stays all after a final result that lacks a node", async (context) => {

@@ -1,13 +1,13 @@
 // What stands beside the results: the histogram, and the lists that point to a cause.
 
 import { streamRevisions } from "./api.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, showError } from "./dom.js";
 import { createFacet, ERROR_PREFIX, listGroupFilters, listTemplateFilters } from "./facets.js";
-import { addMilliseconds, formatCount, formatShare } from "./format.js";
+import { addMilliseconds, formatCount, formatQuantity, formatShare } from "./format.js";
 import { chooseStep, createHistogram } from "./histogram.js";
 import { addFilter } from "./query-text.js";
 import { createCoverageNote } from "./summary.js";
-import { NO_SELECTION, navigate, readUrl } from "./url.js";
+import { createLink, NO_SELECTION, navigate, readUrl } from "./url.js";
 
 /** @import { Result, Summary, TimeWindow } from "./records" */
 /** @import { Parameters } from "./url.js" */
@@ -49,7 +49,8 @@ export class Charts {
   async show(axis) {
     const countCommand = this.#command === "search" ? "stats" : "traces";
     const step = chooseStep(axis);
-    const zoom = (/** @type {TimeWindow} */ window) => navigate({ ...readUrl(), ...NO_SELECTION, ...window });
+    /** @type {(window: TimeWindow, count?: number) => void} */
+    const zoom = (window, count) => this.#openWindow(window, count).catch(showError);
     const { by } = readUrl();
     await Promise.all([
       this.#showChart("histogram", "", countCommand, { ...axis, step: `${step}ms` }, (result) =>
@@ -72,6 +73,24 @@ export class Charts {
       ),
       this.#showPatterns(axis),
     ]);
+  }
+
+  /**
+   * A bar counts the traces whose last match is in it, but its window also has those that match again later. No query
+   * leaves those out, so such a bar offers its window as another result, with that one's count.
+   * @param {TimeWindow} window
+   * @param {number} [barCount]
+   */
+  async #openWindow(window, barCount) {
+    const target = { ...readUrl(), ...NO_SELECTION, ...window };
+    if (this.#command === "search" || barCount === undefined) return navigate(target);
+    const { summary } = await this.#runQuery("traces", { ...window, limit: "0" }, this.#signal);
+    if (summary.count.total === barCount) return navigate(target);
+    getElement("link-note").replaceChildren(
+      `This bar counts the ${formatQuantity(barCount, "trace")} whose last match is in it, and no query lists only those. `,
+      createLink(`Open the ${formatQuantity(summary.count.total, "trace")} of a search in its time`, target),
+      createCoverageNote(summary, this.#summary.notices),
+    );
   }
 
   /**

@@ -44,6 +44,7 @@ export async function showFleet(signal) {
     runQuery("status", DEFAULT_STALL_TIMEOUT, signal),
     runQuery("queries", DEFAULT_STALL_TIMEOUT, signal),
   ]);
+  if (status.summary.status === "refused") throw new Error(status.summary.reason);
   const coverage = new Map(status.summary.coverage.nodes.map((node) => [node.node, node]));
   const getRank = (/** @type {NodeStatus} */ node) => {
     if (node.reason === "retired") return 3;

@@ -23,7 +23,7 @@ export function chooseStep({ since, until }) {
  * @param {Result} result
  * @param {TimeWindow} window
  * @param {number} step In milliseconds.
- * @param {(window: TimeWindow) => void} zoom Gets the range that the user selects.
+ * @param {(window: TimeWindow, count?: number) => void} zoom Gets the selected range, and its count if it is one bar.
  */
 export function createHistogram({ row: rows = [] }, window, step, zoom) {
   const origin = Date.parse(rows[0]?.time ?? window.since);
@@ -49,7 +49,10 @@ export function createHistogram({ row: rows = [] }, window, step, zoom) {
     return bucket;
   });
   const chart = createElement("div", "buckets", ...buckets);
-  addRangeSelection(chart, buckets, (first, end) => zoom({ since: getTime(first), until: getTime(end) }));
+  addRangeSelection(chart, buckets, (first, end) => {
+    const count = end === first + 1 ? (rowsByIndex.get(first)?.count ?? 0) : undefined;
+    zoom({ since: getTime(first), until: getTime(end) }, count);
+  });
   const hint = `peak ${formatCount(maxCount)} per ${step / 1000} s · drag to zoom`;
   const labels = [formatTime(window.since), hint, `${formatTime(window.until)} UTC`];
   return [chart, createElement("div", "axis", ...labels.map((label) => createElement("span", "", label)))];
