@@ -132,6 +132,46 @@ fn a_limited_user_learns_nothing_of_other_groups() {
 }
 
 #[test]
+fn files_with_similar_names_stay_in_their_own_groups() {
+    let mut installation = Installation::create(&["a"]);
+    let path = installation.get_path("inventory.toml");
+    let sources = "
+        [[node.source]]
+        paths = ['logs/shop.log', 'logs/tenant.3.log']
+        group = 'partner'
+        [[node.source]]
+        paths = ['logs/admin/shop.log', 'logs/20*/*']";
+    fs::write(&path, fs::read_to_string(&path).unwrap() + sources).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory");
+    let write_log = |name: &str, message: &str| {
+        let path = installation.get_path("a/logs").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, format_event(1, message, "")).unwrap();
+    };
+    let expected_names = [
+        ("partner", ["shop.log", "shop.log.1", "tenant.3.log"]),
+        (
+            "default",
+            ["admin/shop.log.1", "shop-1.log", "tenant.1.log"],
+        ),
+    ];
+    for name in expected_names.iter().flat_map(|(_, names)| names) {
+        write_log(name, name);
+    }
+    write_log("2024-05/shop.log.1", "shop.log.1");
+    installation.deploy_node("a");
+    for (group, expected) in expected_names {
+        let client = add_user(&installation, group, &["--groups", group]);
+        let (text, _) = run_query(&client, &["search", "trace_id:*"]);
+        let find_message =
+            |line: &str| Some(line.split_once("msg=")?.1.split_once(' ')?.0.to_owned());
+        let mut names = Vec::from_iter(text.lines().filter_map(find_message));
+        names.sort();
+        assert_eq!(names, expected);
+    }
+}
+
+#[test]
 fn links_context_gaps_and_notices_reveal_nothing_of_other_groups() {
     let mut installation = Installation::create(&["a", "b"]);
     let shared = installation.get_path("shared");
