@@ -4,13 +4,13 @@ use super::installation::*;
 use insitu_testkit::{Client, Output, wait_until};
 use std::fs;
 
-fn add_node(installation: &Installation, name: &str) {
+pub fn add_node(installation: &Installation, name: &str) {
     let arguments = ["node", "add", name, "--address", &find_free_address()];
     assert_output(&installation.run_operator_command(&arguments), 0, "copy");
 }
 
 /// A user with a copy of the admin's files, which no operator's command updates.
-fn copy_user(installation: &Installation) -> Client {
+pub fn copy_user(installation: &Installation) -> Client {
     installation.copy_directory("cluster/users/admin", "user");
     Client {
         config: installation.get_path("user/client.toml"),
@@ -18,18 +18,18 @@ fn copy_user(installation: &Installation) -> Client {
     }
 }
 
-fn restore_backup(installation: &Installation) {
+pub fn restore_backup(installation: &Installation) {
     fs::remove_dir_all(installation.get_path("cluster")).unwrap();
     installation.copy_directory("backup", "cluster");
 }
 
-fn prepend_setting(installation: &Installation, host: &str, setting: &str) {
+pub fn prepend_setting(installation: &Installation, host: &str, setting: &str) {
     let path = installation.get_path(host).join("agent.toml");
     let config = fs::read_to_string(&path).unwrap();
     fs::write(path, format!("{setting}\n{config}")).unwrap();
 }
 
-fn search_all(client: &Client) -> Output {
+pub fn search_all(client: &Client) -> Output {
     client.run(&SEARCH_ALL).unwrap()
 }
 

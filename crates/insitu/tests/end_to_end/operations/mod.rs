@@ -9,4 +9,5 @@ mod lifecycle;
 mod local;
 mod manual;
 mod membership;
+mod outdated_state;
 mod package;

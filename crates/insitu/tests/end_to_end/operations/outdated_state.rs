@@ -1,0 +1,237 @@
+//! An agent or an operator's directory that comes back with old or no state grants no more than the fleet does.
+
+use super::installation::*;
+use super::membership::{add_node, copy_user, prepend_setting, restore_backup, search_all};
+use insitu_testkit::wait_until;
+use std::fs;
+
+#[track_caller]
+fn run_command(installation: &Installation, arguments: &[&str]) {
+    assert_output(&installation.run_operator_command(arguments), 0, "");
+}
+
+#[test]
+fn node_that_was_down_learns_of_its_retirement() {
+    let mut installation = Installation::start(&["a", "b", "c"]);
+    let user = copy_user(&installation).with_coordinators(&["a".into()]).unwrap();
+    let eve = installation.add_user("eve", "1d");
+    assert_output(&search_all(&user), 0, "complete: 3/3");
+    run_command(&installation, &["node", "publish"]);
+    installation.stop_agent("a");
+    run_command(&installation, &["node", "retire", "a"]);
+    let address = installation.read_setting("a", "address");
+    run_command(&installation, &["user", "revoke", "eve"]);
+    installation.start_agent("a");
+
+    assert!(installation.fetch_monitoring("a", "/health").contains("is retired"));
+    let through_a = format!("--coordinator=a={address}");
+    let output = eve.run(&[&SEARCH_ALL[..], &[&through_a]].concat()).unwrap();
+    assert_output(&output, 1, "");
+    assert_output(&search_all(&user), 3, "line 0 of b");
+}
+
+#[test]
+fn agent_without_state_waits_for_a_peer_or_the_operator() {
+    let mut installation = Installation::start(&["a", "b"]);
+    let user = copy_user(&installation);
+    installation.add_user("eve", "1d");
+    installation.copy_directory("cluster/users/eve", "eve");
+    let eve = insitu_testkit::Client::new(BINARY, installation.get_path("eve/client.toml"));
+    run_command(&installation, &["user", "revoke", "eve"]);
+    for is_published in [false, true] {
+        installation.stop_agent("a");
+        installation.stop_agent("b");
+        fs::remove_dir_all(installation.get_path("a/state")).unwrap();
+        installation.start_agent("a");
+        // Another start finds no state that the first has made up.
+        installation.stop_agent("a");
+        installation.start_agent("a");
+        assert_output(&search_all(&eve), 1, "insitu node publish");
+        assert!(installation.fetch_monitoring("a", "/health").contains(" 503 "));
+        if is_published {
+            assert_output(&installation.run_operator_command(&["node", "publish"]), 3, "1 of 2");
+            assert_output(&search_all(&user), 3, "line 0 of a");
+        } else {
+            installation.start_agent("b");
+            assert_output(&search_all(&user), 0, "complete: 2/2");
+        }
+        assert_output(&search_all(&eve), 1, "revoked");
+    }
+}
+
+#[test]
+fn restarted_old_machine_does_not_coordinate_for_a_moved_node() {
+    let mut installation = Installation::start(&["a", "b"]);
+    let user = copy_user(&installation);
+    let old_address = installation.read_setting("a", "address");
+    installation.stop_agent("a");
+    prepend_setting(&installation, "a", &format!("listen = '{old_address}'"));
+    installation.start_agent("a");
+    let path = installation.get_path("inventory.toml");
+    let inventory = fs::read_to_string(&path).unwrap().replace(&old_address, &find_free_address());
+    fs::write(path, inventory).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory 2");
+    fs::copy(
+        installation.get_path("cluster/inventory.signed"),
+        installation.get_path("a/state/adopted-inventory.signed"),
+    )
+    .unwrap();
+    installation.stop_agent("a");
+    installation.start_agent("a");
+    let output = user.run(&[&SEARCH_ALL[..], &["--coordinator=a"]].concat()).unwrap();
+    assert!(!String::from_utf8_lossy(&output.stdout).contains("line 0 of a"));
+    assert_ne!(output.exit_code, 0);
+}
+
+#[test]
+fn new_node_that_reaches_no_host_is_not_ready() {
+    let installation = Installation::create(&["a"]);
+    add_node(&installation, "b");
+    installation.copy_directory("cluster/nodes/a", "a");
+    installation.copy_directory("cluster/nodes/b", "b");
+    // A full backlog drops connection attempts, as a firewall does.
+    let listener = std::net::TcpListener::bind(installation.read_setting("a", "address")).unwrap();
+    rustix::net::listen(&listener, 0).unwrap();
+    let queued = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let [stdout_path, stderr_path] = ["b/stdout", "b/stderr"].map(|path| installation.get_path(path));
+    let mut agent = (installation.admin.build_command(&["agent", "--config=agent.toml"]))
+        .current_dir(installation.get_path("b"))
+        .stdout(fs::File::create(&stdout_path).unwrap())
+        .stderr(fs::File::create(&stderr_path).unwrap())
+        .spawn()
+        .unwrap();
+    let is_ready = || fs::read_to_string(&stdout_path).unwrap().contains("ready");
+    let warning = wait_until("the agent reports its state", TIMEOUT, || {
+        Ok(is_ready() || fs::read_to_string(&stderr_path)?.contains("not ready"))
+    });
+    let was_ready = is_ready();
+    drop((queued, listener));
+    let readiness = wait_until("the agent is ready", TIMEOUT, || Ok(is_ready()));
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    assert!(warning.is_ok() && !was_ready && readiness.is_ok());
+}
+
+#[test]
+fn revocation_after_a_restore_covers_later_credentials() {
+    let installation = Installation::start(&["a"]);
+    installation.add_user("alice", "1d");
+    installation.copy_directory("cluster", "backup");
+    add_node(&installation, "b");
+    installation.add_user("alice", "1d");
+    installation.copy_directory("cluster/users/alice", "alice");
+    restore_backup(&installation);
+    run_command(&installation, &["user", "revoke", "alice"]);
+    let alice = insitu_testkit::Client::new(BINARY, installation.get_path("alice/client.toml"));
+    assert_output(&search_all(&alice), 1, "revoked");
+    assert_output(&search_all(&installation.add_user("alice", "1d")), 0, "complete");
+}
+
+#[test]
+fn renewal_after_a_restore_does_not_believe_the_backup() {
+    let installation = Installation::start(&["a"]);
+    installation.add_user("bob", "1d");
+    installation.copy_directory("cluster", "backup");
+    run_command(&installation, &["user", "add", "bob", "--groups=web"]);
+    restore_backup(&installation);
+    run_command(&installation, &["node", "pull"]);
+    let renew = || installation.run_operator_command(&["user", "add", "bob"]);
+    assert_output(&renew(), 1, "--groups or --all-groups");
+    run_command(&installation, &["user", "add", "bob", "--groups=web"]);
+    assert_output(&renew(), 0, "in the groups web");
+}
+
+#[test]
+fn node_is_not_added_without_the_defaults_that_a_backup_lacks() {
+    let installation = Installation::start(&["a"]);
+    fs::remove_file(installation.get_path("cluster/defaults.toml")).unwrap();
+    run_command(&installation, &["node", "pull"]);
+    let add = ["node", "add", "b", "--address=127.0.0.1:1", "--source=/none/*.log"];
+    assert_output(&installation.run_operator_command(&add), 1, "insitu init");
+    assert_output(&installation.run_init(), 0, "inventory 1");
+    run_command(&installation, &add);
+}
+
+#[test]
+fn user_who_was_added_again_outlives_their_coordinator() {
+    let mut installation = Installation::start(&["a", "b"]);
+    installation.add_user("alice", "1d");
+    installation.copy_directory("cluster/users/alice", "revoked");
+    run_command(&installation, &["user", "revoke", "alice"]);
+    installation.add_user("alice", "1d");
+    installation.copy_directory("cluster/users/alice", "alice");
+    run_command(&installation, &["node", "retire", "a"]);
+    installation.stop_agent("a");
+    let search_as = |directory: &str| {
+        let config = installation.get_path(directory).join("client.toml");
+        let client = insitu_testkit::Client::new(BINARY, config);
+        search_all(&client.with_coordinators(&["a".into()]).unwrap())
+    };
+    assert_output(&search_as("alice"), 3, "line 0 of b");
+    assert_output(&search_as("revoked"), 1, "");
+    assert!(!installation.get_path("revoked/adopted-inventory.signed").exists());
+}
+
+#[test]
+fn revocation_is_named_although_a_node_is_down() {
+    let mut installation = Installation::start(&["a", "b", "c"]);
+    let eve = installation.add_user("eve", "1d");
+    run_command(&installation, &["user", "revoke", "eve"]);
+    installation.stop_agent("c");
+    let eve = eve.with_coordinators(&["a".into(), "b".into(), "c".into()]).unwrap();
+    (0..20).for_each(|_| assert_output(&search_all(&eve), 1, "revoked"));
+}
+
+#[test]
+fn init_continues_after_it_could_not_write_the_inventory() {
+    let installation = Installation::create(&["a"]);
+    fs::remove_dir_all(installation.get_path("cluster")).unwrap();
+    // The disk has room for one file.
+    let script = r#"mkdir cluster && mount -t tmpfs -o size=4k tmpfs cluster || exit 77
+        "$0" init --inventory inventory.toml --dir cluster && exit 2
+        mount -o remount,size=4m cluster && "$0" init --inventory inventory.toml --dir cluster"#;
+    let output = std::process::Command::new("unshare")
+        .args(["--map-root-user", "--mount", "sh", "-c", script, BINARY])
+        .current_dir(installation.get_path(""))
+        .output()
+        .unwrap();
+    if output.status.code() == Some(77) || output.stderr.starts_with(b"unshare:") {
+        return insitu_testkit::skip_test("mounts", "mount namespaces are not permitted");
+    }
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn retired_node_is_a_gap_where_its_lines_are_dated_ahead() {
+    let installation = Installation::start(&["a", "b"]);
+    let format_hours = |hours: i64| {
+        insitu_testkit::time::format_time(insitu_trust::get_current_time() + hours * 3_600_000_000)
+    };
+    let line = format!("{{\"time\":\"{}\",\"msg\":\"ahead\"}}\n", format_hours(2));
+    fs::write(installation.get_path("b/logs/ahead.log"), line).unwrap();
+    let search = ["search", "ahead", "--since", &format_hours(1), "--until", &format_hours(3)];
+    assert_output(&installation.admin.run(&search).unwrap(), 0, "ahead");
+    installation.admin.wait_until_indexed().unwrap();
+    run_command(&installation, &["node", "retire", "b"]);
+    assert_output(&installation.admin.run(&search).unwrap(), 3, "retired");
+}
+
+#[test]
+fn audit_log_has_the_options_that_choose_what_a_query_returns() {
+    let installation = Installation::start(&["a"]);
+    let stats = ["stats", "line", "--by=password", "--extract=(?<secret>of .)"];
+    for expected in ["password", "(?<secret>of .)"] {
+        assert_output(&installation.admin.run(&stats).unwrap(), 0, "");
+        installation.expect_audit_line("a", "queries", expected);
+    }
+}
+
+#[test]
+fn a_list_of_a_node_overrides_the_default_one() {
+    let installation = Installation::create(&["a"]);
+    let path = installation.get_path("inventory.toml");
+    let inventory = fs::read_to_string(&path).unwrap().replace("[defaults]\n", "[defaults]\nlimits.network_cores = [0]\n");
+    fs::write(path, inventory + "limits.network_cores = [1]\n").unwrap();
+    assert_output(&installation.run_init(), 0, "inventory 1");
+    let config = fs::read_to_string(installation.get_path("cluster/nodes/a/agent.toml")).unwrap();
+    assert!(config.contains("network_cores = [1]"), "{config}");
+}
