@@ -35,7 +35,7 @@ mod runtime;
 mod statement;
 mod timelines;
 
-pub use agent::{run_agent, run_agent_on};
+pub use agent::{UNCONFIRMED_INVENTORY_MESSAGE, run_agent, run_agent_on};
 pub use client::{Client, ClientError, ClientInventory, Response};
 pub use config::{AgentConfig, Limits, Metrics};
 pub use membership::AgentStatus;

@@ -189,3 +189,32 @@ pub(crate) fn describe_request(request: &Request) -> String {
         Operation::Cancel { query_id } => format!("cancel {query_id:016x}"),
     }
 }
+
+/// The flags of `request` that choose the fields and the events that it returns, for the audit log.
+pub(crate) fn describe_options(request: &Request) -> String {
+    let (fields, aggregate) = (&request.options.fields, request.operation.get_aggregate());
+    let context = match request.operation {
+        Operation::Search { context, .. } if context > 0 => Some(context.to_string()),
+        _ => None,
+    };
+    let flags: [(&str, Vec<String>); 9] = [
+        ("by", request.operation.get_group_names()),
+        (
+            "value",
+            Vec::from_iter(aggregate.and_then(|spec| spec.value.clone())),
+        ),
+        (
+            "distinct",
+            Vec::from_iter(aggregate.and_then(|spec| spec.distinct.clone())),
+        ),
+        ("extract", fields.extracts.clone()),
+        ("key", Vec::from_iter(fields.key.clone())),
+        ("link", fields.links.clone()),
+        ("fields", fields.columns.clone()),
+        ("context", Vec::from_iter(context)),
+        ("nodes", Vec::from_iter(request.options.nodes.clone())),
+    ];
+    let words = (flags.iter())
+        .flat_map(|(flag, values)| values.iter().map(move |value| format!("--{flag} {value}")));
+    Vec::from_iter(words).join(" ")
+}

@@ -6,7 +6,7 @@
 //! defaults.toml       the settings that `node add` gives a new node
 //! roles.toml          the settings that `node add --role` adds
 //! client.toml         a config for the user "admin"
-//! restored            exists if `users` may lack some of the users
+//! restored            exists if `users` may be outdated, and lists those that were written since
 //! nodes/NAME/         agent.toml, credential.pem, inventory.signed: all that one server needs
 //! users/NAME/         client.toml, credential.pem, inventory.signed: all that one user needs
 //! ```
@@ -16,8 +16,8 @@ use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::HOUR;
 use insitu_trust::{
-    Authority, Credential, Inventory, Node, Revocations, Role, SignedInventory, Visibility,
-    get_current_time, write_atomically,
+    Authority, Credential, Inventory, Node, OPERATOR_USER, Revocations, Role, SignedInventory,
+    Visibility, get_current_time, write_atomically,
 };
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
@@ -35,12 +35,12 @@ pub const NODES_DIRECTORY_NAME: &str = "nodes";
 pub const USERS_DIRECTORY_NAME: &str = "users";
 const RESTORED_FILE_NAME: &str = "restored";
 const AUTHORITY_FILE_NAME: &str = "authority.pem";
+/// Has the key until the first inventory is written, so that an interrupted `init` can start again.
+const NEW_AUTHORITY_FILE_NAME: &str = "authority.pem.new";
 const DEFAULTS_FILE_NAME: &str = "defaults.toml";
 const ROLES_FILE_NAME: &str = "roles.toml";
 const FIRST_USER: &str = "admin";
 
-/// The user in whose name the commands reach agents, with a credential that is never stored.
-pub const OPERATOR_USER: &str = "(authority)";
 const OPERATOR_LIFETIME: Micros = HOUR;
 
 /// One node's settings: the keys of its `agent.toml`, and its entry in the inventory.
@@ -90,7 +90,10 @@ impl Deployment {
             directory.join(AUTHORITY_FILE_NAME),
             directory.join(INVENTORY_FILE_NAME),
         );
-        if !authority_path.try_exists()? && !inventory_path.try_exists()? {
+        let new_authority_path = directory.join(NEW_AUTHORITY_FILE_NAME);
+        if !authority_path.try_exists()?
+            && (new_authority_path.try_exists()? || !inventory_path.try_exists()?)
+        {
             let authority = Authority::generate()?;
             let inventory = Inventory {
                 serial: 0,
@@ -99,12 +102,14 @@ impl Deployment {
             };
             let signed = authority.sign_inventory(inventory, Revocations::new());
             write_atomically(
-                &authority_path,
+                &new_authority_path,
                 authority.to_pem().as_bytes(),
                 Visibility::Private,
                 true,
             )?;
             write_atomically(&inventory_path, signed.as_bytes(), Visibility::Public, true)?;
+            std::fs::rename(new_authority_path, &authority_path)
+                .with_context(|| format!("cannot write {}", authority_path.display()))?;
         }
         Deployment::load(directory, lock)
     }
@@ -133,11 +138,12 @@ impl Deployment {
         Ok(deployment)
     }
 
-    /// Records that the directory is from a backup, so a user that it lacks need not be new.
+    /// Records that the directory is from a backup, so a user that it lacks need not be new, and one that it has
+    /// may have other groups.
     pub fn mark_restored(&self) -> anyhow::Result<()> {
         write_if_changed(
             &self.directory.join(RESTORED_FILE_NAME),
-            "While this file exists, `insitu user add` asks for the groups of a user that this directory lacks.\n",
+            "While this file exists, `insitu user add` asks for the groups of each user who is not listed below.\n",
         )
     }
 
@@ -290,22 +296,42 @@ impl Deployment {
     /// Fails if the directory cannot tell.
     pub fn read_user_groups(&self, name: &str) -> anyhow::Result<Option<Vec<String>>> {
         let directory = self.get_user_directory(name);
+        ensure!(
+            self.read_restored_file()?
+                .is_none_or(|text| text.lines().any(|line| line == name)),
+            "{} is from a backup, which may lack the user's last credential",
+            self.directory.display()
+        );
         if directory.try_exists()? {
             return Ok(
                 Credential::load(&directory.join(CREDENTIAL_FILE_NAME), Role::User)?.get_groups(),
             );
         }
         ensure!(
-            !self.directory.join(RESTORED_FILE_NAME).try_exists()?,
-            "{} is from a backup, which may lack the user",
-            self.directory.display()
-        );
-        ensure!(
             !self.revocations.contains_key(name),
             "the user was revoked, and {} does not exist",
             directory.display()
         );
         Ok(None)
+    }
+
+    fn read_restored_file(&self) -> anyhow::Result<Option<String>> {
+        let path = self.directory.join(RESTORED_FILE_NAME);
+        let text = path.try_exists()?.then(|| std::fs::read_to_string(&path));
+        text.transpose()
+            .with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Revokes the user's credentials so far. A backup may lack serial numbers that those have, so the time is used.
+    pub fn revoke_user(&mut self, name: String) {
+        let number = (self.get_grant_number(&name) + 1).max(get_current_time().unsigned_abs());
+        self.revocations.insert(name, number);
+    }
+
+    /// The number in a new credential of the user, which no revocation so far covers.
+    fn get_grant_number(&self, name: &str) -> u64 {
+        let revocation = self.revocations.get(name).copied();
+        self.inventory.serial.max(revocation.unwrap_or(0))
     }
 
     /// Writes the user's whole directory.
@@ -319,12 +345,19 @@ impl Deployment {
         let credential = self.authority.issue_limited_credential(
             name,
             expiry,
-            self.published.inventory.serial,
+            self.get_grant_number(name),
             groups,
         )?;
         write_client_config(&directory, CREDENTIAL_FILE_NAME)?;
         self.link_inventory(&directory)?;
-        write_credential(&directory, &credential)
+        write_credential(&directory, &credential)?;
+        match self.read_restored_file()? {
+            Some(text) if text.lines().all(|line| line != name) => write_if_changed(
+                &self.directory.join(RESTORED_FILE_NAME),
+                &format!("{text}{name}\n"),
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Keeps the inventory file's `[defaults]` and roles for nodes that are added later.
@@ -340,6 +373,12 @@ impl Deployment {
     }
 
     pub(crate) fn read_shared_settings(&self) -> anyhow::Result<SharedSettings> {
+        ensure!(
+            self.read_restored_file()?.is_none()
+                || self.directory.join(DEFAULTS_FILE_NAME).try_exists()?,
+            "{} is from a backup without {DEFAULTS_FILE_NAME}: run `insitu init` first",
+            self.directory.display()
+        );
         Ok(SharedSettings {
             defaults: self.read_optional_file(DEFAULTS_FILE_NAME)?,
             roles: self.read_optional_file(ROLES_FILE_NAME)?,

@@ -117,10 +117,17 @@ pub async fn pull_inventory(deployment: &mut Deployment) -> anyhow::Result<ExitS
     Ok(ExitStatus::Complete)
 }
 
-/// The time of the oldest log of each node that answers and can read all its logs.
-pub async fn fetch_oldest_log_times(
+/// The times of a node's oldest and newest log. The oldest is known only if the node can read all its logs.
+#[derive(Clone, Copy, Default)]
+pub struct LogTimes {
+    pub oldest: Option<Micros>,
+    pub newest: Option<Micros>,
+}
+
+/// The times of each node that answers.
+pub async fn fetch_log_times(
     deployment: &Deployment,
-) -> anyhow::Result<BTreeMap<String, Micros>> {
+) -> anyhow::Result<BTreeMap<String, LogTimes>> {
     let nodes = deployment.inventory.list_active_nodes();
     let client = Client::new(
         Arc::new(TlsNetwork::for_user(deployment.operator.clone())?),
@@ -141,9 +148,16 @@ pub async fn fetch_oldest_log_times(
     while let Ok(Some(record)) = response.next_record().await {
         if let Record::Node(report) = record
             && let Ok(health) = report.health
-            && health.store.notices.is_empty()
         {
-            times.extend(health.store.oldest_time.map(|time| (report.node, time)));
+            let store = health.store;
+            let oldest = store.oldest_time.filter(|_| store.notices.is_empty());
+            times.insert(
+                report.node,
+                LogTimes {
+                    oldest,
+                    newest: store.newest_time,
+                },
+            );
         }
     }
     Ok(times)

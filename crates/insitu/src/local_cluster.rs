@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use directories::{check_state_location, list_log_directories};
 use insitu_query::Micros;
 use insitu_query::time::DAY;
+use insitu_trust::{Visibility, write_atomically};
 use nodes::{bind_sockets, build_node_settings};
 use rustix::process::{Signal, WaitOptions, kill_process};
 use std::collections::BTreeMap;
@@ -94,12 +95,13 @@ impl LocalCluster {
             deployment.write_node_files(settings, CREDENTIAL_LIFETIME)?;
             // An agent would keep its last inventory if the new one drops or reorders nodes.
             let directory = deployment.get_node_directory(&settings.node.name);
-            let path = directory.join(ADOPTED_INVENTORY_FILE_NAME);
-            if let Err(error) = std::fs::remove_file(&path)
-                && error.kind() != std::io::ErrorKind::NotFound
-            {
-                return Err(error).with_context(|| format!("cannot remove {}", path.display()));
-            }
+            let inventory = deployment.get_published_inventory().as_bytes();
+            write_atomically(
+                &directory.join(ADOPTED_INVENTORY_FILE_NAME),
+                inventory,
+                Visibility::Public,
+                false,
+            )?;
         }
         let mut cluster = LocalCluster {
             client_config: deployment.write_first_user(CREDENTIAL_LIFETIME)?,

@@ -1,12 +1,15 @@
-//! An operator's or a client's exchange of inventories with one agent. Each side sends a 4-byte length and a signed inventory:
+//! An operator's, a client's or a refused node's exchange of inventories with one agent. Each side sends a 4-byte length and a signed inventory:
 //! the caller one to adopt, or none, and the agent the one that it then has, or none if that is the same. It does
 //! not depend on `PROTOCOL_VERSION`, so a revocation also reaches an agent of another release.
+//!
+//! TLS does not tell which of a name's credentials a user has. So a user whose name was ever revoked sends a signed
+//! request in place of an inventory.
 
 use crate::frame::read_payload;
 use crate::tls::run_with_timeout;
 use crate::{MAX_INVENTORY_BYTES, TransportError};
 use bytes::Bytes;
-use insitu_trust::{Identity, Role, TrustStore, Verifier};
+use insitu_trust::{Identity, OPERATOR_USER, Role, TrustStore, Verifier, get_current_time};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -32,12 +35,17 @@ pub(crate) async fn answer_offer(
     peer: &Identity,
     trust: Arc<TrustStore>,
 ) -> Result<(), TransportError> {
-    if peer.role != Role::User || trust.has_revocation(&peer.name) {
-        let cause = "only a user who was never revoked can fetch or deliver an inventory";
-        return Err(TransportError::Unauthorized(cause.into()));
-    }
+    peer.check_expiry(get_current_time())?;
     let exchange = async {
-        let offered = read_inventory(&mut stream).await?;
+        let mut offered = read_inventory(&mut stream).await?;
+        if peer.role == Role::User && trust.has_revocation(&peer.name) {
+            let request = trust.verify_request(&offered, get_current_time());
+            if !request.is_ok_and(|request| request.user == peer.name) {
+                let cause = "a revoked user cannot fetch or deliver an inventory";
+                return Err(TransportError::Unauthorized(cause.into()));
+            }
+            offered.clear();
+        }
         if !offered.is_empty()
             && let Err(error) = trust.import_inventory(&offered)
         {
@@ -45,6 +53,9 @@ pub(crate) async fn answer_offer(
         }
         let mut current = trust.export_inventory();
         if current == offered {
+            if peer.role == Role::User && peer.name == OPERATOR_USER {
+                trust.confirm_inventory();
+            }
             let store_result = tokio::task::spawn_blocking(move || trust.store_inventory()).await;
             store_result
                 .map_err(std::io::Error::other)?

@@ -47,6 +47,11 @@ pub trait Network: Send + Sync {
     /// Opens a channel on the connection to `node`, which is made if there is none. On an existing connection
     /// this waits for nothing, so a stalled peer shows only as silence.
     async fn open(&self, node: &str, address: &str) -> Result<Channel, TransportError>;
+
+    /// The signed inventory of `node`, which also a retired node gets.
+    async fn fetch_inventory(&self, _node: &str, _address: &str) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 /// A channel that a peer opened.

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use foldhash::HashMap;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
-use insitu_trust::{Credential, SignedInventory, TrustStore, get_current_time};
+use insitu_trust::{Credential, SignedInventory, Signer, TrustStore, UserSigner, get_current_time};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -21,6 +21,8 @@ const MAX_IDLE_CONNECTIONS: usize = 256;
 const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Each takes about 1 ms of a network thread on both sides.
 const MAX_CONCURRENT_LANE_HANDSHAKES: usize = 8;
+/// Of the request that shows a user's credential not to be revoked, in microseconds.
+const PROOF_LIFETIME: i64 = 600_000_000;
 
 type Pool = Mutex<HashMap<String, PoolEntry>>;
 
@@ -162,24 +164,31 @@ impl TlsNetwork {
         address: &str,
         signed: Option<&SignedInventory>,
     ) -> Result<SignedInventory, TransportError> {
-        let session = self
-            .endpoint
-            .connect(node, address, Protocol::Inventory)
-            .await?;
+        let credential = (self.endpoint.get_credential)();
+        let connect = || self.endpoint.connect(node, address, Protocol::Inventory);
         let offered = signed.map_or(&[][..], SignedInventory::as_bytes);
-        let enforced = inventory::offer_inventory(session.stream, offered).await?;
-        match signed {
-            Some(signed) if enforced == offered => Ok(signed.clone()),
-            _ => Ok(SignedInventory::parse(
-                &enforced,
-                &(self.endpoint.get_credential)(),
-            )?),
+        let mut result = inventory::offer_inventory(connect().await?.stream, offered).await;
+        if result.is_err()
+            && signed.is_none()
+            && let Ok(signer) = UserSigner::new(&credential)
+        {
+            let request = signer.sign_request(&[], get_current_time() + PROOF_LIFETIME);
+            result = inventory::offer_inventory(connect().await?.stream, &request).await;
+        }
+        match (signed, result?) {
+            (Some(signed), enforced) if enforced == offered => Ok(signed.clone()),
+            (_, enforced) => Ok(SignedInventory::parse(&enforced, &credential)?),
         }
     }
 }
 
 #[async_trait]
 impl Network for TlsNetwork {
+    async fn fetch_inventory(&self, node: &str, address: &str) -> Option<Vec<u8>> {
+        let signed = self.exchange_inventory(node, address, None).await.ok()?;
+        Some(signed.as_bytes().to_vec())
+    }
+
     async fn open(&self, node: &str, address: &str) -> Result<Channel, TransportError> {
         let credential = (self.endpoint.get_credential)();
         let attempt = {

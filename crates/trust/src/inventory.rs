@@ -53,8 +53,8 @@ impl Inventory {
     }
 }
 
-/// For each revoked user, the serial number of the inventory that revoked them. A credential that was issued
-/// under a lower serial number is invalid, so the name can be given a new credential later.
+/// For each revoked user, the time of the revocation or, from earlier releases, its inventory's serial number. A
+/// credential with a lower number is invalid, so the name can be given a new credential later.
 pub type Revocations = BTreeMap<String, u64>;
 
 /// An inventory whose signature was checked.

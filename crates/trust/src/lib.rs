@@ -29,9 +29,25 @@ pub use store::{TrustPaths, TrustStore};
 /// How long before a credential expires each result gets a notice: 14 days.
 pub const EXPIRY_NOTICE_PERIOD: i64 = 14 * 86_400 * 1_000_000;
 
+/// The user in whose name the operator's commands reach agents, with a credential that is never stored.
+pub const OPERATOR_USER: &str = "(authority)";
+
 /// An agent's view of the cluster's trust. The simulation has its own implementation.
 pub trait Verifier: Send + Sync {
     fn get_inventory(&self) -> Arc<Inventory>;
+
+    /// The inventory that the operator had installed on this machine when the agent started.
+    fn get_installed_inventory(&self) -> Arc<Inventory> {
+        self.get_inventory()
+    }
+
+    /// False while the node has no stored state, and no other node or operator has shown that its inventory is current.
+    fn is_inventory_confirmed(&self) -> bool {
+        true
+    }
+
+    /// Records that another node has no newer inventory.
+    fn confirm_inventory(&self) {}
 
     /// The current inventory with its signature, to send to a peer that has an older one.
     fn export_inventory(&self) -> Vec<u8>;

@@ -13,7 +13,7 @@ pub(crate) struct Grant<'a> {
     pub user: &'a str,
     pub public_key: PublicKey,
     pub expiry: i64,
-    /// The inventory's serial number when the grant was issued.
+    /// The inventory's serial number when the grant was issued, or the user's entry in [`Revocations`] if that is higher.
     pub inventory_serial: u64,
 }
 

@@ -10,6 +10,7 @@ use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const MAX_CACHED_GRANTS: usize = 1024;
 
@@ -26,6 +27,9 @@ pub struct TrustStore {
     paths: TrustPaths,
     credential: RwLock<Arc<Credential>>,
     membership: RwLock<Arc<Membership>>,
+    installed: Arc<Inventory>,
+    /// See [`Verifier::is_inventory_confirmed`].
+    is_confirmed: AtomicBool,
     /// Grants whose signature was checked, which halves the cost of a user's later requests.
     verified_grants: Mutex<HashSet<Vec<u8>>>,
     /// The serial number in the adopted inventory's file.
@@ -62,25 +66,27 @@ impl TrustStore {
         let adopted = SignedInventory::load(&paths.adopted_inventory, &credential).ok();
         let stored_serial = adopted.as_ref().map(|adopted| adopted.inventory.serial);
         // The state of a machine that had another node's name does not apply.
-        let newest = adopted
-            .filter(|adopted| {
-                adopted
-                    .inventory
-                    .find_node(&credential.identity.name)
-                    .is_some()
-            })
-            .filter(|adopted| {
-                installed.inventory.serial <= adopted.inventory.serial
-                    || installed.find_loss(adopted).is_some()
-            });
+        let adopted = adopted.filter(|adopted| {
+            adopted
+                .inventory
+                .find_node(&credential.identity.name)
+                .is_some()
+        });
+        let is_confirmed =
+            adopted.is_some() || installed.inventory.list_active_nodes().count() == 1;
+        let newest = adopted.filter(|adopted| {
+            installed.inventory.serial <= adopted.inventory.serial
+                || installed.find_loss(adopted).is_some()
+        });
         let stored_serial = stored_serial.filter(|_| newest.is_some());
-        let newest = newest.unwrap_or(installed);
         Ok(TrustStore {
+            installed: installed.inventory.clone(),
+            is_confirmed: is_confirmed.into(),
             paths,
             credential: RwLock::new(Arc::new(credential)),
             stored_serial: Mutex::new(stored_serial),
             installed_version: Mutex::default(),
-            membership: RwLock::new(Membership::new(newest)),
+            membership: RwLock::new(Membership::new(newest.unwrap_or(installed))),
             verified_grants: Mutex::default(),
         })
     }
@@ -141,12 +147,14 @@ impl TrustStore {
         Ok(())
     }
 
-    /// Writes the current inventory unless it is on disk. This is apart from [`Verifier::import_inventory`] so
+    /// Writes the current inventory unless it is on disk or unconfirmed. This is apart from [`Verifier::import_inventory`] so
     /// that a hung disk cannot block the network's threads.
     pub fn store_inventory(&self) -> Result<(), TrustError> {
         let mut stored_serial = self.stored_serial.lock();
         let membership = self.membership.read().clone();
-        if Some(membership.signed.inventory.serial) > *stored_serial {
+        if self.is_inventory_confirmed()
+            && Some(membership.signed.inventory.serial) > *stored_serial
+        {
             write_atomically(
                 &self.paths.adopted_inventory,
                 membership.signed.as_bytes(),
@@ -200,6 +208,18 @@ impl TrustStore {
 impl Verifier for TrustStore {
     fn get_inventory(&self) -> Arc<Inventory> {
         self.membership.read().signed.inventory.clone()
+    }
+
+    fn get_installed_inventory(&self) -> Arc<Inventory> {
+        self.installed.clone()
+    }
+
+    fn is_inventory_confirmed(&self) -> bool {
+        self.is_confirmed.load(Relaxed)
+    }
+
+    fn confirm_inventory(&self) {
+        self.is_confirmed.store(true, Relaxed);
     }
 
     fn export_inventory(&self) -> Vec<u8> {

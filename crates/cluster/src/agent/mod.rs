@@ -16,6 +16,8 @@ pub(crate) mod session;
 pub(crate) mod sessions;
 mod used_queries;
 
+pub use pings::UNCONFIRMED_INVENTORY_MESSAGE;
+
 use crate::config::AgentConfig;
 use crate::fanout::{Routes, Topology};
 use crate::leaf::{FileLists, StoreCalls};
@@ -168,6 +170,11 @@ async fn serve_channel(agent: Arc<Agent>, Incoming { peer, channel }: Incoming) 
                 secret,
             }),
         ) => {
+            if let Err(cause) = pings::wait_for_current_inventory(&agent).await {
+                agent.record_refusal(user, cause);
+                wire.writer.send(&ToClient::Error(cause.into())).await.ok();
+                return;
+            }
             Box::pin(serve_client(
                 &agent,
                 user,

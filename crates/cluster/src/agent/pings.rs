@@ -30,6 +30,9 @@ const STREAM_CHECK_PERIOD: Duration = Duration::from_secs(30);
 const FIRST_STREAM_TIMEOUT: Duration = Duration::from_millis(250);
 /// How many other nodes a starting agent gives its inventory to if none of its peers runs.
 const MAX_FALLBACK_NODES: usize = 64;
+const CONFIRMATION_POLL_PERIOD: Duration = Duration::from_millis(20);
+pub const UNCONFIRMED_INVENTORY_MESSAGE: &str = "the agent has no stored inventory and has reached no other node, so it \
+    cannot know which users are revoked; start another node, or run `insitu node publish`";
 
 struct PingChannel<'a> {
     wire: Wire,
@@ -56,7 +59,12 @@ pub(super) async fn join_fleet(agent: &Arc<Agent>) {
         if !agent.membership.has_reached_a_peer() {
             run_until(inform_other_nodes(agent), sleep(PONG_TIMEOUT / 2)).await;
         }
+        agent.config.status.synchronized.cancel();
         agent.config.status.joined.cancel();
+        while !agent.membership.has_reached_a_peer() {
+            sleep(PONG_TIMEOUT).await;
+            run_until(inform_other_nodes(agent), sleep(PONG_TIMEOUT)).await;
+        }
     };
     let ping = async {
         run_until(first_listing.notified(), sleep(FIRST_STREAM_TIMEOUT)).await;
@@ -81,12 +89,9 @@ fn partition_nodes(agent: &Agent, inventory: &Arc<Inventory>) -> (Vec<NodeIndex>
 /// When many nodes are added at once, all peers of the first to start can be new ones that do not run yet.
 async fn inform_other_nodes(agent: &Agent) {
     let inventory = agent.verifier.get_inventory();
-    if inventory.serial <= 1 {
-        return;
-    }
     let inform = async |node| {
         let mut channel = None;
-        while let Ok(Some(_)) = exchange_ping(agent, node, &mut channel).await {}
+        while let Ok(Some(_)) = ping_node(agent, node, &mut channel).await {}
     };
     let (_, others) = partition_nodes(agent, &inventory);
     join_all(others.into_iter().take(MAX_FALLBACK_NODES).map(inform)).await;
@@ -165,7 +170,7 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
         let started = Instant::now();
         let inventory = agent.verifier.get_inventory();
         let had_channel = channel.is_some();
-        let exchange = timeout(CHANNEL_TIMEOUT, exchange_ping(&agent, peer, &mut channel));
+        let exchange = timeout(CHANNEL_TIMEOUT, ping_node(&agent, peer, &mut channel));
         let result = run_with(exchange, suspect_after_timeout(&agent, peer, &wakeup)).await;
         if !agent.peers.is_current(peer, &wakeup) {
             break;
@@ -232,6 +237,49 @@ async fn suspect_after_timeout(agent: &Agent, peer: NodeIndex, wakeup: &Arc<Noti
         if silence >= PONG_TIMEOUT && is_connected() && agent.peers.is_current(peer, wakeup) {
             agent.peers.add_silence(peer, silence);
         }
+    }
+}
+
+/// Like [`exchange_ping`]. A node that refuses this one may know of its retirement, so its inventory is fetched.
+async fn ping_node<'a>(
+    agent: &'a Agent,
+    peer: NodeIndex,
+    channel: &mut Option<PingChannel<'a>>,
+) -> Result<Option<Duration>, GapReason> {
+    let result = exchange_ping(agent, peer, channel).await;
+    let inventory = agent.verifier.get_inventory();
+    let node = &inventory.nodes[peer as usize];
+    if result == Err(GapReason::Unauthorized)
+        && !agent.membership.is_retired()
+        && let Some(signed) = agent
+            .network
+            .fetch_inventory(&node.name, &node.address)
+            .await
+    {
+        agent.membership.import_inventory(&signed);
+        agent.verifier.confirm_inventory();
+    }
+    result
+}
+
+/// Waits until this node can know of its own retirement and of revocations. The error says why it cannot coordinate.
+/// A call from another node needs no wait, because it brings its coordinator's inventory.
+pub(super) async fn wait_for_current_inventory(agent: &Agent) -> Result<(), &'static str> {
+    agent.config.status.synchronized.cancelled().await;
+    if !agent.verifier.is_inventory_confirmed() {
+        agent.peers.request_all_pings();
+        let poll = async {
+            while !agent.verifier.is_inventory_confirmed() {
+                sleep(CONFIRMATION_POLL_PERIOD).await;
+            }
+        };
+        timeout(PONG_TIMEOUT / 2, poll)
+            .await
+            .map_err(|_| UNCONFIRMED_INVENTORY_MESSAGE)?;
+    }
+    match agent.membership.is_retired() {
+        true => Err("the node is retired"),
+        false => Ok(()),
     }
 }
 

@@ -162,6 +162,7 @@ impl Session {
             user = self.user,
             query_id = format_args!("{:016x}", self.query.id),
             text = crate::statement::describe_request(self.get_request()),
+            options = Some(crate::statement::describe_options(self.get_request())).filter(|text| !text.is_empty()),
             since = window.since,
             until = window.until,
             is_coordinator = self.interrupt.is_some(),

@@ -74,8 +74,7 @@ pub(crate) async fn synchronize_inventory(
         wire.reader.max_message_bytes = usual_limit;
     }
     if agent.membership.is_replaced() {
-        let cause =
-            "the node has moved to another address; if this is its machine, restart its agent";
+        let cause = "the node has moved to another address; if this is its machine, install its new files and restart its agent";
         wire.writer.send(&ToClient::Error(cause.into())).await?;
         return Err(WireError::Closed);
     }

@@ -203,6 +203,9 @@ impl<'a> Exchange<'a> {
         }
         self.peer_version = Some(gossip.inventory);
         let (inventory, version) = self.membership.get_inventory();
+        if gossip.inventory.serial <= version.serial {
+            self.membership.verifier.confirm_inventory();
+        }
         let is_conflict = match gossip.inventory.serial.cmp(&version.serial) {
             std::cmp::Ordering::Less => self.sent_version == Some(version),
             std::cmp::Ordering::Equal => gossip.inventory != version,

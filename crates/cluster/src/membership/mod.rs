@@ -46,14 +46,16 @@ tag_struct!(InventoryVersion {
 pub struct AgentStatus {
     /// Cancelled once the other nodes have this agent's inventory, or the wait for that has timed out.
     pub joined: CancellationToken,
+    /// Cancelled once this agent has the inventories of its peers, or the wait for them has timed out.
+    pub(crate) synchronized: CancellationToken,
     /// When a peer last reported that this node's address leads to another process.
     last_clone_report: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Membership {
     node: String,
-    /// This node's address when the agent started.
-    first_address: Option<String>,
+    /// This node's address in the inventory that is installed on this machine.
+    installed_address: Option<String>,
     /// Random for each process.
     instance_id: u64,
     /// The configured bound on the difference between two clocks.
@@ -128,7 +130,10 @@ impl Membership {
         let inventory = verifier.get_inventory();
         let version = InventoryVersion::new(&inventory);
         Membership {
-            first_address: inventory.find_node(&node).map(|node| node.address.clone()),
+            installed_address: verifier
+                .get_installed_inventory()
+                .find_node(&node)
+                .map(|node| node.address.clone()),
             node,
             instance_id: runtime.get_random(),
             clock_skew,
@@ -164,7 +169,12 @@ impl Membership {
     pub fn is_replaced(&self) -> bool {
         let inventory = self.verifier.get_inventory();
         let address = inventory.find_node(&self.node).map(|node| &node.address);
-        address != self.first_address.as_ref() || self.status.is_clone()
+        address != self.installed_address.as_ref() || self.status.is_clone()
+    }
+
+    pub fn is_retired(&self) -> bool {
+        let inventory = self.verifier.get_inventory();
+        (inventory.find_node(&self.node)).is_some_and(|node| node.retired.is_some())
     }
 
     /// Adopts `signed_inventory` if it supersedes the current one.

@@ -72,6 +72,9 @@ impl Membership {
         };
         let first_hop = wait_for(|it| it.started.is_some() && it.uninformed_peers.is_empty());
         run_until(first_hop, sleep(SPREAD_TIMEOUT)).await;
+        if self.has_reached_a_peer() {
+            self.status.synchronized.cancel();
+        }
         let second_hop = wait_for(|it| it.forwarding_peers.is_subset(&it.uninformed_peers));
         run_until(second_hop, sleep(SPREAD_TIMEOUT)).await;
         self.state.lock().spreading.forwarding_peers.clear();

@@ -1,5 +1,6 @@
 //! The daemon: connects the store, the trust store, the transport and the cluster protocol.
 
+mod joining;
 mod logging;
 mod memory;
 mod monitoring;
@@ -88,13 +89,19 @@ pub fn run_daemon(
         let status = agent_config.status.clone();
         let agent = run_agent(agent_config, scheduler, store, trust.clone(), network, incoming);
         let agent = tokio::spawn(agent);
-        tokio::spawn(reload_trust_files(trust));
-        status.joined.cancelled().await;
-        tracing::info!(node = node.name, %address, version = env!("CARGO_PKG_VERSION"), "the agent is ready");
-        report_ready();
-        systemd::report_ready();
-        tokio::spawn(systemd::ping_watchdog());
+        tokio::spawn(reload_trust_files(trust.clone()));
+        tokio::spawn(joining::store_confirmed_inventory(trust.clone()));
+        let join_fleet = async {
+            status.joined.cancelled().await;
+            joining::wait_for_network(&trust).await;
+            tracing::info!(node = node.name, %address, version = env!("CARGO_PKG_VERSION"), "the agent is ready");
+            report_ready();
+            systemd::report_ready();
+            tokio::spawn(systemd::ping_watchdog());
+            std::future::pending().await
+        };
         tokio::select! {
+            result = join_fleet => result,
             () = stop_signal => Ok(()),
             result = agent => Err(result.map_or_else(Into::into, |()| anyhow!("the listener stopped"))),
         }

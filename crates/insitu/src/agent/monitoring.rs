@@ -60,6 +60,10 @@ impl Monitor {
         self.trust
             .authorize_peer(&self.trust.get_credential().identity, get_current_time())?;
         anyhow::ensure!(
+            self.trust.is_inventory_confirmed(),
+            insitu_cluster::UNCONFIRMED_INVENTORY_MESSAGE
+        );
+        anyhow::ensure!(
             !self.agent.is_clone(),
             "this node's address leads to another agent with the same credential, so no query reads this machine's logs"
         );

@@ -4,11 +4,13 @@ use super::operator::Arguments;
 use crate::ExitStatus;
 use crate::config::Name;
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
-use crate::fleet::{check_directory, deliver_inventory, fetch_oldest_log_times, pull_inventory};
+use crate::fleet::{check_directory, deliver_inventory, fetch_log_times, pull_inventory};
 use anyhow::{Context, ensure};
 use insitu_query::Micros;
-use insitu_query::time::parse_duration;
+use insitu_query::time::{HOUR, parse_duration};
 use insitu_trust::{format_time, get_current_time};
+
+const MAX_ZONE_DIFFERENCE: Micros = 26 * HOUR;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -117,7 +119,7 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
 }
 
 async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::Result<ExitStatus> {
-    let oldest_log_times = fetch_oldest_log_times(deployment).await?;
+    let log_times = fetch_log_times(deployment).await?;
     for name in names {
         let node = deployment
             .inventory
@@ -126,8 +128,14 @@ async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::
             .find(|node| node.name == *name);
         let node = node.with_context(|| format!("the inventory has no node {name:?}"))?;
         if node.retired.is_none() {
-            node.retired = Some(get_current_time());
-            node.oldest_log = oldest_log_times.get(name).copied();
+            let (times, now) = (
+                log_times.get(name).copied().unwrap_or_default(),
+                get_current_time(),
+            );
+            // The node's gap ends there, so it must include the lines that a wrong zone dates ahead.
+            let end = times.newest.map_or(now, |newest| newest.saturating_add(1));
+            node.retired = Some(end.clamp(now, now + MAX_ZONE_DIFFERENCE));
+            node.oldest_log = times.oldest;
         }
     }
     ensure!(

@@ -3,12 +3,12 @@
 use super::operator::Arguments;
 use crate::ExitStatus;
 use crate::config::Name;
-use crate::deployment::{Deployment, OPERATOR_USER};
+use crate::deployment::Deployment;
 use crate::fleet::{check_directory, deliver_inventory};
 use anyhow::{Context, ensure};
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
-use insitu_trust::{format_time, get_current_time};
+use insitu_trust::{OPERATOR_USER, format_time, get_current_time};
 
 /// Each request carries the name to every node.
 const MAX_USER_NAME_BYTES: usize = 64;
@@ -89,9 +89,7 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
                 force || directory.try_exists()?,
                 "{path} does not exist: check the name, or pass --force"
             );
-            deployment
-                .revocations
-                .insert(name, deployment.inventory.serial + 1);
+            deployment.revoke_user(name);
             deliver_inventory(&mut deployment, &[]).await
         }
     }

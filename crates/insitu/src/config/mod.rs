@@ -54,7 +54,7 @@ pub(crate) fn merge_tables(base: &mut toml::Table, overrides: toml::Table) {
             (Some(toml::Value::Table(base)), toml::Value::Table(overrides)) => {
                 merge_tables(base, overrides)
             }
-            (Some(toml::Value::Array(base)), toml::Value::Array(additions)) => {
+            (Some(toml::Value::Array(base)), toml::Value::Array(additions)) if key == "source" => {
                 base.extend(additions)
             }
             (_, value) => drop(base.insert(key, value)),

@@ -13,7 +13,9 @@ fn run_command(installation: &Installation, arguments: &[&str]) {
 #[test]
 fn node_that_was_down_learns_of_its_retirement() {
     let mut installation = Installation::start(&["a", "b", "c"]);
-    let user = copy_user(&installation).with_coordinators(&["a".into()]).unwrap();
+    let user = copy_user(&installation)
+        .with_coordinators(&["a".into()])
+        .unwrap();
     let eve = installation.add_user("eve", "1d");
     assert_output(&search_all(&user), 0, "complete: 3/3");
     run_command(&installation, &["node", "publish"]);
@@ -23,7 +25,11 @@ fn node_that_was_down_learns_of_its_retirement() {
     run_command(&installation, &["user", "revoke", "eve"]);
     installation.start_agent("a");
 
-    assert!(installation.fetch_monitoring("a", "/health").contains("is retired"));
+    assert!(
+        installation
+            .fetch_monitoring("a", "/health")
+            .contains("is retired")
+    );
     let through_a = format!("--coordinator=a={address}");
     let output = eve.run(&[&SEARCH_ALL[..], &[&through_a]].concat()).unwrap();
     assert_output(&output, 1, "");
@@ -47,9 +53,17 @@ fn agent_without_state_waits_for_a_peer_or_the_operator() {
         installation.stop_agent("a");
         installation.start_agent("a");
         assert_output(&search_all(&eve), 1, "insitu node publish");
-        assert!(installation.fetch_monitoring("a", "/health").contains(" 503 "));
+        assert!(
+            installation
+                .fetch_monitoring("a", "/health")
+                .contains(" 503 ")
+        );
         if is_published {
-            assert_output(&installation.run_operator_command(&["node", "publish"]), 3, "1 of 2");
+            assert_output(
+                &installation.run_operator_command(&["node", "publish"]),
+                3,
+                "1 of 2",
+            );
             assert_output(&search_all(&user), 3, "line 0 of a");
         } else {
             installation.start_agent("b");
@@ -68,7 +82,9 @@ fn restarted_old_machine_does_not_coordinate_for_a_moved_node() {
     prepend_setting(&installation, "a", &format!("listen = '{old_address}'"));
     installation.start_agent("a");
     let path = installation.get_path("inventory.toml");
-    let inventory = fs::read_to_string(&path).unwrap().replace(&old_address, &find_free_address());
+    let inventory = fs::read_to_string(&path)
+        .unwrap()
+        .replace(&old_address, &find_free_address());
     fs::write(path, inventory).unwrap();
     assert_output(&installation.run_init(), 0, "inventory 2");
     fs::copy(
@@ -78,7 +94,9 @@ fn restarted_old_machine_does_not_coordinate_for_a_moved_node() {
     .unwrap();
     installation.stop_agent("a");
     installation.start_agent("a");
-    let output = user.run(&[&SEARCH_ALL[..], &["--coordinator=a"]].concat()).unwrap();
+    let output = user
+        .run(&[&SEARCH_ALL[..], &["--coordinator=a"]].concat())
+        .unwrap();
     assert!(!String::from_utf8_lossy(&output.stdout).contains("line 0 of a"));
     assert_ne!(output.exit_code, 0);
 }
@@ -93,13 +111,16 @@ fn new_node_that_reaches_no_host_is_not_ready() {
     let listener = std::net::TcpListener::bind(installation.read_setting("a", "address")).unwrap();
     rustix::net::listen(&listener, 0).unwrap();
     let queued = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let [stdout_path, stderr_path] = ["b/stdout", "b/stderr"].map(|path| installation.get_path(path));
-    let mut agent = (installation.admin.build_command(&["agent", "--config=agent.toml"]))
-        .current_dir(installation.get_path("b"))
-        .stdout(fs::File::create(&stdout_path).unwrap())
-        .stderr(fs::File::create(&stderr_path).unwrap())
-        .spawn()
-        .unwrap();
+    let [stdout_path, stderr_path] =
+        ["b/stdout", "b/stderr"].map(|path| installation.get_path(path));
+    let mut agent = (installation
+        .admin
+        .build_command(&["agent", "--config=agent.toml"]))
+    .current_dir(installation.get_path("b"))
+    .stdout(fs::File::create(&stdout_path).unwrap())
+    .stderr(fs::File::create(&stderr_path).unwrap())
+    .spawn()
+    .unwrap();
     let is_ready = || fs::read_to_string(&stdout_path).unwrap().contains("ready");
     let warning = wait_until("the agent reports its state", TIMEOUT, || {
         Ok(is_ready() || fs::read_to_string(&stderr_path)?.contains("not ready"))
@@ -123,7 +144,11 @@ fn revocation_after_a_restore_covers_later_credentials() {
     run_command(&installation, &["user", "revoke", "alice"]);
     let alice = insitu_testkit::Client::new(BINARY, installation.get_path("alice/client.toml"));
     assert_output(&search_all(&alice), 1, "revoked");
-    assert_output(&search_all(&installation.add_user("alice", "1d")), 0, "complete");
+    assert_output(
+        &search_all(&installation.add_user("alice", "1d")),
+        0,
+        "complete",
+    );
 }
 
 #[test]
@@ -145,7 +170,13 @@ fn node_is_not_added_without_the_defaults_that_a_backup_lacks() {
     let installation = Installation::start(&["a"]);
     fs::remove_file(installation.get_path("cluster/defaults.toml")).unwrap();
     run_command(&installation, &["node", "pull"]);
-    let add = ["node", "add", "b", "--address=127.0.0.1:1", "--source=/none/*.log"];
+    let add = [
+        "node",
+        "add",
+        "b",
+        "--address=127.0.0.1:1",
+        "--source=/none/*.log",
+    ];
     assert_output(&installation.run_operator_command(&add), 1, "insitu init");
     assert_output(&installation.run_init(), 0, "inventory 1");
     run_command(&installation, &add);
@@ -168,7 +199,11 @@ fn user_who_was_added_again_outlives_their_coordinator() {
     };
     assert_output(&search_as("alice"), 3, "line 0 of b");
     assert_output(&search_as("revoked"), 1, "");
-    assert!(!installation.get_path("revoked/adopted-inventory.signed").exists());
+    assert!(
+        !installation
+            .get_path("revoked/adopted-inventory.signed")
+            .exists()
+    );
 }
 
 #[test]
@@ -177,7 +212,9 @@ fn revocation_is_named_although_a_node_is_down() {
     let eve = installation.add_user("eve", "1d");
     run_command(&installation, &["user", "revoke", "eve"]);
     installation.stop_agent("c");
-    let eve = eve.with_coordinators(&["a".into(), "b".into(), "c".into()]).unwrap();
+    let eve = eve
+        .with_coordinators(&["a".into(), "b".into(), "c".into()])
+        .unwrap();
     (0..20).for_each(|_| assert_output(&search_all(&eve), 1, "revoked"));
 }
 
@@ -195,7 +232,7 @@ fn init_continues_after_it_could_not_write_the_inventory() {
         .output()
         .unwrap();
     if output.status.code() == Some(77) || output.stderr.starts_with(b"unshare:") {
-        return insitu_testkit::skip_test("mounts", "mount namespaces are not permitted");
+        return insitu_testkit::skip_test("namespaces", "cannot create a mount namespace");
     }
     assert!(output.status.success(), "{output:?}");
 }
@@ -208,7 +245,14 @@ fn retired_node_is_a_gap_where_its_lines_are_dated_ahead() {
     };
     let line = format!("{{\"time\":\"{}\",\"msg\":\"ahead\"}}\n", format_hours(2));
     fs::write(installation.get_path("b/logs/ahead.log"), line).unwrap();
-    let search = ["search", "ahead", "--since", &format_hours(1), "--until", &format_hours(3)];
+    let search = [
+        "search",
+        "ahead",
+        "--since",
+        &format_hours(1),
+        "--until",
+        &format_hours(3),
+    ];
     assert_output(&installation.admin.run(&search).unwrap(), 0, "ahead");
     installation.admin.wait_until_indexed().unwrap();
     run_command(&installation, &["node", "retire", "b"]);
@@ -218,7 +262,12 @@ fn retired_node_is_a_gap_where_its_lines_are_dated_ahead() {
 #[test]
 fn audit_log_has_the_options_that_choose_what_a_query_returns() {
     let installation = Installation::start(&["a"]);
-    let stats = ["stats", "line", "--by=password", "--extract=(?<secret>of .)"];
+    let stats = [
+        "stats",
+        "line",
+        "--by=password",
+        "--extract=(?<secret>of .)",
+    ];
     for expected in ["password", "(?<secret>of .)"] {
         assert_output(&installation.admin.run(&stats).unwrap(), 0, "");
         installation.expect_audit_line("a", "queries", expected);
@@ -229,7 +278,9 @@ fn audit_log_has_the_options_that_choose_what_a_query_returns() {
 fn a_list_of_a_node_overrides_the_default_one() {
     let installation = Installation::create(&["a"]);
     let path = installation.get_path("inventory.toml");
-    let inventory = fs::read_to_string(&path).unwrap().replace("[defaults]\n", "[defaults]\nlimits.network_cores = [0]\n");
+    let inventory = fs::read_to_string(&path)
+        .unwrap()
+        .replace("[defaults]\n", "[defaults]\nlimits.network_cores = [0]\n");
     fs::write(path, inventory + "limits.network_cores = [1]\n").unwrap();
     assert_output(&installation.run_init(), 0, "inventory 1");
     let config = fs::read_to_string(installation.get_path("cluster/nodes/a/agent.toml")).unwrap();

@@ -1,0 +1,55 @@
+//! The start of an agent that has no stored inventory.
+
+use futures::{StreamExt, stream};
+use insitu_cluster::UNCONFIRMED_INVENTORY_MESSAGE;
+use insitu_trust::{Node, TrustStore, Verifier};
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_CONNECTIONS: usize = 64;
+
+/// Stores the inventory as soon as it is confirmed, so that the agent's next start needs no other node.
+pub async fn store_confirmed_inventory(trust: Arc<TrustStore>) {
+    while !trust.is_inventory_confirmed() {
+        sleep(POLL_PERIOD).await;
+    }
+    // The periodic reload tries again, and logs the error.
+    tokio::task::spawn_blocking(move || trust.store_inventory().ok());
+}
+
+/// Returns unless a running fleet may lack this node: it is not in the first inventory, and reaches no other host.
+/// A host that refuses the connection runs no agent, as when a fleet starts for the first time.
+pub async fn wait_for_network(trust: &TrustStore) {
+    let own_name = trust.get_credential().identity.name.clone();
+    let reaches_host =
+        async |node: &Node| match timeout(CONNECT_TIMEOUT, TcpStream::connect(&node.address)).await
+        {
+            Ok(Err(error)) => error.kind() == ErrorKind::ConnectionRefused,
+            result => result.is_ok(),
+        };
+    let mut has_warned = false;
+    while !trust.is_inventory_confirmed() {
+        let inventory = trust.get_inventory();
+        let others = inventory
+            .list_active_nodes()
+            .filter(|node| node.name != own_name);
+        let probes = stream::iter(others)
+            .map(reaches_host)
+            .buffer_unordered(MAX_CONCURRENT_CONNECTIONS);
+        if inventory.serial <= 1 || probes.any(std::future::ready).await {
+            return tracing::warn!("{UNCONFIRMED_INVENTORY_MESSAGE}");
+        }
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(
+                "the agent is not ready: it reaches no other node's address, so queries do not include it; check the \
+                 network, or run `insitu node publish`"
+            );
+        }
+        sleep(CONNECT_TIMEOUT).await;
+    }
+}
