@@ -75,7 +75,7 @@ pub struct Field<'a> {
     pub nesting: Nesting,
 }
 
-/// Where a field lies in JSON arrays. Its path has two components for each enclosing array: the array, and its element.
+/// Where a field lies in JSON arrays of objects or arrays. Its path has two components for each enclosing array: the array, and its element.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Nesting {
     /// The length of the path, which is 0 outside of arrays.

@@ -4,6 +4,7 @@ use crate::{Fleet, GeneratorError, Manifest, Micros, SECOND, StreamCursor};
 use flate2::{Compression, write::GzEncoder};
 use jiff::Timestamp;
 use rayon::prelude::*;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -260,8 +261,13 @@ impl<'a> LogWriter<'a> {
         let rotated_period = (live.position == self.get_period_start(period)).then_some(period - 1);
         if rotated_period.is_some() {
             let path = self.get_path(live.stream, None, false);
-            fs::rename(&path, self.get_path(live.stream, rotated_period, false))
-                .map_err(get_error)?;
+            let rotated_path = self.get_path(live.stream, rotated_period, false);
+            renameat_with(CWD, &path, CWD, &rotated_path, RenameFlags::NOREPLACE).map_err(
+                |cause| GeneratorError::Io {
+                    path: rotated_path,
+                    cause: cause.into(),
+                },
+            )?;
             live.file = File::create_new(&path).map_err(get_error)?;
         }
         live.position = clock_time

@@ -6,7 +6,8 @@
 //! defaults.toml       the settings that `node add` gives a new node
 //! roles.toml          the settings that `node add --role` adds
 //! client.toml         a config for the user "admin"
-//! restored            exists if `users` may be outdated, and lists those that were written since
+//! restored            exists if `users` may be outdated
+//! user-groups.toml    the groups of each user's last credential, which outlive `users/NAME`
 //! nodes/NAME/         agent.toml, credential.pem, inventory.signed: all that one server needs
 //! users/NAME/         client.toml, credential.pem, inventory.signed: all that one user needs
 //! ```
@@ -20,6 +21,7 @@ use insitu_trust::{
     Visibility, get_current_time, write_atomically,
 };
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -39,6 +41,7 @@ const AUTHORITY_FILE_NAME: &str = "authority.pem";
 const NEW_AUTHORITY_FILE_NAME: &str = "authority.pem.new";
 const DEFAULTS_FILE_NAME: &str = "defaults.toml";
 const ROLES_FILE_NAME: &str = "roles.toml";
+const USER_GROUPS_FILE_NAME: &str = "user-groups.toml";
 const FIRST_USER: &str = "admin";
 
 const OPERATOR_LIFETIME: Micros = HOUR;
@@ -61,6 +64,12 @@ impl NodeSettings {
         };
         Ok(NodeSettings { node, table })
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct UserRecord {
+    /// `None` is all.
+    groups: Option<Vec<String>>,
 }
 
 /// The directory, locked against other commands. Changes to `inventory` and `revocations` take effect in
@@ -141,9 +150,10 @@ impl Deployment {
     /// Records that the directory is from a backup, so a user that it lacks need not be new, and one that it has
     /// may have other groups.
     pub fn mark_restored(&self) -> anyhow::Result<()> {
+        write_if_changed(&self.directory.join(USER_GROUPS_FILE_NAME), "")?;
         write_if_changed(
             &self.directory.join(RESTORED_FILE_NAME),
-            "While this file exists, `insitu user add` asks for the groups of each user who is not listed below.\n",
+            "While this file exists, `insitu user add` asks for the groups of a user that user-groups.toml lacks.\n",
         )
     }
 
@@ -296,9 +306,9 @@ impl Deployment {
     /// Fails if the directory cannot tell.
     pub fn read_user_groups(&self, name: &str) -> anyhow::Result<Option<Vec<String>>> {
         let directory = self.get_user_directory(name);
+        let record = self.read_user_records()?.remove(name);
         ensure!(
-            self.read_restored_file()?
-                .is_none_or(|text| text.lines().any(|line| line == name)),
+            record.is_some() || !self.is_restored()?,
             "{} is from a backup, which may lack the user's last credential",
             self.directory.display()
         );
@@ -306,6 +316,9 @@ impl Deployment {
             return Ok(
                 Credential::load(&directory.join(CREDENTIAL_FILE_NAME), Role::User)?.get_groups(),
             );
+        }
+        if let Some(record) = record {
+            return Ok(record.groups);
         }
         ensure!(
             !self.revocations.contains_key(name),
@@ -315,11 +328,12 @@ impl Deployment {
         Ok(None)
     }
 
-    fn read_restored_file(&self) -> anyhow::Result<Option<String>> {
-        let path = self.directory.join(RESTORED_FILE_NAME);
-        let text = path.try_exists()?.then(|| std::fs::read_to_string(&path));
-        text.transpose()
-            .with_context(|| format!("cannot read {}", path.display()))
+    fn is_restored(&self) -> std::io::Result<bool> {
+        self.directory.join(RESTORED_FILE_NAME).try_exists()
+    }
+
+    fn read_user_records(&self) -> anyhow::Result<BTreeMap<String, UserRecord>> {
+        self.read_optional_file(USER_GROUPS_FILE_NAME)
     }
 
     /// Revokes the user's credentials so far. A backup may lack serial numbers that those have, so the time is used.
@@ -350,14 +364,14 @@ impl Deployment {
         )?;
         write_client_config(&directory, CREDENTIAL_FILE_NAME)?;
         self.link_inventory(&directory)?;
-        write_credential(&directory, &credential)?;
-        match self.read_restored_file()? {
-            Some(text) if text.lines().all(|line| line != name) => write_if_changed(
-                &self.directory.join(RESTORED_FILE_NAME),
-                &format!("{text}{name}\n"),
-            ),
-            _ => Ok(()),
-        }
+        let mut records = self.read_user_records()?;
+        let groups = groups.map(<[String]>::to_vec);
+        records.insert(name.to_owned(), UserRecord { groups });
+        write_if_changed(
+            &self.directory.join(USER_GROUPS_FILE_NAME),
+            &toml::to_string(&records)?,
+        )?;
+        write_credential(&directory, &credential)
     }
 
     /// Keeps the inventory file's `[defaults]` and roles for nodes that are added later.
@@ -374,8 +388,7 @@ impl Deployment {
 
     pub(crate) fn read_shared_settings(&self) -> anyhow::Result<SharedSettings> {
         ensure!(
-            self.read_restored_file()?.is_none()
-                || self.directory.join(DEFAULTS_FILE_NAME).try_exists()?,
+            !self.is_restored()? || self.directory.join(DEFAULTS_FILE_NAME).try_exists()?,
             "{} is from a backup without {DEFAULTS_FILE_NAME}: run `insitu init` first",
             self.directory.display()
         );

@@ -82,6 +82,13 @@ impl LocalCluster {
             .iter()
             .filter(|node| !log_directories.contains_key(&node.name))
         {
+            let link = logs_directory.join(&node.name);
+            ensure!(
+                !link.is_symlink(),
+                "{} is a broken symlink, so node {} would be left out: restore its target, or remove the link",
+                link.display(),
+                node.name
+            );
             // The directory may hold the user's files, and has write times that no log can restore.
             eprintln!(
                 "node {} has no directory below --logs any more, so its state in {} is unused",

@@ -1,9 +1,10 @@
 //! One PEM file with all that a node or a user needs: private key, certificate and the authority's certificate.
 
 use crate::files::parse_file;
-use crate::signature::PublicKey;
+use crate::signature::{PublicKey, parse_private_key};
 use crate::{TrustError, format_time};
 use pem::Pem;
+use ring::signature::{ED25519, KeyPair, UnparsedPublicKey};
 use std::fmt;
 use std::path::Path;
 use x509_parser::prelude::{FromDer, X509Certificate};
@@ -137,8 +138,30 @@ impl Credential {
                     "expected a {role}'s credential, found that of {identity}"
                 )));
             }
+            credential.check_integrity()?;
             Ok(credential)
         })
+    }
+
+    /// Fails if the file was cut or altered, so that its parts do not belong together.
+    fn check_integrity(&self) -> Result<(), TrustError> {
+        let certificate = parse_certificate(&self.certificate)?;
+        let key = parse_private_key(&self.private_key)?;
+        let signature = UnparsedPublicKey::new(&ED25519, self.authority_key).verify(
+            certificate.tbs_certificate.as_ref(),
+            &certificate.signature_value.data,
+        );
+        let cause =
+            if *certificate.public_key().subject_public_key.data != *key.public_key().as_ref() {
+                "the private key is not that of the certificate"
+            } else if signature.is_err() {
+                "the authority has not signed the certificate"
+            } else if self.identity.role == Role::User && self.grant.is_none() {
+                "the user's grant is missing"
+            } else {
+                return Ok(());
+            };
+        Err(TrustError(format!("the credential is damaged: {cause}")))
     }
 
     /// The access groups that a user is limited to.

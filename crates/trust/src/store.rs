@@ -126,6 +126,9 @@ impl TrustStore {
                 "{path} now belongs to another node or cluster; that needs a restart"
             )));
         }
+        if new.identity.expiry < old.identity.expiry {
+            new.identity.check_expiry(crate::get_current_time())?;
+        }
         let is_renewed = new != *old;
         if is_renewed {
             *self.credential.write() = Arc::new(new);

@@ -210,8 +210,18 @@ fn retired_and_expired_peers_are_refused_and_unlisted_ones_accepted() {
 fn reload_takes_a_renewed_credential_and_keeps_the_old_one_otherwise() {
     let fixture = Fixture::new();
     assert!(!fixture.store.reload_credential().unwrap());
+    let issue_credential = |expiry| {
+        fixture
+            .authority
+            .issue_node_credential("a", expiry)
+            .unwrap()
+    };
+    let mut with_other_key = issue_credential(NOW + 2 * HOUR);
+    with_other_key.private_key = issue_credential(NOW).private_key;
     let unusable_files = [
         "truncated".to_owned(),
+        issue_credential(0).to_pem(),
+        with_other_key.to_pem(),
         fixture
             .authority
             .issue_node_credential("b", NOW)

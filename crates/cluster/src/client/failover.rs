@@ -61,6 +61,8 @@ pub(super) struct Failover {
     decline_count: usize,
     overdue_heartbeat_count: u32,
     last_error: Option<String>,
+    /// It says more than another coordinator's failure does.
+    last_rejection: Option<String>,
     /// The names of the coordinators that have another protocol version.
     incompatible_coordinators: BTreeSet<String>,
     delivery: Delivery,
@@ -100,6 +102,7 @@ impl Failover {
             decline_count: 0,
             overdue_heartbeat_count: 0,
             last_error: None,
+            last_rejection: None,
             incompatible_coordinators: BTreeSet::new(),
         }
     }
@@ -238,8 +241,9 @@ impl Failover {
         }
         let cause = match self.race.attempts.is_empty() {
             true => self
-                .last_error
+                .last_rejection
                 .take()
+                .or(self.last_error.take())
                 .unwrap_or_else(|| "the config names none".into()),
             false => self.describe_error(0, "it does not answer"),
         };
@@ -303,7 +307,7 @@ impl Failover {
         {
             return Err(ClientError(error));
         }
-        self.last_error = Some(error);
+        self.last_rejection = Some(error);
         Ok(())
     }
 

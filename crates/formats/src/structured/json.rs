@@ -258,13 +258,15 @@ impl<'r, 'a> Flattener<'r, 'a> {
             })?;
         } else {
             let outer_depth = self.nesting.depth;
-            self.nesting.depth += 2;
             let mut length = 0;
             scanner.take_array(|scanner| {
                 length += 1;
                 if length > MIN_ARRAY_LENGTH && self.record.fields.len() >= MAX_ARRAY_FIELD_COUNT {
                     return scanner.skip_value().map(drop);
                 }
+                // A scalar element has no members to pair.
+                let is_container = matches!(scanner.peek()?, b'{' | b'[');
+                self.nesting.depth = outer_depth + 2 * u8::from(is_container);
                 self.nesting.shared_depth = self.nesting.shared_depth.min(outer_depth + 1);
                 self.add_value(scanner, key, depth)
             })?;

@@ -41,6 +41,12 @@ pub fn run_daemon(
     socket: Option<TcpListener>,
     report_ready: impl FnOnce(),
 ) -> anyhow::Result<()> {
+    // Tokio's handler stays for the life of the process, so a reload during the start does not end it.
+    let signal_runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_io()
+        .build()?;
+    signal_runtime.block_on(async { signal(SignalKind::hangup()).map(drop) })?;
+    drop(signal_runtime);
     let config = &AgentFile::load(config_path)?;
     host::raise_descriptor_limit()?;
     let _pid_file = pid_file::claim_state_directory(&config.state_directory)?;

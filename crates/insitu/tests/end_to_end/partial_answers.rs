@@ -182,19 +182,18 @@ fn node_that_sheds_a_query_is_named() {
         for query in queries.iter().cycle().take(QUERY_COUNT) {
             scope.spawn(|| fixture.check_claims(query));
         }
-        let audit_path = fixture
-            .cluster
-            .get_node_directory("alpha")
-            .join("audit/queries.ndjson");
-        let count_queries = || {
-            fs::read_to_string(&audit_path)
-                .unwrap_or_default()
-                .lines()
-                .count()
+        // If `beta` reports its backlog, the coordinator throttles the user, and refuses the queries that wait too long.
+        let audit_directory = fixture.cluster.get_node_directory("alpha").join("audit");
+        let count_lines = |name: &str| {
+            let text = fs::read_to_string(audit_directory.join(name));
+            text.unwrap_or_default().lines().count()
         };
-        let result = wait_until("all queries run", Duration::from_secs(50), || {
-            Ok(count_queries() >= QUERY_COUNT)
-        });
+        let count_queries = || count_lines("queries.ndjson") + count_lines("refusals.ndjson");
+        let result = wait_until(
+            "all queries run or are refused",
+            Duration::from_secs(50),
+            || Ok(count_queries() >= QUERY_COUNT),
+        );
         fixture.cluster.resume_agent("gamma").unwrap();
         result.unwrap();
     });

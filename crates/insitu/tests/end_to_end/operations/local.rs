@@ -243,3 +243,18 @@ fn files_in_the_state_of_a_removed_node_are_kept() {
     let cluster = LocalCluster::start_with(BINARY, &logs, Some(state), &[]).unwrap();
     assert_eq!(list_searched_nodes(&cluster), ["kept", "removed"]);
 }
+
+#[test]
+fn known_node_behind_a_broken_symlink_is_not_left_out() {
+    let root = tempfile::tempdir().unwrap();
+    let [logs, state, volume] = ["logs", "state", "volume"].map(|name| root.path().join(name));
+    write_log(&logs.join("a"), "a");
+    write_log(&volume, "b");
+    std::os::unix::fs::symlink(&volume, logs.join("b")).unwrap();
+    let start = || LocalCluster::start_with(BINARY, &logs, Some(&state), &[]);
+    assert_eq!(list_searched_nodes(&start().unwrap()), ["a", "b"]);
+    fs::rename(&volume, root.path().join("unmounted")).unwrap();
+    assert!(start().is_err());
+    fs::remove_file(logs.join("b")).unwrap();
+    assert_eq!(list_searched_nodes(&start().unwrap()), ["a"]);
+}

@@ -286,3 +286,55 @@ fn a_list_of_a_node_overrides_the_default_one() {
     let config = fs::read_to_string(installation.get_path("cluster/nodes/a/agent.toml")).unwrap();
     assert!(config.contains("network_cores = [1]"), "{config}");
 }
+
+#[test]
+fn renewal_keeps_the_groups_of_a_removed_or_cut_credential() {
+    let installation = Installation::create(&["a"]);
+    run_command(&installation, &["user", "add", "bob", "--groups=web"]);
+    let renew = || installation.run_operator_command(&["user", "add", "bob"]);
+    fs::remove_dir_all(installation.get_path("cluster/users/bob")).unwrap();
+    assert_output(&renew(), 0, "in the groups web");
+    let path = installation.get_path("cluster/users/bob/credential.pem");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, &text[..text.len() - 40]).unwrap();
+    assert_output(&renew(), 1, "--groups or --all-groups");
+}
+
+#[test]
+fn reload_during_the_start_does_not_end_the_agent() {
+    use rustix::process::{Pid, Signal, kill_process};
+    let mut installation = Installation::start(&["a"]);
+    installation.stop_agent("a");
+    // The agent's read of its config waits for the writer of this pipe.
+    let path = installation.get_path("a/pipe.toml");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, 0o600.into()).unwrap();
+    let mut command = installation
+        .admin
+        .build_command(&["agent", "--config=pipe.toml"]);
+    let mut agent = command
+        .current_dir(installation.get_path("a"))
+        .spawn()
+        .unwrap();
+    let pipe = fs::File::create(&path).unwrap();
+    kill_process(Pid::from_child(&agent), Signal::HUP).unwrap();
+    let _ = std::io::Write::write_all(&mut &pipe, b"invalid");
+    drop(pipe);
+    assert_eq!(agent.wait().unwrap().code(), Some(1));
+}
+
+/// A package manager skips a package whose version is installed.
+#[test]
+fn version_differs_from_earlier_releases() {
+    let output = Installation::create(&["a"])
+        .admin
+        .run(&["--version"])
+        .unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    let version = text.split_whitespace().nth(1).unwrap();
+    let numbers = Vec::from_iter(
+        version
+            .split('.')
+            .map(|number| number.parse::<u32>().unwrap()),
+    );
+    assert!(numbers > vec![0, 2, 0], "{text}");
+}
