@@ -89,6 +89,9 @@ fn partition_nodes(agent: &Agent, inventory: &Arc<Inventory>) -> (Vec<NodeIndex>
 /// When many nodes are added at once, all peers of the first to start can be new ones that do not run yet.
 async fn inform_other_nodes(agent: &Agent) {
     let inventory = agent.verifier.get_inventory();
+    if inventory.serial <= 1 && agent.verifier.is_inventory_confirmed() {
+        return;
+    }
     let inform = async |node| {
         let mut channel = None;
         while let Ok(Some(_)) = ping_node(agent, node, &mut channel).await {}
