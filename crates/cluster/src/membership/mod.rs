@@ -47,7 +47,7 @@ pub struct AgentStatus {
     /// Cancelled once the other nodes have this agent's inventory, or the wait for that has timed out.
     pub joined: CancellationToken,
     /// Cancelled once this agent has the inventories of its peers, or the wait for them has timed out.
-    pub(crate) synchronized: CancellationToken,
+    pub synchronized: CancellationToken,
     /// When a peer last reported that this node's address leads to another process.
     last_clone_report: Mutex<Option<Instant>>,
 }

@@ -193,6 +193,8 @@ impl Fleet {
         for index in 0..self.nodes.len() {
             self.start_agent(index);
             self.get_process(index).discards_tasks.store(true, Relaxed);
+            // A coordinator would wait for its first pings.
+            self.nodes[index].status.lock().synchronized.cancel();
         }
         sleep(Duration::from_millis(20)).await;
         (0..self.nodes.len())
