@@ -11,3 +11,5 @@
 **Test.** `the_lines_between_an_error_and_its_stack_frames_belong_to_it`, in crates/formats/tests/formats.
 
 **Cost and attempts.** The framer looks up to 32 lines ahead. Joining all lines of one millisecond was rejected, since it would take an access line that follows an error.
+
+**Follow-up.** The independent test of the fixes, run by a model, found that a stack frame drew in too much: a crash hours after a JSON warning in a plain file, other requests' lines, and an `Error:` after an `info` line. None of these is a tentative member now. Test: `a_stack_trace_draws_no_other_output_into_a_record`.

@@ -11,3 +11,5 @@
 **Test.** `output_that_a_runtime_received_later_is_another_event`, in crates/formats/tests/formats.
 
 **Cost and attempts.** A stack trace that a buffer delays by over a minute is split. The pieces of one line still join at any distance.
+
+**Follow-up.** The independent test of the fixes, run by a model, found that a Python traceback that stalled for a second was split. It now has 60 s up to its exception. Test: `a_python_traceback_may_stall_at_any_of_its_lines`.

@@ -11,3 +11,5 @@
 **Test.** `the_time_field_of_the_other_records_outranks_a_payload`, in crates/formats/tests/formats.
 
 **Cost and attempts.** The first version also counted the JSON bodies below OpenStack's text lines, whose `created_at` then started events. A comparison of all sample events showed it. If every record has both names, the default order still decides.
+
+**Follow-up.** The independent test of the fixes, run by a model, found that the usual name also outranked another logger's own in the same file. The choice now applies after the parse, and only to records with the same message field on the same side. Test: `the_names_of_one_logger_decide_nothing_for_another`.

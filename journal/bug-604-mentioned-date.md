@@ -11,3 +11,5 @@
 **Test.** `a_time_that_a_message_mentions_dates_no_line`, in crates/formats/tests/formats.
 
 **Cost and attempts.** Ending the search at any time of day after a level broke `INFO:worker:2024-03-05 10:00:00`, and was undone.
+
+**Follow-up.** The independent test of the fixes, run by a model, found that a header's time of day hid the date of the logger's own record. A record with the same time of day now supplies the time. Test: `a_record_that_agrees_with_its_header_is_the_loggers`.

@@ -11,3 +11,5 @@
 **Test.** `the_request_id_of_another_system_ranks_last`, in crates/formats/tests/formats.
 
 **Cost and attempts.** Promoting the file's usual name was rejected: `req.id` would outrank the `X-Request-ID` that joins services.
+
+**Follow-up.** The independent test of the fixes, run by a model, found that the rule on the file's other records made a top-level `requestId` lose after health checks. That rule is gone: `requestId` gives way only beside other members of an SDK's error, such as `retryable`. The test's record gained that member.

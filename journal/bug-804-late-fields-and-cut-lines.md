@@ -6,7 +6,7 @@
 
 **Cause.** Array elements used up the 10,000 fields of an event. The byte before an event was read only in a plain file.
 
-**Fix.** The limit is 100,000, and long arrays leave a tenth of it to later members. The previous byte is read wherever that is cheap.
+**Fix.** The limit is 100,000, and long arrays leave a tenth of it to later members. The previous byte is read wherever that is cheap, and a returned part of a cut line makes a gap. A first line before a very long one also gives the file its first time.
 
 **Test.** `a_long_array_hides_no_later_field` in crates/formats/tests/formats/limits.rs, and `the_last_part_of_a_cut_line_in_an_archive_has_a_notice` in crates/storage/tests/rotation/framing.rs.
 

@@ -173,7 +173,7 @@ impl FileLayout {
             .count();
         self.has_plain_messages = plain_count > 0 && 2 * plain_count >= with_level.count();
 
-        let mut names = NameTable::new(Vec::new(), PrevalentNames::default());
+        let mut names = NameTable::new(Vec::new());
         let mut name_counts = NameCounts::default();
         for line in other_lines {
             let mut record = Record::new(arena, &mut names);

@@ -8,9 +8,10 @@ use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
 use crate::scan::find_any;
 use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
-use crate::tables::conventions::{LINE_NAMES, SHIPPER_LINE_NAMES};
+use crate::tables::conventions::{LINE_NAMES, SHIPPER_LINE_NAMES, SHIPPER_MARKERS};
 use crate::tables::equals_any;
 use crate::text::free_text::FreeText;
+use crate::text::inner_record::InnerRecord;
 use crate::text::{ids, layout, pairs, tokens};
 use crate::{Field, Format, LineFormat, Role, text};
 use regex::bytes::Regex;
@@ -143,8 +144,10 @@ pub fn add_message_fields(record: &mut Record<'_>) {
 #[inline(never)]
 fn add_embedded_record<'a>(record: &mut Record<'a>, field: Field<'a>) {
     let message = field.value.trim_ascii_end();
-    let is_application =
-        record.has_own_level() || record.has(Role::TraceId) && !equals_any(field.name, &LINE_NAMES);
+    let is_application = match equals_any(field.name, &LINE_NAMES) {
+        true => record.has_own_level() && !is_shipped(record, message),
+        false => record.has_own_level() || record.has(Role::TraceId),
+    };
     if (!is_application || equals_any(field.name, &SHIPPER_LINE_NAMES))
         && record.with_origin(Origin::Embedded, |record| {
             text::add_structured_message(record, message)
@@ -166,6 +169,17 @@ fn add_embedded_record<'a>(record: &mut Record<'a>, field: Field<'a>) {
         return record.restore(checkpoint);
     }
     remove_repeated_names(record, outer_count);
+}
+
+/// Whether the level of `record` is a transport's: it has a shipper's fields, or it has no trace ID and `message` is a
+/// whole log record.
+fn is_shipped(record: &mut Record<'_>, message: &[u8]) -> bool {
+    SHIPPER_MARKERS
+        .iter()
+        .any(|marker| record.has_marker(marker))
+        || !record.has(Role::TraceId)
+            && InnerRecord::parse(record, message)
+                .is_some_and(|inner| inner.timestamp.is_some() && inner.level.is_some())
 }
 
 /// Adds the `key=value` pairs in the message of a structured record, as those of a text line are. They supply no

@@ -379,6 +379,12 @@ impl TextParser<'_> {
             if record.has_text_after_object && may_split && json::split_objects(text).is_some() {
                 return false;
             }
+            self.classifier
+                .format
+                .context
+                .layout
+                .prevalent_names
+                .apply(&mut record);
             record.resolve_ids();
             if let Some(key) = key.filter(|&key| admission.count_miss(key, table)) {
                 created = table

@@ -8,6 +8,7 @@ mod combined;
 pub mod free_text;
 pub mod header;
 pub mod ids;
+pub mod inner_record;
 mod inner_time;
 pub mod layout;
 pub mod pairs;
@@ -29,6 +30,7 @@ use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{LineFormat, Role};
 use free_text::FreeText;
 use header::{Header, HeaderRules};
+use inner_record::InnerRecord;
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
 pub fn add_fields<'a>(
@@ -70,7 +72,7 @@ fn add_any_fields<'a>(
     record.has_plain_messages = file.has_plain_messages;
     let message = &text[header.message_start..];
     let origin = match message {
-        [b'{', ..] => find_object_origin(record, &header, &text[..header.message_start]),
+        [b'{', ..] => find_object_origin(record, &header, text, header.message_start),
         _ => record.origin,
     };
     if header.message_start > 0
@@ -243,7 +245,7 @@ fn add_derived_fields<'a>(
             || start == time.end
             || !free_text.contains(start - time.end - 1) =>
         {
-            find_object_origin(record, header, &line[..start])
+            find_object_origin(record, header, line, start)
         }
         _ => Origin::Message,
     };
@@ -253,11 +255,21 @@ fn add_derived_fields<'a>(
     pairs::add_pairs_and_ids(record, &text[line_length..], FreeText::ALL);
 }
 
-/// Who wrote a JSON object that no free text precedes. `before` is the text before it. The object is a logged body if the
-/// logger writes its IDs in the header, or no object on most lines.
-fn find_object_origin(record: &mut Record<'_>, header: &Header<'_>, before: &[u8]) -> Origin {
+/// Who wrote a JSON object that no free text precedes. It is at `start` of `text`. The object is a logged body if the
+/// logger writes its IDs in the header, or if it writes no object on most lines and this one is not its record.
+fn find_object_origin(
+    record: &mut Record<'_>,
+    header: &Header<'_>,
+    text: &[u8],
+    start: usize,
+) -> Origin {
+    let (before, object) = text.split_at(start);
     let is_body = header.is_level_leading
-        && (record.has_plain_messages || header.ids.is_some() || ids::has_id_label(record, before));
+        && (header.ids.is_some()
+            || ids::has_id_label(record, before)
+            || record.has_plain_messages
+                && !InnerRecord::parse(record, object)
+                    .is_some_and(|inner| inner.is_logged_with(header, before)));
     if is_body {
         Origin::Message
     } else {
@@ -330,6 +342,9 @@ fn add_time_and_columns<'a>(
             Date::Absent if !header.is_level_leading => {
                 Rank::new(Origin::Message, priority::HEADER)
             }
+            Date::Absent if has_dated_record(record, line, header) => {
+                Rank::new(Origin::Message, priority::FALLBACK)
+            }
             _ => Rank::new(Origin::Record, header_priority),
         };
         record.add_time(
@@ -340,6 +355,15 @@ fn add_time_and_columns<'a>(
         );
     }
     record.add_column(trim_punctuation(&line[columns_start..header.message_start]));
+}
+
+/// Whether `line` ends in a record whose timestamp has the time of day of `header`.
+fn has_dated_record(record: &mut Record<'_>, line: &[u8], header: &Header<'_>) -> bool {
+    let start = find_trailing_object(line).unwrap_or_else(|| {
+        let equals = find_any(line, header.message_start, [b'=']);
+        pairs::find_key_start(line, equals)
+    });
+    InnerRecord::parse(record, &line[start..]).is_some_and(|inner| inner.has_time_of(header))
 }
 
 /// Adds the level, the service and the IDs of `header`.

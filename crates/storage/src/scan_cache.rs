@@ -74,7 +74,8 @@ impl Head {
             &mut parser,
             bytes,
             0,
-            bytes.len() < max_length || is_inside_first_line,
+            // The first frame may end only after a long line.
+            bytes.len() < max_length || bytes.len() == HEAD_BYTES,
             |LocatedEvent { event, .. }| {
                 times.extend((event.time_source == TimeSource::Own).then_some(event.time));
                 event_count += 1;

@@ -24,7 +24,7 @@ impl Record<'_> {
     }
 
     #[inline(always)]
-    fn has_marker(&self, marker: &Marker) -> bool {
+    pub fn has_marker(&self, marker: &Marker) -> bool {
         match marker {
             Marker::Name(name) => self.find_field(name.as_bytes()).is_some(),
             Marker::Prefix(prefix) => self

@@ -6,7 +6,6 @@
 
 use crate::Role;
 use crate::fields::meaning::{MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, name_id};
-use crate::fields::prevalent::PrevalentNames;
 use crate::fields::rank::priority;
 use foldhash::HashMap;
 use std::ops::Range;
@@ -73,7 +72,6 @@ impl Prediction {
 
 pub struct NameTable {
     configured: Vec<(Vec<u8>, Role)>,
-    prevalent: PrevalentNames,
     /// Direct-mapped by address: the names that the tables supply.
     constants: [(&'static str, Meaning); CONSTANT_COUNT],
     known: HashMap<Box<[u8]>, (Meaning, NameId)>,
@@ -82,10 +80,9 @@ pub struct NameTable {
 }
 
 impl NameTable {
-    pub fn new(configured: Vec<(Vec<u8>, Role)>, prevalent: PrevalentNames) -> NameTable {
+    pub fn new(configured: Vec<(Vec<u8>, Role)>) -> NameTable {
         NameTable {
             configured,
-            prevalent,
             constants: [("", Meaning::NONE); CONSTANT_COUNT],
             known: HashMap::default(),
             successors: vec![[[Prediction::NONE; WAY_COUNT]; 3]; 2],
@@ -121,9 +118,7 @@ impl NameTable {
             .find(|(configured, _)| configured == name)
         {
             Some(&(_, role)) => Meaning::new(role, priority::CONFIGURED),
-            None => self
-                .prevalent
-                .adjust_meaning(name, find_default_meaning(name)),
+            None => find_default_meaning(name),
         };
         if name.len() > MAX_KNOWN_NAME_BYTES {
             return (meaning, NameId::LONG);

@@ -1,46 +1,64 @@
-//! The names under which most records of a file have their time, level and request ID. A logger writes its own fields
-//! on every line, so another name for the same role on a few lines belongs to their payload.
+//! The fields in which most records of a file have their time and level. A logger writes its own fields on every line,
+//! so another name for the same role on a few of its lines belongs to their payload.
 
 use crate::Role;
-use crate::fields::meaning::{Meaning, fold_name};
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::structured::otlp;
-use crate::tables::names::{LOCAL_REQUEST_SUFFIX, PROPAGATED_REQUEST_SUFFIX};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const ROLES: [Role; 3] = [Role::Time, Role::Level, Role::RequestId];
+const ROLES: [Role; 2] = [Role::Time, Role::Level];
 
-/// For each of [`ROLES`]: the hash of the name.
+/// For each of [`ROLES`]: the field's [`Record::hash_position`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrevalentNames([Option<u64>; ROLES.len()]);
 
 impl PrevalentNames {
-    /// The meaning of `name` in this file, given its default `meaning`.
-    pub fn adjust_meaning(&self, name: &[u8], meaning: Meaning) -> Meaning {
-        let index = ROLES.iter().position(|&role| role == meaning.role);
-        let Some(hash) = index.and_then(|index| self.0[index]) else {
-            return meaning;
-        };
-        let is_local_request_name = || {
-            let folded = fold_name(name);
-            folded.ends_with(LOCAL_REQUEST_SUFFIX.as_bytes())
-                && !folded.ends_with(PROPAGATED_REQUEST_SUFFIX.as_bytes())
-        };
-        // Only some requests arrive with an ID from their caller. It joins services, so it keeps its priority.
-        let priority = match (meaning.role, hash == xxh3_64(name)) {
-            (Role::RequestId, true) => meaning.priority.max(priority::LAST_RESORT),
-            (Role::RequestId, false) if is_local_request_name() => {
-                meaning.priority.min(priority::PAYLOAD)
+    /// Makes the prevalent fields of `record` supply their roles. Call it after the last field.
+    #[inline]
+    pub fn apply(&self, record: &mut Record<'_>) {
+        for (role, hash) in ROLES.into_iter().zip(self.0) {
+            if let Some((hash, current)) = hash.zip(record.get_supplier_index(role))
+                && (Rank::new(Origin::Record, 0)..Rank::new(Origin::Record, priority::HEADER))
+                    .contains(&record.get_rank(role))
+                && record.hash_position(current) != hash
+            {
+                record.prefer_field(role, hash);
             }
-            (_, true) => meaning.priority.max(priority::PREVALENT),
-            (_, false) => meaning.priority,
+        }
+    }
+}
+
+impl Record<'_> {
+    /// Hashes the name of the field at `index`, the name of the message, and their order. These tell the loggers of one
+    /// file apart.
+    fn hash_position(&self, index: usize) -> u64 {
+        let message = self
+            .get_supplier_index(Role::Message)
+            .filter(|&message| !self.fields[message].name.is_empty());
+        let seed = message.map_or(0, |message| {
+            xxh3_64(self.fields[message].name) ^ u64::from(index < message)
+        });
+        xxh3_64_with_seed(self.fields[index].name, seed)
+    }
+
+    #[cold]
+    fn prefer_field(&mut self, role: Role, hash: u64) {
+        let is_prevalent =
+            |&index: &usize| !self.fields[index].is_mention && self.hash_position(index) == hash;
+        let Some(index) = (0..self.fields.len()).find(is_prevalent) else {
+            return;
         };
-        Meaning {
-            priority,
-            ..meaning
+        let field = self.fields[index];
+        let meaning = self.names.look_up(field.name).meaning;
+        // A name that is usual in payloads does not outrank a logger's, and a transport may set a digit for all lines.
+        let is_weak = meaning.priority < priority::ALTERNATIVE
+            && self.get_rank(role) >= Rank::new(Origin::Record, priority::ALTERNATIVE)
+            || matches!(field.value, [b'0'..=b'9']);
+        if !is_weak && meaning.role == role && self.replace_supplier(index, meaning) {
+            self.apply_numeric_level();
         }
     }
 }
@@ -48,7 +66,7 @@ impl PrevalentNames {
 /// Counts the names of a file's first records.
 #[derive(Default)]
 pub struct NameCounts {
-    /// By hash: the records that have the name.
+    /// By hash: the records that have the field.
     record_counts: BTreeMap<u64, usize>,
     /// For each of [`ROLES`], by hash: the records in which the name supplies the role by default.
     supplier_counts: [BTreeMap<u64, usize>; ROLES.len()],
@@ -63,7 +81,8 @@ impl NameCounts {
         {
             return;
         }
-        let mut hashes = Vec::from_iter(record.fields.iter().map(|field| xxh3_64(field.name)));
+        let mut hashes =
+            Vec::from_iter((0..record.fields.len()).map(|index| record.hash_position(index)));
         hashes.sort_unstable();
         hashes.dedup();
         for hash in hashes {
@@ -71,11 +90,11 @@ impl NameCounts {
         }
         for (role, counts) in ROLES.into_iter().zip(&mut self.supplier_counts) {
             if record.get_rank(role) > Rank::new(Origin::Record, priority::FOREIGN)
-                && let Some(field) = record
-                    .get_field(role)
-                    .filter(|field| !field.name.is_empty())
+                && let Some(index) = record
+                    .get_supplier_index(role)
+                    .filter(|&index| !record.fields[index].name.is_empty())
             {
-                *counts.entry(xxh3_64(field.name)).or_default() += 1;
+                *counts.entry(record.hash_position(index)).or_default() += 1;
             }
         }
     }

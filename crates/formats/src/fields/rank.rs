@@ -22,8 +22,6 @@ pub mod priority {
     /// The source's `fields` name it. That outranks any origin.
     pub const CONFIGURED: u8 = 0xff;
     pub const HEADER: u8 = 10;
-    /// The name under which most records of the file have the value.
-    pub const PREVALENT: u8 = 9;
     pub const USUAL: u8 = 8;
     pub const ALTERNATIVE: u8 = 7;
     pub const NESTED: u8 = 6;

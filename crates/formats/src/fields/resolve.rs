@@ -9,6 +9,8 @@ use crate::id::is_uuid;
 use crate::id::key::fingerprint_trace_id;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::scan::parse_decimal;
+use crate::tables::equals_any;
+use crate::tables::names::{SDK_ERROR_NAMES, SDK_REQUEST_NAME};
 use foldhash::HashSet;
 
 /// The rank of a trace ID that counts beside any other.
@@ -56,8 +58,7 @@ impl<'a> Record<'a> {
             // The scales of level numbers overlap, and names have one meaning. A transport may set a digit for all lines.
             (Role::Level, origin)
                 if value.first().is_some_and(u8::is_ascii_digit)
-                    && meaning.encoding == Encoding::Plain
-                    && (priority != priority::PREVALENT || value.len() == 1) =>
+                    && meaning.encoding == Encoding::Plain =>
             {
                 (origin, priority.min(priority::NESTED))
             }
@@ -171,9 +172,63 @@ impl<'a> Record<'a> {
         });
     }
 
+    pub(super) fn get_supplier_index(&self, role: Role) -> Option<usize> {
+        self.has(role)
+            .then(|| self.suppliers.field_indexes[role as usize] as usize)
+    }
+
+    /// Makes the field at `index` supply the role of `meaning` in place of the current one, if its value is valid.
+    pub(super) fn replace_supplier(&mut self, index: usize, meaning: Meaning) -> bool {
+        let (role, rank) = (meaning.role, self.get_rank(meaning.role));
+        if self
+            .canonical
+            .decode(self.fields[index].value, meaning, self.arena)
+            .is_none()
+        {
+            self.depends_on_digits = true;
+            return false;
+        }
+        self.release_role(role);
+        self.fields[index].role = role;
+        self.suppliers.field_indexes[role as usize] = index as u32;
+        self.suppliers.ranks[role as usize] = rank;
+        // It may have been passed over before, which would keep its digits fixed in a skeleton.
+        self.passed_over
+            .retain(|candidate| candidate.field_index != index);
+        true
+    }
+
+    /// Takes another request ID, if the record has one beside that of an SDK's error whose members it has at the top level.
+    #[cold]
+    fn replace_foreign_request_id(&mut self) {
+        let current = self.get_supplier_index(Role::RequestId);
+        for index in (0..self.fields.len()).filter(|&index| Some(index) != current) {
+            let field = self.fields[index];
+            let meaning = self.names.look_up(field.name).meaning;
+            if meaning.role == Role::RequestId
+                && meaning.priority > priority::PAYLOAD
+                && !field.is_mention
+                && self.replace_supplier(index, meaning)
+            {
+                return;
+            }
+        }
+    }
+
     /// Settles what depends on both the trace IDs and the request ID. Call it after the last field.
     #[inline]
     pub fn resolve_ids(&mut self) {
+        if self.get_rank(Role::RequestId) == Rank::new(Origin::Record, priority::CARRIER)
+            && self
+                .get_field(Role::RequestId)
+                .is_some_and(|field| field.name == SDK_REQUEST_NAME.as_bytes())
+            && self
+                .fields
+                .iter()
+                .any(|field| equals_any(field.name, &SDK_ERROR_NAMES))
+        {
+            self.replace_foreign_request_id();
+        }
         // If a header has the event's own UUID, another UUID that the message calls a trace is another request.
         if self.get_rank(Role::RequestId) == COLUMN_ID_RANK
             && self.get_rank(Role::TraceId) < COLUMN_ID_RANK

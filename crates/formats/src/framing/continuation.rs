@@ -24,6 +24,7 @@ use crate::tables::records::{
 };
 use crate::tables::starts_with_any;
 use crate::text::header::{Header, parse_level_line};
+use crate::text::ids::add_message_ids;
 use crate::text::template::{Captures, Template};
 use crate::text::tokens::replace_unicode_spaces;
 use crate::time::suffix::SuffixRules;
@@ -133,6 +134,11 @@ pub struct MultilineState {
     /// The previous line starts a Python traceback, whose first frame shows whether it is a crash.
     awaits_first_frame: bool,
     has_frame: bool,
+    /// The first line is a JSON or logfmt record, which has its whole message, and no runtime's time shows that the
+    /// next lines were written with it.
+    has_whole_message: bool,
+    /// The event is inside a Python traceback, which ends with its exception.
+    awaits_exception: bool,
     /// The lines since the last member, and how many of them are not blank.
     tentative_count: u8,
     tentative_text_count: u8,
@@ -159,10 +165,7 @@ pub struct Classifier {
 impl Classifier {
     pub fn new(format: Arc<Format>) -> Classifier {
         Classifier {
-            names: NameTable::new(
-                format.configured_names.clone(),
-                format.context.layout.prevalent_names,
-            ),
+            names: NameTable::new(format.configured_names.clone()),
             format,
             arena: Bump::new(),
         }
@@ -252,6 +255,7 @@ impl Classifier {
             {
                 state.kind = HeadKind::Other;
             }
+            state.has_whole_message = false;
             state
         });
         let text = decode_output(line.content, arena);
@@ -261,6 +265,7 @@ impl Classifier {
         };
         let is_inside_record = || {
             state.kind != HeadKind::Other
+                || state.awaits_exception
                 || stack_trace::is_any_frame(text)
                 || text.starts_with(CAUSE_PREFIX.as_bytes())
                 || state.has_frame && is_within(last, MAX_WRITE_DURATION)
@@ -426,6 +431,8 @@ impl<'a> Trial<'a> {
             is_in_trace,
             has_timestamp: matches!(kind, HeadKind::Timestamped { .. }),
             has_frame: stack_trace::is_any_frame(head),
+            has_whole_message: head.starts_with(b"{") || logfmt::find_first_key(head).is_some(),
+            awaits_exception: head == TRACEBACK.as_bytes(),
             tentative_count: 0,
             tentative_text_count: 0,
             is_failure: is_in_trace || level >= Some(Level::Warn),
@@ -450,6 +457,18 @@ impl<'a> Trial<'a> {
         record.canonical.level
     }
 
+    /// Whether `line` names a trace or a request, as another request's line does.
+    fn has_id(&mut self, line: &[u8]) -> bool {
+        let mut record = Record::new(self.arena, self.names);
+        record.add_fallback_message(line);
+        add_message_ids(&mut record);
+        record
+            .canonical
+            .trace_id
+            .or(record.canonical.request_id)
+            .is_some()
+    }
+
     /// No form identifies the lines of a message or the name of an exception, so the stack frame after them does.
     fn classify_line(&mut self, state: &mut MultilineState, line: &[u8]) -> Membership {
         if self.is_padded_record(state, line) {
@@ -468,6 +487,8 @@ impl<'a> Trial<'a> {
         };
         if is_member {
             (state.tentative_count, state.tentative_text_count) = (0, 0);
+            state.awaits_exception =
+                line == TRACEBACK.as_bytes() || state.awaits_exception && measure_indent(line) > 0;
             state.has_frame |= is_frame;
             state.is_in_trace |= is_frame;
             return Membership::Member;
@@ -475,11 +496,15 @@ impl<'a> Trial<'a> {
         let max_text_count = match state {
             MultilineState {
                 has_frame: true, ..
+            }
+            | MultilineState {
+                has_whole_message: true,
+                ..
             } => 0,
             MultilineState {
                 is_failure: true, ..
             } => MAX_MESSAGE_LINES,
-            _ => u8::from(state.has_timestamp),
+            _ => u8::from(state.has_timestamp && self.find_level(line).is_none()),
         };
         state.tentative_count += 1;
         state.tentative_text_count += u8::from(!line.trim_ascii().is_empty());
@@ -488,6 +513,7 @@ impl<'a> Trial<'a> {
             || is_crash_head(line)
             || line.starts_with(b"{") && state.head.starts_with(b"{")
             || self.starts_event(line, false)
+            || self.has_id(line)
         {
             Membership::Unrelated
         } else {

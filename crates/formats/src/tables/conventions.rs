@@ -82,3 +82,14 @@ pub const LINE_NAMES: [&str; 7] = [
 
 /// Those of [`LINE_NAMES`] that no application's logger uses for its message.
 pub const SHIPPER_LINE_NAMES: [&str; 3] = ["log", "MESSAGE", "textPayload"];
+
+/// The fields of shippers and their syslog sources: those of Vector, Filebeat, Logstash, Fluent Bit and rsyslog.
+pub const SHIPPER_MARKERS: [Marker; 7] = [
+    Marker::Name("facility"),
+    Marker::Name("source_type"),
+    Marker::Name("agent.type"),
+    Marker::Name("syslogtag"),
+    Marker::Prefix("log.syslog."),
+    Marker::Prefix("log.file."),
+    Marker::Prefix("kubernetes."),
+];

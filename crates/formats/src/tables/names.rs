@@ -86,8 +86,17 @@ pub static FOREIGN_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
     "err error errors exception exc cause $metadata responsemetadata upstream link original previous related referenced",
 )]);
 
-/// The end of the names that any system gives its own request IDs, and of the header that carries one between services.
-pub const LOCAL_REQUEST_SUFFIX: &str = "requestid";
+/// The request ID in the errors of AWS's and Stripe's SDKs, and further members that identify those errors.
+pub const SDK_REQUEST_NAME: &str = "requestId";
+pub const SDK_ERROR_NAMES: [&str; 5] = [
+    "retryable",
+    "retryDelay",
+    "extendedRequestId",
+    "$fault",
+    "rawType",
+];
+
+/// The end of the header that carries a request ID between services.
 pub const PROPAGATED_REQUEST_SUFFIX: &str = "xrequestid";
 
 /// Objects whose content a client chose: the parts of a logged request, other than its headers.

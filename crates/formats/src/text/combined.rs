@@ -82,7 +82,7 @@ mod tests {
         add: impl for<'a> Fn(&mut Record<'a>, &'a FileLayout, &'a [u8]) -> Option<()>,
     ) -> Option<String> {
         let arena = Bump::new();
-        let mut names = NameTable::new(Vec::new(), Default::default());
+        let mut names = NameTable::new(Vec::new());
         let layout = FileLayout::default();
         let mut record = Record::new(&arena, &mut names);
         add(&mut record, &layout, line)?;

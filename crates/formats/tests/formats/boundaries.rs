@@ -94,3 +94,42 @@ fn a_line_whose_header_has_a_later_time_is_another_event() {
                2024-03-05 10:00:00,000 ERROR [stderr] (task-1) \tat a.B.c(B.java:7)\n";
     assert_eq!(count_lines(log), [1, 1]);
 }
+
+#[test]
+fn a_stack_trace_draws_no_other_output_into_a_record() {
+    let crash = "node:events:497\n      throw er;\n\nError: reset\n    at run (/a.js:1:2)\n";
+    let log = format!("{{\"level\":40,\"time\":1709632800000,\"msg\":\"slow\"}}\n{crash}");
+    assert_eq!(count_lines(&log)[0], 1);
+    for (output, expected) in [
+        (
+            "2024-03-05T10:00:00Z INFO served\nError: refused\n    at run (/a.js:1:2)",
+            &[1, 2][..],
+        ),
+        (
+            "2024-03-05T10:00:00Z WARN slow\nGET /a 200 request_id=k7Qm2x\nTypeError: a\n    at run (/a.js:1:2)",
+            &[1, 3],
+        ),
+    ] {
+        assert_eq!(
+            count_lines(&format_cri("10:00:00.1", output)),
+            expected,
+            "{output}"
+        );
+    }
+}
+
+#[test]
+fn a_python_traceback_may_stall_at_any_of_its_lines() {
+    let lines = [
+        "ERROR failed\nTraceback (most recent call last):",
+        "  File \"a.py\", line 12, in pay",
+        "    raise ValueError(reason)",
+        "ValueError: declined",
+    ];
+    for index in 1..lines.len() {
+        let log = format_cri("10:00:00.1", &lines[..index].join("\n"))
+            + &format_cri("10:00:20.1", &lines[index..].join("\n"))
+            + &format_cri("10:00:30.1", "  --> GET /orders 200");
+        assert_eq!(count_lines(&log), [5, 1], "{log}");
+    }
+}

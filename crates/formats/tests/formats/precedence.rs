@@ -95,7 +95,7 @@ fn the_request_id_of_another_system_ranks_last() {
         &[r#"{"error":{"requestId":"OTHER_ID"},"scope":{"requestId":"TRACE_ID"}}"#],
         &[
             r#"{"reqId":"TRACE_ID"}"#,
-            r#"{"reqId":"TRACE_ID","requestId":"OTHER_ID"}"#,
+            r#"{"reqId":"TRACE_ID","requestId":"OTHER_ID","retryable":true}"#,
         ],
         &[
             r#"{"req":{"id":"TRACE_ID"}}"#,
@@ -161,4 +161,66 @@ fn whole_seconds_are_precise_only_after_a_fraction_in_the_same_layout() {
     }
     let events = read("2024-03-05 10:00:00,123 INFO a\n2024-03-05 10:00:01 INFO b\n");
     assert_eq!(events[1].resolution, Resolution::Second);
+}
+
+#[test]
+fn the_names_of_one_logger_decide_nothing_for_another() {
+    for lines in [
+        [
+            r#"{"start_time":1709632800,"method":"GET"}"#,
+            r#"{"time":1709632800,"level":"error","msg":"a","start_time":1800000000}"#,
+        ],
+        [
+            r#"{"time":1709632800,"level":"INFO","msg":"a"}"#,
+            r#"{"level":"info","ts":1709632800,"msg":"b","time":1800000000}"#,
+        ],
+    ] {
+        check_values(
+            &[lines[0], lines[0], lines[1]],
+            "time",
+            "2024-03-05T10:00:00Z",
+        );
+    }
+    let lines = [
+        r#"{"req":{"id":"TRACE_ID"}}"#,
+        r#"{"req":{"id":"OTHER_ID"},"requestId":"TRACE_ID"}"#,
+    ];
+    check_values(&[lines[0], lines[0], lines[1]], "request", TRACE);
+}
+
+#[test]
+fn the_level_of_a_transport_hides_nothing_of_the_record_that_it_carries() {
+    let undated = r#"{"level":"error","msg":"failed","service":"pay"}"#;
+    let dated = r#"{"time":1709632800,"level":"error","msg":"failed","service":"pay"}"#;
+    for line in [
+        format!(r#"{{"facility":"daemon","severity":"info","message":{undated:?}}}"#),
+        format!(
+            r#"{{"log":{{"level":"info"}},"agent":{{"type":"filebeat"}},"message":{undated:?}}}"#
+        ),
+        format!(r#"{{"level":"info","message":{dated:?}}}"#),
+    ] {
+        check_values(&[&line], "level", "error");
+        check_values(&[&line], "service", "pay");
+    }
+}
+
+#[test]
+fn a_record_that_agrees_with_its_header_is_the_loggers() {
+    let record = r#"{"event":"failed","service":"pay","timestamp":"2024-03-01T10:00:00Z"}"#;
+    let undated = r#"{"message":"failed","service":"pay"}"#;
+    for (header, object) in [
+        ("ERROR:app:", record),
+        ("11:00:00.001 [main] ERROR a.Pay - ", record),
+        ("2024-03-01 10:00:00 error: ", undated),
+    ] {
+        let log = format!("{header}started\n").repeat(3) + header + object;
+        assert_eq!(list_values(&log, "service")[3], "pay", "{log}");
+        assert_eq!(
+            list_values(&log, "time")[3],
+            "2024-03-01T10:00:00Z",
+            "{log}"
+        );
+    }
+    let line = "10:00:00.001 INFO [TRACE_ID] ts=2024-03-01T10:00:00Z msg=settled";
+    check_values(&[line], "time", "2024-03-01T10:00:00Z");
 }

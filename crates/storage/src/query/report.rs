@@ -20,6 +20,8 @@ const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 /// How much of a gzip file without checkpoints is decoded again to tell whether an event starts a line.
 const MAX_REREAD_BYTES: u64 = 64 << 20;
 
+const CUT_NOTICE: &str = "a line or record over the size limit is split into several events";
+
 /// What a snapshot's calls have met so far.
 #[derive(Default)]
 pub struct Findings {
@@ -92,14 +94,23 @@ impl Findings {
 }
 
 impl NodeSnapshot {
-    /// Adds a notice if a returned event is incomplete, or if its date is a guess.
+    /// Adds a notice if a returned event may be incomplete or its date is a guess, and a gap if it is surely incomplete.
     pub(super) fn add_event_notices(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) {
         let event = located.event;
+        let is_rest = self.is_rest_of_cut_line(file, located);
+        if is_rest || event.is_cut() && event.raw.len() >= MIN_CUT_BYTES {
+            let time = located.locator.time;
+            self.findings.lock().add_gap(
+                Some(file.get_fields().path.clone()),
+                Window {
+                    since: time,
+                    until: time.saturating_add(1),
+                },
+                &ReadError::Unreadable(CUT_NOTICE.to_owned()),
+            );
+        }
         let notices = [
-            (
-                event.is_cut() || self.is_rest_of_cut_line(file, located),
-                "a line or record over the size limit is split into several events",
-            ),
+            (is_rest || event.is_cut(), CUT_NOTICE),
             (
                 event.is_date_ambiguous,
                 "the order of day and month is inferred; set `date_order`",

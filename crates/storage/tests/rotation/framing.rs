@@ -421,7 +421,7 @@ fn the_last_part_of_a_cut_line_in_an_archive_has_a_notice() {
     );
     let mut node = Node::new(false);
     let log = [
-        &generate_filler(0)[..],
+        &b"2027-01-07T10:00:00Z INFO first\n"[..],
         line.as_bytes(),
         &generate_filler(2),
         b"{\"msg\":\"whole\"}\n",
@@ -433,5 +433,6 @@ fn the_last_part_of_a_cut_line_in_an_archive_has_a_notice() {
         assert_eq!(search_lines(&*snapshot, filter, Window::ALL).0, 1);
         let notices = snapshot.get_report(Window::ALL).notices.concat();
         assert_eq!(notices.contains("size limit"), has_notice, "{filter}");
+        assert_eq!(list_gaps(&*snapshot).len(), usize::from(has_notice));
     }
 }
