@@ -8,7 +8,7 @@
 
 **Test.** `resumption::deleted_log_is_a_gap_although_new_lines_replace_its_count`; `resumed_export_that_has_lost_nothing_is_complete` is its control.
 
-**Cost.** About 25 bytes per node in the first round and to the client, and up to 8 MiB on each agent. The new message fields are optional. Agents of the last release are checked only by the count of a search.
+**Cost.** About 25 bytes per node in the first round and to the client, and up to 8 MiB on each agent. The new message fields are optional. Bug 932 covers agents of the last release.
 
 **Rejected.**
 
@@ -16,4 +16,4 @@
 - Carrying the file lists in the signed query: 2,000 nodes with 50 files each are about 9 MB, which every node would receive.
 - Keeping the snapshots: a restarted coordinator loses its own, and a pager can pause for hours.
 
-**Limit.** A restarted node that has gained a file older than its others, or has lost an unrelated one during `traces`, cannot show that nothing is lost, and reports a gap.
+**Limit.** See bug 925 for a restarted node.

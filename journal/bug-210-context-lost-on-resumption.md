@@ -4,10 +4,12 @@
 
 **Cause.** Context behind the cursor waited on the first coordinator, and context ahead of it was taken for returned.
 
-**Fix.** The client carries its last 1,024 keys and each file's oldest returned match. The next coordinator reads the context of those matches again.
+**Fix.** A page with context is one message, so the client has exactly the context of its matches down to the cursor. The next coordinator reads those matches again without sending them, which rebuilds the merger's state.
 
-**Test.** `resumption::resumed_search_has_each_context_line_once`.
+**Test.** `resumption::resumed_search_has_each_context_line_once` and `resumed_search_has_context_that_is_far_from_its_match`.
 
-**Cost.** Up to about 100 KB in the resumed query of a search with context.
+**Cost.** A resumption reads the returned part again.
 
-**Limit.** If a file's times do not ascend, deferred context of another match than its oldest returned one can still be lost. So can context that is over 1,024 result lines ahead of the cursor.
+**Failed attempt.** Carrying the last 1,024 keys and each file's oldest match. It lost the next line of a quiet file, and caused bug 927.
+
+**Limit.** A late match that is written ahead of the cursor between two coordinators counts as returned, and so do its neighbours ahead of the cursor.

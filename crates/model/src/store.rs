@@ -104,7 +104,8 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line>;
 
     /// Like [`Snapshot::read_lines`] for the longest prefix of `keys` whose lines take at most `max_bytes` of
-    /// memory, and at least for the first key. If that key's context alone takes more, it is reduced, with a notice.
+    /// memory, and at least for the first key. If that key's context alone takes more, it is reduced, and
+    /// `key_count` is 0.
     fn read_line_page(&self, keys: &[LineKey], context: u32, max_bytes: u64) -> LinePage {
         let mut page = LinePage::default();
         let mut byte_count = 0;
@@ -120,6 +121,15 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
             page.lines.extend(lines);
             page.key_count += 1;
         }
+        page
+    }
+
+    /// Like [`Snapshot::read_line_page`] without neighbours, for `keys` of context lines, which need not match the search.
+    fn read_context_page(&self, keys: &[LineKey], max_bytes: u64) -> LinePage {
+        let mut page = self.read_line_page(keys, 0, max_bytes);
+        page.lines
+            .iter_mut()
+            .for_each(|line| line.is_context = true);
         page
     }
 
@@ -298,7 +308,7 @@ pub struct FoundLines {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct LinePage {
     pub lines: Vec<Line>,
-    /// The number of leading keys that `lines` stands for.
+    /// The number of leading keys that `lines` has with all their context.
     pub key_count: usize,
 }
 

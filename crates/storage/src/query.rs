@@ -176,11 +176,21 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn read_lines(&self, keys: &[LineKey], context: u32) -> Vec<Line> {
-        self.read_keyed_lines(keys, context as usize)
+        let search = self.last_search.lock().clone();
+        self.read_keyed_lines(keys, context as usize, search.as_deref())
     }
 
     fn read_line_page(&self, keys: &[LineKey], context: u32, max_bytes: u64) -> LinePage {
-        self.read_page(keys, context as usize, max_bytes)
+        let search = self.last_search.lock().clone();
+        self.read_page(keys, context as usize, max_bytes, search.as_deref())
+    }
+
+    fn read_context_page(&self, keys: &[LineKey], max_bytes: u64) -> LinePage {
+        let mut page = self.read_page(keys, 0, max_bytes, None);
+        page.lines
+            .iter_mut()
+            .for_each(|line| line.is_context = true);
+        page
     }
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {

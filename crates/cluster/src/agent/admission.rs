@@ -1,10 +1,12 @@
 //! Bounds the scans and the memory of all queries on one node.
 
 use crate::config::{Limits, Metrics};
+use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use insitu_model::coverage::GapReason;
 use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use tokio::sync::oneshot;
@@ -58,12 +60,16 @@ struct BudgetState {
     /// The second part of the key tells the waiters of one query apart.
     waiting: BTreeMap<(Rank, u64), (u64, oneshot::Sender<Reservation>)>,
     waiter_count: u64,
+    /// By query ID, the number of its reservations.
+    holders: BTreeMap<u64, usize>,
 }
 
 /// A part of a budget, until it is dropped.
 pub(crate) struct Reservation {
     amount: u64,
     budget: Arc<Budget>,
+    /// The ID of the query that has waited for it.
+    holder: Option<u64>,
 }
 
 impl Budgets {
@@ -88,6 +94,14 @@ impl Budgets {
             reply_memory: create_memory_budget(3),
             revision_memory: create_memory_budget(2),
             cache_memory: create_memory_budget(1),
+        }
+    }
+
+    /// Returns once another query waits for memory that the query `query_id` holds.
+    pub async fn wait_until_blocking(&self, query_id: u64) {
+        let budgets = [&self.working_memory, &self.link_memory];
+        while !budgets.iter().any(|budget| budget.is_blocking(query_id)) {
+            tokio::time::sleep(MAX_POLL_PERIOD).await;
         }
     }
 
@@ -126,6 +140,7 @@ impl Budget {
         drop(Reservation {
             amount: 0,
             budget: self.clone(),
+            holder: None,
         });
     }
 
@@ -157,7 +172,8 @@ impl Budget {
         {
             let mut state = self.state.lock();
             if let Some(reservation) = self.take(&mut state, amount) {
-                return Ok(reservation);
+                drop(state);
+                return Ok(reservation.assign_holder(rank.query_id));
             }
             state.waiter_count += 1;
             let key = (rank, state.waiter_count);
@@ -167,7 +183,8 @@ impl Budget {
                 state.waiting.pop_last();
             }
         }
-        receiver.await.map_err(|_| GapReason::Overloaded)
+        let reservation = receiver.await.map_err(|_| GapReason::Overloaded)?;
+        Ok(reservation.assign_holder(rank.query_id))
     }
 
     /// Like [`Budget::reserve`], but an `amount` above the capacity takes the whole budget.
@@ -184,6 +201,13 @@ impl Budget {
         self.capacity.load(Relaxed)
     }
 
+    fn is_blocking(&self, query_id: u64) -> bool {
+        let state = self.state.lock();
+        state.holders.contains_key(&query_id)
+            && (state.waiting.iter())
+                .any(|((rank, _), (_, sender))| rank.query_id != query_id && !sender.is_closed())
+    }
+
     pub fn has_waiters(&self) -> bool {
         let state = self.state.lock();
         (state.waiting.values()).any(|(_, sender)| !sender.is_closed())
@@ -194,6 +218,7 @@ impl Budget {
         Reservation {
             amount: 0,
             budget: self.clone(),
+            holder: None,
         }
     }
 
@@ -208,11 +233,25 @@ impl Budget {
         Some(Reservation {
             amount,
             budget: self.clone(),
+            holder: None,
         })
     }
 }
 
 impl Reservation {
+    /// See [`Budgets::wait_until_blocking`].
+    pub fn assign_holder(mut self, query_id: u64) -> Reservation {
+        *self
+            .budget
+            .state
+            .lock()
+            .holders
+            .entry(query_id)
+            .or_default() += 1;
+        self.holder = Some(query_id);
+        self
+    }
+
     /// Moves up to `amount` into a reservation of its own.
     pub fn split_off(&mut self, amount: u64) -> Reservation {
         let amount = amount.min(self.amount);
@@ -220,6 +259,7 @@ impl Reservation {
         Reservation {
             amount,
             budget: self.budget.clone(),
+            holder: None,
         }
     }
 
@@ -233,6 +273,7 @@ impl Reservation {
             None => drop(Reservation {
                 amount: self.amount - amount,
                 budget: self.budget.clone(),
+                holder: None,
             }),
         }
         self.amount = amount;
@@ -250,6 +291,14 @@ impl Drop for Reservation {
         });
         let mut state = budget.state.lock();
         state.reserved -= self.amount;
+        if let Some(holder) = self.holder
+            && let Entry::Occupied(mut entry) = state.holders.entry(holder)
+        {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
         state.waiting.retain(|_, (_, sender)| !sender.is_closed());
         let mut granted = Vec::new();
         while let Some((_, &(amount, _))) = state.waiting.first_key_value()

@@ -8,6 +8,7 @@ use super::{Agent, find_node};
 use crate::fanout::{RelayKind, Tree, merge_updates};
 use crate::leaf::{LocalEvent, run_call_with_early_frames};
 use crate::liveness::Contact;
+use crate::liveness::timeouts::{ABANDONED_OWNER_TIMEOUT, LINGER_DURATION};
 use crate::operators::decode_task;
 use crate::protocol::{
     Block, Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError,
@@ -24,10 +25,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot.
-const LINGER_DURATION: Duration = Duration::from_secs(10);
-/// A query with revisions may call a node again at any time before its timeout, so its sessions linger up to this long.
-const MAX_LINGER_DURATION: Duration = Duration::from_secs(120);
 /// How long a link outlives its query's timeout, which covers the rounds that follow the deadline.
 const IDLE_MARGIN: Duration = Duration::from_secs(5);
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -152,18 +149,14 @@ async fn serve_session(
         contact: Arc::new(Contact::new()),
         relay_tree: None,
         has_replied: false,
+        is_owner: false,
     };
     run_until(callee.serve_calls(open.call), session.ended.cancelled()).await;
     let has_replied = callee.has_replied;
     drop((callee, attachment));
     if has_replied && !session.ended.is_cancelled() {
         session.agent.sessions.mark_used(&session);
-        let options = &session.get_request().options;
-        let duration = match options.revisions {
-            true => to_duration(options.timeout).clamp(LINGER_DURATION, MAX_LINGER_DURATION),
-            false => LINGER_DURATION,
-        };
-        run_until(session.ended.cancelled(), sleep(duration)).await;
+        run_until(session.ended.cancelled(), sleep(LINGER_DURATION)).await;
     }
 }
 
@@ -177,6 +170,8 @@ struct Callee<'a> {
     contact: Arc<Contact>,
     relay_tree: Option<Arc<Tree>>,
     has_replied: bool,
+    /// The last call has made this node an owner.
+    is_owner: bool,
 }
 
 impl Callee<'_> {
@@ -195,6 +190,8 @@ impl Callee<'_> {
                     continue;
                 }
                 () = wait_for_idle_timeout(self.session, self.caller) => return None,
+                // A coordinator that continues gives the role to another node.
+                () = wait_until_blocking(self.session), if self.is_owner && !events.is_done() => return None,
             };
             match message {
                 ToCallee::Call(call) => events = self.start_call(call).await?,
@@ -252,6 +249,7 @@ impl Callee<'_> {
             return None;
         }
         self.contact.renew();
+        self.is_owner = (call.delegation.as_ref()).is_some_and(|it| !it.pull_tokens.is_empty());
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {
             let events = run_call_with_early_frames(session.clone(), call, self.contact.clone());
@@ -329,6 +327,14 @@ async fn send_event(
         }
     }
     writer.send(&ToCaller::Update(update)).await
+}
+
+/// Returns once an owner whose caller is silent keeps another query waiting.
+async fn wait_until_blocking(session: &Session) {
+    sleep(ABANDONED_OWNER_TIMEOUT).await;
+    (session.agent.budgets)
+        .wait_until_blocking(session.query.id)
+        .await;
 }
 
 /// Returns once a caller that neither calls nor reads can no longer need the session. An export has no

@@ -7,7 +7,7 @@ use crate::agent::{Agent, find_node};
 use crate::client::synchronize_inventory;
 use crate::engine::{Output, build_refusal, run_query};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::MAX_STALL_CREDIT;
+use crate::liveness::timeouts::{BLOCKED_WRITE_TIMEOUT, MAX_STALL_CREDIT};
 use crate::membership::InventoryVersion;
 use crate::protocol::{
     ClientHedge, Frame, FromClient, NodeIndex, Outgoing, Parameters, Start, ToClient, Wire,
@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 /// A client that reads nothing for its query's timeout, or at least this long, loses its coordinator.
@@ -73,7 +73,7 @@ pub(crate) async fn serve_client(
         mut writer,
         mut reader,
     } = wire;
-    let request = verified.query.request.clone();
+    let (request, query_id) = (verified.query.request.clone(), verified.query.id);
     let inventory = agent.verifier.get_inventory();
     let find_coordinator = |name: &String| find_node(&inventory, name);
     let silent_nodes = Vec::from_iter(
@@ -120,9 +120,16 @@ pub(crate) async fn serve_client(
         output.send(message).await;
     };
     let write_timeout = to_duration(request.options.timeout).max(MIN_WRITE_TIMEOUT);
+    let wait_until_blocked = || {
+        let wait_for_waiters = async {
+            sleep(BLOCKED_WRITE_TIMEOUT).await;
+            agent.budgets.wait_until_blocking(query_id).await;
+        };
+        timeout(write_timeout, wait_for_waiters)
+    };
     let polled = Notify::new();
     let write = run_with(
-        write_messages(agent, &mut writer, receiver, &polled, write_timeout),
+        write_messages(agent, &mut writer, receiver, &polled, wait_until_blocked),
         admit_and_run,
     );
     run_until(
@@ -268,22 +275,23 @@ async fn read_messages(
     }
 }
 
-/// Returns after the last message, or when the client has gone or stopped reading.
-async fn write_messages(
+/// Returns after the last message, when the client has gone, or when `wait_until_blocked` outruns a write. The client
+/// then resumes from its cursor.
+async fn write_messages<Blocked: Future>(
     agent: &Agent,
     writer: &mut WireWriter,
     mut messages: mpsc::Receiver<Outgoing>,
     polled: &Notify,
-    write_timeout: Duration,
+    wait_until_blocked: impl Fn() -> Blocked,
 ) -> Option<()> {
-    let is_sent = |result| matches!(result, Ok(Ok::<(), WireError>(()))).then_some(());
+    let is_sent = |result| matches!(result, Some(Ok::<(), WireError>(()))).then_some(());
     let mut paced_bytes = writer.byte_count;
     loop {
         let byte_count = writer.byte_count - paced_bytes;
         if !writer.is_loopback() {
             let mut pause = pin!(agent.wait_for_send_rate(paced_bytes, byte_count));
             while run_until(&mut pause, polled.notified()).await.is_none() {
-                is_sent(timeout(write_timeout, writer.send(&ToClient::Heartbeat)).await)?;
+                is_sent(run_until(writer.send(&ToClient::Heartbeat), wait_until_blocked()).await)?;
             }
         }
         paced_bytes += byte_count;
@@ -293,12 +301,12 @@ async fn write_messages(
             .unwrap_or(heartbeat)?
         {
             Outgoing::Message(message) => {
-                is_sent(timeout(write_timeout, writer.send(&message)).await)?
+                is_sent(run_until(writer.send(&message), wait_until_blocked()).await)?
             }
             Outgoing::Lines { group, frames } => {
                 let announce = |header| ToClient::Frame { header, group };
                 for frame in Frame::pack(frames, writer.is_loopback()) {
-                    is_sent(timeout(write_timeout, frame.send(writer, announce)).await)?;
+                    is_sent(run_until(frame.send(writer, announce), wait_until_blocked()).await)?;
                 }
             }
         }

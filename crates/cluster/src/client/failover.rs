@@ -8,14 +8,14 @@ use super::records::{Delivery, Held};
 use super::versions::describe_other_versions;
 use super::{ClientError, ClientState};
 use crate::liveness::timeouts::{
-    CONNECT_HEDGE_DELAY, COORDINATOR_HEDGE_DELAY, MAX_ROUND_TRIP, MIN_POLL_PERIOD,
+    CONNECT_HEDGE_DELAY, COORDINATOR_HEDGE_DELAY, MAX_POLL_PERIOD, MAX_ROUND_TRIP, MIN_POLL_PERIOD,
 };
 use crate::liveness::{Race, Signal};
 use crate::protocol::{ClientHedge, Hello, Query, WireError, encode, get_required_level};
 use crate::runtime::{to_duration, to_micros};
 use crate::statement::Statement;
 use crate::timelines::build_traces;
-use insitu_model::record::Record;
+use insitu_model::record::{Record, Status};
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
@@ -60,6 +60,10 @@ pub(super) struct Failover {
     rejection_count: usize,
     decline_count: usize,
     overdue_heartbeat_count: u32,
+    /// Since the last part of the result, or the last report that the coordinator waits for a node.
+    idle_heartbeat_count: u32,
+    /// This client has interrupted an export that made no progress.
+    is_stuck: bool,
     last_error: Option<String>,
     /// It says more than another coordinator's failure does.
     last_rejection: Option<String>,
@@ -93,7 +97,7 @@ impl Failover {
             delivery: Delivery::new(client.runtime.get_time()),
             client,
             request,
-            interrupt,
+            interrupt: interrupt.child_token(),
             race: Race::new(),
             candidates,
             dial_count,
@@ -101,6 +105,8 @@ impl Failover {
             rejection_count: 0,
             decline_count: 0,
             overdue_heartbeat_count: 0,
+            idle_heartbeat_count: 0,
+            is_stuck: false,
             last_error: None,
             last_rejection: None,
             incompatible_coordinators: BTreeSet::new(),
@@ -122,7 +128,13 @@ impl Failover {
                 (index, Some(Signal::Message(event))) => (index, event),
                 (index, None) => (index, Event::Failed(WireError::Closed)),
             };
-            let records = self.accept_event(index, event, &statement).await?;
+            let mut records = self.accept_event(index, event, &statement).await?;
+            if let Some(Record::Summary(summary)) = records.last_mut()
+                && self.is_stuck
+                && summary.status == Status::Truncated
+            {
+                summary.reason = Some("the export made no progress within its timeout".into());
+            }
             let is_last =
                 matches!(records.last(), Some(Record::Summary(summary)) if summary.is_final);
             if (!records.is_empty() && output.send(Ok(records)).await.is_err()) || is_last {
@@ -141,6 +153,7 @@ impl Failover {
         if let Event::Part | Event::Records(_) | Event::Timelines(..) = event {
             self.overdue_heartbeat_count = 0;
         }
+        self.idle_heartbeat_count = 0;
         match event {
             Event::Part => _ = self.accept_sign_of_life(index),
             Event::PrecedingMatches(matches) => {
@@ -191,9 +204,16 @@ impl Failover {
         Ok(Vec::new())
     }
 
-    /// Fails if coordinators answer polls long after the query should have ended. An export has no deadline.
+    /// Fails if coordinators answer polls long after the query should have ended. An export has no deadline, and is
+    /// interrupted once it has made no progress for as long.
     fn count_heartbeat(&mut self, index: usize) -> Result<(), ClientError> {
         let options = &self.request.options;
+        self.idle_heartbeat_count += 1;
+        let idle_count = (self.idle_heartbeat_count).saturating_sub(MAX_OVERDUE_HEARTBEATS);
+        if options.limit.is_none() && MAX_POLL_PERIOD * idle_count > to_duration(options.timeout) {
+            self.is_stuck = true;
+            self.interrupt.cancel();
+        }
         let is_overdue = self.interrupt.is_cancelled()
             || (options.limit.is_some() && self.started.elapsed() > to_duration(options.timeout));
         self.overdue_heartbeat_count += u32::from(is_overdue);

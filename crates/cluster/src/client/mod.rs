@@ -1,8 +1,8 @@
 //! The user's end of a query.
 
 mod attempt;
+mod best_revision;
 mod candidates;
-mod context_lines;
 mod failover;
 mod inventory;
 mod records;

@@ -1,9 +1,9 @@
 //! Decides which of a coordinator's records the user gets now, and where another coordinator would resume.
 
-use super::context_lines::add_recent_lines;
+use super::best_revision::BestRevision;
 use super::returned_traces::{ResumeCheck, ReturnedTraces};
-use super::summary::{TimelineNotes, amend_summary};
-use crate::protocol::{Cursor, Losses, Resume};
+use super::summary::{TimelineNotes, amend_summary, flag_unchecked_result};
+use crate::protocol::{Cursor, Losses, MatchRange, Resume};
 use crate::statement::has_revisions;
 use insitu_model::record::{Record, Status, Summary, Trace};
 use insitu_model::request::{Operation, Request};
@@ -18,6 +18,7 @@ pub(super) struct Delivery {
     returned_traces: ReturnedTraces,
     notes: TimelineNotes,
     revision_count: u32,
+    best_revision: BestRevision,
 }
 
 /// What one attempt has sent that the user does not have yet.
@@ -27,6 +28,8 @@ pub(super) struct Held {
     records: Vec<Record>,
     pub lost: Losses,
     resume_check: ResumeCheck,
+    /// Whether an earlier attempt has delivered records. `None` until this one has any.
+    is_resumed: Option<bool>,
 }
 
 impl Delivery {
@@ -34,9 +37,10 @@ impl Delivery {
         Delivery {
             started,
             resume: None,
-            returned_traces: ReturnedTraces::default(),
+            returned_traces: ReturnedTraces::new(Resume::get_recent_time(started)),
             notes: TimelineNotes::default(),
             revision_count: 0,
+            best_revision: BestRevision::default(),
         }
     }
 
@@ -75,6 +79,7 @@ impl Delivery {
         mut records: Vec<Record>,
         held: &mut Held,
     ) -> Vec<Record> {
+        held.is_resumed.get_or_insert(self.resume.is_some());
         match records.last() {
             Some(Record::Summary(_)) => {
                 records.splice(..0, std::mem::take(&mut held.records));
@@ -82,7 +87,7 @@ impl Delivery {
                     self.notes.add_traces(others);
                     self.finish_revision(request, summary, held);
                 }
-                records
+                self.best_revision.choose_revision(records)
             }
             Some(Record::Line(_) | Record::Trace(_)) if !has_revisions(request) => {
                 self.notes.add_traces(&records);
@@ -97,11 +102,11 @@ impl Delivery {
     }
 
     fn finish_revision(&mut self, request: &Request, summary: &mut Summary, held: &Held) {
-        let sent_count = summary.returned;
+        let (sent_count, notes) = (summary.returned, std::mem::take(&mut self.notes));
         self.revision_count += 1;
         summary.revision = self.revision_count;
         if summary.status != Status::Refused {
-            std::mem::take(&mut self.notes).amend_summary(summary, request);
+            notes.amend_summary(summary, request);
         }
         if let Some(resume) = &self.resume {
             let has_skipped_trace = held.resume_check.has_skipped_trace();
@@ -109,6 +114,13 @@ impl Delivery {
             let is_cut_early =
                 request.options.limit == Some(sent_count) && resume.returned_count < sent_count;
             amend_summary(summary, request, resume, has_skipped_trace || is_cut_early);
+            if held.is_resumed == Some(true) && summary.status == Status::Complete {
+                // A coordinator of an earlier release does not name its query.
+                match held.lost.query_id {
+                    0 => flag_unchecked_result(summary),
+                    _ => notes.set_resumed_count(summary, request),
+                }
+            }
         }
     }
 
@@ -124,13 +136,18 @@ impl Delivery {
         let is_context = |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
         let result_count = records.iter().filter(|record| !is_context(record)).count() as u64;
         let mut previous = self.resume.take();
-        let mut recent_lines = (previous.as_mut()).and_then(|resume| resume.recent_lines.take());
+        let mut returned_matches = (previous.as_mut()).and_then(|it| it.returned_matches.take());
         if let Operation::Search { context: 1.., .. } = request.operation {
             let lines = records.iter().filter_map(Record::as_line);
-            add_recent_lines(recent_lines.get_or_insert_default(), lines);
+            for line in lines.filter(|line| !line.is_context) {
+                let newest =
+                    returned_matches.map_or_else(|| line.key.clone(), |range| range.newest);
+                let oldest = line.key.clone();
+                returned_matches = Some(MatchRange { newest, oldest });
+            }
         }
         self.resume = Some(Resume {
-            recent_lines,
+            returned_matches,
             returned_count: previous.as_ref().map_or(0, |resume| resume.returned_count)
                 + result_count,
             // A batch of context lines may be newer than the batch before it.

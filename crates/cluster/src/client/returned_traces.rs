@@ -12,8 +12,10 @@ const MIN_EVICTION_LENGTH: usize = 400_000;
 
 #[derive(Default)]
 pub(super) struct ReturnedTraces {
-    /// By fingerprint, the earliest match time that the trace can get.
-    earliest_times: HashMap<u64, Micros>,
+    /// A coordinator lists no forgotten trace from this match time on, so the digest leaves those out.
+    recent_time: Micros,
+    /// By fingerprint, the earliest match time that the trace can get, and whether it is recent.
+    earliest_times: HashMap<u64, (Micros, bool)>,
     /// The length of `earliest_times` after the last eviction.
     kept_count: usize,
     forgotten: Digest,
@@ -54,6 +56,13 @@ impl ResumeCheck {
 }
 
 impl ReturnedTraces {
+    pub fn new(recent_time: Micros) -> ReturnedTraces {
+        ReturnedTraces {
+            recent_time,
+            ..ReturnedTraces::default()
+        }
+    }
+
     pub fn contains(&self, fingerprint: u64) -> bool {
         self.earliest_times.contains_key(&fingerprint)
     }
@@ -66,12 +75,14 @@ impl ReturnedTraces {
         check: &mut ResumeCheck,
     ) {
         self.cursor_time = match_time;
-        let is_new = (self.earliest_times.insert(fingerprint, earliest_time)).is_none();
+        let entry = (earliest_time, match_time >= self.recent_time);
+        let is_new = (self.earliest_times.insert(fingerprint, entry)).is_none();
         if is_new && check.cursor_time.is_some_and(|time| match_time >= time) {
             check.expected.add(fingerprint);
         }
         if self.earliest_times.len() >= MIN_EVICTION_LENGTH.max(2 * self.kept_count) {
-            let passed = (self.earliest_times).extract_if(|_, time| *time > match_time);
+            let passed = (self.earliest_times).extract_if(|_, (time, _)| *time > match_time);
+            let passed = passed.filter(|(_, (_, is_recent))| !is_recent);
             passed.for_each(|(fingerprint, _)| self.forgotten.add(fingerprint));
             self.kept_count = self.earliest_times.len();
         }
@@ -98,7 +109,7 @@ mod tests {
 
     /// Trace `n` matches at `-n`, and lasts 100, except for `LONG_TRACE`.
     fn export_traces() -> ReturnedTraces {
-        let mut returned = ReturnedTraces::default();
+        let mut returned = ReturnedTraces::new(1);
         for trace in 0..TRACE_COUNT {
             let time = -trace.cast_signed();
             let length = if trace == LONG_TRACE { 1 << 40 } else { 100 };

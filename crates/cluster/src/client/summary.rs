@@ -35,7 +35,25 @@ impl TimelineNotes {
         }
     }
 
-    pub fn amend_summary(self, summary: &mut Summary, request: &Request) {
+    /// A resumed join also counts the traces that were written ahead of the cursor meanwhile, which the result lacks.
+    pub fn set_resumed_count(&self, summary: &mut Summary, request: &Request) {
+        let is_exhausted = request
+            .options
+            .limit
+            .is_none_or(|limit| self.trace_count < limit);
+        let has_rows = request.operation.get_aggregate().is_some();
+        if self.trace_count > 0 && is_exhausted && !has_rows && !request.options.only_certain {
+            self.replace_count(summary);
+        }
+    }
+
+    fn replace_count(&self, summary: &mut Summary) {
+        summary.count.total = self.trace_count;
+        summary.count.certain = self.certain_count;
+        summary.count.possible = self.trace_count - self.certain_count;
+    }
+
+    pub fn amend_summary(&self, summary: &mut Summary, request: &Request) {
         match request.operation {
             Operation::Traces { .. } if request.options.analysis.is_none() => {}
             Operation::Trace { .. } => {}
@@ -44,11 +62,9 @@ impl TimelineNotes {
         summary.returned = self.trace_count;
         // Two IDs may share a fingerprint, and a trace from an earlier coordinator may no longer match.
         if self.trace_count > summary.count.total {
-            summary.count.total = self.trace_count;
-            summary.count.certain = self.certain_count;
-            summary.count.possible = self.trace_count - self.certain_count;
+            self.replace_count(summary);
         }
-        if let Some(reason) = self.truncation {
+        if let Some(reason) = self.truncation.clone() {
             summary.status = Status::Truncated;
             summary.reason.get_or_insert(reason);
         }
@@ -75,7 +91,7 @@ pub(super) fn amend_summary(
         Operation::Traces { .. } | Operation::Trace { .. } => {
             summary.returned = resume.returned_count;
             lacks_matches.then_some(
-                "the coordinator failed or lost a node, and the order of the matches changed after the first were returned",
+                "the query was resumed or lost a node, and the order of the matches changed after the first were returned",
             )
         }
         _ => None,
@@ -88,6 +104,11 @@ pub(super) fn amend_summary(
         summary.status = Status::Truncated;
         summary.reason = Some(reason.into());
     }
+}
+
+pub(super) fn flag_unchecked_result(summary: &mut Summary) {
+    summary.status = Status::Truncated;
+    summary.reason = Some(Resume::UNCHECKED_REASON.into());
 }
 
 /// Whether `resume` alone shows that the records lack something. An agent of an earlier release does not check that,
@@ -160,7 +181,7 @@ mod tests {
             returned_count: 10,
             started: 2 * HOUR,
             lost: Losses::default(),
-            recent_lines: None,
+            returned_matches: None,
         };
         let mut summary = Summary {
             revision: 1,

@@ -10,9 +10,13 @@ use super::planner::plan_query;
 use super::stages::run_stage;
 use crate::agent::Agent;
 use crate::agent::session::{Refusal, Session};
+use crate::fanout::keep_sessions_alive;
 use crate::liveness::Contact;
 use crate::liveness::timeouts::MAX_POLL_PERIOD;
-use crate::protocol::{NodeIndex, ToClient};
+use crate::operators::encode_task;
+use crate::operators::probe::Probe;
+use crate::protocol::{BASE_LEVEL, NodeIndex, ToClient};
+use crate::runtime::run_with;
 use insitu_model::coverage::Round;
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
@@ -36,11 +40,22 @@ pub(crate) async fn run_query(
         session.start.parameters.started,
     );
     let context = Context::new(session, &plan, output, contact, started);
+    // Its links are dropped after `calls`, so that they pass the end on.
+    let mut keepalive;
     let mut calls = Calls::new(session, contact, plan.has_revisions);
     calls.ignores_slow_nodes = plan.has_long_window;
     for &node in silent_nodes {
         calls.tree.add_ineligible_node(node);
     }
+    let probe = encode_task(&Probe, BASE_LEVEL);
+    keepalive = Box::pin(keep_sessions_alive(calls.tree.clone(), probe, contact));
+    run_with(run_passes(&context, &mut calls), &mut keepalive).await;
+    // The summary leaves before the end of the query is sent to the other nodes.
+    output.wait_until_empty().await;
+}
+
+async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
+    let plan = context.plan;
     let mut rule = if plan.has_revisions {
         CutRule::Prompt
     } else {
@@ -48,8 +63,12 @@ pub(crate) async fn run_query(
     };
     for revision in 1.. {
         calls.keeps_blocks = rule != CutRule::Complete;
-        let mut pass = Pass::new(&context, &mut calls, rule);
+        let mut pass = Pass::new(context, calls, rule);
         run_stage(&mut pass, &plan.stage).await;
+        if context.session.query.resume.is_some() {
+            // That also tells the client that this coordinator has checked the resumption.
+            pass.announce_losses().await;
+        }
         let is_narrowed = pass.manifest.is_narrowed();
         let mut pending_nodes = pass.manifest.list_pending_nodes();
         let was_mostly_empty = pass.manifest.is_mostly_empty();
@@ -65,10 +84,8 @@ pub(crate) async fn run_query(
             was_mostly_empty,
             is_narrowed,
         };
-        rule = wait_for_next_pass(&context, &mut calls, &last).await;
+        rule = wait_for_next_pass(context, calls, &last).await;
     }
-    // The summary leaves before the end of the query is sent to the other nodes.
-    output.wait_until_empty().await;
 }
 
 struct LastRevision {

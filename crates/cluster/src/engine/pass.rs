@@ -10,7 +10,7 @@ use crate::agent::admission::Reservation;
 use crate::agent::session::Session;
 use crate::liveness::Contact;
 use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
-use crate::protocol::{BASE_LEVEL, Cursor, Frame, Losses, NodeIndex, ToClient};
+use crate::protocol::{Cursor, FEATURE_LEVEL, Frame, Losses, NodeIndex, Resume, ToClient};
 use crate::runtime::{run_until, to_duration};
 use crate::timelines::TimelinePage;
 use insitu_join::links::MAX_PARENT_COUNT;
@@ -277,16 +277,23 @@ impl<'a> Pass<'a> {
 
     /// Waits while the client is behind.
     pub async fn emit(&mut self, records: impl IntoIterator<Item = Record>) {
-        self.announce_losses().await;
         let mut records = records.into_iter().peekable();
         while records.peek().is_some() {
             let part = Vec::from_iter(records.by_ref().take(RECORDS_PER_MESSAGE));
-            let is_context =
-                |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
-            self.summary.returned_count +=
-                part.iter().filter(|record| !is_context(record)).count() as u64;
-            self.context.send(ToClient::Records(part)).await;
+            self.emit_page(part).await;
         }
+    }
+
+    /// Like [`Pass::emit`], but the client gets all of `records` or none.
+    pub async fn emit_page(&mut self, records: Vec<Record>) {
+        if records.is_empty() {
+            return;
+        }
+        self.announce_losses().await;
+        let is_context = |record: &&Record| matches!(record, Record::Line(line) if line.is_context);
+        self.summary.returned_count +=
+            records.iter().filter(|record| !is_context(record)).count() as u64;
+        self.context.send(ToClient::Records(records)).await;
     }
 
     /// Like [`Pass::emit`], for traces whose records the client builds from `frames`.
@@ -307,7 +314,7 @@ impl<'a> Pass<'a> {
     }
 
     /// A client that resumes on another coordinator must know what its records lack.
-    async fn announce_losses(&mut self) {
+    pub async fn announce_losses(&mut self) {
         if self.context.plan.has_revisions {
             return;
         }
@@ -330,6 +337,9 @@ impl<'a> Pass<'a> {
         if let Some(reason) = resume.and_then(|resume| resume.lost.truncation.as_ref()) {
             self.truncate(reason);
         }
+        if self.manifest.has_unchecked_node() {
+            self.truncate(Resume::UNCHECKED_REASON);
+        }
         let draft = self.summary;
         let status = match draft.truncation {
             Some(_) => Status::Truncated,
@@ -339,7 +349,7 @@ impl<'a> Pass<'a> {
         let describe_plan = || {
             let description = self.context.plan.stage.describe(&draft.decisions);
             match self.manifest.get_feature_level() {
-                BASE_LEVEL => description,
+                FEATURE_LEVEL => description,
                 level => format!("{description} (feature level {level})"),
             }
         };

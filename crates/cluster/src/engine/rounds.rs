@@ -196,7 +196,9 @@ impl Pass<'_> {
     /// The reason for a range that a node is still working on.
     fn get_unfinished_reason(&self) -> GapReason {
         match self.rule {
-            CutRule::Complete => GapReason::Deadline,
+            CutRule::Complete if self.context.is_due() => GapReason::Deadline,
+            // Before the deadline, such a pass stops waiting only for a node that has stalled, although it may answer again.
+            CutRule::Complete => GapReason::Stalled,
             CutRule::Prompt | CutRule::Responsive { .. } => GapReason::Pending,
         }
     }
@@ -251,6 +253,14 @@ impl Pass<'_> {
         let mut last_node = None;
         loop {
             let round_wait = get_round_wait(self, unanswered.len());
+            if self.rule == CutRule::Complete && expected.len() < unanswered.len() {
+                // A node that had stalled when the round started may have recovered.
+                let skipped = unanswered
+                    .values()
+                    .filter(|it| !expected.contains_key(&it.node));
+                let skipped = Vec::from_iter(skipped);
+                self.request_replies(request, skipped.into_iter(), round_wait, &mut expected);
+            }
             match self.list_awaited(&expected, round_wait).next() {
                 None => break,
                 node => last_node = node,

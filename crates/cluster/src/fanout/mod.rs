@@ -12,8 +12,10 @@
 //! | `routes` | Searches for a route to a node, and remembers it |
 //! | `link` | One call on one channel |
 //! | `relay` | Merges a relay's updates into few messages |
+//! | `keepalive` | Repeats a call, so that the nodes of a failed relay keep their sessions |
 
 mod grid;
+mod keepalive;
 mod leaf;
 mod link;
 mod relay;
@@ -22,6 +24,7 @@ mod routes;
 mod topology;
 mod tree;
 
+pub(crate) use keepalive::keep_sessions_alive;
 pub(crate) use relay::{Merger, RelayKind, merge_updates};
 pub(crate) use routes::{RouteChecker, Routes};
 pub(crate) use topology::{Topology, get_region_label};

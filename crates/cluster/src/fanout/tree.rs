@@ -8,7 +8,7 @@ use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
 use crate::liveness::timeouts::MIN_POLL_PERIOD;
-use crate::protocol::{Call, Frame, NodeIndex, RouteFailure, Target, Update};
+use crate::protocol::{Call, CallMode, Frame, NodeIndex, RouteFailure, Target, Update};
 use crate::runtime::to_micros;
 use futures::StreamExt;
 use futures::stream::{self, SelectAll};
@@ -30,6 +30,8 @@ pub(crate) struct Tree {
     idle_links: Mutex<BTreeMap<Route, Link>>,
     /// The nodes that get no further role in this query.
     ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
+    /// Of a root, the nodes that have replied and were not lost since.
+    attached_nodes: Mutex<BTreeSet<NodeIndex>>,
     /// The bytes of frames that its links may still receive.
     remaining_frame_bytes: AtomicU64,
 }
@@ -53,6 +55,7 @@ impl Tree {
             is_root,
             idle_links: Mutex::default(),
             ineligible_nodes: Mutex::default(),
+            attached_nodes: Mutex::default(),
             remaining_frame_bytes: AtomicU64::new(u64::MAX),
         })
     }
@@ -110,7 +113,25 @@ impl Tree {
             });
         }
         branches.push(self.call_directly(call.with_targets(leaves), contact));
-        branches.boxed()
+        // A node that has nothing to show in a preview is reported as lost, but keeps its session.
+        if !self.is_root || matches!(call.mode, CallMode::Preview | CallMode::LastPreview) {
+            return branches.boxed();
+        }
+        let tree = self.clone();
+        (branches.inspect(move |update| tree.update_attached_nodes(update))).boxed()
+    }
+
+    fn update_attached_nodes(&self, update: &Update) {
+        let mut nodes = self.attached_nodes.lock();
+        nodes.extend(update.block.iter().flat_map(|block| &block.nodes));
+        for (node, _) in &update.lost {
+            nodes.remove(node);
+        }
+    }
+
+    /// The nodes that have a session, in increasing order.
+    pub(super) fn list_attached_nodes(&self) -> Vec<NodeIndex> {
+        self.attached_nodes.lock().iter().copied().collect()
     }
 
     /// Gives each target of `call` that `updates` return a branch of its own.

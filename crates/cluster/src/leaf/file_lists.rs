@@ -13,6 +13,7 @@ use insitu_query::Micros;
 use insitu_query::time::Window;
 use lru::LruCache;
 use parking_lot::Mutex;
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -21,6 +22,8 @@ const MAX_LIST_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 /// The lists of queries with a `limit` up to this are not kept, so that they do not evict those of exports.
 const MAX_UNLISTED_LIMIT: u64 = 1_000;
+/// The generations that a node without the list adds up while it looks for the files of a digest.
+const MAX_SEARCH_STEPS: usize = 1 << 22;
 
 /// The user's access groups are part of it, so that a gap names only a path that the user may read.
 type ListKey = (Option<Vec<String>>, FileDigest);
@@ -79,13 +82,13 @@ impl Leaf {
             return None;
         }
         let mut files = self.list_result_files();
+        files.retain(|file| file.has_matches || file.window.overlaps(window));
         let digest = compute_digest(&files);
         if !files.is_empty() && limit.is_none_or(|limit| limit > MAX_UNLISTED_LIMIT) {
-            files.retain(|file| file.has_matches || file.window.overlaps(window));
             let key = (self.statement.groups.clone(), digest);
             self.agent.file_lists.insert_list(key, files.into());
         }
-        (digest.file_count > 0).then_some(digest)
+        Some(digest)
     }
 
     /// In a resumed query, the `gone` gaps within `window` of the content that its remaining records lack.
@@ -106,7 +109,7 @@ impl Leaf {
         };
         let key = (self.statement.groups.clone(), digest);
         let Some(first_files) = self.agent.file_lists.get_list(&key) else {
-            let is_lost = !contains_digest(self.list_result_files(), digest);
+            let is_lost = !contains_digest(self.list_result_files(), digest, window);
             return Vec::from_iter(is_lost.then(|| build_gap(window, None)));
         };
         let files = match is_scan_finished {
@@ -146,21 +149,58 @@ impl Leaf {
     }
 }
 
-fn compute_digest(files: &[SnapshotFile]) -> FileDigest {
-    let generations = files.iter().map(|file| file.generation);
-    FileDigest {
-        file_count: files.len() as u64,
-        generation_sum: generations.fold(0, u64::wrapping_add),
-        byte_count: files.iter().filter_map(|file| file.length).sum(),
+fn compute_digest<'a>(files: impl IntoIterator<Item = &'a SnapshotFile>) -> FileDigest {
+    let mut digest = FileDigest {
+        file_count: 0,
+        generation_sum: 0,
+        byte_count: 0,
+    };
+    for file in files {
+        digest.file_count += 1;
+        digest.generation_sum = digest.generation_sum.wrapping_add(file.generation);
+        digest.byte_count += file.length.unwrap_or(0);
     }
+    digest
 }
 
-/// Whether the oldest of `files` are those of `digest`. Rotation only adds files that start later.
-fn contains_digest(mut files: Vec<SnapshotFile>, digest: FileDigest) -> bool {
-    files.sort_unstable_by_key(|file| file.window.since);
-    files.truncate(digest.file_count as usize);
-    let current = compute_digest(&files);
+/// Whether some of `files` are those of `digest`, which a query of `window` has recorded.
+///
+/// The others are most likely outside `window`, or were created or written last.
+fn contains_digest(mut files: Vec<SnapshotFile>, digest: FileDigest, window: Window) -> bool {
+    let Some(extra_count) = files.len().checked_sub(digest.file_count as usize) else {
+        return false;
+    };
+    let total = compute_digest(&files);
+    let extra_sum = total.generation_sum.wrapping_sub(digest.generation_sum);
     let has_unknown_length = files.iter().any(|file| file.length.is_none());
-    (current.file_count, current.generation_sum) == (digest.file_count, digest.generation_sum)
-        && (has_unknown_length || current.byte_count >= digest.byte_count)
+    let is_inside = |file: &SnapshotFile| file.has_matches || file.window.overlaps(window);
+    let time_getters: [fn(Window) -> Micros; 2] = [|times| times.since, |times| times.until];
+    time_getters.into_iter().any(|get_time| {
+        files.sort_by_key(|file| (is_inside(file), Reverse(get_time(file.window))));
+        find_subset(&files, extra_count, extra_sum).is_some_and(|extra| {
+            has_unknown_length || total.byte_count - extra.byte_count >= digest.byte_count
+        })
+    })
+}
+
+/// The digest of `file_count` of `files` that have `generation_sum`. The subsets of the leading files are tried first.
+fn find_subset(
+    files: &[SnapshotFile],
+    file_count: usize,
+    generation_sum: u64,
+) -> Option<FileDigest> {
+    let mut indexes = Vec::from_iter(0..file_count);
+    for _ in 0..=MAX_SEARCH_STEPS / file_count.max(1) {
+        let subset = compute_digest(indexes.iter().map(|&index| &files[index]));
+        if subset.generation_sum == generation_sum {
+            return Some(subset);
+        }
+        let can_advance = |&position: &usize| {
+            indexes[position] + 1 < indexes.get(position + 1).copied().unwrap_or(files.len())
+        };
+        let position = (0..file_count).find(can_advance)?;
+        indexes[position] += 1;
+        indexes.splice(..position, 0..position);
+    }
+    None
 }

@@ -73,3 +73,12 @@ pub const MAX_REVISION_DELAY: Duration = Duration::from_secs(10);
 pub const LATE_ROUND_TIMEOUT: Duration = from_millis(500);
 /// Once a query has waited this long for a silent node or for its owners, it probes the other nodes, and repeats that.
 pub const PROBE_PERIOD: Duration = from_millis(120);
+
+/// How long a session outlives a link that closed without an end, so that a new relay finds the snapshot.
+pub const LINGER_DURATION: Duration = Duration::from_secs(10);
+/// A coordinator calls its nodes this often, which is twice within [`LINGER_DURATION`].
+pub const KEEPALIVE_PERIOD: Duration = Duration::from_secs(4);
+/// An owner that has had no poll for this long gives its memory to the queries that wait for it.
+pub const ABANDONED_OWNER_TIMEOUT: Duration = Duration::from_secs(2);
+/// So does a coordinator whose client has not taken a message for this long.
+pub const BLOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(3);

@@ -18,8 +18,13 @@ pub(crate) const COPIES_PER_LINE: u64 = 3;
 pub(crate) struct ReadLines {
     /// The number of neighbours on either side of each line.
     pub context: u32,
+    /// The keys are those of context lines, which need not match.
+    pub is_context: bool,
 }
-tag_struct!(ReadLines { 1: context });
+tag_struct!(ReadLines {
+    1: context,
+    2: is_context
+});
 
 #[derive(Default)]
 pub(crate) struct LineKeys {
@@ -36,7 +41,7 @@ tag_struct!(LineKeys {
 #[derive(Default)]
 pub(crate) struct Lines {
     pub lines: Vec<Line>,
-    /// For each node that stopped early, the first key that it did not read.
+    /// For each node that stopped early, the first key that it did not read with all its context.
     pub unread_keys: Vec<CompactKey>,
 }
 tag_struct!(Lines {
@@ -52,6 +57,7 @@ impl Operator for ReadLines {
 
     fn is_allowed(&self, argument: &LineKeys, operation: &Operation, _: &Inventory) -> bool {
         match operation {
+            Operation::Search { context: 1.., .. } if self.is_context => self.context == 0,
             Operation::Search { context, .. } => self.context == *context,
             Operation::Context {
                 key: allowed,
@@ -77,9 +83,11 @@ impl Operator for ReadLines {
         let inventory = call.session.inventory.clone();
         let read_page = move |operator: &Self, leaf: &Leaf, _| {
             let keys = Vec::from_iter(argument.keys.iter().map(|key| key.expand(&inventory.nodes)));
-            let page =
-                leaf.get_snapshot()
-                    .read_line_page(&keys, operator.context, argument.max_bytes);
+            let snapshot = leaf.get_snapshot();
+            let page = match operator.is_context {
+                true => snapshot.read_context_page(&keys, argument.max_bytes),
+                false => snapshot.read_line_page(&keys, operator.context, argument.max_bytes),
+            };
             let lines = Lines {
                 lines: page.lines,
                 unread_keys: Vec::from_iter(argument.keys.get(page.key_count).copied()),
@@ -109,8 +117,13 @@ mod tests {
             keys: Vec::new(),
             max_bytes: 1,
         };
-        let is_allowed =
-            |context| ReadLines { context }.is_allowed(&argument, &search, &Inventory::default());
+        let is_allowed = |context| {
+            ReadLines {
+                context,
+                is_context: false,
+            }
+            .is_allowed(&argument, &search, &Inventory::default())
+        };
         assert!(is_allowed(2));
         assert!(!is_allowed(u32::MAX));
     }

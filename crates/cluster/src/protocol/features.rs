@@ -12,7 +12,9 @@ use insitu_model::request::Request;
 pub type FeatureLevel = u32;
 
 /// This release's level.
-pub const FEATURE_LEVEL: FeatureLevel = 1;
+pub const FEATURE_LEVEL: FeatureLevel = 2;
+/// From this level on, a node checks a resumed query for lost files, and reads context lines by their keys.
+pub(crate) const RESUMPTION_LEVEL: FeatureLevel = 2;
 /// That of the first release with tagged messages.
 pub(crate) const BASE_LEVEL: FeatureLevel = 1;
 

@@ -15,6 +15,7 @@ pub(crate) use call::{
     Task, Update, Usage,
 };
 pub(crate) use codec::{Value, decode, encode, tag_enum, tag_struct};
+pub(crate) use features::RESUMPTION_LEVEL;
 pub(crate) use features::{BASE_LEVEL, describe_outdated_agent, get_required_level};
 pub use features::{FEATURE_LEVEL, FeatureLevel};
 pub(crate) use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
@@ -112,30 +113,36 @@ pub(crate) struct Resume {
     /// What the earlier records lack, which stays missing.
     pub lost: Losses,
     /// Only a search with context has it.
-    pub recent_lines: Option<RecentLines>,
+    pub returned_matches: Option<MatchRange>,
 }
 tag_struct!(Resume {
     1: cursor,
     2: returned_count,
     3: started,
     4: lost,
-    5: recent_lines,
+    6: returned_matches,
 });
 
-/// The last lines that the user has of a search with context.
-#[derive(Clone, Default)]
-pub(crate) struct RecentLines {
-    /// In the order of the result.
-    pub keys: Vec<LineKey>,
-    /// The least of the returned keys that are not in `keys`.
-    pub min_evicted_key: Option<LineKey>,
-    /// The oldest returned match of each file, in ascending order. Its context may lie behind the cursor.
-    pub last_matches: Vec<LineKey>,
+impl Resume {
+    pub const UNCHECKED_REASON: &str = "the query was resumed, and an agent or client of an earlier release cannot check that no log was lost meanwhile";
+    /// A line may reach the disk this long after its time.
+    const MAX_WRITE_DELAY: Micros = 60 * insitu_query::time::SECOND;
+
+    /// From this match time on, a trace may have been written after the first snapshots of a query that has `started`.
+    pub fn get_recent_time(started: Micros) -> Micros {
+        started.saturating_sub(Resume::MAX_WRITE_DELAY)
+    }
 }
-tag_struct!(RecentLines {
-    1: keys,
-    2: min_evicted_key,
-    3: last_matches,
+
+/// The first and the last match that the user has.
+#[derive(Clone)]
+pub(crate) struct MatchRange {
+    pub newest: LineKey,
+    pub oldest: LineKey,
+}
+tag_struct!(MatchRange {
+    1: newest,
+    2: oldest
 });
 
 /// What the records of a coordinator and of its predecessors lack, and what reveals further losses to a successor.
@@ -215,7 +222,8 @@ pub(crate) enum ToClient {
     NeedInventory,
     /// Like [`ToClient::Error`], if a coordinator of a newer release may accept the query.
     Outdated(String),
-    /// In a resumed query, the fingerprints of matches that are not behind the cursor. The user should have them.
+    /// In a resumed query, the fingerprints of matches that are not behind the cursor, apart from recent ones that lie
+    /// wholly ahead of it. The user should have them.
     PrecedingMatches(Vec<[u8; 8]>),
     /// The query has not started, since most other nodes would run it sooner.
     Saturated,

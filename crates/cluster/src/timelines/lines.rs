@@ -111,18 +111,22 @@ pub(crate) struct TraceSize {
     pub last_time: Option<Micros>,
     /// By [`is_unpaired`], for any line.
     pub is_unpaired: bool,
+    /// That of the earliest line. A node below [`crate::protocol::RESUMPTION_LEVEL`] does not send it.
+    pub first_time: Option<Micros>,
 }
 tag_struct!(TraceSize {
     1: trace_id,
     2: event_count,
     3: byte_count,
     4: last_time,
-    5: is_unpaired
+    5: is_unpaired,
+    6: first_time
 });
 
 impl TraceSize {
     pub fn add_line(&mut self, line: &Line) {
         self.last_time = self.last_time.max(Some(line.key.time));
+        self.first_time = self.first_time.into_iter().chain([line.key.time]).min();
         self.is_unpaired |= is_unpaired(line);
         self.add(
             line.get_trace_name().unwrap_or_default(),
@@ -133,6 +137,7 @@ impl TraceSize {
 
     pub fn merge(&mut self, other: &TraceSize) {
         self.last_time = self.last_time.max(other.last_time);
+        self.first_time = self.first_time.into_iter().chain(other.first_time).min();
         self.is_unpaired |= other.is_unpaired;
         self.add(&other.trace_id, other.event_count, other.byte_count);
     }

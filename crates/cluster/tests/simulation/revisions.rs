@@ -104,12 +104,6 @@ pub async fn run_with_revisions(
     read_revisions(fleet, request, response).await
 }
 
-/// With revisions, a session whose link has closed without an end lingers for the query's timeout.
-pub async fn wait_for_lingering_sessions() {
-    let timeout = Duration::from_micros(list_requests()[0].options.timeout as u64);
-    sleep(timeout + Duration::from_secs(12)).await;
-}
-
 pub fn list_incomplete_nodes(answer: &Answer) -> Vec<usize> {
     let nodes = answer.summary.coverage.nodes.iter().enumerate();
     nodes
@@ -205,7 +199,7 @@ async fn run_seed(seed: u64, slow_sickness: Sickness, broad_tuple_count: Option<
         }
     });
     join(join_all(queries), faults).await;
-    wait_for_lingering_sessions().await;
+    sleep(Duration::from_secs(12)).await;
     fleet.assert_idle();
 }
 

@@ -3,9 +3,7 @@
 use crate::fleet::*;
 use crate::network::{CLIENT, LinkFault};
 use crate::random_faults::{PrintOnPanic, choose, draw_request, run_seeds};
-use crate::revisions::{
-    read_revisions, run_with_revisions, wait_for_lingering_sessions, with_revisions,
-};
+use crate::revisions::{read_revisions, run_with_revisions, with_revisions};
 use crate::store::Event;
 use futures::future::{BoxFuture, join, join_all};
 use insitu_cluster::{Client, ClientInventory, Limits};
@@ -471,7 +469,7 @@ async fn run_seed(seed: u64) {
         }
     });
     join(join_all(queries), join_all(faults)).await;
-    wait_for_lingering_sessions().await;
+    sleep(Duration::from_secs(12)).await;
     fleet.assert_idle();
 }
 

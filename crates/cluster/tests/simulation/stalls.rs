@@ -270,13 +270,21 @@ fn panic_in_the_store_fails_only_that_node() {
 
 #[test]
 fn client_fails_if_its_coordinator_answers_polls_and_never_ends_the_query() {
+    for limit in [Some(20), None] {
+        check_coordinator_that_only_answers_polls(limit);
+    }
+}
+
+/// The client interrupts an export first, and then waits as long again for its summary.
+fn check_coordinator_that_only_answers_polls(limit: Option<u64>) {
     /// `ToClient::Heartbeat` in CBOR.
     const HEARTBEAT: &[u8] = &[1];
     simulate(async {
         let fleet = Fleet::start(1, 1, 10).await;
         let (listener, mut incoming) = tokio::sync::mpsc::channel(1);
         fleet.switch.state.lock().listeners.insert(0, listener);
-        let request = build_traces_request(FLAGSHIP);
+        let mut request = build_traces_request(FLAGSHIP);
+        request.options.limit = limit;
         let timeout = Duration::from_micros(request.options.timeout as u64);
         let started = tokio::time::Instant::now();
         let response = fleet.create_client("alice", [0]).run(request);
@@ -288,7 +296,8 @@ fn client_fails_if_its_coordinator_answers_polls_and_never_ends_the_query() {
         };
         let (result, ()) = join(read_answer(response), answer_polls).await;
         assert!(result.err().unwrap().0.contains("does not end the query"));
-        assert!((timeout..timeout + Duration::from_secs(30)).contains(&started.elapsed()));
+        let margin = Duration::from_secs(if limit.is_some() { 30 } else { 60 });
+        assert!((timeout..timeout + margin).contains(&started.elapsed()));
     });
 }
 

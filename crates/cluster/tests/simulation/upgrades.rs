@@ -186,3 +186,20 @@ fn golden_answers_are_still_read_rightly() {
         });
     }
 }
+
+#[test]
+fn resumed_export_is_truncated_if_a_node_cannot_check_its_files() {
+    for (level, expected_status) in [(FEATURE_LEVEL, Status::Complete), (1, Status::Truncated)] {
+        simulate(async {
+            let mut fleet = Fleet::new(4, generate_events(4, 4, 12_000), Limits::default());
+            fleet.nodes[2].feature_level = level;
+            let fleet = fleet.start_agents().await;
+            let request = build_search_request("*", None);
+            let response = fleet.create_client("alice", [0]).run(request.clone());
+            tokio::time::sleep(std::time::Duration::from_secs(62)).await;
+            let answer = read_answer(response).await.unwrap();
+            assert_eq!(answer.summary.status, expected_status);
+            assert_eq!(answer.summary.returned, answer.summary.count.total);
+        });
+    }
+}

@@ -17,7 +17,11 @@ pub async fn ping_watchdog() {
         return;
     };
     loop {
-        send_state(NotifyState::Watchdog);
+        // The send blocks while the socket's queue is full.
+        let ping = tokio::task::spawn_blocking(|| send_state(NotifyState::Watchdog));
+        if ping.await.is_err() {
+            return;
+        }
         tokio::time::sleep(timeout / PING_COUNT).await;
         let probe =
             tokio::task::spawn_blocking(|| drop(std::hint::black_box(vec![1_u8; PROBE_BYTES])));

@@ -4,6 +4,7 @@ mod broad;
 mod cause_routes;
 mod causes;
 mod check;
+mod context_lines;
 mod errors;
 mod exports;
 mod fidelity;

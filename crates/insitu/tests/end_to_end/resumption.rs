@@ -3,7 +3,7 @@
 use crate::exports::{run_export, start_query};
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::Status;
-use insitu_testkit::time::{MILLISECOND, format_time};
+use insitu_testkit::time::{HOUR, MILLISECOND, format_time};
 use insitu_testkit::{Answer, LocalCluster, Query, ScriptedLogs, wait_until};
 use rustix::process::{Signal, kill_process};
 use std::fs;
@@ -16,6 +16,7 @@ use tempfile::TempDir;
 /// The lines of one file, which are more than the buffers between a coordinator and a blocked reader hold.
 const LINE_COUNT: usize = 40_000;
 
+const DAY: i64 = 24 * HOUR;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The node `data`, and the nodes `first` and `second`, which have no logs.
@@ -43,6 +44,15 @@ impl Logs {
 
     /// Runs `query` on `coordinator`. After the first record, calls `change_logs` and restarts that agent.
     fn resume_query(&self, query: &Query, coordinator: &str, change_logs: impl FnOnce()) -> Answer {
+        self.resume_beside_cluster(query, coordinator, |_| change_logs())
+    }
+
+    fn resume_beside_cluster(
+        &self,
+        query: &Query,
+        coordinator: &str,
+        change_logs: impl FnOnce(&LocalCluster),
+    ) -> Answer {
         let mut cluster = start_cluster(self.0.path());
         let client = cluster.client.with_coordinators(&[coordinator.into()]);
         let running = start_query(&client.unwrap(), query);
@@ -52,7 +62,7 @@ impl Logs {
             kill_process(pid, Signal::STOP).unwrap();
             let running = cluster.client.run_ndjson(&["queries"]).unwrap();
             cluster.kill_agent(coordinator).unwrap();
-            change_logs();
+            change_logs(&cluster);
             cluster.restart_agent(coordinator).unwrap();
             cluster.wait_until_complete().unwrap();
             kill_process(pid, Signal::CONT).unwrap();
@@ -314,6 +324,96 @@ fn resumed_search_has_each_context_line_once() {
         (answer.lines.len(), answer.context_lines.len()),
         (match_count + 1, 4 * match_count + 2)
     );
+}
+
+#[test]
+fn export_of_another_window_does_not_replace_the_files_of_a_resumed_one() {
+    let _machine = share_machine();
+    let recent = FLEET_START + DAY..ALL_TIME.end;
+    for (window, other_window, coordinator, expected_gaps) in [
+        (
+            ALL_TIME,
+            recent.clone(),
+            "first",
+            &[("gone", Some("batch.log"))][..],
+        ),
+        (recent.clone(), ALL_TIME, "first", &[]),
+        (recent.clone(), ALL_TIME, "data", &[]),
+    ] {
+        let logs = Logs::new();
+        logs.append_lines("batch.log", 0..100, "request");
+        let modified =
+            std::time::UNIX_EPOCH + Duration::from_micros(FLEET_START as u64 + 1_000_000);
+        let batch = fs::File::open(logs.get_path("batch.log")).unwrap();
+        batch.set_modified(modified).unwrap();
+        let start = (2 * DAY / MILLISECOND) as usize;
+        logs.append_lines("app.log", start..start + LINE_COUNT, "request");
+        let query = Query::traces("{request}", window).with_limit(None);
+        let answer = logs.resume_beside_cluster(&query, coordinator, |cluster| {
+            let other = Query::traces("{absent}", other_window).with_limit(None);
+            let client = cluster
+                .client
+                .with_coordinators(&["second".into()])
+                .unwrap();
+            client.run_query(&other).unwrap();
+            fs::remove_file(logs.get_path("batch.log")).unwrap();
+            logs.append_lines("late.log", start - 10..start, "unrelated");
+        });
+        assert_eq!(
+            list_gaps(&answer),
+            expected_gaps,
+            "{query} on {coordinator}"
+        );
+    }
+}
+
+#[test]
+fn resumed_export_is_complete_beside_a_new_trace_but_not_without_an_old_one() {
+    let _machine = share_machine();
+    for (trace, expected_status) in [(LINE_COUNT, Status::Complete), (0, Status::Truncated)] {
+        let logs = Logs::new();
+        logs.append_lines("app.log", 0..LINE_COUNT, "request");
+        let query = Query::traces("{request}", ALL_TIME).with_limit(None);
+        let answer = logs.resume_query(&query, "first", || {
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+            let time_ms = ((now - FLEET_START) / MILLISECOND) as usize;
+            append_text(
+                &logs.get_path("app.log"),
+                &format_line(time_ms, trace, "request"),
+            );
+        });
+        assert_eq!(answer.summary.status, expected_status);
+        assert_eq!(answer.summary.count.total, LINE_COUNT as u64);
+        assert_eq!(answer.traces.len() == LINE_COUNT, trace == LINE_COUNT);
+    }
+}
+
+#[test]
+fn resumed_search_has_context_that_is_far_from_its_match() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let end = 2 * LINE_COUNT;
+    logs.append_lines("app.log", 0..end, "request");
+    // The first match has a neighbour ahead of the cursor. The second is returned, and has one behind the cursor.
+    let events = [
+        (5, "request"),
+        (end + 1, "other"),
+        (end + 2, "skipped"),
+        (7, "other"),
+        (end + 9, "request"),
+        (end + 3, "request"),
+    ];
+    let lines = events.map(|(time_ms, word)| format_line(time_ms, 0, word));
+    append_text(&logs.get_path("quiet.log"), &lines.concat());
+    logs.append_lines("job.log", end + 20..end + 21, "request");
+    let query = build_search().with_arguments(&["-C", "1"]);
+    let remove_returned_log = || fs::remove_file(logs.get_path("job.log")).unwrap();
+    let answer = logs.resume_query(&query, "first", remove_returned_log);
+    assert_eq!(
+        (answer.lines.len(), answer.context_lines.len()),
+        (end + 4, 2)
+    );
+    assert_eq!(list_gaps(&answer), []);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use super::NodeSnapshot;
 use super::lines::Position;
 use super::locate::LocatorFinder;
+use super::search::LastSearch;
 use crate::content::Locator;
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::LinePage;
@@ -15,14 +16,19 @@ fn measure_line(locator: &Locator) -> u64 {
 }
 
 impl NodeSnapshot {
-    pub(super) fn read_page(&self, keys: &[LineKey], context: usize, max_bytes: u64) -> LinePage {
-        let search = self.last_search.lock().clone().filter(|_| context == 0);
+    pub(super) fn read_page(
+        &self,
+        keys: &[LineKey],
+        context: usize,
+        max_bytes: u64,
+        search: Option<&LastSearch>,
+    ) -> LinePage {
         let find_position = self.index_positions();
         let mut finder = LocatorFinder::new(self);
         let mut byte_count = 0;
         let fits = |key: &&LineKey| {
             byte_count += match search
-                .as_ref()
+                .filter(|_| context == 0)
                 .and_then(|search| search.find_locator(key.id))
             {
                 Some(locator) => measure_line(locator),
@@ -31,39 +37,30 @@ impl NodeSnapshot {
             byte_count <= max_bytes
         };
         let key_count = keys.iter().take_while(fits).count();
-        let (key_count, context) = match keys.first() {
-            Some(key) if key_count == 0 => {
-                let position = find_position(key);
-                (
-                    1,
-                    self.reduce_context(&mut finder, position, context, max_bytes),
-                )
-            }
-            _ => (key_count, context),
+        let Some(first_key) = keys.first().filter(|_| key_count == 0) else {
+            let lines = self.read_keyed_lines(&keys[..key_count], context, search);
+            return LinePage { lines, key_count };
         };
+        let reduced = reduce_context(&mut finder, find_position(first_key), context, max_bytes);
         LinePage {
-            lines: self.read_keyed_lines(&keys[..key_count], context),
-            key_count,
+            lines: self.read_keyed_lines(&keys[..1], reduced, search),
+            key_count: usize::from(reduced == context),
         }
     }
+}
 
-    /// Halves `context` until the neighbours of `position` fit `max_bytes`, with a notice if any is left out.
-    fn reduce_context(
-        &self,
-        finder: &mut LocatorFinder<'_>,
-        position: Option<Position>,
-        mut context: usize,
-        max_bytes: u64,
-    ) -> usize {
-        let own_bytes = measure_neighbours(finder, position, 0);
-        while context > 0 && measure_neighbours(finder, position, context) - own_bytes > max_bytes {
-            context /= 2;
-            self.findings.lock().add_notice(
-                "some lines have fewer context lines than requested, because those are very long",
-            );
-        }
-        context
+/// Halves `context` until the neighbours of `position` fit `max_bytes`.
+fn reduce_context(
+    finder: &mut LocatorFinder<'_>,
+    position: Option<Position>,
+    mut context: usize,
+    max_bytes: u64,
+) -> usize {
+    let own_bytes = measure_neighbours(finder, position, 0);
+    while context > 0 && measure_neighbours(finder, position, context) - own_bytes > max_bytes {
+        context /= 2;
     }
+    context
 }
 
 /// The size of the line at `position` with up to `context` lines on either side. 0 if it no longer exists.
@@ -72,7 +69,28 @@ fn measure_neighbours(
     position: Option<Position>,
     context: usize,
 ) -> u64 {
-    let neighbours = position.map(|position| finder.find_neighbours(position, context));
-    let locators = neighbours.iter().flatten().map(|(_, locator)| locator);
-    locators.map(measure_line).sum()
+    let Some(position) = position else {
+        return 0;
+    };
+    // Where events share their frames, only the start of the next one tells an event's length.
+    let neighbours = finder.find_neighbours(position, context + 1);
+    let index = neighbours
+        .iter()
+        .position(|(file_index, locator)| (*file_index, locator.offset) == position);
+    let Some(index) = index else {
+        return 0;
+    };
+    let measure_neighbour = |index: usize| {
+        let (file_index, locator) = &neighbours[index];
+        let next = neighbours
+            .get(index + 1)
+            .filter(|next| next.0 == *file_index);
+        let end = next.map_or(locator.frames.end, |next| {
+            next.1.offset.min(locator.frames.end)
+        });
+        LINE_OVERHEAD_BYTES + end.saturating_sub(locator.offset)
+    };
+    (index.saturating_sub(context)..neighbours.len().min(index + context + 1))
+        .map(measure_neighbour)
+        .sum()
 }

@@ -62,7 +62,13 @@ impl NodeSnapshot {
         move |key| Some((*file_indexes.get(&key.id.generation)?, key.id.offset))
     }
 
-    pub(super) fn read_keyed_lines(&self, keys: &[LineKey], context: usize) -> Vec<Line> {
+    /// `search` is the one that has found `keys`.
+    pub(super) fn read_keyed_lines(
+        &self,
+        keys: &[LineKey],
+        context: usize,
+        search: Option<&LastSearch>,
+    ) -> Vec<Line> {
         let find_position = self.index_positions();
         let mut requests: Vec<(Position, usize)> = keys
             .iter()
@@ -70,14 +76,12 @@ impl NodeSnapshot {
             .filter_map(|(index, key)| Some((find_position(key)?, index)))
             .collect();
         requests.sort_unstable();
-        let search = self.last_search.lock().clone();
         let is_located = context == 0
             && search
-                .as_ref()
                 .is_some_and(|search| keys.iter().all(|key| search.find_locator(key.id).is_some()));
         let (tasks, cost) = self.split_requests(&requests, context, is_located);
         let results = self.shared.pool.map(&tasks, cost, |requests| {
-            self.read_neighbourhoods(requests, context, search.as_deref())
+            self.read_neighbourhoods(requests, context, search)
         });
         let mut lines: Vec<(usize, Line)> = results.into_iter().flatten().collect();
         // The stable sort keeps each neighbourhood in order, and takes a reversed sequence in linear time.

@@ -48,7 +48,7 @@ fn page_is_cut_by_bytes_before_any_line_is_read() {
     assert!(snapshot.get_report(Window::ALL).notices.is_empty());
     let page = snapshot.read_line_page(&found.keys[15..], 4, 1_000_000);
     assert_eq!(page.lines, snapshot.read_lines(&found.keys[15..16], 1));
-    assert!(snapshot.get_report(Window::ALL).notices[0].contains("fewer context lines"));
+    assert_eq!(page.key_count, 0);
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! The part of a manifest that the client carries to the coordinator that resumes its query.
 
 use super::{Manifest, NodeState, build_gap, is_retention_gap};
-use crate::protocol::{Loss, Losses, NodeIndex};
+use crate::protocol::{Loss, Losses, NodeIndex, RESUMPTION_LEVEL};
 use insitu_model::coverage::{Gap, GapReason};
+use insitu_model::request::Operation;
 use insitu_query::time::Window;
 use std::collections::HashMap;
 
@@ -29,6 +30,21 @@ impl Manifest {
             losses.gaps.extend(gaps.into_iter().map(|gap| (node, gap)));
         }
         losses
+    }
+
+    /// Whether the query is resumed, and some node cannot tell what it has lost since the first coordinator's snapshot.
+    pub fn has_unchecked_node(&self) -> bool {
+        let Some(resume) = &self.session.query.resume else {
+            return false;
+        };
+        let lacks_digest = |(node, state): (NodeIndex, &NodeState)| {
+            state.snapshot_time.is_some() && !resume.lost.file_digests.contains_key(&node)
+        };
+        !matches!(
+            self.session.get_request().operation,
+            Operation::Context { .. }
+        ) && (self.get_feature_level() < RESUMPTION_LEVEL
+            || (0..).zip(&self.nodes).any(lacks_digest))
     }
 
     /// Whether a node that an earlier coordinator has counted is not counted now.

@@ -1,110 +1,202 @@
 //! Orders the lines of a search across its pages.
 
-use crate::protocol::RecentLines;
+use super::read_ranges::ReadRanges;
+use crate::agent::find_node;
+use crate::operators::find_lines::CompactKey;
+use crate::protocol::NodeIndex;
 use foldhash::HashSet;
-use foldhash::quality::RandomState;
-use insitu_model::record::{Line, LineKey};
+use insitu_model::record::{EventId, Line, LineKey};
 use insitu_query::Micros;
-use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
+use insitu_trust::Inventory;
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
 
-/// About 4 MB.
-const MAX_REMEMBERED_LINES: usize = 100_000;
+/// A line's memory besides its text, with its path and IDs.
+pub(super) const LINE_OVERHEAD_BYTES: u64 = size_of::<Line>() as u64 + 128;
 
 /// Puts lines in order and drops repeats, since the context of two matches may overlap.
-#[derive(Default)]
-pub(super) struct LineMerger {
+pub(super) struct LineMerger<'a> {
     pub context: u32,
-    /// Context lines that are older than every match so far.
-    deferred: Vec<Line>,
-    /// The hashes of the last returned keys.
-    returned_hashes: HashSet<u64>,
-    /// The same with their lines' times, in the order of the result.
-    returned_order: VecDeque<(u64, Micros)>,
-    /// The least time of the returned lines that are no longer in `returned_hashes`.
-    min_evicted_time: Option<Micros>,
-    hasher: RandomState,
-    /// By node and stream, the lowest position that has been returned.
-    min_positions: BTreeMap<(String, u32), u64>,
-    /// The matches at or above this key were returned by an earlier coordinator.
-    cursor: Option<LineKey>,
-    /// The same for context lines.
-    context_cursor: Option<LineKey>,
+    inventory: &'a Inventory,
+    /// The context lines that are older than every match so far.
+    deferred: BinaryHeap<DeferredLine<'a>>,
+    /// Of those deferred lines that have their content.
+    stored_bytes: u64,
+    max_stored_bytes: u64,
+    /// Each line in them is returned or deferred.
+    read_ranges: ReadRanges,
+    /// A context line was left out because it may have been returned.
+    pub has_dropped_line: bool,
 }
 
-impl LineMerger {
-    pub fn new(context: u32, cursor: Option<LineKey>, recent: Option<&RecentLines>) -> LineMerger {
-        let mut merger = LineMerger {
-            context,
-            context_cursor: recent.map_or(cursor.clone(), |recent| recent.min_evicted_key.clone()),
-            cursor,
-            ..LineMerger::default()
-        };
-        for key in recent.iter().flat_map(|recent| &recent.keys) {
-            merger.remember_key(key);
-        }
-        merger
+pub(super) struct DeferredLine<'a> {
+    pub key: CompactKey,
+    /// A reference to a `String` is half as large as one to a `str`.
+    node_name: &'a String,
+    /// `None` if it must be read again.
+    pub line: Option<Box<Line>>,
+}
+
+impl DeferredLine<'_> {
+    pub fn get_sort_key(&self) -> (Micros, &str, EventId) {
+        (self.key.time, self.node_name, self.key.id)
     }
 
-    /// Adds `lines`, and returns those down to `min_key`. Older matches will be read again.
-    pub fn take_lines(&mut self, mut lines: Vec<Line>, min_key: Option<LineKey>) -> Vec<Line> {
-        lines.append(&mut self.deferred);
-        lines.sort_by(|left, right| {
-            right
-                .key
-                .cmp(&left.key)
-                .then(left.is_context.cmp(&right.is_context))
-        });
-        lines.dedup_by(|next, first| next.key == first.key);
-        self.deferred =
-            lines.split_off(lines.partition_point(|line| Some(&line.key) >= min_key.as_ref()));
-        self.deferred.retain(|line| line.is_context);
-        lines.retain(|line| {
-            let cursor = match line.is_context {
-                true => &self.context_cursor,
-                false => &self.cursor,
-            };
-            cursor.as_ref().is_none_or(|cursor| line.key < *cursor) && !self.is_repeat(line)
-        });
-        let has_context = self.context > 0;
-        for line in lines.iter().filter(|_| has_context) {
-            let min_position = self
-                .min_positions
-                .entry((line.key.node.to_string(), line.stream))
-                .or_insert(u64::MAX);
-            *min_position = line.position.min(*min_position);
-            self.remember_key(&line.key);
+    fn get_size_bytes(&self) -> u64 {
+        u64::from(self.key.text_bytes) + LINE_OVERHEAD_BYTES
+    }
+}
+
+impl Ord for DeferredLine<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_sort_key().cmp(&other.get_sort_key())
+    }
+}
+
+impl PartialOrd for DeferredLine<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for DeferredLine<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for DeferredLine<'_> {}
+
+impl<'a> LineMerger<'a> {
+    pub fn new(context: u32, inventory: &'a Inventory, max_stored_bytes: u64) -> LineMerger<'a> {
+        LineMerger {
+            context,
+            inventory,
+            deferred: BinaryHeap::new(),
+            stored_bytes: 0,
+            max_stored_bytes,
+            read_ranges: ReadRanges::default(),
+            has_dropped_line: false,
+        }
+    }
+
+    /// The memory of the deferred lines, apart from their content.
+    pub fn measure_keys(&self) -> u64 {
+        (self.deferred.len() * size_of::<DeferredLine<'_>>()) as u64
+    }
+
+    /// Whether a deferred line is at or above `min_key`. `None` is below every key.
+    pub fn has_deferred_line(&self, min_key: Option<&CompactKey>) -> bool {
+        let min_key = min_key.map(|key| key.get_sort_key(&self.inventory.nodes));
+        (self.deferred.peek()).is_some_and(|newest| Some(newest.get_sort_key()) >= min_key)
+    }
+
+    /// Removes the deferred lines down to `min_key`, newest first, until they have `max_bytes`.
+    pub fn take_deferred_lines(
+        &mut self,
+        min_key: Option<&CompactKey>,
+        max_bytes: u64,
+    ) -> Vec<DeferredLine<'a>> {
+        let (mut lines, mut byte_count) = (Vec::new(), 0);
+        while byte_count < max_bytes
+            && self.has_deferred_line(min_key)
+            && let Some(deferred) = self.deferred.pop()
+        {
+            byte_count += deferred.get_size_bytes();
+            self.stored_bytes -= u64::from(deferred.line.is_some()) * deferred.get_size_bytes();
+            lines.push(deferred);
         }
         lines
     }
 
-    fn remember_key(&mut self, key: &LineKey) {
-        let hash = self.hasher.hash_one(key);
-        self.returned_hashes.insert(hash);
-        self.returned_order.push_back((hash, key.time));
-        if self.returned_order.len() > MAX_REMEMBERED_LINES
-            && let Some((hash, time)) = self.returned_order.pop_front()
-        {
-            self.returned_hashes.remove(&hash);
-            self.min_evicted_time = Some(time.min(self.min_evicted_time.unwrap_or(time)));
+    /// Returns those of `lines` that are new and belong to the matches of `page`.
+    pub fn select_new_lines(&mut self, mut lines: Vec<Line>, page: &[CompactKey]) -> Vec<Line> {
+        if self.context == 0 {
+            return lines;
+        }
+        lines.sort_by(|left, right| {
+            (get_position(left), left.is_context).cmp(&(get_position(right), right.is_context))
+        });
+        lines.dedup_by(|next, first| next.key == first.key);
+        let matches = HashSet::from_iter(page.iter().map(|key| (key.node, key.id)));
+        let mut is_selected = Vec::with_capacity(lines.len());
+        let is_same_stream = |left: &Line, right: &Line| {
+            (&left.key.node, left.stream) == (&right.key.node, right.stream)
+        };
+        for stream in lines.chunk_by(is_same_stream) {
+            let start = is_selected.len();
+            is_selected.resize(start + stream.len(), false);
+            if let Some(node) = find_node(self.inventory, &stream[0].key.node) {
+                self.select_stream_lines(node, stream, &matches, &mut is_selected[start..]);
+            }
+        }
+        let mut is_selected = is_selected.into_iter();
+        lines.retain(|_| is_selected.next() == Some(true));
+        lines
+    }
+
+    /// `stream` has whole neighbourhoods of matches, in file order.
+    fn select_stream_lines(
+        &mut self,
+        node: NodeIndex,
+        stream: &[Line],
+        matches: &HashSet<(NodeIndex, EventId)>,
+        is_selected: &mut [bool],
+    ) {
+        let context = self.context as usize;
+        let is_match = |&index: &usize| {
+            !stream[index].is_context && matches.contains(&(node, stream[index].key.id))
+        };
+        for index in (0..stream.len()).filter(is_match) {
+            let range = index.saturating_sub(context)..stream.len().min(index + context + 1);
+            for neighbour in range.clone() {
+                let is_read = self
+                    .read_ranges
+                    .contains_line(node, stream[neighbour].key.id);
+                self.has_dropped_line |= is_read.is_none() && neighbour != index;
+                is_selected[neighbour] |= neighbour == index || is_read == Some(false);
+            }
+            let is_same_file =
+                |left: &Line, right: &Line| left.key.id.generation == right.key.id.generation;
+            for file in stream[range].chunk_by(is_same_file) {
+                let last_offset = file[file.len() - 1].key.id.offset;
+                (self.read_ranges).insert_range(node, file[0].key.id, last_offset);
+            }
         }
     }
 
-    /// Among the evicted times, only the position tells whether `line` may have been returned.
-    fn is_repeat(&self, line: &Line) -> bool {
-        if self.context == 0 {
-            return false;
+    /// Returns `lines` down to `min_key` in order, and defers the others. Older matches will be read again.
+    pub fn order_lines(&mut self, mut lines: Vec<Line>, min_key: &LineKey) -> Vec<Line> {
+        lines.sort_by(|left, right| {
+            (right.key.cmp(&left.key)).then(left.is_context.cmp(&right.is_context))
+        });
+        lines.dedup_by(|next, first| next.key == first.key);
+        let older = lines.split_off(lines.partition_point(|line| line.key >= *min_key));
+        if self.context > 0 {
+            older.into_iter().for_each(|line| self.defer_line(line));
         }
-        let get_min_position = || {
-            self.min_positions
-                .get(&(line.key.node.to_string(), line.stream))
-        };
-        self.returned_hashes
-            .contains(&self.hasher.hash_one(&line.key))
-            || line.is_context
-                && self
-                    .min_evicted_time
-                    .is_some_and(|time| line.key.time >= time)
-                && get_min_position().is_some_and(|&min_position| line.position >= min_position)
+        lines
     }
+
+    fn defer_line(&mut self, mut line: Line) {
+        let Some(node) = find_node(self.inventory, &line.key.node) else {
+            return;
+        };
+        let text_bytes = u32::try_from(line.content.get_size_bytes()).unwrap_or(u32::MAX);
+        let mut deferred = DeferredLine {
+            key: CompactKey::new(node, &line.key, text_bytes),
+            node_name: &self.inventory.nodes[node as usize].name,
+            line: None,
+        };
+        if self.stored_bytes + deferred.get_size_bytes() <= self.max_stored_bytes {
+            self.stored_bytes += deferred.get_size_bytes();
+            line.is_context = true;
+            deferred.line = Some(Box::new(line));
+        }
+        self.deferred.push(deferred);
+    }
+}
+
+fn get_position(line: &Line) -> (&str, u32, u64) {
+    (&line.key.node, line.stream, line.position)
 }

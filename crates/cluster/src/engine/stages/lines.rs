@@ -1,14 +1,14 @@
 //! Line search: finds the keys of the newest matches, and reads only those lines.
 
-use super::line_merger::LineMerger;
+use super::line_pages::LinePager;
 use crate::agent::find_node;
 use crate::engine::pass::Pass;
 use crate::engine::plan::NodeScope;
-use crate::operators::count_lines::{CountLines, CountedLines, LineCounts};
+use crate::operators::count_lines::{CountLines, LineCounts};
 use crate::operators::find_lines::{CompactKey, FindLines, KeyPage};
-use crate::operators::read_lines::{COPIES_PER_LINE, LineKeys, MAX_PAGE_BYTES, ReadLines};
 use crate::protocol::{Cursor, NodeIndex};
-use insitu_model::record::{Line, LineKey, Record};
+use insitu_model::record::LineKey;
+use insitu_query::Micros;
 use insitu_trust::Node;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,11 +19,6 @@ const EXPORT_FIRST_KEYS: u64 = 100;
 /// The keys that an export buffers, shared between the nodes in proportion to their matches.
 const BUFFERED_KEYS: u64 = 1 << 17;
 const MIN_KEYS_PER_NODE: u64 = 64;
-const EVENTS_PER_PAGE: usize = 8_192;
-/// A line's memory besides its text, with its path and IDs.
-const LINE_OVERHEAD_BYTES: u64 = size_of::<Line>() as u64 + 128;
-/// The memory for the context of one page, which its keys share equally.
-const CONTEXT_BYTES_PER_PAGE: u64 = 16 << 20;
 
 /// One node's keys that are found but not yet read.
 struct KeyBuffer {
@@ -46,16 +41,21 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
     };
     let first = pass.scan(operator).await.output;
     accept_line_counts(pass, &first.counts);
-    let resume = pass.session.query.resume.as_ref();
-    let recent = resume.and_then(|resume| resume.recent_lines.as_ref());
-    let mut merger = LineMerger::new(context, cursor.clone(), recent);
-    if let Some(recent) = recent {
-        restore_context(pass, &recent.last_matches, &mut merger).await;
-    }
-    let mut is_running = emit_lines(pass, &first.newest_keys, &mut merger).await;
+    let mut pager = LinePager::new(pass, context);
+    let mut is_running = match &cursor {
+        Some(cursor) if context > 0 => {
+            replay_matches(pass, &first.counts, cursor, &mut pager).await
+        }
+        _ => true,
+    };
+    is_running = is_running && pager.emit_lines(pass, &first.newest_keys).await;
     // Older lines also replace those that could not be read, as when their node was lost.
     if pass.get_remaining_count() > 0 && first.newest_keys.len() as u64 == limit {
-        let mut buffers = create_key_buffers(pass, &first);
+        let (last_key, count) = (
+            first.newest_keys.last().copied(),
+            pass.get_remaining_count(),
+        );
+        let mut buffers = create_key_buffers(pass, &first.counts, last_key, count);
         while is_running
             && !buffers.is_empty()
             && pass.get_remaining_count() > 0
@@ -63,27 +63,51 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
         {
             refill_key_buffers(pass, &mut buffers).await;
             let keys = take_ordered_keys(&mut buffers, pass.session.get_nodes());
-            is_running = emit_lines(pass, &keys, &mut merger).await;
+            is_running = pager.emit_lines(pass, &keys).await;
         }
     }
-    emit_merged(pass, merger.take_lines(Vec::new(), None)).await;
+    pager.emit_deferred_lines(pass).await;
     if cursor.is_some() {
         set_resumed_total(pass);
     }
 }
 
-/// Reads the context of the returned `matches` again, since an earlier coordinator had deferred a part of it.
-async fn restore_context(pass: &mut Pass<'_>, matches: &[LineKey], merger: &mut LineMerger) {
-    let compact_key = |key: &LineKey| {
-        let node = find_node(&pass.session.inventory, &key.node)?;
-        Some(CompactKey::new(node, key, 0))
-    };
-    let keys = Vec::from_iter(matches.iter().rev().filter_map(compact_key));
-    let mut keys = &keys[..];
-    while !keys.is_empty() && pass.may_start_page() {
-        let page = choose_page(pass, keys, merger.context);
-        keys = &keys[emit_page(pass, page, merger).await..];
+/// Reads the matches that earlier coordinators have returned again. Only their context tells which lines the user has,
+/// and which were deferred. Returns whether it did so in time.
+async fn replay_matches(
+    pass: &mut Pass<'_>,
+    counts: &LineCounts,
+    cursor: &LineKey,
+    pager: &mut LinePager<'_>,
+) -> bool {
+    let (nodes, resume) = (pass.session.get_nodes(), &pass.session.query.resume);
+    let returned = resume.as_ref().and_then(|it| it.returned_matches.as_ref());
+    let newest = returned.and_then(|returned| {
+        let node = find_node(&pass.session.inventory, &returned.newest.node)?;
+        Some(CompactKey::new(node, &returned.newest, 0))
+    });
+    let mut before = newest.unwrap_or(CompactKey {
+        time: Micros::MAX,
+        ..CompactKey::new(0, cursor, 0)
+    });
+    before.id.offset += 1;
+    let oldest = returned.map_or(cursor, |returned| &returned.oldest);
+    let returned_count = pass.summary.returned_count;
+    let mut buffers = create_key_buffers(pass, counts, Some(before), returned_count);
+    while !buffers.is_empty() {
+        refill_key_buffers(pass, &mut buffers).await;
+        let mut keys = take_ordered_keys(&mut buffers, nodes);
+        let returned_length = keys.partition_point(|key| key.expand(nodes) >= *oldest);
+        let is_last = returned_length < keys.len();
+        keys.truncate(returned_length);
+        if !pager.replay_lines(pass, &keys).await || !pass.may_start_page() {
+            return false;
+        }
+        if is_last {
+            break;
+        }
     }
+    true
 }
 
 /// These snapshots may count lines ahead of the cursor that were written after the first coordinator's, and may lack
@@ -106,9 +130,12 @@ fn set_resumed_total(pass: &mut Pass<'_>) {
 pub(super) async fn read_context(pass: &mut Pass<'_>, key: &LineKey, context: u32) {
     let node = find_node(&pass.session.inventory, &key.node);
     let keys = Vec::from_iter(node.map(|node| CompactKey::new(node, key, 0)));
-    let mut merger = LineMerger::new(context, get_line_cursor(pass), None);
-    emit_lines(pass, &keys, &mut merger).await;
-    emit_merged(pass, merger.take_lines(Vec::new(), None)).await;
+    let mut pager = LinePager::new(pass, context);
+    match get_line_cursor(pass).is_some_and(|cursor| cursor <= *key) {
+        true => pager.replay_lines(pass, &keys).await,
+        false => pager.emit_lines(pass, &keys).await,
+    };
+    pager.emit_deferred_lines(pass).await;
     pass.set_total(pass.summary.returned_count);
 }
 
@@ -126,27 +153,32 @@ pub(super) fn accept_line_counts(pass: &mut Pass<'_>, counts: &LineCounts) {
     pass.set_total(counts.0.values().sum());
 }
 
-fn get_line_cursor(pass: &Pass<'_>) -> Option<LineKey> {
+pub(super) fn get_line_cursor(pass: &Pass<'_>) -> Option<LineKey> {
     match pass.get_cursor()? {
         Cursor::Line(key) => Some(key.clone()),
         Cursor::Trace { .. } => None,
     }
 }
 
-fn create_key_buffers(pass: &Pass<'_>, first: &CountedLines) -> BTreeMap<NodeIndex, KeyBuffer> {
+/// For about `key_count` keys below `last_key`.
+fn create_key_buffers(
+    pass: &Pass<'_>,
+    counts: &LineCounts,
+    last_key: Option<CompactKey>,
+    key_count: u64,
+) -> BTreeMap<NodeIndex, KeyBuffer> {
     let total = pass.summary.count.total.max(1);
-    let buffered_count =
-        (BUFFERED_KEYS / pass.get_page_divisor() as u64).min(pass.get_remaining_count());
+    let buffered_count = (BUFFERED_KEYS / pass.get_page_divisor() as u64).min(key_count);
     let create_buffer = |(&node, &line_count): (&NodeIndex, &u64)| {
         let share = (line_count as f64 / total as f64 * buffered_count as f64) as u64;
         let buffer = KeyBuffer {
             keys: Vec::new(),
-            last_key: first.newest_keys.last().copied(),
+            last_key,
             page_length: (share + MIN_KEYS_PER_NODE) as u32,
         };
         (node, buffer)
     };
-    first.counts.0.iter().map(create_buffer).collect()
+    counts.0.iter().map(create_buffer).collect()
 }
 
 async fn refill_key_buffers(pass: &mut Pass<'_>, buffers: &mut BTreeMap<NodeIndex, KeyBuffer>) {
@@ -192,75 +224,4 @@ fn take_ordered_keys(
     buffers.retain(|_, buffer| buffer.last_key.is_some() || !buffer.keys.is_empty());
     keys.sort_by_key(|key| Reverse(key.get_sort_key(nodes)));
     keys
-}
-
-/// Reads and emits the lines of `keys`, which are in descending order, up to the limit. Returns whether it did so in
-/// time.
-async fn emit_lines(pass: &mut Pass<'_>, mut keys: &[CompactKey], merger: &mut LineMerger) -> bool {
-    while !keys.is_empty() && pass.get_remaining_count() > 0 {
-        let page = choose_page(pass, keys, merger.context);
-        let text_bytes = u64::from(page[0].text_bytes);
-        let mut reservation = None;
-        if text_bytes > MAX_PAGE_BYTES {
-            match pass.reserve_memory(text_bytes * COPIES_PER_LINE).await {
-                Ok(reserved) => reservation = Some(reserved),
-                Err(reason) => {
-                    pass.truncate_for(reason);
-                    return false;
-                }
-            }
-        }
-        keys = &keys[emit_page(pass, page, merger).await..];
-        if reservation.is_some() {
-            pass.context.flush().await;
-        }
-        if !keys.is_empty() && pass.get_remaining_count() > 0 && !pass.may_start_page() {
-            return false;
-        }
-    }
-    true
-}
-
-/// The leading `keys` that one round reads, which is at least one.
-fn choose_page<'k>(pass: &Pass<'_>, keys: &'k [CompactKey], context: u32) -> &'k [CompactKey] {
-    let divisor = pass.get_page_divisor();
-    let max_length = EVENTS_PER_PAGE.div_ceil((2 * context as usize + 1) * divisor);
-    let mut byte_count = 0;
-    let is_within_budget = |key: &&CompactKey| {
-        byte_count += u64::from(key.text_bytes) + LINE_OVERHEAD_BYTES;
-        byte_count <= MAX_PAGE_BYTES / divisor as u64
-    };
-    let candidates = keys
-        .iter()
-        .take(max_length.min(pass.get_remaining_count() as usize));
-    &keys[..candidates.take_while(is_within_budget).count().max(1)]
-}
-
-/// Returns the number of leading keys of `page` that are done.
-async fn emit_page(pass: &mut Pass<'_>, mut page: &[CompactKey], merger: &mut LineMerger) -> usize {
-    let context = merger.context;
-    // Without context, the page's size is known, and the allowance only covers long paths.
-    let allowance_per_key = CONTEXT_BYTES_PER_PAGE / (page.len() * pass.get_page_divisor()) as u64;
-    let mut arguments: BTreeMap<NodeIndex, LineKeys> = BTreeMap::new();
-    for key in page {
-        let argument = arguments.entry(key.node).or_default();
-        argument.keys.push(*key);
-        argument.max_bytes += u64::from(key.text_bytes) + allowance_per_key;
-    }
-    let output = pass.gather(ReadLines { context }, arguments).await.output;
-    if let Some(first_unread) = page
-        .iter()
-        .skip(1)
-        .position(|key| output.unread_keys.contains(key))
-    {
-        page = &page[..=first_unread];
-    }
-    let min_key = page.last().map(|key| key.expand(pass.session.get_nodes()));
-    emit_merged(pass, merger.take_lines(output.lines, min_key)).await;
-    page.len()
-}
-
-async fn emit_merged(pass: &mut Pass<'_>, lines: Vec<Line>) {
-    pass.emit(Vec::from_iter(lines.into_iter().map(Record::Line)))
-        .await;
 }

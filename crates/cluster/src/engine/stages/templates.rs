@@ -1,12 +1,11 @@
 //! `insitu patterns`: counts the templates, and reads an example of each listed one.
 
+use super::line_pages::read_all_lines;
 use super::lines::accept_line_counts;
 use crate::agent::find_node;
 use crate::engine::pass::Pass;
 use crate::operators::count_templates::CountTemplates;
 use crate::operators::find_lines::CompactKey;
-use crate::operators::read_lines::{LineKeys, MAX_PAGE_BYTES, ReadLines};
-use crate::protocol::NodeIndex;
 use crate::runtime::{JobKind, run_blocking};
 use insitu_model::causes::templates::{TemplateRow, TemplateStats};
 use insitu_model::coverage::{Coverage, GapReason};
@@ -132,19 +131,11 @@ async fn read_examples(
 ) -> BTreeMap<LineKey, Line> {
     let mut keys = Vec::from_iter(page.iter().map(|(_, stats)| &stats.newest));
     keys.sort_unstable_by_key(|&key| Reverse(key));
-    let mut arguments: BTreeMap<NodeIndex, LineKeys> = BTreeMap::new();
-    for key in keys {
-        if let Some(node) = find_node(&pass.session.inventory, &key.node) {
-            let argument = arguments.entry(node).or_default();
-            argument.keys.push(CompactKey::new(node, key, 0));
-            argument.max_bytes += 4 * MAX_PAGE_BYTES / page.len() as u64;
-        }
-    }
-    let lines = (pass
-        .gather(ReadLines { context: 0 }, arguments)
-        .await
-        .output)
-        .lines;
+    let keys = keys.into_iter().filter_map(|key| {
+        let node = find_node(&pass.session.inventory, &key.node)?;
+        Some(CompactKey::new(node, key, 0))
+    });
+    let lines = read_all_lines(pass, keys.collect(), false).await;
     (lines.into_iter())
         .map(|line| (line.key.clone(), line))
         .collect()

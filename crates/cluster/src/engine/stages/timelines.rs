@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 const FIRST_PAGE_TRACES: usize = 128;
 /// Every node receives a page's fingerprints, so this bounds the page's traces times the nodes.
 const MAX_PAGE_FINGERPRINTS: usize = 1 << 20;
-const MAX_PAGE_TRACES: usize = 512;
+pub(super) const MAX_PAGE_TRACES: usize = 512;
 const PAGE_BYTES: u64 = 24 << 20;
 /// A page of one trace may be this large, which holds the default of 100,000 usual events.
 const MAX_TRACE_BYTES: u64 = 80 << 20;
@@ -97,7 +97,7 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
     if winners.len() > 1 {
         winners = fetch.order_lookup(&winners, &graph).await;
         set_lookup_total(pass, &winners, has_own_lines);
-        let winners = skip_preceding_matches(pass, &winners).await;
+        let winners = skip_preceding_matches(pass, &winners, &graph).await;
         emit_winners(pass, winners, &matcher, &graph).await;
         return;
     }
@@ -205,6 +205,22 @@ pub(super) async fn emit_winners(
             .max(FIRST_PAGE_TRACES);
     }
     true
+}
+
+/// By fingerprint, for those of `page` that have lines.
+pub(super) async fn measure_winners(
+    pass: &mut Pass<'_>,
+    page: &[Winner],
+    graph: &LinkGraph,
+) -> BTreeMap<u64, TraceSize> {
+    let matcher = &build_matcher(pass, pass.request.window.since, None);
+    let members = find_members(pass, &list_fingerprints(page), graph).await;
+    let mut fetch = Fetch {
+        pass,
+        matcher,
+        members,
+    };
+    fetch.measure_traces(page).await
 }
 
 struct Fetch<'f, 'a> {

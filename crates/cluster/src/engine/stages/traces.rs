@@ -57,7 +57,8 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
     }
     let aggregate_result = std::mem::take(&mut page.result.aggregate);
     let undecided_count = page.result.undecided_count;
-    while let winners = skip_preceding_matches(pass, &page.result.winners).await
+    while let winners =
+        skip_preceding_matches(pass, &page.result.winners, &selections.links.graph).await
         && emit_winners(pass, winners, &matcher, &selections.links.graph).await
         && pass.get_remaining_count() > 0
         && let Some(previous_min) = page.min_match_time

@@ -9,5 +9,6 @@ mod lifecycle;
 mod local;
 mod manual;
 mod membership;
+mod notify_socket;
 mod outdated_state;
 mod package;
