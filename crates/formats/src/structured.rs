@@ -7,5 +7,6 @@ pub mod json;
 pub mod json_scanner;
 pub mod logfmt;
 pub mod ltsv;
+mod nesting;
 pub mod otlp;
 pub mod quoted_object;

@@ -190,12 +190,7 @@ impl<'r, 'a> Flattener<'r, 'a> {
     fn add_field(&mut self, name: &'a [u8], value: &'a [u8], is_derived: bool, meaning: Meaning) {
         let index = self.record.fields.len();
         self.record.add(name, value, is_derived, meaning);
-        if self.nesting.depth > 0
-            && let Some(field) = self.record.fields.get_mut(index)
-        {
-            field.nesting = self.nesting;
-            self.nesting.shared_depth = self.nesting.depth;
-        }
+        self.nesting.mark_field(self.record.fields.get_mut(index));
     }
 
     #[inline(always)]
@@ -264,14 +259,11 @@ impl<'r, 'a> Flattener<'r, 'a> {
                 if length > MIN_ARRAY_LENGTH && self.record.fields.len() >= MAX_ARRAY_FIELD_COUNT {
                     return scanner.skip_value().map(drop);
                 }
-                // A scalar element has no members to pair.
                 let is_container = matches!(scanner.peek()?, b'{' | b'[');
-                self.nesting.depth = outer_depth + 2 * u8::from(is_container);
-                self.nesting.shared_depth = self.nesting.shared_depth.min(outer_depth + 1);
+                self.nesting.start_element(outer_depth, is_container);
                 self.add_value(scanner, key, depth)
             })?;
-            self.nesting.depth = outer_depth;
-            self.nesting.shared_depth = self.nesting.shared_depth.min(outer_depth);
+            self.nesting.end_array(outer_depth);
         }
         Some(scanner.index)
     }

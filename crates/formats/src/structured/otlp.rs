@@ -8,7 +8,7 @@ use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
 use crate::parse;
 use crate::structured::json::join_name;
 use crate::structured::json_scanner::{Scalar, Scanner};
-use crate::{LineFormat, Role};
+use crate::{LineFormat, Nesting, Role};
 use std::ops::Range;
 
 /// Each record repeats the fields of its resource and scope. A batch that would repeat more bytes than
@@ -99,8 +99,20 @@ fn take_level<'a>(
 impl<'a> BatchRecord<'a> {
     pub fn add_fields(&self, record: &mut Record<'a>, batch: &'a [u8]) {
         add_record(record, &batch[self.range.clone()]);
-        add_value(record, &mut Scanner::new(self.resource), b"", 0);
-        add_value(record, &mut Scanner::new(self.scope), b"scope", 0);
+        add_value(
+            record,
+            &mut Scanner::new(self.resource),
+            b"",
+            0,
+            &mut Nesting::default(),
+        );
+        add_value(
+            record,
+            &mut Scanner::new(self.scope),
+            b"scope",
+            0,
+            &mut Nesting::default(),
+        );
         parse::add_message_fields(record);
     }
 }
@@ -108,7 +120,16 @@ impl<'a> BatchRecord<'a> {
 /// Adds the fields of the log record `text`.
 pub fn add_record<'a>(record: &mut Record<'a>, text: &'a [u8]) {
     record.format = LineFormat::Otlp;
-    if add_value(record, &mut Scanner::new(text), b"", 0).is_none() || record.is_full() {
+    if add_value(
+        record,
+        &mut Scanner::new(text),
+        b"",
+        0,
+        &mut Nesting::default(),
+    )
+    .is_none()
+        || record.is_full()
+    {
         record.add_column(unescape(text, record.arena));
     }
 }
@@ -119,13 +140,20 @@ fn add_value<'a>(
     scanner: &mut Scanner<'a>,
     name: &'a [u8],
     depth: usize,
+    nesting: &mut Nesting,
 ) -> Option<()> {
     let arena = record.arena;
     let is_within_limits =
         depth < MAX_JSON_DEPTH && name.len() <= MAX_NAME_BYTES && !record.is_full();
     match scanner.peek()? {
         b'[' if is_within_limits => {
-            scanner.take_array(|scanner| add_value(record, scanner, name, depth + 1))
+            let outer_depth = nesting.depth;
+            scanner.take_array(|scanner| {
+                nesting.start_element(outer_depth, is_container(*scanner));
+                add_value(record, scanner, name, depth + 1, nesting)
+            })?;
+            nesting.end_array(outer_depth);
+            Some(())
         }
         b'{' if is_within_limits => {
             let attribute_name =
@@ -133,19 +161,20 @@ fn add_value<'a>(
             scanner.take_object(|scanner, key| match (key.text, attribute_name) {
                 (b"key", Some(_)) => scanner.skip_value().map(drop),
                 (b"value", Some(attribute_name)) => {
-                    add_value(record, scanner, attribute_name, depth + 1)
+                    add_value(record, scanner, attribute_name, depth + 1, nesting)
                 }
                 (b"attributes" | b"resource" | b"values", _) => {
-                    add_value(record, scanner, name, depth + 1)
+                    add_value(record, scanner, name, depth + 1, nesting)
                 }
                 (text, _) if text.ends_with(b"Value") && !name.is_empty() => {
-                    add_value(record, scanner, name, depth + 1)
+                    add_value(record, scanner, name, depth + 1, nesting)
                 }
                 _ => add_value(
                     record,
                     scanner,
                     join_name(name, key.decode(arena), arena),
                     depth + 1,
+                    nesting,
                 ),
             })
         }
@@ -155,6 +184,7 @@ fn add_value<'a>(
             } else {
                 scanner.skip_value()?
             };
+            let index = record.fields.len();
             match name {
                 _ if first_byte == b'n' => {}
                 b"body" => record.add(
@@ -181,9 +211,16 @@ fn add_value<'a>(
                     record.with_origin(origin, |record| record.add(name, value, false, meaning));
                 }
             }
+            nesting.mark_field(record.fields.get_mut(index));
             Some(())
         }
     }
+}
+
+/// Whether the object at `scanner` wraps a map or an array.
+fn is_container(mut scanner: Scanner<'_>) -> bool {
+    let key = scanner.expect(b'{').and_then(|_| scanner.take_string());
+    key.is_some_and(|key| matches!(key.text, b"kvlistValue" | b"arrayValue"))
 }
 
 /// The `key` of the object at `scanner`, if it has the form `{"key": …, "value": …}`.

@@ -186,3 +186,53 @@ fn addresses_are_not_summed() {
     write_log(logs.path(), "node", "addresses", addresses);
     check_rows(logs.path(), &[(&["--value=peer"], &[" 2 49.5 0"])]);
 }
+
+#[test]
+fn members_are_paired_in_otlp_and_in_repeated_pairs() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let elements = [("a", "1"), ("b", "100")].map(|(sku, price)| {
+        json!({"kvlistValue": {"values": [
+            {"key": "sku", "value": {"stringValue": sku}},
+            {"key": "price", "value": {"intValue": price}},
+        ]}})
+    });
+    let attributes = json!([{"key": "items", "value": {"arrayValue": {"values": elements}}}]);
+    let record = json!({"timeUnixNano": "1700000000000000000", "body": {"stringValue": "otlp"}, "attributes": attributes});
+    let batch = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]});
+    let pairs =
+        "time=2024-01-01T00:00:00Z msg=pairs items.sku=a items.price=1 items.sku=b items.price=100";
+    std::fs::create_dir(logs.path().join("node")).unwrap();
+    for (name, line) in [
+        ("node/otlp.log", batch.to_string()),
+        ("node/pairs.log", pairs.into()),
+    ] {
+        std::fs::write(
+            logs.path().join(name),
+            (line + "\n").repeat(REPEAT_COUNT as usize),
+        )
+        .unwrap();
+    }
+    let expected: &[&str] = &["a 1 1 0", "b 1 100 0"];
+    check_rows(
+        logs.path(),
+        &[
+            (&["otlp", "--by=items.sku", "--value=items.price"], expected),
+            (
+                &["pairs", "--by=items.sku", "--value=items.price"],
+                expected,
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_logged_field_is_not_summed_beside_its_extracted_value() {
+    check_events(
+        &[json!({"message": "paid 12.5000 EUR", "amount": 12.5})],
+        &[(
+            &[r"--extract=paid (?<amount>[\d.]+)", "--value=amount"],
+            &[" 1 12.5 0"],
+        )],
+    );
+}

@@ -186,7 +186,7 @@ impl<'a> Projector<'a> {
             templates().any(|(_, template)| template.field.targets & FieldKey::ANONYMOUS != 0);
         let is_in_array = |target: &&Target| {
             templates().any(|(_, template)| {
-                template.field.targets & FieldKey::IN_ARRAY != 0
+                (template.field.targets & FieldKey::IN_ARRAY != 0 || template.field.occurrence > 0)
                     && is_target(target, &template.field)
             })
         };
