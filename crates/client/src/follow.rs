@@ -20,12 +20,13 @@ use insitu_model::coverage::{Coverage, NodeCoverage, NodeStatus, Round};
 use insitu_model::record::{Line, Progress, Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
-use insitu_query::time::{HOUR, MINUTE, SECOND, Window, get_current_time};
+use insitu_query::time::{HOUR, MINUTE, SECOND, Window, format_utc, get_current_time};
 use node_counts::{CountKey, NodeCounts, is_included};
 use returned_lines::ReturnedLines;
 use skipped_lines::SkippedLines;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How far back each poll looks.
@@ -36,6 +37,8 @@ const LONG_POLL_HORIZON: Micros = 2 * MINUTE;
 /// A sweep covers the whole window. Its interval grows so that it takes at most this share of the time.
 const MIN_SWEEP_INTERVAL: Micros = 10 * SECOND;
 const SWEEP_TIME_DIVISOR: Micros = 20;
+/// How long the sweep after an interrupt may take.
+const LAST_SWEEP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the IDs of returned lines are kept while no sweep is complete.
 const OUTAGE_TIMEOUT: Micros = HOUR;
 /// The number of lines that one fetch holds in memory to reverse them, unless a single second has more.
@@ -122,7 +125,8 @@ fn describe_progress(coverage: &Coverage) -> Progress {
     }
 }
 
-/// Returns when it is interrupted, with the coverage of the whole window as of the last finished poll.
+/// Returns when it is interrupted, with the coverage of the whole window as of a last sweep, or else of the last
+/// finished poll.
 pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Summary, Stop> {
     let Operation::Search { filter, .. } = &request.operation else {
         return runner.stream(request.clone()).await;
@@ -134,6 +138,10 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     }
     let lines = select_lines(records);
     let is_limited = summary.count.total > lines.len() as u64;
+    let last_runner = Runner {
+        interrupt: &CancellationToken::new(),
+        ..*runner
+    };
     let mut follower = Follower {
         runner,
         request,
@@ -162,6 +170,8 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
     let mut lost_nodes = list_lost_nodes(&summary.coverage);
     let mut previous_poll_time = start;
+    // When the last finished sweep began, and how long it took.
+    let (mut swept_time, mut previous_sweep_duration) = (start, 0);
     // The summary of a request since the last sweep that was truncated or refused.
     let mut failure: Option<Summary> = None;
     while runner
@@ -190,8 +200,13 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
             failure = None;
             let sweep_start = get_current_time();
             poll = select_worse(poll, follower.sweep().await?);
-            sweep_time = now
-                + MIN_SWEEP_INTERVAL.max((get_current_time() - sweep_start) * SWEEP_TIME_DIVISOR);
+            // One sweep that a stalled node has slowed down says nothing about the cost of the next.
+            let duration = get_current_time() - sweep_start;
+            let cost = duration.min(std::mem::replace(&mut previous_sweep_duration, duration));
+            sweep_time = now + MIN_SWEEP_INTERVAL.max(cost * SWEEP_TIME_DIVISOR);
+            if !runner.interrupt.is_cancelled() {
+                swept_time = sweep_start;
+            }
         }
         if runner.interrupt.is_cancelled() {
             break;
@@ -201,16 +216,18 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
                 &follower.coverage,
             ))])
             .await?;
-        summary.coverage.clone_from(&follower.coverage);
-        let worst = failure.as_ref().unwrap_or(&poll);
-        (summary.status, summary.reason) =
-            (worst.status.min(Status::Truncated), worst.reason.clone());
-        if !summary.coverage.list_failed_nodes().is_empty() {
-            summary.status = summary.status.max(Status::Partial);
-        }
+        follower.update_summary(&mut summary, failure.as_ref().unwrap_or(&poll));
         if poll.status > Status::Partial {
             failure = Some(poll);
         }
+    }
+    follower.runner = &last_runner;
+    match follower.run_last_sweep().await? {
+        Some(sweep) => follower.update_summary(&mut summary, &sweep),
+        None => summary.notices.push(format!(
+            "late lines that reached the disk after {} may be missing",
+            format_utc(swept_time)
+        )),
     }
     Ok(follower.finish(summary))
 }
@@ -340,6 +357,41 @@ impl Follower<'_> {
             self.returned_lines.finish_sweep();
         }
         Ok(summary)
+    }
+
+    /// A sweep that is interrupted after [`LAST_SWEEP_TIMEOUT`]. Returns `None` if it did not finish.
+    async fn run_last_sweep(&mut self) -> Result<Option<Summary>, Stop> {
+        let interrupt = self.runner.interrupt;
+        let mut sweep = std::pin::pin!(async {
+            // A node that has returned since the last poll has left-out lines too.
+            let summary = self.sweep().await?;
+            self.count_returned_nodes(&summary.coverage).await?;
+            Ok(summary)
+        });
+        let result = match tokio::time::timeout(LAST_SWEEP_TIMEOUT, &mut sweep).await {
+            Ok(result) => result,
+            Err(_) => {
+                interrupt.cancel();
+                sweep.await
+            }
+        };
+        match result {
+            Ok(summary) if summary.status <= Status::Partial && !interrupt.is_cancelled() => {
+                Ok(Some(summary))
+            }
+            Ok(_) | Err(Stop::Failed(_)) => Ok(None),
+            Err(stop) => Err(stop),
+        }
+    }
+
+    /// Gives `summary` the present coverage, and the status of `worst`, the least complete request since the last sweep.
+    fn update_summary(&self, summary: &mut Summary, worst: &Summary) {
+        summary.coverage.clone_from(&self.coverage);
+        summary.status = worst.status.min(Status::Truncated);
+        summary.reason.clone_from(&worst.reason);
+        if !summary.coverage.list_failed_nodes().is_empty() {
+            summary.status = summary.status.max(Status::Partial);
+        }
     }
 
     /// Sends the new lines of `window`. Returns the summary of the least complete request.

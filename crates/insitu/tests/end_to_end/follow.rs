@@ -377,3 +377,23 @@ fn a_node_with_a_printed_line_is_not_excluded_by_its_label() {
         (&"beta".into(), &"complete".into())
     );
 }
+
+#[test]
+fn the_summary_includes_a_late_line_from_just_before_the_interrupt() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [path, late_path] =
+        ["app", "jobs"].map(|name| logs.path().join(format!("alpha/{name}.log")));
+    append_text(&path, &format_line(900, "old"));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["*"]);
+    follower.wait_for_text("old");
+    wait_for_poll(&follower, &path, "polled");
+    append_text(&late_path, &format_line(600, "late"));
+    let summary = follower.read_summary();
+    // An overloaded machine may not finish the last sweep in its time.
+    let has_notice = summary["notices"]
+        .to_string()
+        .contains("late lines that reached");
+    assert!(summary["returned"] == 4 || has_notice, "{summary}");
+}
