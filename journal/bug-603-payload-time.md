@@ -12,4 +12,4 @@
 
 **Cost and attempts.** The first version also counted the JSON bodies below OpenStack's text lines, whose `created_at` then started events. A comparison of all sample events showed it. If every record has both names, the default order still decides.
 
-**Follow-up.** The independent test of the fixes, run by a model, found that the usual name also outranked another logger's own in the same file. The choice now applies after the parse, and only to records with the same message field on the same side. Test: `the_names_of_one_logger_decide_nothing_for_another`.
+**Follow-up.** The independent test of the fixes, run by a model, found that the usual name also outranked another logger's own in the same file. The choice now applies after the parse, and only to records with the same message field on the same side. A level that is a number is no longer preferred to a name, which was a second find. Test: `the_names_of_one_logger_decide_nothing_for_another`.

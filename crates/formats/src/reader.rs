@@ -508,10 +508,16 @@ impl Format {
             None => b"2000-01-01 00:00:00 ERROR:  text\n",
         };
         let joined = [previous_frame, head].concat();
-        let frame =
-            Framer::new(&joined, true).find_frame(&mut Classifier::new(Arc::new(self.clone())));
-        frame.map_or(0, |frame| {
-            frame.range.end.saturating_sub(previous_frame.len())
-        })
+        let mut framer = Framer::new(&joined, true);
+        let mut classifier = Classifier::new(Arc::new(self.clone()));
+        // A reader withholds several frames while a later line could still join them.
+        let last_line_end = previous_frame.trim_ascii_end().len();
+        let mut frames = std::iter::from_fn(|| framer.find_frame(&mut classifier));
+        let frame = frames.find(|frame| frame.range.end >= last_line_end);
+        frame
+            .filter(|frame| frame.range.start <= last_line_end)
+            .map_or(0, |frame| {
+                frame.range.end.saturating_sub(previous_frame.len())
+            })
     }
 }

@@ -139,7 +139,7 @@ fn has_only_zone(record: &mut Record<'_>, header: &Header<'_>) -> bool {
         .and_then(|field| field.value.get(16..));
     record.depends_on_digits |=
         inner_time.is_some_and(|end| end.iter().any(|byte| b"+-".contains(byte)));
-    !record.canonical.timestamp.as_ref().is_some_and(has_zone)
+    (record.canonical.timestamp.as_ref()).is_some_and(|inner| !has_zone(inner))
 }
 
 /// Adds what `text` has beyond its time, if it is the message of a record that wraps a whole log line.

@@ -53,12 +53,12 @@ impl Record<'_> {
         };
         let field = self.fields[index];
         let meaning = self.names.look_up(field.name).meaning;
-        // A name that is usual in payloads does not outrank a logger's, and a transport may set a digit for all lines.
+        // A name that is usual in payloads does not outrank a logger's, and a level's name outranks a number.
         let is_weak = meaning.priority < priority::ALTERNATIVE
             && self.get_rank(role) >= Rank::new(Origin::Record, priority::ALTERNATIVE)
-            || matches!(field.value, [b'0'..=b'9']);
-        if !is_weak && meaning.role == role && self.replace_supplier(index, meaning) {
-            self.apply_numeric_level();
+            || role == Role::Level && field.value.first().is_some_and(u8::is_ascii_digit);
+        if !is_weak && meaning.role == role {
+            self.replace_supplier(index, meaning);
         }
     }
 }

@@ -61,6 +61,11 @@ fn who_wrote_a_value_decides_its_rank() {
 }
 
 #[test]
+fn values_in_and_after_a_header() {
+    check_cases(include_str!("cases/headers.txt"));
+}
+
+#[test]
 fn id_carriers() {
     check_cases(include_str!("cases/ids.txt"));
 }

@@ -54,6 +54,63 @@ fn invariants_hold_on_spliced_lines() {
     }
 }
 
+#[test]
+fn invariants_hold_on_shuffled_parts_of_records() {
+    let prefixes = [
+        "",
+        "",
+        "2024-03-05 10:00:01,123 ERROR [stderr] (task-1) ",
+        "2024-03-05 10:00:01,124 ERROR [stderr] (task-2) ",
+        "2024-03-05 10:00:01 INFO ",
+        "Mar  5 10:00:01 web1 shop[7]: ",
+        "2024-03-05T10:00:01Z stdout F ",
+        "2024-03-05T10:00:01Z stdout P ",
+        "2024-03-05T10:00:09Z stderr F ",
+    ];
+    let texts = [
+        "",
+        "healthy",
+        "a.b.LockException: held",
+        "\tat a.B.c(B.java:7)",
+        "\tat a.B.d(B.java:9)",
+        "Caused by: a.Fault",
+        "Traceback (most recent call last):",
+        "  File \"a.py\", line 1, in <module>",
+        "  File \"a.py\", line 2, in run",
+        "ERROR: duplicate key",
+        "    INFO 2024-03-05 09:00:00 warm",
+        " WARNING 2024-03-05 09:00:00 cold",
+        "{\"level\":\"error\",\"causes\":[",
+        "{\"level\":\"info\",\"ms{\"level\":\"warn\",\"msg\":\"a\"}",
+        "\"a\"]}",
+        "#033[31mERROR#011\x1b[0mfailed",
+    ];
+    let format = make_format();
+    for seed in 0..3000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let prefixes = [(); 3].map(|()| prefixes.choose(random).unwrap());
+        let log = String::from_iter((0..random.random_range(1..40)).map(|_| {
+            let ending = if random.random_bool(0.1) {
+                "\r\n"
+            } else {
+                "\n"
+            };
+            format!(
+                "{}{}{ending}",
+                prefixes.choose(random).unwrap(),
+                texts.choose(random).unwrap()
+            )
+        }));
+        let bytes = &log.as_bytes()[..log.len() - random.random_range(0..2)];
+        check_invariants(
+            &format.for_file(bytes),
+            0,
+            bytes,
+            random.random_range(1..200),
+        );
+    }
+}
+
 fn generate_string(random: &mut StdRng) -> String {
     let characters = [
         'a', 'Z', '7', ' ', '"', '\\', '/', '\n', '\t', '\u{1}', 'é', '😀', '{', ']', ',', ':',

@@ -50,6 +50,7 @@ pub fn expand_ids(text: &str) -> String {
 pub fn list_example_lines() -> Vec<String> {
     let cases = [
         include_str!("cases/columns.txt"),
+        include_str!("cases/headers.txt"),
         include_str!("cases/ids.txt"),
         include_str!("cases/levels.txt"),
         include_str!("cases/origins.txt"),

@@ -1,6 +1,6 @@
 //! Records that look like parts of their neighbours, and parts of records that look like records.
 
-use crate::support::{TRACE, count_lines, expand_ids, list_values, read};
+use crate::support::{TRACE, count_lines, expand_ids, list_values, make_format, read};
 
 #[test]
 fn a_record_with_the_layout_of_the_previous_one_starts_an_event() {
@@ -137,4 +137,15 @@ fn the_lines_of_other_threads_do_not_split_a_stack_trace() {
             assert_eq!(Vec::from_iter(numbers).join(" "), expected, "{log}");
         }
     }
+}
+
+#[test]
+fn a_rotation_continues_the_last_of_the_frames_that_a_reader_has_withheld() {
+    let withheld = "2024-03-05 10:00:01 ERROR (task-1) a.LockException: held\n\
+                    2024-03-05 10:00:01 ERROR (task-1) \tat a.B.c(B.java:7)\n\
+                    2024-03-05 10:00:02 ERROR (task-2) failed\n";
+    let continuation = "\tat a.B.d(B.java:9)\n";
+    let head = format!("{continuation}2024-03-05 10:00:03 INFO next\n");
+    let length = make_format().measure_continuation(Some(withheld.as_bytes()), head.as_bytes());
+    assert_eq!(length, continuation.len());
 }

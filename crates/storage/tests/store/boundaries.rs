@@ -2,6 +2,7 @@
 
 use crate::random::{LogGenerator, START_TIME};
 use insitu_formats::{EventReader, Format, FormatConfig, ReadState};
+use rand::prelude::*;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -83,4 +84,27 @@ fn a_long_traceback_whose_lines_repeat_the_header_has_no_boundary() {
     let content =
         format!("{header} Traceback (most recent call last):\n{frames}{header} KeyError: 1\n");
     assert_eq!(check_boundaries(content.as_bytes(), "UTC"), 0);
+}
+
+#[test]
+fn boundaries_among_interleaved_stack_traces_are_exact() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let mut remaining_counts = [0; 8];
+    let log = String::from_iter((0..6000).map(|index| {
+        let thread = random.random_range(0..remaining_counts.len());
+        let text = match remaining_counts[thread] {
+            0 if random.random_bool(0.01) => {
+                remaining_counts[thread] = 5;
+                "a.LockException: held"
+            }
+            0 => "healthy",
+            _ => {
+                remaining_counts[thread] -= 1;
+                "\tat a.B.c(B.java:7)"
+            }
+        };
+        let (second, millisecond) = (index / 1000, index % 1000);
+        format!("2024-03-05 10:00:0{second},{millisecond:03} ERROR (task-{thread}) {text}\n")
+    }));
+    assert!(check_boundaries(log.as_bytes(), "UTC") > 0);
 }

@@ -8,7 +8,8 @@ use insitu_query::syntax::quote_value;
 use rand::prelude::*;
 
 /// One line of each logger that `insitu-formats` knows, among comments and expected fields.
-const CASES: [&str; 4] = [
+const CASES: [&str; 5] = [
+    include_str!("../../../formats/tests/formats/cases/headers.txt"),
     include_str!("../../../formats/tests/formats/cases/ids.txt"),
     include_str!("../../../formats/tests/formats/cases/json.txt"),
     include_str!("../../../formats/tests/formats/cases/servers.txt"),
