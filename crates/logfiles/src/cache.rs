@@ -1,6 +1,8 @@
-//! The cache directory: one file with all fingerprints and IDs, and one of checkpoints for each gzip or zstd file.
+//! The state file, with all fingerprints, IDs and write times, and the cache directory, with a file of checkpoints for each
+//! gzip or zstd file.
 //!
-//! Everything in it can be computed again, so nothing is synced, and a file that fails its checksum is absent.
+//! The state cannot be computed again, so it has a directory of its own and no quota. The cache directory has a copy,
+//! where earlier releases read and write it. A file that fails its checksum is absent.
 
 use crate::decode::{CheckpointFile, Compression};
 use crate::fingerprint::Fingerprint;
@@ -24,6 +26,7 @@ const TEMPORARY_EXTENSION: &str = "partial";
 #[derive(Debug)]
 pub(crate) struct Cache {
     directory: Option<PathBuf>,
+    state_directory: Option<PathBuf>,
     is_dirty: AtomicBool,
     pub quota: Quota,
 }
@@ -48,9 +51,10 @@ impl Quota {
 }
 
 impl Cache {
-    pub fn open(directory: Option<PathBuf>) -> Cache {
+    pub fn open(directory: Option<PathBuf>, state_directory: Option<PathBuf>) -> Cache {
         let cache = Cache {
             directory,
+            state_directory,
             is_dirty: false.into(),
             quota: Quota(Arc::new(u64::MAX.into())),
         };
@@ -67,11 +71,22 @@ impl Cache {
         self.is_dirty.store(true, SeqCst);
     }
 
+    /// The state's own file comes last, so that it is the newer one unless an earlier release has run since.
+    fn list_state_paths(&self) -> impl Iterator<Item = PathBuf> {
+        let directories = self.directory.iter().chain(&self.state_directory);
+        directories.map(|directory| directory.join(STATE_FILE_NAME))
+    }
+
     pub fn load_state<T: DeserializeOwned>(&self) -> Option<T> {
-        let bytes = fs::read(self.directory.as_ref()?.join(STATE_FILE_NAME)).ok()?;
-        let (checksum, body) = bytes.split_first_chunk()?;
-        let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION);
-        is_intact.then(|| postcard::from_bytes(body).ok())?
+        let read_body = |path: PathBuf| {
+            let bytes = fs::read(&path).ok()?;
+            let (checksum, body) = bytes.split_first_chunk()?;
+            let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION);
+            is_intact.then_some((path.metadata().ok()?.modified().ok(), body.to_vec()))
+        };
+        let (_, body) =
+            (self.list_state_paths().filter_map(read_body)).max_by_key(|file| file.0)?;
+        postcard::from_bytes(&body).ok()
     }
 
     /// The bytes for [`Cache::write_state`], if anything was learned since the last call.
@@ -79,29 +94,25 @@ impl Cache {
         &self,
         get_state: impl FnOnce() -> T,
     ) -> Option<Vec<u8>> {
-        (self.is_enabled() && self.is_dirty.swap(false, SeqCst))
+        (self.list_state_paths().next().is_some() && self.is_dirty.swap(false, SeqCst))
             .then(|| postcard::to_vec(&get_state()).ok())?
     }
 
     pub fn write_state(&self, body: &[u8]) {
-        let Some(path) = self
-            .directory
-            .as_ref()
-            .map(|directory| directory.join(STATE_FILE_NAME))
-        else {
-            return;
+        let write_file = |directory: &Path| {
+            let path = directory.join(STATE_FILE_NAME);
+            let mut file = create_temporary_file(&path)?;
+            file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
+            file.write_all(body)?;
+            io::Result::Ok(drop(file.persist(&path)?))
         };
-        let result = self
-            .quota
-            .take(size_of::<u64>() + body.len())
-            .and_then(|()| {
-                let mut file = create_temporary_file(&path)?;
-                file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
-                file.write_all(body)?;
-                Ok(file.persist(&path)?)
-            });
-        if let Err(error) = result {
-            tracing::debug!(path = %path.display(), %error, "cannot store file fingerprints");
+        let copy_result = self.directory.as_deref().map(|directory| {
+            self.quota.take(size_of::<u64>() + body.len())?;
+            write_file(directory)
+        });
+        let result = self.state_directory.as_deref().map(write_file);
+        if let Some(Err(error)) = result.or(copy_result) {
+            tracing::debug!(%error, "cannot store file fingerprints");
             self.mark_dirty();
         }
     }
@@ -136,12 +147,8 @@ impl Cache {
     }
 
     fn remove_files(&self, extension: &str, is_obsolete: impl Fn(&Path) -> bool) {
-        let entries = self
-            .directory
-            .iter()
-            .flat_map(fs::read_dir)
-            .flatten()
-            .flatten();
+        let directories = self.directory.iter().chain(&self.state_directory);
+        let entries = directories.flat_map(fs::read_dir).flatten().flatten();
         for path in entries.map(|entry| entry.path()) {
             if path.extension().is_some_and(|found| found == extension)
                 && is_obsolete(&path)

@@ -118,7 +118,7 @@ impl Catalog {
         Catalog::open(CatalogConfig {
             sources: sources.into_iter().map(|paths| (paths, None)).collect(),
             cache_directory,
-            private_directory: None,
+            ..CatalogConfig::default()
         })
     }
 
@@ -139,11 +139,15 @@ impl Catalog {
         predecessor: Option<&SharedCatalog>,
     ) -> Result<Catalog, GlobError> {
         let patterns = Pattern::parse_sources(&config)?;
-        let cache = Arc::new(Cache::open(config.cache_directory.clone()));
+        let cache = Arc::new(Cache::open(
+            config.cache_directory.clone(),
+            config.state_directory.clone(),
+        ));
+        // The sources may have changed, or a copy of the state may be missing.
+        cache.mark_dirty();
         let stored_state = match predecessor {
             Some(predecessor) => {
                 *predecessor.is_superseded.lock() = true;
-                cache.mark_dirty();
                 let state = predecessor.latest.lock().state.clone();
                 StoredState::copy_from(&state)
             }
@@ -181,7 +185,12 @@ impl Catalog {
             .retain_checkpoints(&foldhash::HashSet::default());
     }
 
-    /// Stores what was learned since the last call, which dropping the catalog does too. Deletes cache files
+    /// Stores what was learned since the last call, which dropping the catalog does too.
+    pub fn save_state(&self) {
+        self.0.save_state();
+    }
+
+    /// Like [`Catalog::save_state`]. Also deletes cache files
     /// of generations that neither `listing` nor the latest listing has, and returns the size of the others.
     pub fn prune_cache(&self, listing: &Listing) -> u64 {
         self.0.save_state();
@@ -205,6 +214,8 @@ impl Catalog {
 
 impl Drop for Catalog {
     fn drop(&mut self) {
+        // Growth alone marks it only once a minute.
+        self.0.cache.mark_dirty();
         self.0.save_state();
     }
 }

@@ -9,6 +9,8 @@ pub struct CatalogConfig {
     pub sources: Vec<(SourcePaths, Option<String>)>,
     /// Holds decompression checkpoints and other facts that can be computed again.
     pub cache_directory: Option<PathBuf>,
+    /// Holds the IDs, write times and access groups of the files. Without it, only `cache_directory` does.
+    pub state_directory: Option<PathBuf>,
     /// Its files are listed only by a source that spells out its path, whichever links lead to them.
     pub private_directory: Option<PathBuf>,
 }

@@ -8,9 +8,11 @@ mod walk;
 
 use crate::access::{Access, PathGroups};
 use crate::error::{Problem, SkippedFile};
+use crate::identity::Identity;
 use crate::mounts::MountGuard;
 use crate::names::NameRank;
 use crate::pattern::Pattern;
+use crate::reconcile::StreamStates;
 use crate::stamp::Stamp;
 use directory::ParsedNames;
 use foldhash::HashMap;
@@ -20,7 +22,7 @@ use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use walk::Walk;
 
 /// The most files that a catalog lists, and the most directories that it searches.
@@ -116,6 +118,9 @@ impl Discovery {
         patterns
             .iter()
             .for_each(|pattern| walk.visit_pattern(pattern));
+        let link_targets = std::mem::take(&mut walk.link_targets);
+        let targets = link_targets.iter();
+        (walk.selections).extend(targets.map(|it| (it.get_selector(), it.directory.clone())));
         walk.add_unmatched_rotations(previous);
         let unsupported_files = walk.list_unsupported_files();
         let skipped = walk.list_skipped_files();
@@ -145,9 +150,32 @@ impl Discovery {
     }
 
     /// What stands for the last walk after a restart.
-    pub fn from_olddirs(olddirs: BTreeSet<OsString>) -> Discovery {
+    pub fn restore(olddirs: BTreeSet<OsString>, states: &StreamStates) -> Discovery {
+        let restore_member = |identity: &Identity| Member {
+            real_path: identity.real_path.as_ref().into(),
+            path: identity.real_path.as_ref().into(),
+            rank: NameRank::Renamed,
+            is_archived: false,
+            is_tentative: false,
+            inode: identity.fingerprint.stamp.inode,
+            groups: PathGroups::default(),
+            parent_stream: None,
+        };
+        let mut streams = Vec::from_iter(states.iter().map(|(key, state)| {
+            Arc::new(StreamFiles {
+                source_index: 0,
+                real_path: key.as_ref().into(),
+                path: key.as_ref().into(),
+                members: state.identities.values().map(restore_member).collect(),
+            })
+        }));
+        streams.sort_by(|a, b| a.real_path.cmp(&b.real_path));
+        let identities = states.values().flat_map(|state| state.identities.values());
+        let last_change = identities.map(|it| it.fingerprint.stamp.changed).max();
         Discovery {
+            streams,
             olddirs,
+            end_time: last_change.map(|time| UNIX_EPOCH + Duration::from_nanos(time.max(0) as u64)),
             ..Discovery::default()
         }
     }

@@ -65,7 +65,7 @@ impl StoredState {
             sources_hash: hasher.finish(),
             path_hashes: Arc::new(path_hashes),
             group_history: Arc::new(self.group_history),
-            discovery: Arc::new(Discovery::from_olddirs(self.olddirs)),
+            discovery: Arc::new(Discovery::restore(self.olddirs, &self.state.streams)),
             ..self.state
         }
     }

@@ -38,6 +38,15 @@ pub struct IndexConfig {
     pub backfill_bytes_per_second: Option<u64>,
 }
 
+/// The directories of an agent besides its index.
+#[derive(Clone, Debug, Default)]
+pub struct AgentDirectories {
+    /// Only a source that spells out this path reads the files in it.
+    pub private: Option<PathBuf>,
+    /// Keeps what cannot be read from the logs again, such as write times. Without it, only the index does.
+    pub file_state: Option<PathBuf>,
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct OpenError(pub(crate) String);

@@ -36,7 +36,7 @@ mod stream;
 mod tail_cache;
 mod tuple_cache;
 
-pub use config::{IndexConfig, OpenError, SourceConfig, StoreConfig};
+pub use config::{AgentDirectories, IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;
 pub use insitu_scheduler::Scheduler;
 pub use source::Source;

@@ -2,7 +2,7 @@
 
 mod identities;
 
-use crate::config::{OpenError, StoreConfig};
+use crate::config::{AgentDirectories, OpenError, StoreConfig};
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::id_row_cache::IdRowCache;
 use crate::index::Index;
@@ -19,7 +19,6 @@ use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 /// A query that finds more unindexed bytes wakes the indexer early.
@@ -48,6 +47,9 @@ impl Shared {
     /// All files, or those of `groups`.
     pub fn list_files(&self, groups: Option<&[String]>) -> Listing {
         let mut listing = self.catalog.list();
+        if self.indexer.is_none() {
+            self.catalog.save_state();
+        }
         let generations = listing
             .streams
             .iter()
@@ -70,16 +72,13 @@ pub struct Store {
 
 /// Validates `config` and starts the background indexer, which stops when the store is dropped.
 pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
-    Ok(Arc::new(Store::open(config, None)?))
+    Ok(Arc::new(Store::open(config, AgentDirectories::default())?))
 }
 
 impl Store {
-    /// Like [`open_store`]. Only a source that spells out `private_directory` reads the files in it.
-    pub fn open(
-        config: StoreConfig,
-        private_directory: Option<PathBuf>,
-    ) -> Result<Store, OpenError> {
-        Store::create(config, private_directory, None)
+    /// Like [`open_store`], for an agent.
+    pub fn open(config: StoreConfig, directories: AgentDirectories) -> Result<Store, OpenError> {
+        Store::create(config, directories, None)
     }
 
     /// A store of `config` that knows all that this one has learned about the files. Unless `config` is invalid, this
@@ -87,14 +86,14 @@ impl Store {
     pub fn reopen(
         &self,
         config: StoreConfig,
-        private_directory: Option<PathBuf>,
+        directories: AgentDirectories,
     ) -> Result<Store, OpenError> {
-        Store::create(config, private_directory, Some(self))
+        Store::create(config, directories, Some(self))
     }
 
     fn create(
         config: StoreConfig,
-        private_directory: Option<PathBuf>,
+        directories: AgentDirectories,
         predecessor: Option<&Store>,
     ) -> Result<Store, OpenError> {
         let create_source = |source| Source::new(&config, source).map(Arc::new);
@@ -111,7 +110,8 @@ impl Store {
                     .map(|source| (source.paths.clone(), source.group.clone())),
             ),
             cache_directory: (config.index.as_ref()).map(|index| index.directory.join("files")),
-            private_directory,
+            state_directory: directories.file_state,
+            private_directory: directories.private,
         };
         let catalog = match predecessor {
             Some(store) => store.shared.catalog.reopen(catalog_config),

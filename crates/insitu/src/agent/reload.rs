@@ -6,7 +6,7 @@ use crate::config::{AgentFile, ConfigText, LimitsTable};
 use anyhow::{Context, ensure};
 use insitu_cluster::Limits;
 use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
-use insitu_storage::{Scheduler, Store, StoreConfig};
+use insitu_storage::{AgentDirectories, Scheduler, Store, StoreConfig};
 use insitu_trust::{Node, TrustStore, Verifier};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,9 +42,9 @@ impl ReloadableStore {
     }
 
     /// The old store answers until the new one is ready.
-    fn reopen(&self, config: StoreConfig, audit_directory: PathBuf) -> anyhow::Result<()> {
+    fn reopen(&self, config: StoreConfig, directories: AgentDirectories) -> anyhow::Result<()> {
         let old_store = self.get_store();
-        let store = old_store.reopen(config, Some(audit_directory))?;
+        let store = old_store.reopen(config, directories)?;
         *self.0.write() = Arc::new(store);
         Ok(())
     }
@@ -111,7 +111,7 @@ impl Reloader {
     ) -> anyhow::Result<Reloader> {
         let seed = trust.get_inventory().fingerprint_seed;
         let store_config = build_store_config(config, node, seed, parts.scheduler.clone())?;
-        let store = Store::open(store_config, Some(config.get_audit_directory()))?;
+        let store = Store::open(store_config, get_directories(config))?;
         Ok(Reloader {
             store: Arc::new(ReloadableStore(RwLock::new(Arc::new(store)))),
             path: path.to_owned(),
@@ -168,8 +168,7 @@ impl Reloader {
         if applied_keys.iter().any(|key| is_listed(key, &STORE_KEYS))
             || node.labels != self.node.labels
         {
-            self.store
-                .reopen(store_config, config.get_audit_directory())?;
+            self.store.reopen(store_config, get_directories(&config))?;
             self.node = node.clone();
         }
         for key in &applied_keys {
@@ -185,6 +184,13 @@ impl Reloader {
             );
         }
         Ok(())
+    }
+}
+
+fn get_directories(config: &AgentFile) -> AgentDirectories {
+    AgentDirectories {
+        private: Some(config.get_audit_directory()),
+        file_state: Some(config.state_directory.join("files")),
     }
 }
 

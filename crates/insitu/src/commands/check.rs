@@ -95,6 +95,7 @@ fn list_competing_sources(
         Catalog::open(CatalogConfig {
             sources: sources.collect(),
             cache_directory: None,
+            state_directory: None,
             private_directory: audit_directory.clone(),
         })
     };

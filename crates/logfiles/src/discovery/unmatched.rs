@@ -205,6 +205,12 @@ impl<'a> Walk<'a> {
         member: Member,
         evidence: Evidence,
     ) {
+        if let Some(Err(error)) = selector.links.map(|it| it.check_access(&member.real_path)) {
+            if !self.claimed_files.contains(&member.real_path) {
+                self.report_error(selector, &member.path, error);
+            }
+            return;
+        }
         (self.claims).add_rotation(
             &member.real_path,
             selector.groups,

@@ -33,6 +33,26 @@ pub(super) struct Selector<'a> {
     /// The pattern has no wildcard in its last two components.
     names_stream: bool,
     excluded_directory: Option<&'a Path>,
+    /// The symlinks that have led to the directory.
+    pub links: Option<&'a LinkChain>,
+}
+
+/// A stream that a symlink leads to, whose rotations may have names that no pattern matches.
+pub(super) struct LinkTarget<'a> {
+    selector: Selector<'a>,
+    stream_name: Component,
+    links: LinkChain,
+    pub directory: VisitedDirectory,
+}
+
+impl LinkTarget<'_> {
+    pub fn get_selector(&self) -> Selector<'_> {
+        Selector {
+            file: &self.stream_name,
+            links: Some(&self.links),
+            ..self.selector
+        }
+    }
 }
 
 /// A directory, with the path that a source gives it.
@@ -85,6 +105,7 @@ pub(super) struct Walk<'a> {
     pub is_reusable: bool,
     /// Each directory in which a pattern has selected files.
     pub selections: Vec<(Selector<'a>, VisitedDirectory)>,
+    pub link_targets: Vec<LinkTarget<'a>>,
     /// The real paths of the members.
     pub claimed_files: HashSet<PathBuf>,
     /// The directories whose names were searched for rotations.
@@ -113,6 +134,7 @@ impl<'a> Walk<'a> {
             dependencies: HashMap::default(),
             is_reusable: true,
             selections: Vec::new(),
+            link_targets: Vec::new(),
             claimed_files: HashSet::default(),
             searched_directories: HashSet::default(),
             olddirs: BTreeSet::new(),
@@ -126,6 +148,7 @@ impl<'a> Walk<'a> {
         let selector = Selector {
             source_index: pattern.source_index,
             directories: &pattern.directories,
+            links: None,
             file: &pattern.file,
             groups: &pattern.groups,
             excluded_directory: pattern.excluded_directory.as_deref(),
@@ -318,6 +341,12 @@ impl<'a> Walk<'a> {
             let paths = [if is_target { link_path } else { &real_path }, stream_path];
             self.add_matched_file(selector, &visited, entry, &stream_name, Some(paths));
         }
+        self.link_targets.push(LinkTarget {
+            selector,
+            stream_name: Component::Literal(stream_name),
+            links: chain,
+            directory: visited,
+        });
         Some(())
     }
 

@@ -20,6 +20,7 @@ pub fn create_config(directory: &LogDirectory, sources: &[&str]) -> CatalogConfi
     CatalogConfig {
         sources,
         cache_directory: Some(directory.get_cache_path()),
+        state_directory: None,
         private_directory: Some(directory.get_path("state/audit")),
     }
 }

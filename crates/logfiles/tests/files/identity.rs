@@ -181,3 +181,39 @@ fn copy_with_a_derived_name_adds_nothing_in_the_first_listing() {
         assert_eq!(list_names(&catalog), ["messages"]);
     }
 }
+
+#[test]
+fn numbered_rotation_is_still_read_after_a_restart() {
+    let logs = write_log("app.log", &generate_lines(0..10));
+    logs.open_glob_catalog(&["app.log"]).list();
+    logs.rename("app.log", "app-1.log");
+    logs.write("app.log", generate_lines(10..20));
+    for _ in 0..2 {
+        assert_content(
+            &logs.open_glob_catalog(&["app.log"]),
+            &generate_lines(0..20),
+        );
+    }
+}
+
+#[test]
+fn target_of_a_symlink_has_rotations_of_every_kind() {
+    for name in [
+        "app-1.log.gz",
+        "app1.log",
+        "old/app.log.1",
+        "attic/app.log.1",
+    ] {
+        let logs = write_log("target/app.log", &generate_lines(1..2));
+        logs.write(
+            &format!("target/{name}"),
+            compress_gzip(generate_lines(0..1)),
+        );
+        logs.write("target/other.log", generate_lines(2..3));
+        logs.create_symlink("links/current.log", "../target/app.log");
+        assert_content(
+            &logs.open_glob_catalog(&["links/*.log"]),
+            &generate_lines(0..2),
+        );
+    }
+}

@@ -4,6 +4,7 @@
 mod boundaries;
 mod equivalence;
 mod far_future;
+mod file_state;
 mod host;
 mod index_files;
 mod indexer;

@@ -1,0 +1,68 @@
+//! The write times and IDs of files outlast the index, a lack of space for it, and a restart at any second.
+
+use crate::indexer::Node;
+use crate::support::*;
+use insitu_model::record::LineKey;
+use insitu_model::store::{LineSearch, LogStore};
+use insitu_query::filter::Filter;
+use insitu_query::time::Window;
+use insitu_storage::{AgentDirectories, Store};
+use std::fs::{self, File};
+use std::io::Write;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+fn list_keys(store: &Store) -> Vec<LineKey> {
+    let search = LineSearch {
+        filter: &Filter::And(Vec::new()),
+        window: Window::ALL,
+        limit: 10,
+        before: None,
+        needs_count: false,
+    };
+    store.open_snapshot(Arc::default()).find_lines(&search).keys
+}
+
+#[test]
+fn undated_lines_keep_their_times_and_ids_across_a_restart() {
+    for trigger in ["none", "deleted index", "low space", "no index", "rollback"] {
+        let mut node = Node::new(0);
+        if trigger == "low space" {
+            node.index.min_free_bytes = u64::MAX;
+        }
+        let open_store = || {
+            let index = Some(node.index.clone()).filter(|_| trigger != "no index");
+            let directories = AgentDirectories {
+                file_state: Some(node.logs.with_file_name("state")),
+                ..AgentDirectories::default()
+            };
+            Store::open(create_config(&node.logs, index), directories).unwrap()
+        };
+        let mut file = File::options()
+            .append(true)
+            .open(node.logs.join("app.log"))
+            .unwrap();
+        // All in one minute.
+        let mut append_line = |second: u64| {
+            writeln!(file, "level=info msg=step{second}").unwrap();
+            file.set_modified(UNIX_EPOCH + Duration::from_secs(1_700_000_040 + second))
+                .unwrap();
+        };
+        append_line(0);
+        list_keys(&open_store());
+        append_line(20);
+        let keys = list_keys(&open_store());
+        assert!(keys[0].time > keys[1].time, "{trigger}");
+        match trigger {
+            "deleted index" => fs::remove_dir_all(&node.index.directory).unwrap(),
+            "rollback" => {
+                let directory = node.index.directory.join("files");
+                fs::create_dir_all(&directory).unwrap();
+                fs::write(directory.join("files.state"), "another format").unwrap();
+            }
+            _ => {}
+        }
+        append_line(40);
+        assert_eq!(list_keys(&open_store())[1..], keys, "{trigger}");
+    }
+}
