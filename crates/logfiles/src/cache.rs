@@ -104,7 +104,7 @@ impl Cache {
             let mut file = create_temporary_file(&path)?;
             file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
             file.write_all(body)?;
-            io::Result::Ok(drop(file.persist(&path)?))
+            file.persist(&path).map(drop).map_err(io::Error::from)
         };
         let copy_result = self.directory.as_deref().map(|directory| {
             self.quota.take(size_of::<u64>() + body.len())?;
