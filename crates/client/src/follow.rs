@@ -359,26 +359,25 @@ impl Follower<'_> {
         Ok(summary)
     }
 
-    /// A sweep that is interrupted after [`LAST_SWEEP_TIMEOUT`]. Returns `None` if it did not finish.
+    /// A sweep that is abandoned after [`LAST_SWEEP_TIMEOUT`]. Returns `None` if it did not finish.
     async fn run_last_sweep(&mut self) -> Result<Option<Summary>, Stop> {
-        let interrupt = self.runner.interrupt;
+        let output = self.runner.output;
         let mut sweep = std::pin::pin!(async {
             // A node that has returned since the last poll has left-out lines too.
             let summary = self.sweep().await?;
             self.count_returned_nodes(&summary.coverage).await?;
             Ok(summary)
         });
-        let result = match tokio::time::timeout(LAST_SWEEP_TIMEOUT, &mut sweep).await {
-            Ok(result) => result,
-            Err(_) => {
-                interrupt.cancel();
-                sweep.await
+        let result = loop {
+            match tokio::time::timeout(LAST_SWEEP_TIMEOUT, &mut sweep).await {
+                Ok(result) => break result,
+                // Lines that wait for a slow reader already count as returned.
+                Err(_) if output.capacity() == 0 => {}
+                Err(_) => return Ok(None),
             }
         };
         match result {
-            Ok(summary) if summary.status <= Status::Partial && !interrupt.is_cancelled() => {
-                Ok(Some(summary))
-            }
+            Ok(summary) if summary.status <= Status::Partial => Ok(Some(summary)),
             Ok(_) | Err(Stop::Failed(_)) => Ok(None),
             Err(stop) => Err(stop),
         }
