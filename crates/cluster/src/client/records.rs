@@ -2,7 +2,7 @@
 
 use super::best_revision::BestRevision;
 use super::returned_traces::{ResumeCheck, ReturnedTraces};
-use super::summary::{TimelineNotes, amend_summary, flag_unchecked_result};
+use super::summary::{TimelineNotes, amend_summary};
 use crate::protocol::{Cursor, Losses, MatchRange, Resume};
 use crate::statement::has_revisions;
 use insitu_model::record::{Record, Status, Summary, Trace};
@@ -63,7 +63,7 @@ impl Delivery {
                 let event_times = trace.events.iter().map(|line| line.key.time);
                 let earliest_time = event_times.min().filter(|_| !trace.is_truncated);
                 let times = (earliest_time.unwrap_or(Micros::MIN), trace.match_time);
-                (self.returned_traces).add_trace(*fingerprint, times, &mut held.resume_check);
+                (self.returned_traces).add_trace(*fingerprint, times);
             }
         }
         let records = traces.into_iter().map(|(_, trace)| Record::Trace(trace));
@@ -114,12 +114,10 @@ impl Delivery {
             let is_cut_early =
                 request.options.limit == Some(sent_count) && resume.returned_count < sent_count;
             amend_summary(summary, request, resume, has_skipped_trace || is_cut_early);
-            if held.is_resumed == Some(true) && summary.status == Status::Complete {
+            if held.is_resumed == Some(true) {
                 // A coordinator of an earlier release does not name its query.
-                match held.lost.query_id {
-                    0 => flag_unchecked_result(summary),
-                    _ => notes.set_resumed_count(summary, request),
-                }
+                let is_checked = held.lost.query_id != 0;
+                notes.amend_resumed_summary(summary, request, resume, is_checked);
             }
         }
     }

@@ -19,19 +19,15 @@ pub(super) struct ReturnedTraces {
     /// The length of `earliest_times` after the last eviction.
     kept_count: usize,
     forgotten: Digest,
-    /// The match time of the last trace.
-    cursor_time: Micros,
 }
 
 /// Finds out whether a coordinator that resumes an export has a match before the cursor that the user never gets.
 #[derive(Default)]
 pub(super) struct ResumeCheck {
-    /// Set once the coordinator lists the matches that are not older than this time.
-    cursor_time: Option<Micros>,
     /// The listed matches that are not remembered.
     unknown: Digest,
-    /// The traces that were forgotten by then, and the ties with the cursor that were returned since.
-    expected: Digest,
+    /// The traces that were forgotten when the coordinator began to list its matches.
+    expected: Option<Digest>,
 }
 
 /// Equal for equal sets of fingerprints.
@@ -51,7 +47,8 @@ impl Digest {
 impl ResumeCheck {
     /// Also true if a forgotten trace no longer matches.
     pub fn has_skipped_trace(&self) -> bool {
-        self.unknown != self.expected
+        self.expected
+            .is_some_and(|expected| self.unknown != expected)
     }
 }
 
@@ -68,18 +65,9 @@ impl ReturnedTraces {
     }
 
     /// Traces come newest first. `earliest_time` is that of the trace's first event.
-    pub fn add_trace(
-        &mut self,
-        fingerprint: u64,
-        (earliest_time, match_time): (Micros, Micros),
-        check: &mut ResumeCheck,
-    ) {
-        self.cursor_time = match_time;
+    pub fn add_trace(&mut self, fingerprint: u64, (earliest_time, match_time): (Micros, Micros)) {
         let entry = (earliest_time, match_time >= self.recent_time);
-        let is_new = (self.earliest_times.insert(fingerprint, entry)).is_none();
-        if is_new && check.cursor_time.is_some_and(|time| match_time >= time) {
-            check.expected.add(fingerprint);
-        }
+        self.earliest_times.insert(fingerprint, entry);
         if self.earliest_times.len() >= MIN_EVICTION_LENGTH.max(2 * self.kept_count) {
             let passed = (self.earliest_times).extract_if(|_, (time, _)| *time > match_time);
             let passed = passed.filter(|(_, (_, is_recent))| !is_recent);
@@ -88,12 +76,9 @@ impl ReturnedTraces {
         }
     }
 
-    /// Adds some of the matches that are not older than the cursor to `check`.
+    /// Adds some of the matches that are not behind the cursor to `check`.
     pub fn check_matches(&self, fingerprints: impl Iterator<Item = u64>, check: &mut ResumeCheck) {
-        if check.cursor_time.is_none() {
-            check.cursor_time = Some(self.cursor_time);
-            check.expected = self.forgotten;
-        }
+        check.expected.get_or_insert(self.forgotten);
         for fingerprint in fingerprints.filter(|&fingerprint| !self.contains(fingerprint)) {
             check.unknown.add(fingerprint);
         }
@@ -113,7 +98,7 @@ mod tests {
         for trace in 0..TRACE_COUNT {
             let time = -trace.cast_signed();
             let length = if trace == LONG_TRACE { 1 << 40 } else { 100 };
-            returned.add_trace(trace, (time - length, time), &mut ResumeCheck::default());
+            returned.add_trace(trace, (time - length, time));
             assert!(returned.earliest_times.len() < MIN_EVICTION_LENGTH);
         }
         returned
@@ -128,14 +113,11 @@ mod tests {
 
     #[test]
     fn resumed_export_finds_a_skipped_trace_among_forgotten_ones() {
-        let mut returned = export_traces();
+        let returned = export_traces();
         let mut check = ResumeCheck::default();
         returned.check_matches(0..TRACE_COUNT, &mut check);
         assert!(!check.has_skipped_trace());
         returned.check_matches([TRACE_COUNT].into_iter(), &mut check);
         assert!(check.has_skipped_trace());
-        let cursor_time = returned.cursor_time;
-        returned.add_trace(TRACE_COUNT, (cursor_time, cursor_time), &mut check);
-        assert!(!check.has_skipped_trace());
     }
 }

@@ -35,14 +35,54 @@ impl TimelineNotes {
         }
     }
 
-    /// A resumed join also counts the traces that were written ahead of the cursor meanwhile, which the result lacks.
-    pub fn set_resumed_count(&self, summary: &mut Summary, request: &Request) {
-        let is_exhausted = request
-            .options
-            .limit
-            .is_none_or(|limit| self.trace_count < limit);
-        let has_rows = request.operation.get_aggregate().is_some();
-        if self.trace_count > 0 && is_exhausted && !has_rows && !request.options.only_certain {
+    /// Compares a result that several coordinators have sent with the first one's count. `is_checked` says that the
+    /// last one looks for lost files.
+    pub fn amend_resumed_summary(
+        &self,
+        summary: &mut Summary,
+        request: &Request,
+        resume: &Resume,
+        is_checked: bool,
+    ) {
+        let (limit, first_total) = (
+            request.options.limit.unwrap_or(u64::MAX),
+            resume.lost.first_total,
+        );
+        // The gap of a lost node stands for its own matches, but also makes those of other nodes uncertain.
+        let has_lost_matches = summary.status == Status::Partial && !request.options.only_certain;
+        let mut truncate = |reason: &str| {
+            if summary.status != Status::Truncated {
+                (summary.status, summary.reason) = (Status::Truncated, Some(reason.into()));
+            }
+        };
+        let has_traces = self.trace_count > 0;
+        // With other nodes and clock offsets, a coordinator can lack a match although no log has changed.
+        let lacks_traces =
+            has_traces && self.trace_count < first_total.min(limit) && !has_lost_matches;
+        if lacks_traces {
+            truncate(
+                "the query was resumed, and its next coordinator did not find all matches that were counted",
+            );
+        }
+        if !is_checked {
+            truncate(Resume::UNCHECKED_REASON);
+        }
+        let count = &mut summary.count;
+        if lacks_traces && count.total < first_total {
+            let missing_count = first_total - std::mem::replace(&mut count.total, first_total);
+            match request.options.only_certain {
+                true => count.certain += missing_count,
+                false => count.possible += missing_count,
+            }
+            count.exact = false;
+        }
+        count.exact &= is_checked && summary.reason.as_deref() != Some(Resume::UNCHECKED_REASON);
+        // A resumed join also counts the traces that were written ahead of the cursor meanwhile.
+        if has_traces
+            && self.trace_count < limit
+            && summary.status == Status::Complete
+            && request.operation.get_aggregate().is_none()
+        {
             self.replace_count(summary);
         }
     }
@@ -104,11 +144,6 @@ pub(super) fn amend_summary(
         summary.status = Status::Truncated;
         summary.reason = Some(reason.into());
     }
-}
-
-pub(super) fn flag_unchecked_result(summary: &mut Summary) {
-    summary.status = Status::Truncated;
-    summary.reason = Some(Resume::UNCHECKED_REASON.into());
 }
 
 /// Whether `resume` alone shows that the records lack something. An agent of an earlier release does not check that,

@@ -1,6 +1,7 @@
 //! Lists the other queries that each node coordinates, or cancels one.
 
 use super::{Operator, Reply};
+use crate::agent::session::Session;
 use crate::leaf::NodeCall;
 use crate::protocol::{Block, tag_struct};
 use crate::statement::describe_request;
@@ -11,7 +12,7 @@ use insitu_trust::{Inventory, Node};
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ListQueries {
-    /// If set, only this query is listed, and it is interrupted.
+    /// If set, only this query and its hedges are listed, and they are interrupted.
     pub cancelled_id: Option<u64>,
 }
 tag_struct!(ListQueries { 1: cancelled_id });
@@ -32,17 +33,34 @@ impl Operator for ListQueries {
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
         let agent = &call.session.agent;
         let mut queries = Vec::new();
-        for other in agent.sessions.list_sessions() {
+        let sessions = agent.sessions.list_sessions();
+        // While a coordinator is silent, its client also resumes the query on others.
+        let cancelled = sessions
+            .iter()
+            .find(|it| Some(it.query.id) == self.cancelled_id);
+        let cancelled_ids = [
+            self.cancelled_id,
+            cancelled.and_then(|it| get_previous_id(it)),
+        ];
+        let is_cancelled = |other: &Session| {
+            let mut ids = [Some(other.query.id), get_previous_id(other)].into_iter();
+            ids.any(|id| id.is_some() && cancelled_ids.contains(&id))
+                && cancelled.is_none_or(|cancelled| cancelled.user == other.user)
+        };
+        for other in &sessions {
             let query_id = other.query.id;
             let is_limited = call.session.leaf.statement.groups.is_some();
             if query_id == call.session.query.id
                 || (is_limited && other.user != call.session.user)
-                || self.cancelled_id.is_some_and(|id| id != query_id)
+                || (self.cancelled_id.is_some() && !is_cancelled(other))
             {
                 continue;
             }
             if self.cancelled_id.is_some() {
                 agent.cancelled_queries.insert(query_id);
+                get_previous_id(other)
+                    .into_iter()
+                    .for_each(|id| agent.cancelled_queries.insert(id));
             }
             let Some(interrupt) = &other.interrupt else {
                 continue;
@@ -64,4 +82,10 @@ impl Operator for ListQueries {
     fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, _: &[Node]) {
         reply.output.extend(other);
     }
+}
+
+/// The ID of the query that `session` resumes.
+fn get_previous_id(session: &Session) -> Option<u64> {
+    let resume = session.query.resume.as_ref()?;
+    Some(resume.lost.query_id).filter(|&id| id != 0)
 }

@@ -432,3 +432,29 @@ fn listed_query_can_be_cancelled_from_another_agent() {
         );
     });
 }
+
+#[test]
+fn cancel_also_ends_the_hedge_of_an_export() {
+    simulate(async {
+        let fleet = Fleet::start(5, 4, 12_000).await;
+        fleet.slow_down_scans(2, Duration::from_secs(1));
+        let client = fleet.create_client("bob", [0, 1]);
+        let mut response = client.run(build_search_request("*", None));
+        while !matches!(response.next_record().await.unwrap(), Some(Record::Line(_))) {}
+        let cancel_export = async {
+            let list_queries = build_request(Operation::ListQueries, None);
+            let listed = fleet.run_query(3, &list_queries).await.records;
+            let [Record::Query(query)] = &listed[..] else {
+                panic!("{listed:?} is not one query")
+            };
+            fleet.set_fault(0, Fault::Pause, true);
+            sleep(Duration::from_millis(1_200)).await;
+            let query_id = query.query_id;
+            let cancel = build_request(Operation::Cancel { query_id }, None);
+            fleet.run_query(3, &cancel).await;
+        };
+        let (answer, ()) = tokio::join!(read_answer(response), cancel_export);
+        let reason = answer.unwrap().summary.reason;
+        assert_eq!(reason.as_deref(), Some("the query was interrupted"));
+    });
+}

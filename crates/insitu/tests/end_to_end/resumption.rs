@@ -458,3 +458,38 @@ fn file_that_two_nodes_read_is_returned_once() {
         "the lines of a shared file are repeated"
     );
 }
+
+/// The killed coordinator is a gap, so the next one can prove no absence.
+#[test]
+fn resumed_export_that_lacks_counted_matches_is_truncated() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..LINE_COUNT, "started");
+    let mut cluster = start_cluster(logs.0.path());
+    let coordinators = ["first".into(), "second".into()];
+    let client = cluster.client.with_coordinators(&coordinators).unwrap();
+    let query = Query::traces("{started} and not {finished}", ALL_TIME).with_limit(None);
+    let answer = run_export(&client, &query.with_arguments(&["--certain"]), || {
+        let coordinator = get_running_query(&cluster)["coordinator"].clone();
+        cluster.kill_agent(coordinator.as_str().unwrap()).unwrap();
+    });
+    let summary = &answer.summary;
+    assert!(answer.traces.len() == LINE_COUNT || summary.status == Status::Truncated);
+    assert_eq!(summary.count.total, LINE_COUNT as u64);
+}
+
+#[test]
+fn resumed_limit_inside_a_tie_skips_nothing() {
+    const LIMIT: usize = 14_000;
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let message = format!("request {}", "padding ".repeat(300));
+    let lines = (0..LIMIT + 1_000).map(|trace| format_line(0, trace, &message));
+    append_text(&logs.get_path("app.log"), &String::from_iter(lines));
+    let query = Query::traces("{request}", ALL_TIME).with_limit(Some(LIMIT));
+    let answer = logs.resume_query(&query, "first", || ());
+    assert_eq!(
+        (answer.traces.len(), answer.summary.status),
+        (LIMIT, Status::Complete)
+    );
+}

@@ -9,40 +9,46 @@ use crate::protocol::{Cursor, Resume, ToClient};
 use insitu_join::Winner;
 use insitu_join::links::LinkGraph;
 
-/// Sends the client the fingerprints of the `winners` that are not older than the cursor. Returns those that are not
-/// newer, since the IDs of its ties are known only after a fetch.
+/// Sends the client the fingerprints of the `winners` that are not behind the cursor. Returns those that are not
+/// newer, whose fetch leaves out the returned ties.
 pub(super) async fn skip_preceding_matches<'w>(
     pass: &mut Pass<'_>,
     winners: &'w [Winner],
     graph: &LinkGraph,
 ) -> &'w [Winner] {
-    let Some(&Cursor::Trace { match_time, .. }) = pass.get_cursor() else {
+    let Some(resume) = &pass.session.query.resume else {
         return winners;
     };
-    let preceding = &winners[..winners.partition_point(|winner| winner.match_time >= match_time)];
-    let started = pass
-        .session
-        .query
-        .resume
-        .as_ref()
-        .map_or(0, |resume| resume.started);
-    let recent_time = Resume::get_recent_time(started).max(match_time.saturating_add(1));
-    let (recent, older) =
-        preceding.split_at(preceding.partition_point(|it| it.match_time >= recent_time));
-    let mut fingerprints = Vec::from_iter(older.iter().map(|winner| winner.fingerprint));
-    // A recent trace without an event behind the cursor was either returned, or written after the first snapshots.
-    for page in recent.chunks(MAX_PAGE_TRACES) {
+    let Cursor::Trace {
+        match_time,
+        trace_id,
+    } = &resume.cursor
+    else {
+        return winners;
+    };
+    let match_time = *match_time;
+    let recent_time = Resume::get_recent_time(resume.started);
+    let preceding = (winners.iter().copied()).take_while(|winner| winner.match_time >= match_time);
+    let (measured, others): (Vec<_>, Vec<_>) =
+        preceding.partition(|it| it.match_time >= recent_time || it.match_time == match_time);
+    let mut fingerprints = Vec::from_iter(others.iter().map(|winner| winner.fingerprint));
+    for page in measured.chunks(MAX_PAGE_TRACES) {
         let sizes = match pass.may_start_page() {
             true => measure_winners(pass, page, graph).await,
             false => Default::default(),
         };
-        let may_have_moved = |fingerprint: &u64| {
-            sizes.get(fingerprint).and_then(|size| size.first_time) <= Some(match_time)
+        let is_listed = |winner: &&Winner| {
+            let size = sizes.get(&winner.fingerprint);
+            match winner.match_time == match_time {
+                true => size.is_some_and(|size| size.trace_id >= *trace_id),
+                // Without an event behind the cursor, it was either returned or written after the first snapshots.
+                false => size.and_then(|size| size.first_time) <= Some(match_time),
+            }
         };
         fingerprints.extend(
             page.iter()
-                .map(|winner| winner.fingerprint)
-                .filter(may_have_moved),
+                .filter(is_listed)
+                .map(|winner| winner.fingerprint),
         );
     }
     let fingerprints = fingerprints.into_iter().map(u64::to_le_bytes);
