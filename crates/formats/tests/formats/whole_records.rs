@@ -149,3 +149,16 @@ fn a_rotation_continues_the_last_of_the_frames_that_a_reader_has_withheld() {
     let length = make_format().measure_continuation(Some(withheld.as_bytes()), head.as_bytes());
     assert_eq!(length, continuation.len());
 }
+
+#[test]
+#[should_panic(expected = "the exception has lost its frames")]
+fn known_issue_624_line_before_the_first_frame() {
+    let log = "2024-03-05 10:00:01 ERROR (task-1) a.LockException: held\n\
+               2024-03-05 10:00:01 INFO  (task-2) healthy\n\
+               2024-03-05 10:00:01 ERROR (task-1) \tat a.B.c(B.java:7)\n";
+    assert_eq!(
+        count_lines(log),
+        [2, 1],
+        "the exception has lost its frames"
+    );
+}

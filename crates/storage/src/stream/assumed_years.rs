@@ -18,7 +18,9 @@ const YEAR: Micros = 365 * DAY + 6 * HOUR;
 /// A large archive that seems to start at most this long before its modification time is not sampled, since that takes
 /// a pass over all of it.
 const MAX_ROTATION_PERIOD: Micros = 8 * DAY;
-/// The same for a large plain file, if a few samples agree.
+/// It is sampled all the same if its first lines suggest a span of this length.
+const MAX_ESTIMATED_SPAN: Micros = 90 * DAY;
+/// Like [`MAX_ROTATION_PERIOD`] for a large plain file, if a few samples agree.
 const MAX_UNSAMPLED_SPAN: Micros = 2 * DAY;
 /// How far the first event may be after the last, and the last after the modification time.
 const TOLERANCE: Micros = 7 * DAY;
@@ -101,7 +103,10 @@ fn find_year_start(
     if has_short_span
         && generation.file_size > HEAD_BYTES as u64
         && match generation.is_compressed {
-            true => first_time < generation.modified,
+            true => {
+                first_time < generation.modified
+                    && estimate_span(content, first_time, work)? < MAX_ESTIMATED_SPAN
+            }
             false => sample_times(content, FIRST_SAMPLE_COUNT, work)?
                 .into_iter()
                 .all(is_recent),
@@ -130,6 +135,24 @@ fn find_year_start(
     };
     let start = subtract_years().ok().filter(|_| year_count > 0);
     Ok(start.map(|start| start.as_microsecond()))
+}
+
+/// The time that the whole file spans if it grows at the rate of its head, whose first event is at `first_time`.
+fn estimate_span(
+    content: &Content,
+    first_time: Micros,
+    work: &Arc<Work>,
+) -> Result<Micros, ReadError> {
+    let start = content.generation.start;
+    let bytes = content.open_reader(work).read_prefix(start, HEAD_BYTES)?;
+    let mut parser = content.create_parser(ReadState::default());
+    parse_events(&mut parser, &bytes, start, false, |_| {});
+    let head_span = parser
+        .get_state()
+        .get_time()
+        .map_or(0, |time| time.abs_diff(first_time));
+    let scale = content.estimate_length(start, None) as f64 / bytes.len().max(1) as f64;
+    Ok((head_span as f64 * scale) as Micros)
 }
 
 /// The time from the first of `times` to the last, which are in file order and may each be off by whole years.

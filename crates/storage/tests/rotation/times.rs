@@ -3,6 +3,7 @@
 use crate::support::{MIDNIGHT, Node, append, compress_gzip, search_lines, set_modified};
 use insitu_query::Micros;
 use insitu_query::time::{DAY, HOUR, MILLISECOND, MINUTE, SECOND, Window};
+use rand::prelude::*;
 use std::fs::{self};
 use std::path::Path;
 
@@ -255,4 +256,24 @@ fn a_clock_that_was_unset_for_a_while_adds_no_year() {
     let (_, lines) = search_lines(&*node.open_snapshot(), "*", Window::ALL);
     let times = Vec::from_iter(lines.iter().map(|line| line.key.time));
     assert_eq!(times[1..], [MIDNIGHT - DAY, MIDNIGHT]);
+}
+
+#[test]
+fn a_large_archive_without_years_may_start_a_year_before_its_last_days() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let times = Vec::from_iter((0..=368 * 24).map(|hour| MIDNIGHT - 368 * DAY + hour * HOUR));
+    let log = String::from_iter(times.iter().map(|time| {
+        let time = jiff::Timestamp::from_microsecond(*time)
+            .unwrap()
+            .strftime("%b %e %H:%M:%S");
+        let [first, second]: [u128; 2] = random.random();
+        format!("{time} web1 shop[7]: order placed {first:x}{second:x}\n")
+    }));
+    let mut node = Node::new(true);
+    append(
+        &node.get_log_path("syslog.1.gz"),
+        &compress_gzip(log.as_bytes()),
+    );
+    set_modified(&node.get_log_path("syslog.1.gz"), MIDNIGHT);
+    check_times(&mut node, &times);
 }
