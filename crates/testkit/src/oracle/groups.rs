@@ -11,11 +11,13 @@ use std::collections::BTreeSet;
 pub const FIRST_ERROR_PREFIX: &str = "first_error.";
 
 impl KnownTrace<'_> {
+    /// `first_error` is the event that the trace's whole timeline marks, if the answer has that timeline.
     pub fn list_groups(
         &self,
         query: &Query,
         positive_steps: u32,
         timing: &Timing,
+        first_error: Option<(u32, u64)>,
     ) -> BTreeSet<Group> {
         let counted = self
             .members
@@ -33,7 +35,10 @@ impl KnownTrace<'_> {
             let errors: Vec<_> = errors
                 .map(|member| (member.event, is_required(member)))
                 .collect();
-            let candidates = list_first_errors(&errors, query, timing);
+            let mut candidates = list_first_errors(&errors, query, timing);
+            candidates.retain(|event| {
+                first_error.is_none_or(|position| position == event.get_position())
+            });
             groups.extend(candidates.iter().flat_map(|event| event.groups.clone()));
             if errors.iter().any(|(_, is_required)| *is_required) {
                 return groups;

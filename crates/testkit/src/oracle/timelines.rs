@@ -36,6 +36,12 @@ impl Timeline<'_> {
             })
     }
 
+    /// `None` unless the timeline is whole.
+    pub fn find_first_error(&self) -> Option<(u32, u64)> {
+        let (event, _) = self.events.iter().find(|(_, marks)| marks.first_error)?;
+        (self.record.whole == Some(true) && !self.record.truncated).then(|| event.get_position())
+    }
+
     pub fn list_marked_positions(&self) -> HashSet<(u32, u64)> {
         let marked = self.events.iter().filter(|(_, marks)| marks.matched);
         marked.map(|(event, _)| event.get_position()).collect()

@@ -38,7 +38,8 @@ impl Case<'_> {
                 |trace: &KnownTrace<'_>| trace.find_outcomes(evaluator, &self.query);
             let all_outcomes: Vec<_> = traces.par_iter().map(find_outcomes).collect();
             for (trace, outcomes) in traces.iter().zip(&all_outcomes) {
-                if let Some(timeline) = &timelines.take_named(trace) {
+                let timeline = timelines.take_named(trace);
+                if let Some(timeline) = &timeline {
                     self.check_match(evaluator, trace, outcomes, timeline)
                         .with_context(|| format!("trace {}", trace.key))?;
                 } else {
@@ -57,7 +58,9 @@ impl Case<'_> {
                 counts.add_trace(outcomes);
                 if has_rows {
                     let positive_steps = evaluator.pattern.get_positive_steps();
-                    let groups = trace.list_groups(&self.query, positive_steps, &self.timing);
+                    let first_error = timeline.and_then(|timeline| timeline.find_first_error());
+                    let groups =
+                        trace.list_groups(&self.query, positive_steps, &self.timing, first_error);
                     rows.add_trace(&self.query.grouping, &groups, outcomes);
                 }
             }

@@ -129,6 +129,7 @@ impl Reference {
                     query,
                     evaluator.pattern.get_positive_steps(),
                     &evaluator.timing,
+                    None,
                 );
                 rows.add_trace(&query.grouping, &groups, &outcomes);
                 expected.traces.push(ExpectedTrace {
