@@ -171,7 +171,8 @@ fn node_that_sheds_a_query_is_named() {
     const QUERY_COUNT: usize = 30;
     let _machine = share_machine();
     let logs = create_logs(&NODES, 30);
-    logs.write_settings("alpha", "[limits]\nmax_queries = 64")
+    // If `beta` reports a backlog, `alpha` throttles the user for longer than the default `queue_timeout`.
+    logs.write_settings("alpha", "[limits]\nmax_queries = 64\nqueue_timeout = '50s'")
         .unwrap();
     logs.write_settings("beta", "[limits]\nmax_queries = 1")
         .unwrap();
@@ -179,23 +180,30 @@ fn node_that_sheds_a_query_is_named() {
     let queries = build_queries(&["--coordinator=alpha", "--stall-timeout=5m"]);
     fixture.cluster.pause_agent("gamma").unwrap();
     thread::scope(|scope| {
-        for query in queries.iter().cycle().take(QUERY_COUNT) {
-            scope.spawn(|| fixture.check_claims(query));
-        }
-        // If `beta` reports its backlog, the coordinator throttles the user, and refuses the queries that wait too long.
-        let audit_directory = fixture.cluster.get_node_directory("alpha").join("audit");
-        let count_lines = |name: &str| {
-            let text = fs::read_to_string(audit_directory.join(name));
-            text.unwrap_or_default().lines().count()
+        let queries = queries.iter().cycle().take(QUERY_COUNT);
+        let threads =
+            Vec::from_iter(queries.map(|query| scope.spawn(|| fixture.check_claims(query))));
+        let audit_path = fixture
+            .cluster
+            .get_node_directory("alpha")
+            .join("audit/queries.ndjson");
+        let count_queries = || {
+            fs::read_to_string(&audit_path)
+                .unwrap_or_default()
+                .lines()
+                .count()
         };
-        let count_queries = || count_lines("queries.ndjson") + count_lines("refusals.ndjson");
-        let result = wait_until(
-            "all queries run or are refused",
-            Duration::from_secs(50),
-            || Ok(count_queries() >= QUERY_COUNT),
-        );
+        let result = wait_until("all queries run", Duration::from_secs(50), || {
+            Ok(count_queries() >= QUERY_COUNT)
+        });
         fixture.cluster.resume_agent("gamma").unwrap();
         result.unwrap();
+        let answers = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
+        assert!(
+            answers
+                .iter()
+                .any(|answer| get_node_state(answer, "beta").1 == Some("overloaded"))
+        );
     });
 }
 

@@ -338,3 +338,37 @@ fn version_differs_from_earlier_releases() {
     );
     assert!(numbers > vec![0, 2, 0], "{text}");
 }
+
+/// Its installed inventory says that it is alone, so it has no peer to wait for.
+#[test]
+#[should_panic(expected = "a revoked user reads the first node")]
+fn known_issue_968_first_node_without_state_refuses_a_revoked_user() {
+    let mut installation = Installation::start(&["a"]);
+    installation.add_user("eve", "1d");
+    installation.copy_directory("cluster/users/eve", "eve");
+    run_command(&installation, &["user", "revoke", "eve"]);
+    installation.stop_agent("a");
+    fs::remove_dir_all(installation.get_path("a/state")).unwrap();
+    installation.start_agent("a");
+    let eve = insitu_testkit::Client::new(BINARY, installation.get_path("eve/client.toml"));
+    assert!(
+        search_all(&eve).stdout.is_empty(),
+        "a revoked user reads the first node"
+    );
+}
+
+/// The backup's inventory is the fleet's, so nothing shows that the directory is outdated.
+#[test]
+#[should_panic(expected = "a renewal lifts the limit")]
+fn known_issue_969_renewal_after_a_restore_without_a_pull_keeps_the_limit() {
+    let installation = Installation::start(&["a"]);
+    installation.copy_directory("cluster", "backup");
+    run_command(&installation, &["user", "add", "bob", "--groups=web"]);
+    restore_backup(&installation);
+    let output = installation.run_operator_command(&["user", "add", "bob"]);
+    let is_limited = String::from_utf8_lossy(&output.stdout).contains("in the groups web");
+    assert!(
+        is_limited || output.exit_code != 0,
+        "a renewal lifts the limit"
+    );
+}
