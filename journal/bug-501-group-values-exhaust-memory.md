@@ -6,7 +6,7 @@ Found by the independent test of overload, run by a model.
 
 **Cause.** Plans and reservations assumed 11 bytes for each tuple.
 
-**Fix.** Each node estimates its group bytes from a hash sample, and inline limits, owners, passes and reservations use that weight. Held and deferred runs count their values. A sender whose pass exceeds its working memory is lost with `budget`. That alone left the coordinator at 568 MB, because it kept the aggregate of every partition. It now merges them after each pass.
+**Fix.** Each node estimates its group bytes from a sample, and inline limits, owners, passes and reservations use that weight. Held and deferred runs count their values. A sender whose pass exceeds its working memory is lost with `budget`. That alone left the coordinator at 568 MB, because it kept the aggregate of every partition. It now merges them after each pass.
 
 **Test.** End to end: `join_is_planned_by_the_bytes_of_its_group_values`. It checks the plan, not the resident size.
 

@@ -8,6 +8,6 @@ Found by the independent test of overload, run by a model.
 
 **Fix.** Each page is measured, and read in rounds of at most 200,000 events. The peak is 161 MB. A larger trace is read in part, and the result is `truncated`.
 
-**Test.** `page_is_split_by_event_count` covers only the split, and was written with the fix. No test in the repository measures the memory.
+**Test.** End to end: `first_errors_of_wide_requests_are_read_in_bounded_rounds`, which peaks at 162 MB, and at 414 MB without the fix.
 
 **Cost.** Each page is read from the logs twice.

@@ -8,6 +8,6 @@ Found by the independent test of overload, run by a model.
 
 **Fix.** That join ends like every other round, and cancellation is checked for each searched trace.
 
-**Test.** Only the script that found it was run. The simulation has no computing time, so the repository has no test yet.
+**Test.** End to end: `join_on_the_coordinator_ends_at_the_timeout`.
 
 **Cost.** After the deadline, this join also gets only 500 ms.

@@ -1,8 +1,9 @@
 //! Answers the questions about a whole trace from the facts of its events.
 
 use crate::clocks::{Clocks, TraceEvent};
+use foldhash::HashMap;
 use insitu_model::facts::EventFacts;
-use insitu_model::store::get_log_id;
+use insitu_model::store::{TupleRun, get_log_id};
 use insitu_model::timeline::{ErrorEvent, find_evident_first_error};
 use insitu_query::pattern::StepMask;
 use insitu_query::{Micros, Resolution};
@@ -51,6 +52,34 @@ pub(crate) fn find_group<'a>(
     let (_, value) =
         (matching_values.max_by_key(get_order)).or_else(|| values.min_by_key(get_order))?;
     Some(value)
+}
+
+/// `run` with only those group values that [`find_group`] may choose for `steps`: one for each trace.
+pub fn retain_candidate_groups(run: &TupleRun, steps: StepMask) -> TupleRun {
+    let mut candidates: HashMap<u64, usize> = HashMap::default();
+    let is_matching = |index: usize| run.tuples[index].steps & steps != 0;
+    for (index, tuple) in run.tuples.iter().enumerate() {
+        if run.groups[index].is_some() {
+            let best = candidates.entry(tuple.fingerprint).or_insert(index);
+            let is_later = tuple.time >= run.tuples[*best].time;
+            let is_better = match is_matching(*best) {
+                true => is_matching(index) && is_later,
+                false => is_matching(index) || !is_later,
+            };
+            if is_better {
+                *best = index;
+            }
+        }
+    }
+    let mut groups = vec![None; run.groups.len()];
+    for index in candidates.into_values() {
+        groups[index].clone_from(&run.groups[index]);
+    }
+    TupleRun {
+        tuples: run.tuples.clone(),
+        groups,
+        ..*run
+    }
 }
 
 /// What the errors of a trace say of its group.

@@ -133,7 +133,14 @@ impl Snapshot for NodeSnapshot {
         max_tuple_count: u64,
         max_costly_count: u64,
     ) -> StepCounts {
-        let sink = CountSink::new(steps.len(), max_tuple_count, max_costly_count, &self.work);
+        let needs_ids = !self.get_fields().ids.is_default();
+        let sink = CountSink::new(
+            steps.len(),
+            max_tuple_count,
+            max_costly_count,
+            needs_ids,
+            &self.work,
+        );
         self.select_tuples(steps, Projection::default(), &sink);
         let counts = sink.into_counts();
         let finder = DuplicateFinder::new(self);

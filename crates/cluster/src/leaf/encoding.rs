@@ -4,11 +4,16 @@ use super::{Leaf, Selection};
 use crate::operators::read_partition::Presence;
 use crate::protocol::{Frame, FrameKind};
 use insitu_join::presence::{PresenceSpec, PresenceWriter};
-use insitu_join::{BatchWriter, filter_run, get_existence_steps, get_positive_steps, scale_hash};
+use insitu_join::{
+    BatchWriter, filter_run, get_existence_steps, get_positive_steps, measure_groups,
+    retain_candidate_groups, scale_hash,
+};
 use insitu_model::store::TupleRun;
 use insitu_query::pattern::StepMask;
 use parking_lot::Mutex;
 use std::ops::Range;
+
+const MIN_LONG_VALUE_BYTES: usize = 16;
 
 impl Leaf {
     /// The selected tuples that have one of `steps`, for a single owner.
@@ -52,7 +57,15 @@ impl Leaf {
             })
         };
         let Some(presence) = presence.filter(|_| facts.is_empty()) else {
-            visit_selected(&|run| writer.push_run(run));
+            // No plan can split the values of one trace, so long ones are sent only where they may be its group.
+            let has_long_values = |run: &TupleRun| {
+                !facts.is_encoded() && measure_groups(run) > MIN_LONG_VALUE_BYTES * run.tuples.len()
+            };
+            let positive_steps = pattern.map_or(0, get_positive_steps);
+            visit_selected(&|run| match has_long_values(run) {
+                true => writer.push_run(&retain_candidate_groups(run, positive_steps)),
+                false => writer.push_run(run),
+            });
             return writer.finish();
         };
         let spec = PresenceSpec {

@@ -31,7 +31,7 @@ const MAX_HELD_TUPLES: u64 = 1 << 17;
 const MAX_COSTLY_TUPLES: u64 = 1 << 19;
 /// A selection whose group values take more is not held.
 const MAX_HELD_GROUP_BYTES: usize = 8 << 20;
-/// The size of a selection's group values is estimated from the traces of about this many tuples.
+/// The size of a selection's group values is estimated from about this many tuples.
 const SAMPLED_GROUP_COUNT: u64 = 1 << 12;
 /// The durations of more events are read only after the semi-join, which usually leaves few of them.
 const MAX_UNFILTERED_DURATIONS: u64 = 1 << 12;
@@ -231,42 +231,59 @@ impl Leaf {
         Ok(selection)
     }
 
-    /// Reads the group values of a hash sample of the traces.
+    /// Scales the size of the group values in a hash sample of the tuples.
     fn estimate_group_bytes(&self, selection: &Selection) -> u64 {
         let facts = self.get_facts(selection.key);
         if facts.field.is_none() || selection.tuple_count == 0 {
             return 0;
         }
-        let divisor = selection.tuple_count.div_ceil(SAMPLED_GROUP_COUNT);
-        let is_sampled = |tuple: &Tuple| tuple.fingerprint.is_multiple_of(divisor);
+        let mut divisor = selection.tuple_count.div_ceil(SAMPLED_GROUP_COUNT);
+        loop {
+            let (tuple_count, byte_count) = self.sample_groups(selection, &facts, divisor);
+            // The tuples of one trace and time are sampled together, so a sample can be nearly empty.
+            if tuple_count >= SAMPLED_GROUP_COUNT / 16 || divisor == 1 {
+                return byte_count.saturating_mul(selection.tuple_count) / tuple_count.max(1);
+            }
+            divisor = divisor.div_ceil(16);
+        }
+    }
+
+    /// The number of tuples in a sample of one in `divisor`, and the size of their distinct group values.
+    fn sample_groups(&self, selection: &Selection, facts: &FactSpec, divisor: u64) -> (u64, u64) {
         let hasher = foldhash::quality::FixedState::default();
-        // By the hash of a value, since a batch has each value only once.
-        let sizes = Mutex::new(foldhash::HashMap::<u64, u64>::default());
-        let is_held = selection.is_held() || self.find_held_source(selection).is_some();
-        let add_run = |run: &TupleRun| {
-            let mut sizes = sizes.lock();
-            for (tuple, group) in run.tuples.iter().zip(&run.groups) {
-                if let Some(value) = group.as_deref().filter(|_| is_sampled(tuple)) {
-                    sizes.insert(hasher.hash_one(value), value.len() as u64 * divisor);
+        let is_sampled = |tuple: &Tuple| {
+            (hasher.hash_one((tuple.fingerprint, tuple.time))).is_multiple_of(divisor)
+        };
+        // The sizes are by the hash of a value, since a batch has each value only once.
+        let sample = Mutex::new((0, foldhash::HashMap::<u64, u64>::default()));
+        let add_run = |run: &TupleRun, is_included: &dyn Fn(&Tuple) -> bool| {
+            let (tuple_count, sizes) = &mut *sample.lock();
+            if *tuple_count > 16 * SAMPLED_GROUP_COUNT {
+                return ControlFlow::Break(());
+            }
+            for (index, _) in
+                (run.tuples.iter().enumerate()).filter(|(_, tuple)| is_included(tuple))
+            {
+                *tuple_count += 1;
+                if let Some(Some(value)) = run.groups.get(index) {
+                    sizes.insert(hasher.hash_one(value), value.len() as u64);
                 }
             }
+            ControlFlow::Continue(())
         };
-        // A scan is sampled before the links change its fingerprints, so that only the sample is read from the log.
-        match is_held {
-            true => self.visit_runs(selection, StepMask::MAX, &|_| true, &facts, &add_run),
-            false => (self.get_snapshot()).read_fact_tuples(
-                &selection.scans,
-                &facts,
-                &is_sampled,
-                &|run| {
-                    add_run(&filter_run(run, |_, tuple| {
-                        is_sampled(tuple) && selection.may_keep(&self.statement.fields.ids, tuple)
-                    }));
-                    ControlFlow::Continue(())
-                },
-            ),
+        if selection.is_held() || self.find_held_source(selection).is_some() {
+            let visit = |run: &TupleRun| _ = add_run(run, &is_sampled);
+            self.visit_runs(selection, StepMask::MAX, &|_| true, facts, &visit);
+        } else {
+            // A scan is sampled before the links change its fingerprints, so that only the sample is read from the log.
+            let is_needed = |tuple: &Tuple| {
+                is_sampled(tuple) && selection.may_keep(&self.statement.fields.ids, tuple)
+            };
+            let emit = |run: &TupleRun| add_run(run, &is_needed);
+            (self.get_snapshot()).read_fact_tuples(&selection.scans, facts, &is_needed, &emit);
         }
-        sizes.into_inner().into_values().sum()
+        let (tuple_count, sizes) = sample.into_inner();
+        (tuple_count, sizes.into_values().sum())
     }
 
     /// What the tuples of `key` carry. A sample is only counted, so it needs no groups.

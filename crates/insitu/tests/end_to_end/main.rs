@@ -15,6 +15,7 @@ mod group_values;
 mod host;
 mod index_faults;
 mod isolation;
+mod join_limits;
 mod language;
 mod last_lines;
 mod links;

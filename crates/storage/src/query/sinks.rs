@@ -26,6 +26,8 @@ pub struct CountSink<'a> {
     max_tuple_count: u64,
     /// The limit instead, while the tuples are costly.
     max_costly_count: u64,
+    /// The index does not know which matches have an ID, since a value of `--key` or `--link` may be a placeholder.
+    needs_ids: bool,
     work: &'a Work,
     /// The log bytes of `work` before this count.
     initial_log_bytes: u64,
@@ -42,6 +44,7 @@ impl<'a> CountSink<'a> {
         step_count: usize,
         max_tuple_count: u64,
         max_costly_count: u64,
+        needs_ids: bool,
         work: &'a Work,
     ) -> CountSink<'a> {
         let totals = Mutex::new(StepCounts {
@@ -51,6 +54,7 @@ impl<'a> CountSink<'a> {
         CountSink {
             max_tuple_count,
             max_costly_count,
+            needs_ids,
             work,
             initial_log_bytes: work.log_bytes_read.load(Ordering::Relaxed),
             is_over_limit: false.into(),
@@ -115,7 +119,7 @@ impl Sink for CountSink<'_> {
     }
 
     fn get_demand(&self, _window: Window) -> Demand {
-        if self.keeps_runs() {
+        if self.keeps_runs() || self.needs_ids {
             Demand::Matches
         } else {
             Demand::Counts

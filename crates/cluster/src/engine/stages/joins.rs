@@ -155,7 +155,9 @@ async fn join_page(
             }
             Err(reason) => {
                 // The other partitions are a hash sample, which is the answer for no node and no range.
-                for &node in selections.by_node.keys() {
+                // A later page only ends the result, whose count and earlier pages stand.
+                let is_later_page = !matches!(max_match_time, Micros::MIN | Micros::MAX);
+                for &node in selections.by_node.keys().filter(|_| !is_later_page) {
                     pass.manifest.remove_node(node, reason);
                 }
                 selections.retain_counted(&pass.manifest);

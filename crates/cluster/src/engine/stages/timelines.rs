@@ -14,7 +14,7 @@ use crate::protocol::{Cursor, NodeIndex};
 use crate::runtime::{JobKind, run_blocking};
 use crate::timelines::{Matcher, SampledMatch, TimelinePage, TraceSize};
 use insitu_join::links::{LinkGraph, Member};
-use insitu_join::{Clocks, Verdict, Winner, find_match_with_any_duration};
+use insitu_join::{Clocks, TraceEvent, Verdict, Winner, find_match_with_any_duration};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::ids::KEY_RANK;
@@ -420,7 +420,23 @@ impl Fetch<'_, '_> {
         }
         let trace = self.build_trace_set(&[winner]);
         let operator = FetchStepEvents::new(trace, event_count, session.get_nodes().len());
-        let events = self.gather(operator, &[winner]).await.output;
+        let events = self.gather(operator.clone(), &[winner]).await.output;
+        let retries = operator.list_retries(&events);
+        let mut sample = self.match_step_events(events).await;
+        let get_verdict = |sample: &SampledMatch| sample.found.as_ref().map(|found| found.verdict);
+        for operator in retries {
+            if get_verdict(&sample) >= Some(winner.verdict) || self.pass.context.is_due() {
+                break;
+            }
+            let events = self.gather(operator, &[winner]).await.output;
+            let other = self.match_step_events(events).await;
+            sample = std::cmp::max_by_key(other, sample, get_verdict);
+        }
+        sample
+    }
+
+    async fn match_step_events(&mut self, events: Vec<TraceEvent>) -> SampledMatch {
+        let session = self.pass.session;
         let leaf = session.leaf.clone();
         let matcher = self.matcher.clone();
         let find = move || {

@@ -1,0 +1,11 @@
+# Bug 814: Two IDs with one fingerprint count once
+
+Found by the review of the project's records, run by a model. **It is open.**
+
+**Symptom.** Two keys that were constructed from the cluster's seed gave an exact count of 1. By chance, that happens in 7 of 10 million queries over 5 million traces.
+
+**Cause.** Tuples, filters, links and the index name a trace by 64 bits. Only returned traces are compared by their whole IDs.
+
+**Not tried.** Wider fingerprints change the index and every packed format, and only lower the probability. Comparing whole IDs would read every counted event from the log.
+
+**Test.** `known_issue_814_keys_with_one_fingerprint_count_once`, which is expected to fail.
