@@ -25,6 +25,7 @@ mod agent;
 mod client;
 mod config;
 mod engine;
+mod engine_threads;
 mod fanout;
 mod leaf;
 mod liveness;

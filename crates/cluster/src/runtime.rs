@@ -1,5 +1,6 @@
 //! The clock, randomness and threads, behind a trait so that the protocol can run in a simulation.
 
+use crate::engine_threads::EngineThreads;
 use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::{Scheduler, Work, read_host_load, read_process_cpu_time};
@@ -25,6 +26,9 @@ pub trait Runtime: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>);
+
+    /// Polls `future` where a long poll does not keep this node from answering. Dropping the result drops `future`.
+    fn run_on_engine_thread(&self, future: BoxFuture<'static, ()>) -> BoxFuture<'static, ()>;
 }
 
 pub enum JobKind {
@@ -37,6 +41,7 @@ pub(crate) struct SystemRuntime {
     pub clock_offset: Micros,
     /// An agent's. A client has none.
     pub scheduler: Option<Scheduler>,
+    pub engine_threads: Option<EngineThreads>,
 }
 
 impl Runtime for SystemRuntime {
@@ -58,6 +63,13 @@ impl Runtime for SystemRuntime {
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
+    }
+
+    fn run_on_engine_thread(&self, future: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        match &self.engine_threads {
+            Some(threads) => threads.run_future(future),
+            None => future,
+        }
     }
 
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {

@@ -5,6 +5,7 @@ use super::services::describe_incomplete_nodes;
 use super::session::{Refusal, Session, VerifiedQuery};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
+use crate::engine_threads::poll_on_engine_thread;
 use crate::fanout::{RelayKind, Tree, merge_updates};
 use crate::leaf::{LocalEvent, run_call_with_early_frames};
 use crate::liveness::Contact;
@@ -252,7 +253,11 @@ impl Callee<'_> {
         self.is_owner = (call.delegation.as_ref()).is_some_and(|it| !it.pull_tokens.is_empty());
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {
-            let events = run_call_with_early_frames(session.clone(), call, self.contact.clone());
+            let mut events =
+                run_call_with_early_frames(session.clone(), call, self.contact.clone());
+            if self.is_owner {
+                events = poll_on_engine_thread(&*session.agent.runtime, events);
+            }
             return Some(self.pace_events(events));
         }
         let Ok(operator) = decode_task(&call.task, session.agent.config.feature_level) else {
@@ -276,7 +281,8 @@ impl Callee<'_> {
         let updates = merge_updates(updates, targets.clone(), merger, kind);
         let updates = describe_incomplete_nodes(session.clone(), updates, targets);
         let events = updates.map(|update| LocalEvent::Update(Box::new(update)));
-        Some(self.pace_events(events.boxed()))
+        let events = poll_on_engine_thread(&*session.agent.runtime, events.boxed());
+        Some(self.pace_events(events))
     }
 
     /// Delays `events` to the agent's send rate. Polls are answered meanwhile.

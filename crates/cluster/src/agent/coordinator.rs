@@ -99,14 +99,19 @@ pub(crate) async fn serve_client(
         .await
         {
             Ok(attachment) => {
-                return run_query(
-                    &attachment.session,
-                    &output,
-                    &contact,
-                    started,
-                    &silent_nodes,
-                )
-                .await;
+                let contact = contact.clone();
+                let run = async move {
+                    run_query(
+                        &attachment.session,
+                        &output,
+                        &contact,
+                        started,
+                        &silent_nodes,
+                    )
+                    .await;
+                    drop(attachment);
+                };
+                return agent.runtime.run_on_engine_thread(Box::pin(run)).await;
             }
             Err(refusal) => refusal,
         };

@@ -19,6 +19,7 @@ mod used_queries;
 pub use pings::UNCONFIRMED_INVENTORY_MESSAGE;
 
 use crate::config::AgentConfig;
+use crate::engine_threads::EngineThreads;
 use crate::fanout::{Routes, Topology};
 use crate::leaf::{FileLists, StoreCalls};
 use crate::liveness::Peers;
@@ -79,6 +80,9 @@ pub async fn run_agent(
     let runtime = Arc::new(SystemRuntime {
         clock_offset: config.simulated_clock_offset,
         scheduler: Some(scheduler),
+        engine_threads: EngineThreads::start()
+            .inspect_err(|error| tracing::error!(%error, "cannot start the engine threads"))
+            .ok(),
     });
     run_agent_on(runtime, config, store, verifier, network, incoming).await;
 }

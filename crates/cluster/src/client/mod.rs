@@ -77,6 +77,7 @@ impl Client {
             Arc::new(SystemRuntime {
                 clock_offset: 0,
                 scheduler: None,
+                engine_threads: None,
             }),
             network,
             signer,

@@ -138,3 +138,31 @@ fn node_that_recovers_in_a_later_round_is_asked() {
         assert_eq!(answer.summary.status, Status::Partial);
     });
 }
+
+#[test]
+fn node_that_computes_as_a_coordinator_or_relay_answers_other_queries() {
+    const COMPUTATION: Duration = Duration::from_secs(3);
+    // On 70 nodes, node 3 is a relay of coordinator 0, and a leaf of coordinator 20.
+    for coordinator in [3, 0] {
+        simulate(async {
+            let fleet = Fleet::start(1, 70, 100).await;
+            let request = build_search_request("error", Some(5));
+            let engine = fleet.get_process(3).engine.clone();
+            engine.set_closed(true);
+            let run_other_query = async {
+                sleep(COMPUTATION / 2).await;
+                let other = fleet.run_query(20, &request).await;
+                sleep(COMPUTATION / 2).await;
+                engine.set_closed(false);
+                other
+            };
+            let (delayed, other) =
+                join(fleet.run_query(coordinator, &request), run_other_query).await;
+            assert!(delayed.elapsed >= COMPUTATION && other.elapsed < COMPUTATION / 10);
+            assert_eq!(
+                [delayed.summary.status, other.summary.status],
+                [Status::Complete; 2]
+            );
+        });
+    }
+}

@@ -46,6 +46,8 @@ impl Gate {
 pub struct Process {
     pub scheduler: Arc<Gate>,
     pub disk: Arc<Gate>,
+    /// Closed while a long computation occupies the engine threads.
+    pub engine: Arc<Gate>,
     pub killed: CancellationToken,
     /// How long each store call takes.
     pub store_latency: Mutex<Duration>,
@@ -66,6 +68,7 @@ impl Process {
         Arc::new(Process {
             scheduler: Arc::default(),
             disk: Arc::default(),
+            engine: Arc::default(),
             killed: CancellationToken::new(),
             has_slow_disk: AtomicBool::new(false),
             host_load: Mutex::default(),
@@ -109,6 +112,11 @@ impl Runtime for Process {
                 }
             });
         }
+    }
+
+    fn run_on_engine_thread(&self, future: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        let engine = self.engine.clone();
+        Box::pin(async move { engine.run(future).await })
     }
 
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {

@@ -86,7 +86,8 @@ fn only_the_network_threads_keep_to_an_agents_share_of_the_cores() {
     let pid = cluster.get_pid("b").unwrap().as_raw_nonzero();
     let has_expected_cores = |task: fs::DirEntry| {
         let id = rustix::process::Pid::from_raw(task.file_name().to_str()?.parse().ok()?);
-        let is_network = fs::read_to_string(task.path().join("comm")).ok()?.trim() == "network";
+        let name = fs::read_to_string(task.path().join("comm")).ok()?;
+        let is_network = ["network", "engine"].contains(&name.trim());
         let count = rustix::thread::sched_getaffinity(id).ok()?.count() as usize;
         Some(count == if is_network { share } else { core_count })
     };
