@@ -71,16 +71,12 @@ impl LogFile {
         get_birth_time(&self.open_file.file.metadata().ok()?)
     }
 
-    /// Whether this is still the file of `earlier`, and `touch` was its last change. Unlike a write, that sets the
-    /// access time too. False if the file system does not tell.
-    pub fn is_touched_since(&self, earlier: &Stamp) -> bool {
+    /// Whether this is still the file of `earlier`, and `touch` may have set its modification time. Unlike a write, that
+    /// sets the access time too, as does a later read.
+    pub fn may_be_touched_since(&self, earlier: &Stamp) -> bool {
         self.open_file.file.metadata().is_ok_and(|file| {
-            let modified = (file.mtime(), file.mtime_nsec());
-            [
-                (file.atime(), file.atime_nsec()),
-                (file.ctime(), file.ctime_nsec()),
-            ] == [modified; 2]
-                && get_birth_time(&file).is_some_and(|birth_time| birth_time <= earlier.changed)
+            (file.atime(), file.atime_nsec()) >= (file.mtime(), file.mtime_nsec())
+                && get_birth_time(&file).is_none_or(|birth_time| birth_time <= earlier.changed)
         })
     }
 

@@ -56,7 +56,7 @@ pub(crate) struct Fingerprint {
     /// When all the padding at the end of the file was last read.
     #[serde(skip)]
     padding_scan_time: Option<Instant>,
-    /// `touch` has set the modification time, not a write.
+    /// `touch` may have set the modification time, not a write.
     #[serde(skip)]
     pub is_touched: bool,
 }
@@ -73,7 +73,7 @@ impl Fingerprint {
         let is_touched = previous.is_some_and(|known| {
             known.stamp.size == stamp.size
                 && known.stamp.modified != stamp.modified
-                && file.is_touched_since(&known.stamp)
+                && file.may_be_touched_since(&known.stamp)
         });
         if previous.is_some_and(|known| {
             known.get_used_size() == stamp.size

@@ -3,9 +3,10 @@
 use crate::cache::Cache;
 use crate::copies::{ContentComparer, ObservedFile};
 use crate::decode::SPACING;
+use crate::discovery::StreamFiles;
 use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
-use crate::names::is_derived_name;
+use crate::names::{NameRank, is_derived_name, list_base_names, strip_compression};
 use crate::observe::StreamObservation;
 use crate::reconcile::CatalogState;
 use crate::stamp::FileId;
@@ -67,18 +68,41 @@ impl Identity {
                     && !current.has_date()))
     }
 
-    /// Whether there is evidence, beyond equal bytes, that `file` of another stream has this content.
-    fn may_have_moved_to(&self, file: ObservedFile<'_>, comparer: &impl ContentComparer) -> bool {
+    /// Whether there is evidence, beyond equal bytes, that `file` of `stream` has this content.
+    fn may_have_moved_to(
+        &self,
+        file: ObservedFile<'_>,
+        stream: &StreamFiles,
+        comparer: &impl ContentComparer,
+    ) -> bool {
         let (earlier, current) = (&self.fingerprint, file.fingerprint);
-        let name = Path::new(&*self.real_path).file_name().unwrap_or_default();
-        let is_renamed = earlier.stamp.get_file_id() == current.stamp.get_file_id()
-            && comparer.read_birth_time(&file.member.real_path) <= Some(earlier.stamp.changed);
-        let is_rotated =
-            file.member.get_name() != name && is_derived_name(file.member.get_name(), name);
-        is_renamed
-            || is_rotated
-            || earlier.is_distinctive()
-            || earlier.stamp.modified == current.stamp.modified
+        let is_renamed = || {
+            earlier.stamp.get_file_id() == current.stamp.get_file_id()
+                && comparer.read_birth_time(&file.member.real_path) <= Some(earlier.stamp.changed)
+        };
+        !self.is_repeated_by(file, comparer)
+            && (*self.real_path == *file.member.real_path
+                || earlier.is_distinctive()
+                || earlier.stamp.modified == current.stamp.modified
+                || is_renamed()
+                || self.may_be_rotated_to(file, stream))
+    }
+
+    /// Whether a step of a rotation can have written `file` from this one: a copy of a live file, or a change of compression.
+    fn may_be_rotated_to(&self, file: ObservedFile<'_>, stream: &StreamFiles) -> bool {
+        let path = Path::new(&*self.real_path);
+        let (name, new_name) = (path.file_name().unwrap_or_default(), file.member.get_name());
+        let stream_name = list_base_names(name).pop().unwrap_or_default();
+        let is_near = path.parent() == file.member.real_path.parent()
+            || path.starts_with(stream.real_path.parent().unwrap_or(path))
+            || !stream.has_live_file();
+        let is_copied = NameRank::new(name, &stream_name) >= NameRank::Renamed;
+        let is_compressed =
+            self.fingerprint.compression.is_none() && file.fingerprint.compression.is_some();
+        is_near
+            && (strip_compression(name) == strip_compression(new_name) && name != new_name
+                || ((is_copied || is_compressed)
+                    && (is_derived_name(new_name, &stream_name) || file.member.is_archived)))
     }
 
     /// Adds the current fingerprint to the write history. An archive's modification time may be that of the compression.
@@ -139,7 +163,7 @@ pub(crate) fn update_identities(
         let (stream_orphans, files) =
             assign_ids(identities, observation, used_ids, retired_ids, comparer);
         orphans.extend(stream_orphans);
-        new_files.extend(files.into_iter().map(|file| (key, file)));
+        new_files.extend(files.into_iter().map(|file| (&observation.files, file)));
     }
     if streams.len() > observations.len() {
         let observed_keys: HashSet<_> = observations
@@ -153,12 +177,10 @@ pub(crate) fn update_identities(
         }
     }
     let has_changed = used_ids.is_some() || !orphans.is_empty();
-    for (key, file) in new_files {
-        let may_have_moved = |orphan: &Identity| {
-            !orphan.is_repeated_by(file, comparer) && orphan.may_have_moved_to(file, comparer)
-        };
+    for (files, file) in new_files {
+        let may_have_moved = |orphan: &Identity| orphan.may_have_moved_to(file, files, comparer);
         if let Some(orphan) = take_orphan(&mut orphans, file, may_have_moved, comparer)
-            && let Some(stream) = streams.get_mut(key).map(Arc::make_mut)
+            && let Some(stream) = streams.get_mut(files.get_key()).map(Arc::make_mut)
             && let Some(identity) = stream
                 .identities
                 .get_mut(&file.fingerprint.stamp.get_file_id())
@@ -228,8 +250,8 @@ fn assign_ids<'a>(
                 fingerprint,
             },
         );
-        let is_same_output = |orphan: &Identity| !orphan.is_repeated_by(file, comparer);
-        let orphan = take_orphan(&mut orphans, file, is_same_output, comparer);
+        let may_have_moved = |orphan: &Identity| orphan.may_have_moved_to(file, files, comparer);
+        let orphan = take_orphan(&mut orphans, file, may_have_moved, comparer);
         new_files.extend(orphan.is_none().then_some(file));
         let write_history = orphan.as_ref().map_or_else(
             || {

@@ -89,10 +89,23 @@ pub(crate) fn strip_added_extension<'a>(name: &OsStr, stream_name: &'a OsStr) ->
         .filter(|_| !name.as_bytes().starts_with(stream_name.as_bytes()))
 }
 
-/// Whether `name` has the stem of `stream_name` in it, as the names of nearly all rotations do.
+/// Whether `name` can be that of a rotation of `stream_name`: a known one, or one that adds only digits and separators
+/// to its stem, as any date format does. `app-replica.log` is not derived from `app.log`.
 pub(crate) fn is_derived_name(name: &OsStr, stream_name: &OsStr) -> bool {
     let stem = Path::new(stream_name).file_stem().unwrap_or(stream_name);
+    let count_bytes =
+        |name: &[u8], test: fn(&u8) -> bool| name.iter().filter(|it| test(it)).count();
+    let [own, other] = [strip_compression(name), stream_name.as_bytes()].map(|name| {
+        (
+            count_bytes(name, u8::is_ascii_digit),
+            count_bytes(name, u8::is_ascii_alphabetic),
+        )
+    });
     memchr::memmem::find(name.as_bytes(), stem.as_bytes()).is_some()
+        && ((own.0 > other.0 && own.1 <= other.1)
+            || list_base_names(name)[1..]
+                .iter()
+                .any(|base| base == stream_name))
 }
 
 /// Whether the rotated files in a directory of this name belong to the streams of its parent.

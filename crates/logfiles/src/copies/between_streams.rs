@@ -12,7 +12,6 @@ use crate::observe::StreamObservation;
 use crate::reconcile::StreamStates;
 use crate::stamp::FileId;
 use foldhash::{HashMap, HashSet};
-use std::ffi::OsStr;
 use std::sync::Arc;
 
 /// Two programs that start within one second can write equal lines with equal timestamps.
@@ -27,6 +26,8 @@ struct ListedFile<'a> {
     identity: Option<&'a Identity>,
     /// The previous listing saw content in this inode.
     had_content: bool,
+    /// The previous listing dropped content of this stream that starts like this file.
+    was_copy: bool,
     /// The named access groups of the file's paths.
     groups: GroupSet,
 }
@@ -107,14 +108,25 @@ fn list_files<'a>(
         for (member_index, fingerprint) in &observation.contents {
             let file_id = fingerprint.stamp.get_file_id();
             let earlier = state.and_then(|state| state.fingerprints.get(&file_id));
+            let identity = state.and_then(|state| find_identity(&state.identities, fingerprint));
+            let was_copy = state.filter(|_| identity.is_none()).is_some_and(|state| {
+                let is_alike =
+                    |file: &Fingerprint| !file.head.is_empty() && file.starts_like(fingerprint);
+                state.fingerprints.values().any(|file| is_alike(file))
+                    && !state
+                        .identities
+                        .values()
+                        .any(|it| is_alike(&it.fingerprint))
+            });
             files.push(ListedFile {
+                was_copy,
                 key: (stream_index, *member_index),
                 stream,
                 file: ObservedFile {
                     member: &stream.members[*member_index],
                     fingerprint,
                 },
-                identity: state.and_then(|state| find_identity(&state.identities, fingerprint)),
+                identity,
                 groups: observation.get_groups(*member_index).get_named_groups(),
                 had_content: earlier.is_some_and(|earlier| !earlier.head.is_empty()),
             });
@@ -173,16 +185,23 @@ fn find_new_copies(
     removed_keys: &mut HashSet<(usize, usize)>,
 ) {
     let (known, unknown): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.identity.is_some());
-    for copy in unknown {
+    for copy in &unknown {
         let is_source = |source: &&ListedFile<'_>| {
             copy.may_repeat(source, removed_keys)
                 && (copy.stream.source_index == source.stream.source_index
-                    || copy.may_be_rotation_of(source))
+                    || copy.may_be_rotation_of(source)
+                    || copy.is_beside_with_derived_name(source))
                 && copy.has_evidence_of_copying(source, comparer)
                 && (comparer.is_prefix(copy.file, source.file)
                     || copy.has_overtaken(source, comparer))
         };
-        if known.iter().any(is_source) {
+        // A source that has just been compressed has no identity yet.
+        let new_files = copy.was_copy.then_some(&unknown).into_iter().flatten();
+        if known
+            .iter()
+            .chain(new_files.filter(|file| !file.was_copy))
+            .any(is_source)
+        {
             removed_keys.insert(copy.key);
         }
     }
@@ -214,8 +233,8 @@ fn find_moved_archives(
     }
 }
 
-/// Finds the copies whose source no listing had seen before them. Their evidence is dated events, a name that adds
-/// digits to the source's, and a later creation.
+/// Finds the copies whose source no listing had seen before them. Their evidence is dated events, a name that is derived
+/// from the source's, and a later creation.
 fn find_earlier_copies(
     files: &[ListedFile<'_>],
     comparer: &impl ContentComparer,
@@ -224,12 +243,6 @@ fn find_earlier_copies(
     if files.iter().all(|file| file.identity.is_some()) {
         return;
     }
-    let count_digits = |name: &OsStr| {
-        name.as_encoded_bytes()
-            .iter()
-            .filter(|byte| byte.is_ascii_digit())
-            .count()
-    };
     let mut sources: HashMap<_, Vec<_>> = HashMap::default();
     for file in files
         .iter()
@@ -243,8 +256,7 @@ fn find_earlier_copies(
             Some(comparer.read_birth_time(&file.file.member.real_path)? / 1000)
         };
         let is_source = |source: &&ListedFile<'_>| {
-            count_digits(name) > count_digits(source.stream.get_name())
-                && copy.stream.source_index == source.stream.source_index
+            copy.stream.source_index == source.stream.source_index
                 && copy.may_repeat(source, removed_keys)
                 && is_derived_name(name, source.stream.get_name())
                 && copy.file.fingerprint.is_distinctive()
@@ -268,6 +280,11 @@ impl ListedFile<'_> {
         &head[..memchr::memchr(b'\n', head).unwrap_or(head.len())]
     }
 
+    fn is_beside_with_derived_name(&self, source: &ListedFile<'_>) -> bool {
+        self.file.member.real_path.parent() == source.file.member.real_path.parent()
+            && is_derived_name(self.file.member.get_name(), source.stream.get_name())
+    }
+
     fn may_be_rotation_of(&self, source: &ListedFile<'_>) -> bool {
         self.file.member.parent_stream.as_ref() == Some(&source.stream.real_path)
     }
@@ -288,8 +305,7 @@ impl ListedFile<'_> {
     ) -> bool {
         let (content, original) = (self.file.fingerprint, source.file.fingerprint);
         let name = self.file.member.get_name();
-        let is_derived =
-            name != source.stream.get_name() && is_derived_name(name, source.stream.get_name());
+        let is_derived = is_derived_name(name, source.stream.get_name());
         let is_unique = content.is_distinctive()
             || (content.is_fragment() && (is_derived || original.is_distinctive()))
             || (is_derived && (original.prefix_hash.is_some() && !content.is_short_text()))
@@ -306,7 +322,8 @@ impl ListedFile<'_> {
                 time / 1000 - first_write_time > min_delay
             })
         };
-        is_unique && (self.had_content || source.identity.is_some_and(is_created_later))
+        is_unique
+            && (self.had_content || self.was_copy || source.identity.is_some_and(is_created_later))
     }
 
     /// Whether this copy is longer than `source` only because that grew between their observations.

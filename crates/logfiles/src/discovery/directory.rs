@@ -2,6 +2,7 @@
 
 use super::MAX_FILE_COUNT;
 use crate::names::{self, StemNumber};
+use crate::stamp::Stamp;
 use foldhash::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, FileType};
@@ -111,7 +112,7 @@ impl Directory {
             .map(|entry| entry.get_name().to_owned())
             .collect();
         remove_added_extensions(&mut entries, &file_names);
-        find_numbered_stems(&mut entries, &file_names);
+        find_numbered_stems(path, &mut entries, &file_names);
         Ok(Directory {
             real_path: fs::canonicalize(path)?,
             entries,
@@ -136,7 +137,7 @@ fn remove_added_extensions(entries: &mut [Entry], file_names: &HashSet<OsString>
 }
 
 /// Sets `numbered_stem`, except on a file that has rotations of its own.
-fn find_numbered_stems(entries: &mut [Entry], file_names: &HashSet<OsString>) {
+fn find_numbered_stems(path: &Path, entries: &mut [Entry], file_names: &HashSet<OsString>) {
     let is_rotated = |entry: &&Entry| {
         entry.base_names.len() > 1
             && names::strip_compression(entry.get_name())
@@ -159,10 +160,18 @@ fn find_numbered_stems(entries: &mut [Entry], file_names: &HashSet<OsString>) {
         .filter(|(_, number)| !number.is_instance_style)
         .map(|(stream_name, number)| (stream_name, number.value))
         .collect();
-    let archived_names: HashSet<_> = entries
-        .iter()
-        .filter(|entry| entry.base_names.len() > 1)
-        .map(|entry| entry.get_stream_name().to_owned())
+    // A file that was written after its archive is another instance's log.
+    let is_new_archive = |entry: &Entry| {
+        let read_stamp = |name| Stamp::read(&path.join(name)).ok();
+        let name = entry.get_stream_name();
+        entry.base_names.len() > 1
+            && (!file_names.contains(name)
+                || (read_stamp(name).zip(read_stamp(entry.get_name())))
+                    .is_none_or(|(plain, archive)| plain.modified <= archive.changed))
+    };
+    let archived_names: HashSet<_> = (entries.iter().zip(&numbers))
+        .filter(|(entry, number)| number.is_some() && is_new_archive(entry))
+        .map(|(entry, _)| entry.get_stream_name().to_owned())
         .collect();
     for (entry, number) in entries.iter_mut().zip(&numbers) {
         let Some((stream_name, number)) = number else {

@@ -6,6 +6,7 @@ mod compression;
 mod concurrency;
 mod discovery;
 mod identity;
+mod lookalikes;
 mod mounts;
 mod names;
 mod page_cache;

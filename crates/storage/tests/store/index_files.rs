@@ -11,6 +11,8 @@ fn files_of_other_programs_are_kept() {
     let paths = [
         "202701081200.partial",
         "1799409600000.segment",
+        "20270108.tmp",
+        "feed.tmp",
         "feed.partial",
         "1.segment",
     ]

@@ -1,0 +1,122 @@
+//! Files whose names or bytes suggest a rotation, a copy or a rewrite, with and without further evidence.
+
+use crate::support::*;
+use insitu_logfiles::{Catalog, SourcePaths};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+/// Longer than the delay after which equal content can be a copy.
+const COPY_DELAY: Duration = Duration::from_millis(1100);
+
+fn list_settled_ids(logs: &LogDirectory, catalog: &Catalog) -> Vec<u64> {
+    logs.wait_for_settled_stamps();
+    list_ids(catalog)
+}
+
+#[test]
+fn new_log_does_not_take_the_id_of_a_deleted_file_with_its_text() {
+    for (deleted_name, new_name) in [
+        ("partner/access.log.1", "shop/access.log"),
+        ("partner/access.log", "shop/access.log"),
+        ("backup.log.2", "backup.log"),
+        ("backup.log.2", "backup.log.1"),
+        ("backup.log", "backup-replica.log"),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write(deleted_name, "backup failed\n");
+        let catalog = logs.open_catalog();
+        let ids = list_settled_ids(&logs, &catalog);
+        logs.remove(deleted_name);
+        logs.write(new_name, "backup failed\n");
+        assert_ne!(list_ids(&catalog), ids, "{deleted_name}, {new_name}");
+    }
+}
+
+#[test]
+fn equal_undated_output_of_two_jobs_is_no_copy() {
+    let logs = LogDirectory::new();
+    let text = "applying a migration: done\n".repeat(3000);
+    logs.write("migrate.log", &text);
+    let catalog = logs.open_catalog();
+    list_settled_ids(&logs, &catalog);
+    logs.write("migrate-replica.log", &text);
+    assert_eq!(list_ids(&catalog).len(), 2);
+}
+
+#[test]
+fn touched_log_keeps_its_id_after_a_change_of_mode_or_a_read() {
+    for is_read in [false, true] {
+        let logs = LogDirectory::new();
+        logs.write("a.log", "started\n");
+        let (catalog, path) = (logs.open_catalog(), logs.get_path("a.log"));
+        let ids = list_settled_ids(&logs, &catalog);
+        let now = Timespec {
+            tv_sec: 0,
+            tv_nsec: UTIME_NOW,
+        };
+        let times = Timestamps {
+            last_access: now,
+            last_modification: now,
+        };
+        rustix::fs::utimensat(CWD, &path, &times, AtFlags::empty()).unwrap();
+        logs.wait_for_settled_stamps();
+        match is_read {
+            true => drop(fs::read(&path).unwrap()),
+            false => File::open(&path)
+                .unwrap()
+                .set_permissions(fs::Permissions::from_mode(0o640))
+                .unwrap(),
+        }
+        assert_eq!(list_ids(&catalog), ids);
+    }
+}
+
+#[test]
+fn instance_log_that_is_newer_than_its_archive_is_no_rotation() {
+    let logs = LogDirectory::new();
+    logs.write("app.log", generate_lines(0..5));
+    logs.write("app-1.log.gz", compress_gzip(generate_lines(5..10)));
+    logs.wait_for_settled_stamps();
+    logs.write("app-1.log", generate_lines(10..15));
+    let streams = logs.open_glob_catalog(&["app.log"]).list().streams;
+    assert_eq!(streams[0].generations.len(), 1);
+}
+
+#[test]
+fn copy_that_another_source_reads_takes_over_the_id() {
+    let logs = LogDirectory::new();
+    logs.write("secure", generate_lines(0..20));
+    let sources = ["secure", "*"].map(|glob| logs.get_path(glob).to_str().unwrap().to_owned());
+    let sources = sources.map(|glob| SourcePaths::Globs(vec![glob]));
+    let catalog = Catalog::new(sources.into(), None).unwrap();
+    let ids = list_settled_ids(&logs, &catalog);
+    logs.copy("secure", "secure-202701");
+    assert_eq!(list_ids(&catalog), ids);
+    logs.write("secure", "");
+    assert_eq!(list_ids(&catalog), ids);
+}
+
+#[test]
+fn copy_adds_nothing_after_it_or_its_source_is_compressed() {
+    for names in [
+        &["app.log"][..],
+        &["incident.log"],
+        &["app.log", "incident.log"],
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("app.log", generate_lines(0..20));
+        let catalog = logs.open_catalog();
+        let ids = list_ids(&catalog);
+        std::thread::sleep(COPY_DELAY);
+        logs.copy("app.log", "incident.log");
+        assert_eq!(list_ids(&catalog), ids);
+        names
+            .iter()
+            .for_each(|name| logs.compress(name, &format!("{name}.1.gz")));
+        for _ in 0..2 {
+            assert_eq!(list_ids(&catalog), ids, "{names:?}");
+        }
+    }
+}
