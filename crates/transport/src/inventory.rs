@@ -38,6 +38,10 @@ pub(crate) async fn answer_offer(
     peer.check_expiry(get_current_time())?;
     let exchange = async {
         let mut offered = read_inventory(&mut stream).await?;
+        if peer.role == Role::Node && !offered.is_empty() {
+            let cause = "a node can only fetch an inventory";
+            return Err(TransportError::Unauthorized(cause.into()));
+        }
         if peer.role == Role::User && trust.has_revocation(&peer.name) {
             let request = trust.verify_request(&offered, get_current_time());
             if !request.is_ok_and(|request| request.user == peer.name) {
@@ -53,7 +57,7 @@ pub(crate) async fn answer_offer(
         }
         let mut current = trust.export_inventory();
         if current == offered {
-            if peer.role == Role::User && peer.name == OPERATOR_USER {
+            if peer.name == OPERATOR_USER {
                 trust.confirm_inventory();
             }
             let store_result = tokio::task::spawn_blocking(move || trust.store_inventory()).await;
