@@ -12,4 +12,4 @@
 
 **Failed attempt.** Carrying the last 1,024 keys and each file's oldest match. It lost the next line of a quiet file, and caused bug 927.
 
-**Limit.** A late match that is written ahead of the cursor between two coordinators counts as returned, and so do its neighbours ahead of the cursor.
+**Limit.** A node marks the matches that its first snapshot lacked, which the replay skips. After a restart it cannot, so a late match ahead of the cursor counts as returned, and so do its neighbours there. After a second resumption, the context of a late match that was returned can be repeated or lost.

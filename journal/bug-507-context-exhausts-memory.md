@@ -4,7 +4,7 @@
 
 **Cause.** The merger kept every context line that is older than the last match.
 
-**Fix.** It keeps 32 MiB of them, and only the keys of the others, which it reads again in pages. The keys take 48 bytes each from the memory for joins. Without that memory the result is `truncated`.
+**Fix.** It keeps 32 MiB of them, and only the keys of the others, which it reads again in pages. The keys take 56 bytes each from the memory for joins. Without that memory the result is `truncated`.
 
 **Test.** `context_lines::context_of_many_simultaneous_matches_takes_bounded_memory`.
 

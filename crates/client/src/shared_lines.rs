@@ -1,33 +1,49 @@
 //! Finds the lines that several traces of one result have, so that the output has each line's text once.
 
 use foldhash::HashMap;
-use insitu_model::record::{LineKey, Record};
-use std::collections::hash_map::Entry;
-use std::sync::Arc;
+use insitu_model::record::{Line, LineKey, Record};
 
 /// The first trace of each line that may be in several.
 #[derive(Default)]
-pub struct SharedLines(HashMap<LineKey, Arc<str>>);
+pub struct SharedLines {
+    /// By the key of its file, which has no time and no offset, and then by offset, the trace's index in `trace_ids`.
+    by_file: HashMap<LineKey, HashMap<u64, usize>>,
+    trace_ids: Vec<Box<str>>,
+}
 
 impl SharedLines {
     /// Marks the lines of `record` that an earlier trace of the same revision has.
     pub fn mark_record(&mut self, record: &mut Record) {
         let trace = match record {
             Record::Trace(trace) => trace,
-            Record::Summary(_) => return self.0.clear(),
+            Record::Summary(_) => return *self = SharedLines::default(),
             _ => return,
         };
-        let mut trace_id: Option<Arc<str>> = None;
+        let trace_index = self.trace_ids.len();
+        // A request ID that equals this trace's ID has it as a parent, and may have others.
+        let is_keyed = |line: &Line| {
+            line.get_trace_name().is_some() && line.ids.as_ref().is_none_or(|ids| !ids.is_unpaired)
+        };
+        let has_key = trace.events.iter().any(is_keyed);
         for line in &mut trace.events {
-            let Some(ids) = line.ids.as_mut().filter(|ids| ids.may_be_shared) else {
+            let Some(ids) = &mut line.ids else {
                 continue;
             };
-            match self.0.entry(line.key.clone()) {
-                Entry::Occupied(entry) => ids.shared_with = Some(entry.get().to_string()),
-                Entry::Vacant(entry) => {
-                    let trace_id =
-                        trace_id.get_or_insert_with(|| Arc::from(trace.trace_id.as_str()));
-                    entry.insert(trace_id.clone());
+            let mut file = LineKey {
+                time: 0,
+                ..line.key.clone()
+            };
+            let offset = std::mem::take(&mut file.id.offset);
+            // A line whose pair is lost after an earlier page is no longer marked as shared.
+            if let Some(&index) = self.by_file.get(&file).and_then(|lines| lines.get(&offset)) {
+                ids.shared_with = Some(self.trace_ids[index].to_string());
+            } else if ids.may_be_shared || (ids.is_unpaired && has_key) {
+                self.by_file
+                    .entry(file)
+                    .or_default()
+                    .insert(offset, trace_index);
+                if self.trace_ids.len() == trace_index {
+                    self.trace_ids.push(trace.trace_id.as_str().into());
                 }
             }
         }

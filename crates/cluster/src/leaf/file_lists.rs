@@ -7,6 +7,7 @@ use super::Leaf;
 use crate::protocol::{Cursor, FileDigest};
 use crate::statement::has_revisions;
 use insitu_model::coverage::{Gap, GapReason};
+use insitu_model::record::EventId;
 use insitu_model::request::Operation;
 use insitu_model::store::SnapshotFile;
 use insitu_query::Micros;
@@ -137,6 +138,26 @@ impl Leaf {
             build_gap(window, Some(file.path.clone()))
         };
         (first_files.iter().filter(is_lost).map(describe_loss)).collect()
+    }
+
+    /// A function that tells whether a match is absent from the first snapshot of a resumed search, if that is known.
+    pub(crate) fn build_late_line_test(&self) -> impl Fn(EventId) -> bool + use<> {
+        let digest = (self.resume.as_ref()).and_then(|it| it.lost.file_digests.get(&self.node));
+        let lengths = digest.and_then(|&digest| {
+            let files = match digest.file_count {
+                0 => FileList::default(),
+                _ => (self.agent.file_lists).get_list(&(self.statement.groups.clone(), digest))?,
+            };
+            let lengths = files
+                .iter()
+                .map(|file| (file.generation, file.length.unwrap_or(u64::MAX)));
+            Some(HashMap::<u64, u64>::from_iter(lengths))
+        });
+        move |id| {
+            (lengths.as_ref()).is_some_and(|lengths| {
+                id.offset >= lengths.get(&id.generation).copied().unwrap_or(0)
+            })
+        }
     }
 
     /// Any file may have events of a timeline, but a search needs only those with a match.

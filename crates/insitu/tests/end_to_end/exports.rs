@@ -3,7 +3,7 @@
 use crate::support::{ALL_TIME, FLEET_START, Fixture, share_machine, start_cluster, write_fleet};
 use insitu_generator::FleetConfig;
 use insitu_testkit::answer::Status;
-use insitu_testkit::time::{HOUR, MILLISECOND, MINUTE};
+use insitu_testkit::time::{HOUR, MILLISECOND, MINUTE, format_time};
 use insitu_testkit::{Answer, Client, Query, ScriptedLogs};
 use rustix::process::Pid;
 use std::io::{BufRead, BufReader, Read};
@@ -164,5 +164,65 @@ fn a_file_that_is_deleted_during_an_export_is_one_gap() {
             .count(),
         1,
         "{gaps:?}"
+    );
+}
+
+/// By how many bytes the client's peak memory grows for each line of three quarters of an export.
+fn measure_memory_per_line(is_linked: bool) -> u64 {
+    const TRACE_COUNT: usize = 40_000;
+    const LINES_PER_TRACE: usize = 40;
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut text = String::new();
+    for trace in 0..TRACE_COUNT {
+        let time = format_time(FLEET_START + trace as i64 * MILLISECOND);
+        let line = format!("ts={time} msg=step request_id=f3a9c7e1{trace:08x}b2d4");
+        text += &format!("{line}\n").repeat(LINES_PER_TRACE);
+        if is_linked {
+            text += &format!("{line} trace_id={}\n", ScriptedLogs::format_trace_id(trace));
+        }
+    }
+    std::fs::create_dir(directory.path().join("web")).unwrap();
+    std::fs::write(directory.path().join("web/app.log"), text).unwrap();
+    let cluster = start_cluster(directory.path());
+    cluster.client.wait_until_indexed().unwrap();
+    let query = Query::traces("{*}", ALL_TIME).with_limit(None);
+    let mut export = start_query(&cluster.client, &query).0;
+    let mut records = BufReader::new(export.stdout.take().unwrap()).lines();
+    let [first_peak, last_peak] = [TRACE_COUNT / 8, TRACE_COUNT * 3 / 4].map(|count| {
+        let record = records.by_ref().take(count).last().unwrap().unwrap();
+        assert!(record.starts_with(r#"{"type":"trace""#), "{record}");
+        let status = std::fs::read_to_string(format!("/proc/{}/status", export.id())).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+        peak.unwrap()
+            .trim_end_matches("kB")
+            .trim()
+            .parse::<u64>()
+            .unwrap()
+            << 10
+    });
+    records.for_each(drop);
+    assert!(export.wait().unwrap().success());
+    (last_peak - first_peak) / (TRACE_COUNT * LINES_PER_TRACE * 3 / 4) as u64
+}
+
+#[test]
+fn client_keeps_little_for_each_line_with_a_request_id() {
+    for is_linked in [false, true] {
+        let byte_count = measure_memory_per_line(is_linked);
+        assert!(
+            byte_count < 80,
+            "{byte_count} bytes, is_linked: {is_linked}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the client's memory grows with the linked lines")]
+fn known_issue_215_client_keeps_an_entry_for_each_linked_line() {
+    let byte_count = measure_memory_per_line(true);
+    assert!(
+        byte_count < 5,
+        "the client's memory grows with the linked lines"
     );
 }

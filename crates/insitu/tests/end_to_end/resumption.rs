@@ -493,3 +493,52 @@ fn resumed_limit_inside_a_tie_skips_nothing() {
         (LIMIT, Status::Complete)
     );
 }
+
+#[test]
+#[should_panic(expected = "a trace with a new event is not returned")]
+fn known_issue_926_new_event_moves_a_trace_ahead_of_the_cursor() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..LINE_COUNT, "request");
+    let query = Query::traces("{request}", ALL_TIME).with_limit(None);
+    let add_event = || {
+        append_text(
+            &logs.get_path("app.log"),
+            &format_line(LINE_COUNT, 0, "request"),
+        )
+    };
+    let answer = logs.resume_query(&query, "first", add_event);
+    assert_eq!(
+        answer.traces.len(),
+        LINE_COUNT,
+        "a trace with a new event is not returned"
+    );
+}
+
+#[test]
+fn late_match_ahead_of_the_cursor_hides_no_context_line() {
+    check_context_beside_late_match("first");
+}
+
+#[test]
+#[should_panic(expected = "the neighbour of a late match is not returned")]
+fn known_issue_210_restarted_node_takes_a_late_match_for_returned() {
+    check_context_beside_late_match("data");
+}
+
+fn check_context_beside_late_match(coordinator: &str) {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let end = 2 * LINE_COUNT;
+    logs.append_lines("app.log", 0..end, "request");
+    logs.append_lines("quiet.log", 5..6, "request");
+    logs.append_lines("quiet.log", end - 3..end - 2, "other");
+    let query = build_search().with_arguments(&["-C", "1"]);
+    let add_late_match = || logs.append_lines("quiet.log", end - 2..end - 1, "request");
+    let answer = logs.resume_query(&query, coordinator, add_late_match);
+    assert_eq!(
+        answer.context_lines.len(),
+        1,
+        "the neighbour of a late match is not returned"
+    );
+}

@@ -100,6 +100,7 @@ async fn replay_matches(
         let returned_length = keys.partition_point(|key| key.expand(nodes) >= *oldest);
         let is_last = returned_length < keys.len();
         keys.truncate(returned_length);
+        keys.retain(|key| !key.is_late);
         if !pager.replay_lines(pass, &keys).await || !pass.may_start_page() {
             return false;
         }
