@@ -73,7 +73,7 @@ struct Latest {
     state: Arc<CatalogState>,
     listing: Arc<Listing>,
     listing_start: Option<Instant>,
-    /// The listing of `state` has tried to enter no remote mount.
+    /// The last listing has tried to enter no remote mount.
     is_local: bool,
     /// The listing that may replace `state`.
     running: Option<RunningListing>,
@@ -268,7 +268,7 @@ impl SharedCatalog {
                 std::panic::resume_unwind(panic);
             }
             let Some(running) = latest.running.clone() else {
-                let guard = Arc::new(MountGuard::new(&self.mounts));
+                let guard = Arc::new(MountGuard::new(&self.mounts, latest.is_local));
                 latest.running = Some(RunningListing {
                     guard: guard.clone(),
                     thread: None,
@@ -322,10 +322,9 @@ impl SharedCatalog {
 }
 
 impl Turn {
-    /// Lists on a thread of its own if a remote mount may hang meanwhile, and otherwise on this one. A mount that the
-    /// last listing has not entered is probed before this one enters it.
+    /// Lists on a thread of its own if a remote mount may hang meanwhile, and otherwise on this one.
     fn start_listing(self) -> Option<JoinHandle<()>> {
-        if !self.guard.table.has_remote_mount || self.catalog.latest.lock().is_local {
+        if !self.guard.table.has_remote_mount || self.guard.is_local {
             let _pin = pin_thread();
             self.run_listing();
             return None;
@@ -349,6 +348,11 @@ impl Turn {
         let start = Instant::now();
         let observer = FileObserver::new(&catalog.patterns, &previous, &self.guard, &catalog.cache);
         let observation = observer.observe_sources(&catalog.mounts);
+        if self.guard.is_local && !self.guard.list_mount_points().is_empty() {
+            // The caller lists again, on a thread that it can leave behind.
+            catalog.latest.lock().is_local = false;
+            return;
+        }
         let context = ReaderContext {
             cache: catalog.cache.clone(),
             catalog: Arc::downgrade(catalog),

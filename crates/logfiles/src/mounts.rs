@@ -229,13 +229,16 @@ impl fmt::Debug for RemoteMount {
 pub(crate) struct MountGuard {
     mounts: Arc<Mounts>,
     pub table: Arc<MountTable>,
+    /// The listing's thread must not block, so every remote mount counts as unresponsive.
+    pub is_local: bool,
     /// By mount point, whether it has responded.
     responses: Mutex<BTreeMap<PathBuf, bool>>,
 }
 
 impl MountGuard {
-    pub fn new(mounts: &Arc<Mounts>) -> MountGuard {
+    pub fn new(mounts: &Arc<Mounts>, is_local: bool) -> MountGuard {
         MountGuard {
+            is_local,
             mounts: mounts.clone(),
             table: mounts.get_table(),
             responses: Mutex::default(),
@@ -283,7 +286,7 @@ impl MountGuard {
         }
         let known_response = self.responses.lock().get(path).copied();
         known_response.unwrap_or_else(|| {
-            let has_responded = self.mounts.probe(path);
+            let has_responded = !self.is_local && self.mounts.probe(path);
             self.responses.lock().insert(path.to_owned(), has_responded);
             has_responded
         })

@@ -284,3 +284,29 @@ fn read_in_flight_fails_when_its_mount_hangs_and_works_again_afterwards() {
     assert!(read_generation(&plain) == content);
     assert!(read_generation(&archive) == generate_lines(50_000..200_000));
 }
+
+#[test]
+fn mount_that_hangs_in_the_first_listing_that_enters_it_is_a_problem() {
+    const STATFS_REPLY_LENGTH: usize = 80;
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..5));
+    let catalog = logs.open_catalog();
+    assert_content(&catalog, &generate_lines(0..5));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    thread::scope(|scope| {
+        let Some(mut fuse) = FuseMount::new(logs.get_path("remote")) else {
+            return;
+        };
+        scope.spawn(|| sender.send(catalog.list()));
+        let probe_id = fuse.receive_request();
+        fuse.send_reply(probe_id, &[0; STATFS_REPLY_LENGTH]);
+
+        let listing = receiver.recv_timeout(std::time::Duration::from_secs(30));
+        let listing = listing.expect("the listing leaves the hung mount behind");
+        assert_eq!(listing.problems[0].path, logs.get_path("remote"));
+        assert_eq!(listing.streams.len(), 1);
+    });
+}
