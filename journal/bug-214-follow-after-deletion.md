@@ -4,6 +4,8 @@
 - **Symptom.** After a file with left-out lines was deleted, a late line of its seconds was never printed.
 - **Cause.** The count of the deleted lines stayed, and hid as many new ones.
 - **Fix.** A count is lowered or dropped whenever its node has answered in full, whatever the other nodes have or lack. Before, that took a complete result and an empty bucket on all nodes.
+- **Second fix.** A deletion and a late line between two counts could also cancel. Now a poll that sees any lower count fetches all its seconds, and each sweep compares every node's total, and fetches the minutes in which a node has lost lines.
+- **Cost.** One more count of the window in each sweep, with a row for each node. The minutes of a deleted log are fetched again.
 - **Rejected.** Counts by path would separate a deleted file from a growing one, but a rotation moves the counts to another path, which then looks like late lines. Printing a whole bucket whose count fell would print most left-out lines after a pod's deletion.
-- **Test.** `follow::deleted_left_out_lines_hide_no_late_line_of_their_second`.
-- **Left.** A deletion and a late line between two counts can cancel. Telling them apart needs a digest of the matches' IDs from the nodes, which is a change of the protocol.
+- **Test.** `follow::deleted_left_out_lines_hide_no_late_line_of_their_second`, `follow::a_deletion_cancels_no_late_line_of_another_node` and `follow::a_deletion_of_printed_lines_cancels_no_late_line_of_their_node`.
+- **Left.** On one node they still cancel, if the deleted line was left out and is of the same second, or if the minute gains exactly as many lines as it loses (`follow::known_issue_214_deletion_cancels_late_line_of_its_node`). Telling them apart needs a digest of the matches' IDs from the nodes, which is a change of the protocol.

@@ -6,6 +6,7 @@
 //! the whole window, which finds a line however late it is. A second that has the last event of a file is fetched
 //! again until that file has a later one, because the event can still gain lines.
 
+mod deletions;
 mod growing_events;
 mod node_counts;
 mod returned_lines;
@@ -186,10 +187,13 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
             (horizon, long_poll_time) = (LONG_POLL_HORIZON, now + LONG_POLL_INTERVAL);
         }
         let mut poll = follower
-            .poll(Window {
-                since: floor_time(previous_poll_time.min(now) - horizon, SECOND),
-                until: Micros::MAX,
-            })
+            .poll(
+                Window {
+                    since: floor_time(previous_poll_time.min(now) - horizon, SECOND),
+                    until: Micros::MAX,
+                },
+                false,
+            )
             .await?;
         follower.count_returned_nodes(&poll.coverage).await?;
         poll = follower.fetch_growing_events(poll).await?;
@@ -245,15 +249,16 @@ impl Follower<'_> {
     }
 
     /// The number of matches of `filter` in each `step` of `window` that has any, with `is_by_node` for each node.
+    /// Without `step`, the bucket is 0.
     async fn count_filter(
         &self,
         filter: &str,
         window: Window,
-        step: Micros,
+        step: Option<Micros>,
         is_by_node: bool,
     ) -> Result<(NodeCounts, Summary), Stop> {
         let mut aggregate = AggregateSpec {
-            step: Some(step),
+            step,
             ..AggregateSpec::default()
         };
         if is_by_node {
@@ -269,7 +274,10 @@ impl Follower<'_> {
             .await?;
         let counts = records.into_iter().filter_map(|record| match record {
             Record::Row(row) if row.count > 0 => Some((
-                (row.time?, row.group.into_iter().next().flatten()),
+                (
+                    row.time.unwrap_or(0),
+                    row.group.into_iter().next().flatten(),
+                ),
                 row.count,
             )),
             _ => None,
@@ -277,19 +285,25 @@ impl Follower<'_> {
         Ok((NodeCounts(counts.collect()), summary))
     }
 
-    /// The number of matches in each `step` of `window` that has any.
+    /// The number of matches in each `step` of `window` that has any, and whether one has lost matches.
     async fn count_matches(
         &mut self,
         window: Window,
         step: Micros,
-    ) -> Result<(Counts, Summary), Stop> {
-        let (counts, summary) = self.count_filter(self.filter, window, step, false).await?;
+    ) -> Result<(Counts, bool, Summary), Stop> {
+        let (counts, summary) = self
+            .count_filter(self.filter, window, Some(step), false)
+            .await?;
         let counts =
             Counts::from_iter(counts.0.into_iter().map(|((time, _), count)| (time, count)));
         run_coverage::replace_window(&mut self.coverage, window, summary.coverage.nodes.iter());
+        let mut has_deletion = false;
         if summary.status <= Status::Partial {
             // The count of lines that were deleted would hide as many new ones.
             let lost_nodes = list_lost_nodes(&summary.coverage);
+            has_deletion = self
+                .fetched_counts
+                .has_lower_count(window, step, &counts, &lost_nodes);
             let is_empty =
                 |(bucket, _): &CountKey| !counts.contains_key(&floor_time(*bucket, step));
             (self.fetched_counts).remove_counts(window, |key| {
@@ -299,7 +313,7 @@ impl Follower<'_> {
                 skipped_lines.remove_empty_buckets(window, &list_unread_nodes(&summary), is_empty);
             }
         }
-        Ok((counts, summary))
+        Ok((counts, has_deletion, summary))
     }
 
     /// The length of the unit in which the lines at `time` are counted and fetched.
@@ -325,7 +339,7 @@ impl Follower<'_> {
             since: self.request.window.since,
             until: Micros::MAX,
         };
-        let (counts, mut summary) = self.count_matches(window, MINUTE).await?;
+        let (counts, _, mut summary) = self.count_matches(window, MINUTE).await?;
         let lost_nodes = list_lost_nodes(&summary.coverage);
         // A truncated count is lower in every minute, and is no reason to fetch them all again.
         if summary.status > Status::Partial && lost_nodes.is_empty() {
@@ -343,12 +357,12 @@ impl Follower<'_> {
             if uncounted_end < Some(window.until)
                 && self.fetched_counts.has_changed(window, count, &lost_nodes)
             {
-                let update = match self.get_step(minute) {
-                    MINUTE => self.fetch(minute, minute).await?,
-                    _ => self.poll(window).await?,
-                };
-                summary = select_worse(summary, update);
+                summary = select_worse(summary, self.update_minute(window, false).await?);
             }
+        }
+        summary = self.fetch_reduced_minutes(summary).await?;
+        if self.runner.interrupt.is_cancelled() {
+            return Ok(summary);
         }
         let now = get_current_time();
         if summary.status == Status::Complete || now - self.covered_time > OUTAGE_TIMEOUT {
@@ -357,6 +371,14 @@ impl Follower<'_> {
             self.returned_lines.finish_sweep();
         }
         Ok(summary)
+    }
+
+    /// Sends the new lines of `minute`, as [`Self::poll`] does.
+    async fn update_minute(&mut self, minute: Window, has_deletion: bool) -> Result<Summary, Stop> {
+        match self.get_step(minute.since) {
+            MINUTE => self.fetch(minute.since, minute.since).await,
+            _ => self.poll(minute, has_deletion).await,
+        }
     }
 
     /// A sweep that is abandoned after [`LAST_SWEEP_TIMEOUT`]. Returns `None` if it did not finish.
@@ -393,23 +415,26 @@ impl Follower<'_> {
         }
     }
 
-    /// Sends the new lines of `window`. Returns the summary of the least complete request.
-    async fn poll(&mut self, window: Window) -> Result<Summary, Stop> {
+    /// Sends the new lines of `window`. Returns the summary of the least complete request. After a deletion in
+    /// `window`, which `has_deletion` or a lower count shows, an equal count can hide a line, so all seconds are fetched.
+    async fn poll(&mut self, window: Window, has_deletion: bool) -> Result<Summary, Stop> {
         let since = self.request.window.since;
         let window = Window {
             since: window.since.max(since),
             until: window.until.max(since),
         };
-        let (counts, mut summary) = self.count_matches(window, SECOND).await?;
+        let (counts, has_lower_count, mut summary) = self.count_matches(window, SECOND).await?;
         let lost_nodes = list_lost_nodes(&summary.coverage);
         let changed: Vec<_> = counts
             .into_iter()
             .filter(|&(second, count)| {
-                self.fetched_counts.has_changed(
-                    get_bucket_window(second, SECOND),
-                    count,
-                    &lost_nodes,
-                )
+                has_deletion
+                    || has_lower_count
+                    || self.fetched_counts.has_changed(
+                        get_bucket_window(second, SECOND),
+                        count,
+                        &lost_nodes,
+                    )
             })
             .collect();
         let mut line_count = 0;

@@ -1,5 +1,6 @@
 //! Counts of matches by time and node, so that one node's absence hides no other node's new lines.
 
+use super::{Counts, floor_time};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +38,29 @@ impl NodeCounts {
             .0
             .extract_if(get_key_range(window), |key, _| is_obsolete(key)))
         .for_each(drop);
+    }
+
+    /// The counts of the buckets that start in `window`.
+    pub fn list_counts(&self, window: Window) -> impl Iterator<Item = (&CountKey, &u64)> {
+        self.0.range(get_key_range(window))
+    }
+
+    /// Whether a `step` of `window` has lost matches, by `counts`, which are of all nodes but `lost_nodes`.
+    pub fn has_lower_count(
+        &self,
+        window: Window,
+        step: Micros,
+        counts: &Counts,
+        lost_nodes: &BTreeSet<String>,
+    ) -> bool {
+        let mut known_counts = Counts::new();
+        for ((bucket, node), count) in self.list_counts(window) {
+            let is_included = is_included(node.as_ref(), lost_nodes);
+            *known_counts.entry(floor_time(*bucket, step)).or_default() +=
+                count * u64::from(is_included);
+        }
+        (known_counts.iter())
+            .any(|(bucket, known_count)| counts.get(bucket).unwrap_or(&0) < known_count)
     }
 
     /// Whether `count`, which is of all nodes but `lost_nodes`, shows that `window` has changed.

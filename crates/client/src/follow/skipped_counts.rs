@@ -128,7 +128,9 @@ impl Follower<'_> {
         while let Some(window) = windows.pop() {
             let step = skipped_lines.get_step(window.since);
             let is_by_node = window.since >= skipped_lines.by_node_start;
-            let (part, summary) = self.count_filter(&filter, window, step, is_by_node).await?;
+            let (part, summary) = self
+                .count_filter(&filter, window, Some(step), is_by_node)
+                .await?;
             match find_middle_bucket(&part) {
                 _ if is_counted(&summary, nodes) => counts.add_counts(&part),
                 // An aggregate has a limit in bytes.

@@ -397,3 +397,67 @@ fn the_summary_includes_a_late_line_from_just_before_the_interrupt() {
         .contains("late lines that reached");
     assert!(summary["returned"] == 4 || has_notice, "{summary}");
 }
+
+/// Follows `alpha/app.log` and `beta/pod.log`, which has a line in each of the first `deleted_count` seconds of a past
+/// minute. Then deletes the latter, and at once writes a line of its first second to `late_path`.
+fn check_late_line_at_deletion(limit: &str, deleted_count: u64, late_path: &str) {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, pod, late_path] =
+        ["alpha/app.log", "beta/pod.log", late_path].map(|path| logs.path().join(path));
+    let minute =
+        jiff::Timestamp::from_second(jiff::Timestamp::now().as_second() / 60 * 60 - 600).unwrap();
+    let format_old_line = |second, message| {
+        format!(
+            "{:.3} ERROR {message}\n",
+            minute + Duration::from_secs(second)
+        )
+    };
+    append_text(
+        &pod,
+        &String::from_iter((0..deleted_count).map(|second| format_old_line(second, "deleted"))),
+    );
+    // The second of a file's last event is fetched again anyway.
+    append_text(&pod, &format!("{minute:.3} INFO last\n"));
+    append_text(&alpha, &format_line(300, "newest"));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["level:error", limit]);
+    follower.wait_for_text("newest");
+    fs::remove_file(pod).unwrap();
+    append_text(&late_path, &format_old_line(0, "late"));
+    follower.wait_for_text("late\n");
+}
+
+#[test]
+fn a_deletion_cancels_no_late_line_of_another_node() {
+    check_late_line_at_deletion("--limit=1", 1, "alpha/app.log");
+}
+
+#[test]
+fn a_deletion_of_printed_lines_cancels_no_late_line_of_their_node() {
+    check_late_line_at_deletion("--limit=100", 5, "beta/app.log");
+}
+
+#[test]
+#[should_panic(expected = "the late line is missing")]
+fn known_issue_214_deletion_cancels_late_line_of_its_node() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [path, replacement] = ["alpha/pod.log", "replacement"].map(|path| logs.path().join(path));
+    let old_line = format_line(600, "left out");
+    append_text(&path, &old_line);
+    append_text(&replacement, &old_line.replace("left out", "late"));
+    append_text(
+        &logs.path().join("alpha/app.log"),
+        &format_line(300, "newest"),
+    );
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["*", "--limit=1"]);
+    follower.wait_for_text("newest");
+    fs::rename(replacement, path).unwrap();
+    assert_eq!(
+        follower.read_summary()["returned"],
+        2,
+        "the late line is missing"
+    );
+}
