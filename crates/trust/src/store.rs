@@ -150,21 +150,22 @@ impl TrustStore {
         Ok(())
     }
 
-    /// Writes the current inventory unless it is on disk or unconfirmed. This is apart from [`Verifier::import_inventory`] so
+    /// Writes the current inventory unless it is on disk, or is the installed one and unconfirmed.
+    /// This is apart from [`Verifier::import_inventory`] so
     /// that a hung disk cannot block the network's threads.
     pub fn store_inventory(&self) -> Result<(), TrustError> {
         let mut stored_serial = self.stored_serial.lock();
         let membership = self.membership.read().clone();
-        if self.is_inventory_confirmed()
-            && Some(membership.signed.inventory.serial) > *stored_serial
-        {
+        let serial = membership.signed.inventory.serial;
+        let is_state = self.is_inventory_confirmed() || serial > self.installed.serial;
+        if is_state && Some(serial) > *stored_serial {
             write_atomically(
                 &self.paths.adopted_inventory,
                 membership.signed.as_bytes(),
                 Visibility::Public,
                 true,
             )?;
-            *stored_serial = Some(membership.signed.inventory.serial);
+            *stored_serial = Some(serial);
         }
         Ok(())
     }
