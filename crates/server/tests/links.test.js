@@ -42,6 +42,14 @@ const ui = setUpUi({
     ...[600, 601].map((index) => createEvent(1, "info", "submitted", { trace_id: getTraceId(index) })),
     createEvent(2, "info", `merged trace_id=${getTraceId(600)} trace_id=${getTraceId(601)}`),
   ],
+  tenants: [
+    [-600, "opened", 700, "north"],
+    [1, "rejected", 700],
+    [1, "rejected", 701, "south"],
+    [2, "forwarded", 701, "north"],
+  ].map(([second, msg, index, tenant]) =>
+    createEvent(second, "info", msg, { trace_id: getTraceId(index), tenant }),
+  ),
   routes: repeat(60, (index) =>
     createEvent(index, "info", "routed", { path: index % 3 ? "/pay" : "/Pay", node: `n${index % 4}` }),
   ),
@@ -86,6 +94,18 @@ test("a group of traces opens exactly its traces, or has no link", async () => {
       assert.equal((await openRow(row, "traces")).length, row.count);
     }
   }
+});
+
+test("a group of traces does not open as many other traces", async () => {
+  await ui.openQuery("{rejected}", { by: "tenant" });
+  const rows = await listRows("#groups");
+  assert.deepEqual(
+    rows.map(({ label, href }) => [label, Boolean(href)]),
+    [
+      ["north", false],
+      ["south", true],
+    ],
+  );
 });
 
 test("a bar of traces opens only if its window has just the traces that it counted", async () => {

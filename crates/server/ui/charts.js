@@ -11,6 +11,7 @@ import { createLink, NO_SELECTION, navigate, readUrl } from "./url.js";
 
 /** @import { Result, Summary, TimeWindow } from "./records" */
 /** @import { Parameters } from "./url.js" */
+/** @typedef {{query: string, totals?: [string, number][]}} Candidate A row's query, if the other queries have these totals. */
 
 const MAX_GROUP_COUNT = 20;
 const MAX_CAUSE_COUNT = 6;
@@ -149,24 +150,33 @@ export class Charts {
   }
 
   /**
-   * The page of the first of `queries` whose results are those of a row: the request that gave the row gives it again
+   * The page of the first of `candidates` whose results are those of a row: the request that gave the row gives it again
    * for that query, with the same count, and nothing else. An error or a timeout leaves the row without a link.
    * @param {string} command
    * @param {Parameters} changes
-   * @param {string[]} queries
+   * @param {Candidate[]} candidates
    * @param {number} count
    * @param {(result: Result) => number | undefined} getRowCount
    */
-  #findTarget(command, changes, queries, count, getRowCount) {
+  #findTarget(command, changes, candidates, count, getRowCount) {
     this.#linkSignal ??= AbortSignal.any([this.#signal, AbortSignal.timeout(LINK_TIMEOUT_MILLISECONDS)]);
     const signal = this.#linkSignal;
-    const target = this.#lastLinkCheck.then(async () => {
-      for (const query of new Set(queries)) {
-        const result = await this.#runQuery(command, { ...changes, query }, signal).catch(() => undefined);
-        if (!result || result.summary.status === "truncated") continue;
-        if (result.summary.count.total === count && getRowCount(result) === count)
-          return this.#getTarget(query);
+    const runIfTotalIs = async (/** @type {Parameters} */ parameters, /** @type {number} */ total) => {
+      const result = await this.#runQuery(command, parameters, signal).catch(() => undefined);
+      const isCounted = result && !["truncated", "refused"].includes(result.summary.status);
+      return isCounted && result.summary.count.total === total ? result : undefined;
+    };
+    const isExact = async (/** @type {Candidate} */ { query, totals = [] }) => {
+      const result = await runIfTotalIs({ ...changes, query }, count);
+      if (!result || getRowCount(result) !== count) return false;
+      for (const [other, total] of totals) {
+        if (!(await runIfTotalIs({ query: other, limit: "0" }, total))) return false;
       }
+      return true;
+    };
+    const target = this.#lastLinkCheck.then(async () => {
+      for (const candidate of candidates)
+        if (await isExact(candidate)) return this.#getTarget(candidate.query);
       return undefined;
     });
     this.#lastLinkCheck = target;
@@ -185,16 +195,26 @@ export class Charts {
     const changes = { by, top: String(limit + 1) };
     return this.#showChart(id, title, command, changes, ({ row: rows = [], summary }, isLast) => {
       const facets = rows.slice(0, limit).map(({ group, count, partial }) => {
-        const queries = listGroupFilters(group, pattern).map(({ filter, isExcluded }) =>
-          addFilter(this.#command, this.#query.query, filter, isExcluded),
-        );
+        const { total } = summary.count;
+        const candidates = listGroupFilters(group, pattern).map(({ filter, isExcluded }) => {
+          const query = addFilter(this.#command, this.#query.query, filter, isExcluded);
+          if (!pattern || isExcluded) return { query };
+          // A further step moves match times and groups. So no other trace may have its event, and it may add no trace.
+          return /** @type {Candidate} */ ({
+            query,
+            totals: [
+              [addFilter("traces", pattern, filter, true), total - count],
+              [`(${pattern}) or (${query})`, total],
+            ],
+          });
+        });
         const getRowCount = (/** @type {Result} */ { row: others = [] }) =>
           others.find((other) => JSON.stringify(other.group) === JSON.stringify(group))?.count;
         const values = Object.values(group).map((value) => value ?? "(absent)");
         return createFacet(
           values.join(" "),
-          [`${formatCount(count)}${partial ? "?" : ""}`, formatShare(count / (summary.count.total || 1))],
-          isLast ? this.#findTarget(command, changes, queries, count, getRowCount) : undefined,
+          [`${formatCount(count)}${partial ? "?" : ""}`, formatShare(count / (total || 1))],
+          isLast ? this.#findTarget(command, changes, candidates, count, getRowCount) : undefined,
         );
       });
       const note = createElement("div", "muted", `Only the ${limit} largest groups are listed.`);
@@ -235,11 +255,13 @@ export class Charts {
     await this.#showChart("patterns", title, "patterns", changes, ({ pattern: patterns = [] }, isLast) =>
       [...newPatterns, ...patterns.filter(({ template }) => !newTemplates.has(template))].map(
         ({ template, count }) => {
-          const queries = listTemplateFilters(template).map((filter) => addFilter("search", query, filter));
+          const candidates = listTemplateFilters(template).map((filter) => ({
+            query: addFilter("search", query, filter),
+          }));
           const getRowCount = (/** @type {Result} */ { pattern: others = [] }) =>
             others.find((other) => other.template === template)?.count;
           const target = isLast
-            ? this.#findTarget("patterns", changes, queries, count, getRowCount)
+            ? this.#findTarget("patterns", changes, candidates, count, getRowCount)
             : undefined;
           const facet = createFacet(template, [formatCount(count)], target);
           if (newTemplates.has(template)) facet.prepend(createElement("mark", "", "new"));
