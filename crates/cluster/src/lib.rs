@@ -33,6 +33,7 @@ mod membership;
 mod operators;
 mod protocol;
 mod runtime;
+mod state_file;
 mod statement;
 mod timelines;
 

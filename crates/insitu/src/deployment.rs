@@ -144,7 +144,43 @@ impl Deployment {
         if deployment.inventory.serial > 0 && !directory.join(USERS_DIRECTORY_NAME).try_exists()? {
             deployment.mark_restored()?;
         }
+        if deployment.inventory.serial > 0
+            && !directory.join(USER_GROUPS_FILE_NAME).try_exists()?
+            && !deployment.is_restored()?
+        {
+            deployment.record_existing_users()?;
+        }
         Ok(deployment)
+    }
+
+    /// Migrates a directory of an earlier release, which kept no record of a restore or of a removed user. If a source
+    /// has a group, a user that the directory lacks may thus be a limited one.
+    fn record_existing_users(&self) -> anyhow::Result<()> {
+        let has_group = |node: &Node| {
+            let path = self
+                .get_node_directory(&node.name)
+                .join(AGENT_CONFIG_FILE_NAME);
+            let config = ConfigText::read(&path).and_then(|text| text.parse::<toml::Table>());
+            let sources = config.ok().and_then(|mut config| config.remove("source"));
+            let mut sources = sources.iter().filter_map(toml::Value::as_array).flatten();
+            sources.any(|source| source.get("group").is_some())
+        };
+        let mut records = BTreeMap::new();
+        for entry in self.directory.join(USERS_DIRECTORY_NAME).read_dir()? {
+            if let Ok(credential) =
+                Credential::load(&entry?.path().join(CREDENTIAL_FILE_NAME), Role::User)
+            {
+                let groups = credential.get_groups();
+                records.insert(credential.identity.name, UserRecord { groups });
+            }
+        }
+        if self.inventory.list_active_nodes().any(has_group) {
+            self.mark_restored()?;
+        }
+        write_if_changed(
+            &self.directory.join(USER_GROUPS_FILE_NAME),
+            &toml::to_string(&records)?,
+        )
     }
 
     /// Records that the directory is from a backup, so a user that it lacks need not be new, and one that it has
@@ -282,9 +318,13 @@ impl Deployment {
         lifetime: Micros,
     ) -> anyhow::Result<()> {
         let directory = self.get_node_directory(&settings.node.name);
+        // An agent needs a restart for another authority, and deployment tools restart it when its config changes.
+        let signature_end = self.operator.authority_certificate.last_chunk();
+        let authority_id = signature_end.map_or(0, |bytes| u64::from_be_bytes(*bytes));
+        let config = toml::to_string(&settings.table)?;
         write_if_changed(
             &directory.join(AGENT_CONFIG_FILE_NAME),
-            &toml::to_string(&settings.table)?,
+            &format!("# Authority {authority_id:016x}\n{config}"),
         )?;
         if !self.has_valid_credential(&directory, Role::Node) {
             self.issue_node_credential(
@@ -309,7 +349,7 @@ impl Deployment {
         let record = self.read_user_records()?.remove(name);
         ensure!(
             record.is_some() || !self.is_restored()?,
-            "{} is from a backup, which may lack the user's last credential",
+            "{} is from a backup or an earlier release, and may lack the user's last credential",
             self.directory.display()
         );
         if directory.try_exists()? {

@@ -6,7 +6,7 @@ use crate::{ExitStatus, host};
 use anyhow::{bail, ensure};
 use futures::StreamExt;
 use insitu_cluster::Client;
-use insitu_model::record::Record;
+use insitu_model::record::{Record, Status};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const MAX_CONCURRENT_DELIVERIES: usize = 256;
+const MAX_CONCURRENT_SEARCHES: usize = 8;
 const STATUS_TIMEOUT: Micros = 5 * SECOND;
 const PULL_REMEDY: &str =
     "--dir is an outdated copy, such as a backup: run `insitu node pull` first";
@@ -124,9 +125,10 @@ pub struct LogTimes {
     pub newest: Option<Micros>,
 }
 
-/// The times of each node that answers.
+/// The times of each of the nodes `names` that answers.
 pub async fn fetch_log_times(
     deployment: &Deployment,
+    names: &[String],
 ) -> anyhow::Result<BTreeMap<String, LogTimes>> {
     let nodes = deployment.inventory.list_active_nodes();
     let client = Client::new(
@@ -147,6 +149,7 @@ pub async fn fetch_log_times(
     let mut times = BTreeMap::new();
     while let Ok(Some(record)) = response.next_record().await {
         if let Record::Node(report) = record
+            && names.contains(&report.node)
             && let Ok(health) = report.health
         {
             let store = health.store;
@@ -160,7 +163,44 @@ pub async fn fetch_log_times(
             );
         }
     }
+    let client = &client;
+    let verify_oldest_time = async |(name, times): (&String, &mut LogTimes)| {
+        if let Some(oldest) = times.oldest
+            && may_have_older_line(client, name, oldest).await
+        {
+            times.oldest = None;
+        }
+    };
+    futures::stream::iter(&mut times)
+        .for_each_concurrent(MAX_CONCURRENT_SEARCHES, verify_oldest_time)
+        .await;
     Ok(times)
+}
+
+/// A status knows only the first time of content that the node has not read yet.
+async fn may_have_older_line(client: &Client, node: &str, time: Micros) -> bool {
+    let mut response = client.run(Request {
+        operation: Operation::Search {
+            filter: "*".to_owned(),
+            context: 0,
+        },
+        window: Window {
+            until: time,
+            ..Window::ALL
+        },
+        options: Options {
+            limit: Some(1),
+            nodes: Some(format!("node:{node}")),
+            timeout: STATUS_TIMEOUT,
+            ..Options::default()
+        },
+    });
+    while let Ok(Some(record)) = response.next_record().await {
+        if let Record::Summary(summary) = record {
+            return summary.status != Status::Complete || summary.count.total > 0;
+        }
+    }
+    true
 }
 
 /// Publishes the changes in `deployment`, and names the active nodes that did not confirm them. The nodes in

@@ -3,6 +3,7 @@
 //! A ping bounds an offset to an interval as wide as its round trip. While the intervals overlap, the offset
 //! is taken as constant and they are intersected. An interval that does not overlap starts a new segment.
 
+use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
@@ -121,19 +122,11 @@ impl ClockHistory {
     /// An absent or damaged file gives an empty history, which only makes fewer matches certain.
     pub fn load(directory: &Path) -> ClockHistory {
         let bytes = std::fs::read(directory.join(FILE_NAME)).unwrap_or_default();
-        let Some((checksum, content)) = bytes.split_first_chunk() else {
-            return ClockHistory::default();
-        };
-        let is_intact = *checksum == crc32fast::hash(content).to_le_bytes();
-        postcard::from_bytes_exact(content)
-            .ok()
-            .filter(|_| is_intact)
-            .unwrap_or_default()
+        decode_state_file(&bytes).unwrap_or_default()
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), TrustError> {
-        let content = postcard::to_vec(self).expect("a vector can grow");
-        let bytes = [&crc32fast::hash(&content).to_le_bytes(), &content[..]].concat();
+        let bytes = encode_state_file(self);
         write_atomically(
             &directory.join(FILE_NAME),
             &bytes,

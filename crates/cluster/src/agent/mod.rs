@@ -29,7 +29,7 @@ use crate::runtime::{Runtime, SystemRuntime, run_until, run_with};
 use admission::Budgets;
 use clock_history::ClockHistory;
 use coordinator::serve_client;
-use futures::future::join3;
+use futures::future::join4;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::{LogStore, Scheduler};
@@ -130,6 +130,8 @@ pub async fn run_agent_on(
         verifier,
         network,
     });
+    let used_queries = used_queries::UsedQueries::load(agent.config.state_directory.as_deref());
+    agent.sessions.restore_used_queries(used_queries);
     let _shutdown_guard = agent.shutdown.clone().drop_guard();
     let accept_channels = async {
         while let Some(incoming) = incoming.recv().await {
@@ -138,10 +140,11 @@ pub async fn run_agent_on(
     };
     run_with(
         accept_channels,
-        join3(
+        join4(
             apply_limit_changes(&agent),
             pings::join_fleet(&agent),
             pings::save_history_periodically(&agent),
+            used_queries::save_used_queries(&agent),
         ),
     )
     .await;

@@ -11,6 +11,7 @@ use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
 use crate::liveness::timeouts::SLOW_DISK_WAIT;
 use crate::protocol::NodeIndex;
+use crate::state_file::encode_state_file;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
 use parking_lot::Mutex;
@@ -40,6 +41,7 @@ pub(crate) struct Sessions {
     queue_slots: Semaphore,
     last_refusal: Mutex<Option<Instant>>,
     load_decreased: Notify,
+    query_used: Notify,
 }
 
 #[derive(Default)]
@@ -83,6 +85,7 @@ impl Sessions {
             queue_slots,
             last_refusal: Mutex::default(),
             load_decreased: Notify::new(),
+            query_used: Notify::new(),
         }
     }
 
@@ -284,6 +287,17 @@ impl Sessions {
             .lock()
             .used_queries
             .insert(&session.user, key, now);
+        self.query_used.notify_one();
+    }
+
+    pub(super) fn restore_used_queries(&self, used_queries: UsedQueries) {
+        self.table.lock().used_queries = used_queries;
+    }
+
+    /// The used queries, once they have changed since the last call.
+    pub async fn encode_next_used_queries(&self) -> Vec<u8> {
+        self.query_used.notified().await;
+        encode_state_file(&self.table.lock().used_queries)
     }
 
     /// Call when a session of `query_id` ends or is dropped.

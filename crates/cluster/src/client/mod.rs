@@ -112,6 +112,12 @@ impl Client {
         Client(Arc::new(Mutex::new(state)))
     }
 
+    /// Makes this client and its clones start their further queries as `other` does.
+    pub fn replace_with(&self, other: &Client) {
+        let state = other.0.lock().clone();
+        *self.0.lock() = state;
+    }
+
     /// The fields that link events to traces in a query that names none.
     pub fn list_default_links(&self) -> Vec<String> {
         let state = self.0.lock();

@@ -132,3 +132,27 @@ fn fetch_lines(
     limit_lines(&mut reply, max_bytes);
     Ok(reply)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a lookup allows the fetch of another trace")]
+    fn known_issue_417_lookup_allows_another_trace() {
+        let inventory = Inventory::default();
+        let seed = inventory.fingerprint_seed;
+        let ids = insitu_query::ids::IdFields::default();
+        let other_id = ids
+            .parse_id(seed, insitu_query::ids::KEY_RANK, b"abc124")
+            .unwrap();
+        let fetch = FetchTraces {
+            traces: TraceSet::new([other_id.fingerprint], 0),
+            max_bytes: u64::MAX,
+            max_branch_bytes: u64::MAX,
+        };
+        let trace_id = "abc123".into();
+        let is_allowed = fetch.is_allowed(&Vec::new(), &Operation::Trace { trace_id }, &inventory);
+        assert!(!is_allowed, "a lookup allows the fetch of another trace");
+    }
+}

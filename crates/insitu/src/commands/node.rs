@@ -119,7 +119,7 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
 }
 
 async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::Result<ExitStatus> {
-    let log_times = fetch_log_times(deployment).await?;
+    let log_times = fetch_log_times(deployment, names).await?;
     for name in names {
         let node = deployment
             .inventory

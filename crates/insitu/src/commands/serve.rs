@@ -1,10 +1,16 @@
 //! `insitu serve`: the web UI and the HTTP APIs.
 
-use crate::{ExitStatus, host, load_client};
+use crate::config::ClientSetup;
+use crate::{ExitStatus, host};
+use insitu_cluster::Client;
 use insitu_server::{Server, ServerConfig};
+use insitu_trust::Credential;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,7 +42,14 @@ pub struct Arguments {
 #[tokio::main(worker_threads = 4)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let stop_signal = host::watch_stop_signals()?;
-    let client = load_client(arguments.config.as_deref())?;
+    let setup = ClientSetup::load(arguments.config.as_deref())?;
+    let credential = setup.credential.clone();
+    let client = setup.create_client()?;
+    tokio::spawn(reload_credential(
+        client.clone(),
+        credential,
+        arguments.config,
+    ));
     let server = Server::bind(ServerConfig {
         listen: arguments.listen,
         token: arguments.token,
@@ -50,4 +63,23 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         () = stop_signal => {}
     }
     Ok(ExitStatus::Complete)
+}
+
+/// Gives `client` each new valid credential of the config at `config_path`. Running queries keep the old one.
+async fn reload_credential(
+    client: Client,
+    mut credential: Credential,
+    config_path: Option<PathBuf>,
+) {
+    loop {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let setup = tokio::task::block_in_place(|| ClientSetup::load(config_path.as_deref()));
+        if let Some(setup) = setup.ok().filter(|setup| setup.credential != credential) {
+            credential = setup.credential.clone();
+            match setup.create_client() {
+                Ok(renewed) => client.replace_with(&renewed),
+                Err(error) => eprintln!("warning: the new credential is not used: {error:#}"),
+            }
+        }
+    }
 }

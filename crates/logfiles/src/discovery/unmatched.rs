@@ -3,7 +3,7 @@
 
 use super::claims::Evidence;
 use super::directory::Entry;
-use super::walk::{Selector, StreamLocation, VisitedDirectory, Walk};
+use super::walk::{LOST_AND_FOUND, Selector, StreamLocation, VisitedDirectory, Walk};
 use super::{Discovery, Member};
 use crate::names::{self, NameRank};
 use crate::pattern::Component;
@@ -65,6 +65,7 @@ impl<'a> Walk<'a> {
             let name = entry.get_name();
             if !entry.file_type.is_dir()
                 || is_archive(entry, 1)
+                || name == LOST_AND_FOUND
                 || name.as_encoded_bytes().starts_with(b".")
             {
                 continue;

@@ -19,6 +19,8 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::{fs, io};
 
+/// The file system's own directory at the root of a volume, which only root may read.
+pub(super) const LOST_AND_FOUND: &str = "lost+found";
 /// The most entries in one directory, whether or not they match.
 const MAX_ENTRY_COUNT: usize = 200_000;
 
@@ -212,7 +214,7 @@ impl<'a> Walk<'a> {
     ) -> bool {
         let path = directory.real_path.join(entry.get_name());
         let is_ancestor = |target: PathBuf| directory.real_path.starts_with(target);
-        entry.get_name() == "lost+found"
+        entry.get_name() == LOST_AND_FOUND
             || (entry.file_type.is_symlink()
                 && self.is_reachable(selector, &path)
                 && fs::canonicalize(path).is_ok_and(is_ancestor))

@@ -329,6 +329,19 @@ fn an_unreadable_olddir_is_a_problem_until_it_is_fixed() {
 }
 
 #[test]
+fn lost_and_found_is_no_olddir() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..1));
+    let path = logs.get_path("lost+found");
+    fs::create_dir(&path).unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o000)).unwrap();
+    run_without_privileges(|| {
+        assert_content(&logs.open_glob_catalog(&["*.log"]), &generate_lines(0..1))
+    });
+    fs::remove_dir(path).unwrap();
+}
+
+#[test]
 fn an_olddir_is_read_whatever_its_size_and_its_number_of_siblings() {
     let logs = LogDirectory::new();
     logs.write("a.log", generate_lines(70..71));

@@ -378,6 +378,24 @@ async fn node_cannot_bring_a_query_to_a_node_that_lacks_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restarted_node_does_not_serve_an_ended_query_again() {
+    let mut installation = Installation::start(&["a", "b", "c"]);
+    let search = RunningSearch::start(&mut installation, "*").await;
+    installation.expect_audit_line("c", "queries", "search *");
+    let message = search.redirect_call(0);
+    drop(search);
+    let path = installation.get_path("c/state/used-queries");
+    let is_stored =
+        || Ok(std::fs::read(&path).is_ok_and(|it| it.windows(5).any(|name| name == b"admin")));
+    insitu_testkit::wait_until("the query is stored", TIMEOUT, is_stored).unwrap();
+    installation.stop_agent("c");
+    installation.start_agent("c");
+    let reply = send_as_node(&installation, "a", "c", message).await;
+    assert!(reply.len() <= MAX_REFUSAL_BYTES, "{reply:?}");
+    installation.expect_audit_line("c", "refusals", "already ended");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_node_can_replay_a_query_that_has_ended() {
     const LATER_QUERY_COUNT: usize = 300;
     let mut installation = Installation::start(&["a", "b", "c"]);

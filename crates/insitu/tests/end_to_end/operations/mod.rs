@@ -12,3 +12,4 @@ mod membership;
 mod notify_socket;
 mod outdated_state;
 mod package;
+mod replaced_files;
