@@ -74,6 +74,7 @@ pub fn run_daemon(
         };
         let reloader = reload::Reloader::open(config_path, config, &node, trust.clone(), limited_parts)?;
         let store: Arc<dyn LogStore> = reloader.store.clone();
+        let reloadable_store = reloader.store.clone();
         tokio::spawn(reloader.run(reload_signals));
         let network = Arc::new(TlsNetwork::for_node(trust.clone())?);
         if let Some(address) = config.metrics_listen {
@@ -108,7 +109,10 @@ pub fn run_daemon(
         };
         tokio::select! {
             result = join_fleet => result,
-            () = stop_signal => Ok(()),
+            () = stop_signal => {
+                reloadable_store.save_state().await;
+                Ok(())
+            }
             result = agent => Err(result.map_or_else(Into::into, |()| anyhow!("the listener stopped"))),
         }
     });

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use tokio::signal::unix::Signal;
 use tokio::sync::watch;
 
@@ -32,6 +33,7 @@ const THREAD_KEYS: [&str; 3] = [
     "limits.network_cores",
     "limits.nice",
 ];
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The current store. A snapshot of an earlier one stays valid.
 pub struct ReloadableStore(RwLock<Arc<Store>>);
@@ -39,6 +41,15 @@ pub struct ReloadableStore(RwLock<Arc<Store>>);
 impl ReloadableStore {
     fn get_store(&self) -> Arc<Store> {
         self.0.read().clone()
+    }
+
+    /// Stores the files' IDs, write times and access groups before an exit. A hung disk does not prevent that exit.
+    pub async fn save_state(&self) {
+        let store = self.get_store();
+        let save = tokio::task::spawn_blocking(move || store.save_state());
+        if tokio::time::timeout(SAVE_TIMEOUT, save).await.is_err() {
+            tracing::warn!("the state of the log files was not stored within {SAVE_TIMEOUT:?}");
+        }
     }
 
     /// The old store answers until the new one is ready.

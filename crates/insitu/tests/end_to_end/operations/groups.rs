@@ -172,6 +172,31 @@ fn files_with_similar_names_stay_in_their_own_groups() {
 }
 
 #[test]
+fn a_log_that_was_seen_just_before_a_restart_keeps_its_group_under_another_name() {
+    let mut installation = Installation::create(&["a"]);
+    let path = installation.get_path("inventory.toml");
+    let source = "[[node.source]]\npaths = ['logs/vault.log']\ngroup = 'payments'\n";
+    fs::write(&path, fs::read_to_string(&path).unwrap() + source).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory");
+    installation.deploy_node("a");
+    let member = add_user(&installation, "ann", &["--groups=payments"]);
+    let count_events = || run_query(&member, &["search", "secret"]).1["count"]["total"].clone();
+    let logs = installation.get_path("a/logs");
+    for count in 1..=8 {
+        fs::write(logs.join("vault.log"), format_event(count, "secret", "")).unwrap();
+        assert_eq!(count_events(), count);
+        installation.stop_agent("a");
+        fs::rename(
+            logs.join("vault.log"),
+            logs.join(format!("saved-{count}.log")),
+        )
+        .unwrap();
+        installation.start_agent("a");
+    }
+    assert_eq!(count_events(), 8);
+}
+
+#[test]
 fn links_context_gaps_and_notices_reveal_nothing_of_other_groups() {
     let mut installation = Installation::create(&["a", "b"]);
     let shared = installation.get_path("shared");
