@@ -39,6 +39,8 @@ pub(crate) struct Budgets {
     pub working_memory: Arc<Budget>,
     /// For encoded partitions that their owners have yet to pull, and for very long lines until they are sent.
     pub reply_memory: Arc<Budget>,
+    /// For the frames that a relay has yet to forward, and for those beyond an owner's plan. Nothing waits for it.
+    pub frame_memory: Arc<Budget>,
     /// For small selections of tuples, which can be read again instead.
     pub cache_memory: Arc<Budget>,
     /// For the replies that a coordinator keeps for a later revision, which can be requested again instead.
@@ -92,6 +94,7 @@ impl Budgets {
             link_memory: create_memory_budget(6),
             working_memory: create_memory_budget(6),
             reply_memory: create_memory_budget(3),
+            frame_memory: create_memory_budget(5),
             revision_memory: create_memory_budget(2),
             cache_memory: create_memory_budget(1),
         }
@@ -114,6 +117,7 @@ impl Budgets {
             link_memory,
             working_memory,
             reply_memory,
+            frame_memory,
             cache_memory,
             revision_memory,
         } = other;
@@ -123,6 +127,7 @@ impl Budgets {
         self.link_memory.resize_like(&link_memory);
         self.working_memory.resize_like(&working_memory);
         self.reply_memory.resize_like(&reply_memory);
+        self.frame_memory.resize_like(&frame_memory);
         self.cache_memory.resize_like(&cache_memory);
         self.revision_memory.resize_like(&revision_memory);
     }

@@ -1,5 +1,6 @@
 //! A session as the host of relay trees: opens and closes their links, and runs their calls to this node.
 
+use super::admission::Reservation;
 use super::session::Session;
 use crate::fanout::{Host, Route, RouteChecker, Routes, Topology, Updates};
 use crate::leaf::run_call;
@@ -15,6 +16,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const END_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct ReservedBytes {
+    bytes: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
 
 impl Host for Session {
     fn get_own_node(&self) -> NodeIndex {
@@ -99,6 +111,14 @@ impl Host for Session {
             run_call(self, call, contact)
         };
         start_call.flatten_stream().boxed()
+    }
+
+    fn reserve_frame(&self, bytes: Bytes) -> Option<Bytes> {
+        let reservation = (self.agent.budgets.frame_memory).try_reserve(bytes.len() as u64)?;
+        Some(Bytes::from_owner(ReservedBytes {
+            bytes,
+            _reservation: reservation,
+        }))
     }
 
     fn count_hedge(&self) {

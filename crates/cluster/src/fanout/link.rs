@@ -38,6 +38,8 @@ struct Exchange {
     outstanding: Vec<NodeIndex>,
     /// The frames of the next block.
     frames: Vec<Frame>,
+    /// Their size.
+    frame_bytes: usize,
     /// Announces the frame that comes next.
     frame_header: Option<FrameHeader>,
     poll_due: Arc<Notify>,
@@ -63,6 +65,7 @@ pub(super) fn call_route(
         call: Some(call),
         link: None,
         frames: Vec::new(),
+        frame_bytes: 0,
         frame_header: None,
         poll_due: poll_due.clone(),
     };
@@ -95,9 +98,10 @@ impl Exchange {
             .record_answer(self.route.get_first_hop(), self.route.node);
         let message = match part {
             Some(Part::Message(message)) => Some(message),
-            Some(Part::Frame(frame)) => {
+            Some(Part::Frame(mut frame)) => {
                 self.frame_header = None;
-                self.tree.charge_frame(&frame)?;
+                self.tree.charge_frame(&mut frame, self.frame_bytes)?;
+                self.frame_bytes += frame.bytes.len();
                 self.frames.push(frame);
                 None
             }
@@ -123,7 +127,9 @@ impl Exchange {
                         .map(|node| (node, sent_bytes + received_bytes)),
                 );
                 if let Some(block) = &mut update.block {
-                    (block.frames.iter()).try_for_each(|frame| self.tree.charge_frame(frame))?;
+                    (block.frames.iter_mut())
+                        .try_for_each(|frame| self.tree.charge_frame(frame, 0))?;
+                    self.frame_bytes = 0;
                     block.frames.append(&mut self.frames);
                 }
                 self.remove_finished_nodes(&update)?;

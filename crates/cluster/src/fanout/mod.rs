@@ -89,6 +89,9 @@ pub(crate) trait Host: Send + Sync {
     fn run_locally(self: Arc<Self>, call: Call, contact: Arc<Contact>) -> Updates;
 
     fn count_hedge(&self);
+
+    /// Counts `bytes` towards this node's memory until their last copy is dropped. `None` if they do not fit.
+    fn reserve_frame(&self, bytes: Bytes) -> Option<Bytes>;
 }
 
 impl Route {

@@ -20,6 +20,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// A relay reserves memory for the frames of a block beyond this size.
+const FREE_RELAYED_BYTES: usize = 1 << 20;
+
 /// The links below one node in one query. Several calls may run on it at once.
 pub(crate) struct Tree {
     pub(super) host: Arc<dyn Host>,
@@ -32,7 +35,7 @@ pub(crate) struct Tree {
     ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
     /// Of a root, the nodes that have replied and were not lost since.
     attached_nodes: Mutex<BTreeSet<NodeIndex>>,
-    /// The bytes of frames that its links may still receive.
+    /// The bytes of frames that its links may still receive without a reservation.
     remaining_frame_bytes: AtomicU64,
 }
 
@@ -60,15 +63,30 @@ impl Tree {
         })
     }
 
-    /// A call fails with [`GapReason::Budget`] once the frames of all links exceed `byte_count`.
+    /// The frames of all links beyond `byte_count` need [`Host::reserve_frame`].
     pub fn limit_frame_bytes(&self, byte_count: u64) {
         self.remaining_frame_bytes.store(byte_count, Relaxed);
     }
 
-    pub(super) fn charge_frame(&self, frame: &Frame) -> Result<(), GapReason> {
+    /// Fails with [`GapReason::Budget`] if this node has no memory for `frame`. Its block has `held_bytes` so far.
+    pub(super) fn charge_frame(
+        &self,
+        frame: &mut Frame,
+        held_bytes: usize,
+    ) -> Result<(), GapReason> {
         let subtract = |remaining: u64| remaining.checked_sub(frame.bytes.len() as u64);
-        let result = (self.remaining_frame_bytes).fetch_update(Relaxed, Relaxed, subtract);
-        result.map(drop).map_err(|_| GapReason::Budget)
+        let is_free = match self.is_root {
+            true => (self
+                .remaining_frame_bytes
+                .fetch_update(Relaxed, Relaxed, subtract))
+            .is_ok(),
+            false => held_bytes < FREE_RELAYED_BYTES,
+        };
+        if !is_free {
+            frame.bytes =
+                (self.host.reserve_frame(frame.bytes.clone())).ok_or(GapReason::Budget)?;
+        }
+        Ok(())
     }
 
     pub(super) fn is_root(&self) -> bool {

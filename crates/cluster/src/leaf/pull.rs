@@ -77,7 +77,7 @@ impl NodeCall {
         let is_direct = session.get_request().options.plan.direct_shuffle;
         let tree = Tree::new_root(session.clone(), is_direct);
         // One trace is in one partition, which can therefore be much larger than planned.
-        tree.limit_frame_bytes(session.agent.budgets.working_memory.get_capacity());
+        tree.limit_frame_bytes(session.agent.budgets.working_memory.get_capacity() / 4);
         for node in senders.ineligible_nodes {
             tree.add_ineligible_node(node);
         }

@@ -219,6 +219,30 @@ fn owner_decodes_a_bounded_part_of_a_hot_trace() {
 }
 
 #[test]
+fn reserved_frames_of_a_hot_trace_are_joined_and_released() {
+    for is_direct in [true, false] {
+        simulate(async {
+            let limits = Limits {
+                query_memory_bytes: 16 << 20,
+                send_bytes_per_second: NonZeroU64::new(10_000_000),
+                ..Limits::default()
+            };
+            let fleet = start_fleet_with_hot_trace(limits).await;
+            let mut request = build_traces_request("{retry} then {error}");
+            request.options.limit = Some(0);
+            request.options.plan.owner_count = Some(32);
+            request.options.plan.direct_shuffle = Some(is_direct);
+            assert_eq!(
+                fleet.run_query(0, &request).await.summary.count.certain,
+                101
+            );
+            tokio::time::sleep(Duration::from_secs(60)).await;
+            fleet.assert_idle();
+        });
+    }
+}
+
+#[test]
 fn owner_stops_pulling_a_partition_that_exceeds_its_memory() {
     simulate(async {
         let limits = Limits {
