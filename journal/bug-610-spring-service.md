@@ -9,3 +9,5 @@
 **Fix.** The second group is also the thread if it is named like one, or if the first is not and the second has no IDs or pairs.
 
 **Test.** `the_application_of_spring_boot_precedes_a_thread_name_of_any_length`, in crates/formats/tests/formats/headers.rs.
+
+**Follow-up,** after the independent test of the fixes, run by a model. The first rule took the thread for the service before a group of the MDC. The first group must not look like a thread now.

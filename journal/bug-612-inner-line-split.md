@@ -9,3 +9,5 @@
 **Fix.** A line without a time continues an error whose level or ID it repeats, as in Rails. A JSON line that ends in a comma or an opening bracket goes on until its brackets close.
 
 **Test.** `the_inner_lines_of_an_error_stay_in_it`, in crates/formats/tests/formats/whole_records.rs.
+
+**Follow-up,** after the independent test of the fixes, run by a model. The first rules also joined uvicorn's padded `ERROR:` lines, and whole records after a cut `[`. Both start events again.

@@ -8,4 +8,6 @@
 
 **Fix.** The header's time wins if only it has a zone.
 
-**Test.** `a_syslog_time_with_a_zone_outranks_an_inner_one_without`, in crates/formats/tests/formats/headers.rs.
+**Test.** `a_syslog_time_supplies_the_zone_that_an_inner_one_lacks`, in crates/formats/tests/formats/headers.rs.
+
+**Follow-up,** after the independent test of the fixes, run by a model. The first rule took the header's whole time, and lost the inner fraction. The header now supplies only the zone.

@@ -9,3 +9,5 @@
 **Fix.** logr's records without a verbosity and with an error are errors. A level may be a word of a group, follow a facility, or be a letter before a component.
 
 **Test.** `errors_have_a_level_in_every_layout`, in crates/formats/tests/formats/headers.rs.
+
+**Follow-up,** after the independent test of the fixes, run by a model. The first rule also made `"error":false` an error. The value must have text now, and the record no level of its own.

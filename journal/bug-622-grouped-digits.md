@@ -11,3 +11,5 @@
 **Test.** `a_comparison_reads_grouped_digits`, in crates/storage/tests/store/prefilters.rs.
 
 **Cost and attempts.** A decimal comma with exactly three digits reads as thousands too, unless the number starts with 0.
+
+**Follow-up,** after the independent test of the fixes, run by a model. The first rule read the list `100,200,400` as one number. Values with only such groups are no numbers again, so `123,456` is still skipped.

@@ -11,3 +11,5 @@
 **Test.** `random_letters_after_a_prefix_are_an_id_and_words_are_none`, in crates/formats/tests/formats/headers.rs.
 
 **Cost and attempts.** The form alone cannot tell all words from IDs. A random ID with such an ending still counts as a word.
+
+**Follow-up,** after the independent test of the fixes, run by a model. The first rule made `cron-backfill` an ID. Now only a short prefix before letters that end in a, i, o, u or v is one, so other pronounceable random IDs still join nothing.

@@ -11,3 +11,5 @@
 **Test.** `zone_abbreviations_of_all_regions_are_read`, in crates/formats/tests/formats/headers.rs.
 
 **Cost and attempts.** A word that is in no table still starts the message.
+
+**Follow-up,** after the independent test of the fixes, run by a model. Eleven of the abbreviations, such as GST and BOT, are more often names of components, and were removed again.

@@ -63,4 +63,4 @@ pub use path::find_path_fields;
 pub use reader::EventReader;
 pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
-pub use time::clock::{MAX_DAYS_BACK, ReadState};
+pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};

@@ -26,11 +26,11 @@ use crate::scan::{find_any, is_word_byte, skip_while};
 use crate::structured::json_scanner::Scanner;
 use crate::structured::{json, logfmt};
 use crate::tables::layouts::COMMENT_PREFIX;
-use crate::time::timestamp::{Date, Timestamp, Zone};
-use crate::{LineFormat, Role};
+use crate::time::timestamp::{Date, MICROS_PER_SECOND, Zone};
+use crate::{LineFormat, Micros, Role};
 use free_text::FreeText;
 use header::{Header, HeaderRules};
-use inner_record::InnerRecord;
+use inner_record::{InnerRecord, ZONE_STEP};
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
 pub fn add_fields<'a>(
@@ -83,7 +83,7 @@ fn add_any_fields<'a>(
         let header_priority = header
             .syslog
             .map_or(priority::HEADER, |_| priority::CARRIER);
-        let time_priority = match has_only_zone(record, &header) {
+        let time_priority = match infer_inner_zone(record, &header) {
             true => priority::HEADER,
             false => header_priority,
         };
@@ -127,19 +127,34 @@ fn add_any_fields<'a>(
     add_derived_fields(record, &header, text, line_length);
 }
 
-/// Whether the timestamp of `header` states its zone, and that of `record` does not.
-fn has_only_zone(record: &mut Record<'_>, header: &Header<'_>) -> bool {
-    let has_zone = |timestamp: &Timestamp| timestamp.zone != Zone::Absent;
-    if !header.time.as_ref().is_some_and(|(time, _)| has_zone(time)) {
+/// If only the timestamp of the syslog header states its zone, gives that of `record` the zone in which the two agree.
+/// Returns whether there is no such zone, so that the header's time is the better one.
+fn infer_inner_zone(record: &mut Record<'_>, header: &Header<'_>) -> bool {
+    const MAX_OFFSET: Micros = 14 * 3600 * MICROS_PER_SECOND;
+    let (Some((outer, _)), Some(_), Some(field)) =
+        (&header.time, header.syslog, record.get_field(Role::Time))
+    else {
         return false;
-    }
+    };
+    let Zone::Offset(outer_offset) = outer.zone else {
+        return false;
+    };
     // Its digits decide whether a signed number is an offset.
-    let inner_time = record
-        .get_field(Role::Time)
-        .and_then(|field| field.value.get(16..));
-    record.depends_on_digits |=
-        inner_time.is_some_and(|end| end.iter().any(|byte| b"+-".contains(byte)));
-    (record.canonical.timestamp.as_ref()).is_some_and(|inner| !has_zone(inner))
+    let end = field.value.get(16..).unwrap_or_default();
+    record.depends_on_digits |= end.iter().any(|byte| b"+-".contains(byte));
+    let Some(inner) = record
+        .canonical
+        .timestamp
+        .as_mut()
+        .filter(|inner| inner.zone == Zone::Absent)
+    else {
+        return false;
+    };
+    record.depends_on_digits = true;
+    let lead = inner.measure_since(*outer) + Micros::from(outer_offset) * MICROS_PER_SECOND;
+    let offset = (lead + ZONE_STEP / 2).div_euclid(ZONE_STEP) * ZONE_STEP;
+    inner.zone = Zone::Offset((offset / MICROS_PER_SECOND) as i32);
+    !matches!((inner.date, outer.date), (Date::Days(_), Date::Days(_))) || offset.abs() > MAX_OFFSET
 }
 
 /// Adds what `text` has beyond its time, if it is the message of a record that wraps a whole log line.
@@ -406,7 +421,14 @@ fn add_header_values<'a>(record: &mut Record<'a>, header: &Header<'a>, header_pr
         let id_priority = ids
             .span_id
             .map_or(priority::LAST_RESORT, |_| priority::NESTED);
-        record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority));
+        let origin = if header.is_id_doubtful {
+            Origin::Message
+        } else {
+            record.origin
+        };
+        record.with_origin(origin, |record| {
+            record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority))
+        });
         if let Some(span_id) = ids.span_id {
             record.add(b"", span_id, true, Meaning::new(Role::SpanId, id_priority));
         }

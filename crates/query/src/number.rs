@@ -33,6 +33,8 @@ impl Number {
         let integer = digits.split(|&byte| byte == b'.').next()?;
         let mut groups = integer.split(|&byte| byte == b',');
         let is_grouped = matches!(groups.next()?, first @ [b'1'..=b'9', ..] if first.len() <= 3 && first.len() < integer.len())
+            // Only groups from 100 to 999, as in `100,200,400`, may as well be a list.
+            && (integer.get(3) != Some(&b',') || integer.windows(2).any(|pair| pair == b",0"))
             && groups.all(|group| group.len() == 3)
             && !digits[integer.len()..].contains(&b',');
         is_grouped

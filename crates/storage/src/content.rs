@@ -4,7 +4,9 @@ use crate::long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use crate::source::Source;
 use crate::stream::undated::EventDater;
 use insitu_formats::limits::MAX_FRAME_BYTES;
-use insitu_formats::{Columns, Event, EventReader, Format, Micros, ReadState, Resolution};
+use insitu_formats::{
+    Columns, Event, EventReader, Format, Micros, ReadState, Resolution, YearStart,
+};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::ids::IdKinds;
@@ -140,7 +142,7 @@ pub struct Content {
     /// The time of the first event, if the file has only times of day. See [`crate::stream::assumed_dates`].
     pub assumed_start: Option<Micros>,
     /// The time of the first event, if the file has no years and is long. See [`crate::stream::assumed_years`].
-    pub year_start: Option<Micros>,
+    pub year_start: Option<YearStart>,
     /// See [`crate::stream::repeated_hour`].
     pub starts_in_second_pass: bool,
     /// The first timestamp, which the events before it cannot be later than.

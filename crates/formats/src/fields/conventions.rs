@@ -7,6 +7,7 @@ use crate::tables::conventions::{
     DIGIT_LEVEL_NAME, DIGIT_SCALES, MESSAGE_OBJECT_PREFIX, MISSING_LEVELS, Marker, MissingLevel,
     NUMBER_SCALES, NUMERIC_LEVEL_SERVICE,
 };
+use crate::tables::ids::NULL_VALUES;
 use crate::{Level, Role};
 
 impl Record<'_> {
@@ -46,6 +47,19 @@ impl Record<'_> {
         };
         let (name, scale) = match *rule {
             MissingLevel::Constant(level) => return self.canonical.level = Some(level),
+            MissingLevel::Error(name) => {
+                let error = self
+                    .find_field(name.as_bytes())
+                    .map_or(&b""[..], |field| field.value);
+                let is_error =
+                    error.iter().any(u8::is_ascii_alphabetic) && !NULL_VALUES.contains(error);
+                let has_unknown_level = self
+                    .passed_over
+                    .iter()
+                    .any(|field| field.role == Role::Level);
+                return self.canonical.level =
+                    (is_error && !has_unknown_level).then_some(Level::Error);
+            }
             MissingLevel::Field(name) => (name, &[][..]),
             MissingLevel::Number(name, scale) => (name, scale),
         };

@@ -66,7 +66,7 @@ impl From<bool> for Membership {
 #[inline]
 pub fn is_obvious_boundary(file: &FileLayout, head: &[u8], line: &[u8]) -> bool {
     if let ([b'{', b'"' | b'\\', ..], [b'{', ..]) = (head, line) {
-        return !head.ends_with(b"[");
+        return true;
     }
     if journal::is_entry_start(head) {
         return false;
@@ -204,6 +204,7 @@ impl Classifier {
         } else if text == TRACEBACK.as_bytes()
             && !state.is_in_trace
             && state.level.is_some_and(|level| level < Level::Warn)
+            && !stack_trace::mentions_failure(&state.head)
         {
             state.awaits_first_frame = true;
             return Membership::Tentative;
@@ -551,7 +552,10 @@ impl<'a> Trial<'a> {
         }
         let header = self.parse_header(line);
         let has_level = parse_level_line(line).is_some_and(|(level, name)| {
-            Some(level) == state.level && line[name.len()..].starts_with(b": ")
+            // A logger that pads its levels writes a record.
+            Some(level) == state.level
+                && line[name.len()..].starts_with(b": ")
+                && !line[name.len()..].starts_with(b":   ")
         });
         let has_id = header.level.is_none()
             && header
@@ -631,7 +635,7 @@ impl<'a> Trial<'a> {
                     0 => HeadKind::Other,
                     depth => HeadKind::OpenRecord(depth),
                 };
-                (is_indented || matches!(text, [b'"' | b'{' | b'}' | b']', ..]))
+                (is_indented || matches!(text, [b'"' | b'}' | b']', ..]))
                     && !self.starts_event(line, true)
             }
             HeadKind::OpenQuote => {

@@ -3,8 +3,8 @@
 use crate::Level;
 use crate::scan::{is_blank, skip_while};
 use crate::tables::records::{
-    CAUSE_PREFIX, EXCEPTION_SUFFIXES, FRAME_PREFIXES, OUTERMOST_FUNCTIONS, TRACE_LINES,
-    TRACE_STARTS, TRACEBACK, TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES,
+    CAUSE_PREFIX, EXCEPTION_SUFFIXES, FAILURE_STEMS, FRAME_PREFIXES, OUTERMOST_FUNCTIONS,
+    TRACE_LINES, TRACE_STARTS, TRACEBACK, TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES,
 };
 use crate::tables::{ends_with_any, equals_any, starts_with_any};
 
@@ -65,6 +65,14 @@ pub fn is_any_frame(line: &[u8]) -> bool {
 /// Whether `line` is the frame with which the traceback of an uncaught Python exception starts.
 pub fn is_outermost_frame(line: &[u8]) -> bool {
     line.starts_with(TRACEBACK_FRAME.as_bytes()) && ends_with_any(line, &OUTERMOST_FUNCTIONS)
+}
+
+/// Whether `line` has a word of [`FAILURE_STEMS`], in any letter case.
+pub fn mentions_failure(line: &[u8]) -> bool {
+    let lower = line.to_ascii_lowercase();
+    FAILURE_STEMS
+        .iter()
+        .any(|stem| memchr::memmem::find(&lower, stem.as_bytes()).is_some())
 }
 
 pub fn has_traceback_frame(text: &[u8]) -> bool {

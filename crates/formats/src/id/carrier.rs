@@ -28,10 +28,20 @@ pub fn unwrap_id(mut value: &[u8]) -> &[u8] {
             | [b'{', inner @ .., b'}']
             | [b'<', inner @ .., b'>']
             | [b'"', inner @ .., b'"']
-            | [b'\'', inner @ .., b'\''] => inner,
+            | [b'\'', inner @ .., b'\'']
+                if is_wrapped_id(inner) =>
+            {
+                inner
+            }
             _ => return value,
         };
     }
+}
+
+/// Whether `inner`, which is between brackets or quotes, is one ID. A word there is a mark such as `[FILTERED]`.
+fn is_wrapped_id(inner: &[u8]) -> bool {
+    let inner = inner.trim_ascii();
+    !inner.contains(&b' ') && (inner.iter().any(u8::is_ascii_digit) || is_hex_id(inner))
 }
 
 /// The IDs in a field's value, which is a bare trace ID or a propagation header.

@@ -6,7 +6,7 @@ use crate::Role;
 use crate::scan::skip_while;
 use crate::tables::ends_with_any;
 use crate::tables::ids::{
-    COUNTER_PREFIXES, NULL_VALUES, PLACEHOLDER_STEMS, PLACEHOLDER_WORDS, SHORT_WORD_ENDINGS,
+    COUNTER_PREFIXES, NULL_VALUES, PLACEHOLDER_STEMS, PLACEHOLDER_WORDS, VOWEL_ENDINGS,
     WORD_ENDINGS, WORD_PREFIXES, WORD_SUFFIXES,
 };
 
@@ -77,14 +77,13 @@ fn is_words(id: &[u8]) -> bool {
         .chunk_by(is_in_word)
         .filter(|word| word[0].is_ascii_alphabetic());
     // Random letters are often pronounceable, so without a separator the letters need more evidence of being words.
-    let has_separator = !id.iter().all(u8::is_ascii_alphabetic);
+    let has_separator = !id.iter().all(u8::is_ascii_alphabetic) && !has_random_letters(id);
     id.is_ascii()
         && words.into_iter().all(|word| {
             PLACEHOLDER_WORDS.contains(word)
                 || NULL_VALUES.contains(word)
                 || is_compound(word)
-                || (has_word_ending(word) || has_separator && may_be_word(word))
-                    && is_pronounceable(word)
+                || (has_word_ending(word) || has_separator) && is_pronounceable(word)
         })
 }
 
@@ -110,10 +109,16 @@ fn has_word_ending(word: &[u8]) -> bool {
         && ends_with_any(&word.to_ascii_lowercase(), &WORD_ENDINGS)
 }
 
-/// A run of letters that is long enough to be a random ID must end as English words do.
-fn may_be_word(word: &[u8]) -> bool {
-    word.len() < MIN_UNLISTED_WORD_BYTES
-        || ends_with_any(&word.to_ascii_lowercase(), &SHORT_WORD_ENDINGS)
+/// Whether `id` is a short prefix, a separator, and a long run of letters that ends as English words seldom do.
+fn has_random_letters(id: &[u8]) -> bool {
+    const MAX_PREFIX_BYTES: usize = 4;
+    let prefix_length = skip_while(id, 0, |byte| byte.is_ascii_alphabetic());
+    let letters = id.get(prefix_length + 1..).unwrap_or_default();
+    prefix_length <= MAX_PREFIX_BYTES
+        && letters.len() >= MIN_UNLISTED_WORD_BYTES
+        && letters.iter().all(u8::is_ascii_lowercase)
+        && letters.last().is_some_and(|byte| b"aiouv".contains(byte))
+        && !ends_with_any(letters, &VOWEL_ENDINGS)
 }
 
 /// About a tenth of the random strings of 8 letters pass this test, and most English words do.

@@ -14,6 +14,8 @@ pub enum Marker {
 /// Where the level of a record without a level field is.
 pub enum MissingLevel {
     Constant(Level),
+    /// `error`, if this field has a letter and is no null such as `false`.
+    Error(&'static str),
     Field(&'static str),
     Number(&'static str, &'static Scale),
 }
@@ -32,11 +34,11 @@ pub const MISSING_LEVELS: [(Marker, MissingLevel); 5] = [
     // Their errors have no verbosity, and neither have those of logr's funcr.
     (
         Marker::All(&["err", "ts", "caller", "msg"]),
-        MissingLevel::Constant(Level::Error),
+        MissingLevel::Error("err"),
     ),
     (
         Marker::All(&["error", "logger", "msg"]),
-        MissingLevel::Constant(Level::Error),
+        MissingLevel::Error("error"),
     ),
 ];
 

@@ -46,14 +46,8 @@ pub const WORD_ENDINGS: [&str; 22] = [
     "ied", "ler", "ter", "tor", "ker", "her", "der", "zer", "per", "ery",
 ];
 
-/// Further endings of English words, which count only beside a separator, as in `inventory-sync`.
-pub const SHORT_WORD_ENDINGS: [&str; 64] = [
-    "ed", "er", "or", "ar", "al", "ic", "ly", "ry", "ty", "cy", "gy", "ns", "ts", "es", "rs", "ds",
-    "gs", "ls", "cs", "ks", "ms", "ss", "nt", "ct", "st", "rt", "nd", "rd", "ck", "ch", "sh", "ng",
-    "ow", "ay", "ce", "ge", "le", "ne", "re", "se", "te", "ve", "de", "me", "ion", "ain", "ign",
-    "out", "put", "oad", "oup", "log", "ook", "ify", "ism", "ium", "own", "ail", "eam", "eat",
-    "all", "tem", "form", "work",
-];
+/// The endings of the few long English words whose last letter is a vowel other than `e`.
+pub const VOWEL_ENDINGS: [&str; 7] = ["data", "schema", "info", "api", "ia", "io", "ica"];
 
 /// What precedes the number of a counter, as in Fastify's `req-1`.
 pub static COUNTER_PREFIXES: WordTable<()> = WordTable::new(&[(

@@ -51,6 +51,20 @@ pub const TRACEBACK_FRAME: &str = "  File \"";
 /// The ends of the first frame of a Python script, and of a module that `python -m` runs.
 pub const OUTERMOST_FUNCTIONS: [&str; 2] = [" in <module>", " in _run_module_as_main"];
 
+/// What a message has if it is about an exception that the program has handled.
+pub const FAILURE_STEMS: [&str; 10] = [
+    "fail",
+    "error",
+    "exception",
+    "retry",
+    "ignor",
+    "skip",
+    "could not",
+    "cannot",
+    "unable",
+    "fall",
+];
+
 /// What starts a further exception of a Java stack trace.
 pub const CAUSE_PREFIX: &str = "Caused by: ";
 

@@ -44,7 +44,7 @@ pub static MENTION_WORDS: WordTable<()> = WordTable::new(&[(
 /// Abbreviations with their usual offset in minutes. Where one has several meanings (CST, IST), the
 /// source's time zone decides if it uses that abbreviation.
 #[rustfmt::skip]
-pub const ABBREVIATIONS: [(&str, i32); 76] = [
+pub const ABBREVIATIONS: [(&str, i32); 65] = [
     ("UTC", 0), ("GMT", 0), ("WET", 0), ("WEST", 60), ("BST", 60), ("CET", 60), ("CEST", 120), ("MET", 60),
     ("MEST", 120), ("EET", 120), ("EEST", 180), ("MSK", 180), ("SAST", 120), ("IDT", 180), ("PKT", 300),
     ("IST", 330), ("WIB", 420), ("HKT", 480), ("SGT", 480), ("AWST", 480), ("JST", 540), ("KST", 540),
@@ -54,15 +54,14 @@ pub const ABBREVIATIONS: [(&str, i32); 76] = [
     ("AKST", -540), ("AKDT", -480), ("HST", -600), ("WAT", 60), ("CAT", 120), ("EAT", 180), ("ICT", 420),
     ("PHT", 480),
     ("AST", -240), ("WITA", 480), ("WIT", 540), ("ChST", 600), ("SST", -660), ("HDT", -540), ("MEZ", 60),
-    ("MESZ", 120), ("TRT", 180), ("IRST", 210), ("GST", 240), ("AFT", 270), ("UZT", 300), ("NPT", 345),
-    ("BDT", 360), ("MMT", 390), ("MYT", 480), ("ART", -180), ("UYT", -180), ("BRST", -120), ("CLT", -240),
-    ("CLST", -180), ("VET", -240), ("BOT", -240), ("COT", -300), ("PET", -300), ("FJT", 720), ("PGT", 600),
+    ("MESZ", 120), ("TRT", 180), ("IRST", 210), ("UZT", 300),
+    ("MYT", 480), ("UYT", -180), ("BRST", -120),
+    ("CLST", -180), ("FJT", 720), ("PGT", 600),
 ];
 
 /// The abbreviations that are also words or common acronyms.
-pub const WORD_ABBREVIATIONS: [&str; 21] = [
-    "WET", "WEST", "MET", "ADT", "IDT", "CAT", "EAT", "WAT", "ICT", "AST", "WIT", "SST", "GST",
-    "AFT", "BDT", "ART", "VET", "BOT", "COT", "PET", "CLT",
+pub const WORD_ABBREVIATIONS: [&str; 12] = [
+    "WET", "WEST", "MET", "ADT", "IDT", "CAT", "EAT", "WAT", "ICT", "AST", "WIT", "SST",
 ];
 
 /// The first parts of IANA zone names.

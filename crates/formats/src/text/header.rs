@@ -49,6 +49,8 @@ pub struct Header<'a> {
     pub syslog: Option<SyslogHeader<'a>>,
     pub service: Option<&'a [u8]>,
     pub ids: Option<IdColumn<'a>>,
+    /// `ids` is a single ID at the start of the message, which could also name an order or a file.
+    pub is_id_doubtful: bool,
     pub message_start: usize,
     /// The level depends on whether a timestamp other than `time` is valid.
     pub has_second_timestamp: bool,
@@ -353,6 +355,7 @@ impl<'a> Header<'a> {
                     .find_ids()
                     .filter(|ids| ids.span_id.is_some() || precedes_message && !needs_span_id);
             }
+            self.is_id_doubtful = self.ids.is_some_and(|ids| ids.span_id.is_none());
             if !column.is_bracketed {
                 return;
             }
@@ -564,15 +567,19 @@ fn find_application(line: &[u8], index: usize) -> Option<&[u8]> {
     };
     let application = parse_group(index)?;
     let thread = parse_group(application.end)?;
-    // Only the console's layout pads the thread's name.
-    let is_thread = thread.whole.len() == SERVICE_THREAD_WIDTH + 2
-        || is_thread_name(thread.text) && thread.find_ids().is_none()
-        || !is_thread_name(application.text)
-            && application.whole.len() == application.text.len() + 2
-            && thread.text.first().is_some_and(u8::is_ascii_alphabetic)
-            && !thread.text.iter().any(|byte| b"=,".contains(byte))
+    // Only the console's layout pads the thread's name, or cuts it to that width.
+    let has_thread_width = |column: Column<'_>| column.whole.len() == SERVICE_THREAD_WIDTH + 2;
+    let is_lowercase = !application.text.iter().any(u8::is_ascii_uppercase);
+    let may_be_application = !is_thread_name(application.text)
+        && application.whole.len() == application.text.len() + 2
+        && (is_lowercase || !has_thread_width(application));
+    let is_java_name = thread.text.iter().any(u8::is_ascii_uppercase)
+        && thread.text.iter().any(u8::is_ascii_lowercase)
+        && !thread.text.iter().any(|byte| b"=,".contains(byte));
+    let is_thread = has_thread_width(thread)
+        || may_be_application
             && thread.find_ids().is_none()
-            && line[thread.end..].starts_with(b" ");
+            && (is_thread_name(thread.text) || is_lowercase && is_java_name);
     (application.is_bracketed && thread.is_bracketed && is_thread).then_some(application.text)
 }
 

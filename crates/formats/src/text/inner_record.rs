@@ -8,7 +8,7 @@ use crate::time::timestamp::{MICROS_PER_SECOND, Timestamp};
 use crate::{Micros, Role};
 
 /// All zones differ by a multiple of this.
-const ZONE_STEP: Micros = 15 * 60 * MICROS_PER_SECOND;
+pub const ZONE_STEP: Micros = 15 * 60 * MICROS_PER_SECOND;
 /// How far apart two timestamps of one call to a logger may be.
 const MAX_DELAY: Micros = 2 * MICROS_PER_SECOND;
 

@@ -21,7 +21,7 @@ const MAX_FILE_DATE_DISTANCE: u32 = 32;
 /// In the hour that daylight saving repeats, a larger step back starts the second pass. A smaller one is
 /// taken for threads that wrote out of order.
 const REORDER_TOLERANCE: Micros = 5 * MICROS_PER_SECOND;
-/// In a file without years, a date that is further before the previous one is in the next year.
+/// In a file with long pauses and without years, a date that is further before the previous one is in the next year.
 pub const MAX_DAYS_BACK: i32 = 32;
 const CACHED_DATE_COUNT: usize = 32;
 const MICROS_PER_MINUTE: Micros = 60 * MICROS_PER_SECOND;
@@ -31,11 +31,20 @@ const MICROS_PER_MINUTE: Micros = 60 * MICROS_PER_SECOND;
 pub struct ReadState {
     previous: Option<PreviousTime>,
     assumed_start: Option<Micros>,
-    year_start: Option<Micros>,
+    year_start: Option<YearStart>,
     /// The first timestamp is in the second pass of an hour that daylight saving repeats.
     pub starts_in_second_pass: bool,
     /// Those of the last header, unless they are the file's initial ones.
     pub(crate) columns: Option<Arc<Columns>>,
+}
+
+/// How a file without years is dated from its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct YearStart {
+    /// Of the first event.
+    pub time: Micros,
+    /// A step back of over [`MAX_DAYS_BACK`] is a pause. Otherwise each date is the one nearest to the previous.
+    pub has_long_pauses: bool,
 }
 
 impl ReadState {
@@ -59,13 +68,13 @@ impl ReadState {
         }
     }
 
-    /// With `year_start`, which is the time of the file's first event, a date without a year is the first that is
-    /// not long before the previous event or `year_start`. Without it, the modification time decides the year.
-    pub fn with_year_start(self, year_start: Option<Micros>) -> ReadState {
+    /// With `year_start`, a date without a year follows from the previous event, and is not long before
+    /// `year_start`. Without it, the modification time decides the year.
+    pub fn with_year_start(self, year_start: Option<YearStart>) -> ReadState {
         ReadState { year_start, ..self }
     }
 
-    pub fn get_year_start(&self) -> Option<Micros> {
+    pub fn get_year_start(&self) -> Option<YearStart> {
         self.year_start
     }
 
@@ -231,12 +240,16 @@ impl Clock {
         match date {
             Date::Days(days) => Some(days),
             Date::WithoutYear { month, day } if let Some(start) = self.state.year_start => {
-                let previous_day = (previous.unwrap_or(start) / MICROS_PER_DAY) as i32;
-                let first_day = (start / MICROS_PER_DAY) as i32 - FUTURE_TOLERANCE_DAYS;
-                let first_day = first_day.max(previous_day - MAX_DAYS_BACK);
-                list_candidate_days(previous_day, month, day)
-                    .filter(|&days| days >= first_day)
-                    .min()
+                let previous_day = (previous.unwrap_or(start.time) / MICROS_PER_DAY) as i32;
+                let first_day = (start.time / MICROS_PER_DAY) as i32 - FUTURE_TOLERANCE_DAYS;
+                let candidates =
+                    list_candidate_days(previous_day, month, day).filter(|&days| days >= first_day);
+                // A pause does not end after the file's last write.
+                let is_after_pause = |days: &i32| {
+                    start.has_long_pauses
+                        && (previous_day - MAX_DAYS_BACK..=last_day).contains(days)
+                };
+                candidates.min_by_key(|days| (!is_after_pause(days), days.abs_diff(previous_day)))
             }
             Date::WithoutYear { month, day } => {
                 let index = usize::from(month + day) % CACHED_DATE_COUNT;

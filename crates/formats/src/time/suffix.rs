@@ -55,7 +55,7 @@ impl Evidence {
         match (self, certainty) {
             (Evidence::Present, _) | (_, Certainty::Certain) => true,
             _ if text.get(end) == Some(&b']') => true,
-            (_, Certainty::Likely) if precedes_header_column(&text[end..]) => true,
+            (_, Certainty::Likely) if precedes_header_column(text, end) => true,
             (Evidence::Absent(length), _) if usize::from(length) == bare_length => false,
             (_, Certainty::Likely) => true,
             (_, Certainty::Doubtful) => {
@@ -65,14 +65,17 @@ impl Evidence {
     }
 }
 
-/// Whether a level, a group or a column separator follows the space at the start of `text`. What precedes those is no
-/// part of the message.
-fn precedes_header_column(text: &[u8]) -> bool {
-    match text {
-        [b' ', b'[' | b'|', ..] => true,
+/// Whether a column of the header follows the suffix that ends at `end` of `text`: a process ID in brackets or, after a
+/// numeric offset, any group or a level. A word before those could be the name of a component.
+fn precedes_header_column(text: &[u8], end: usize) -> bool {
+    let is_offset = text[end - 1].is_ascii_digit();
+    match &text[end..] {
+        [b' ', b'[', first, ..] => is_offset || first.is_ascii_digit(),
         [b' ', rest @ ..] => {
             let name = &rest[..skip_while(rest, 0, |byte| byte.is_ascii_alphabetic())];
-            name.iter().all(u8::is_ascii_uppercase) && crate::Level::parse(name).is_some()
+            is_offset
+                && name.iter().all(u8::is_ascii_uppercase)
+                && crate::Level::parse(name).is_some()
         }
         _ => false,
     }

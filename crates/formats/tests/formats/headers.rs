@@ -56,6 +56,9 @@ fn brackets_and_quotes_are_no_part_of_an_id() {
             ("2024-03-05 10:00:01 INFO traceId=[] paid", "-"),
             ("2024-03-05 10:00:01 INFO traceId=[null] paid", "-"),
             (r#"{"trace_id":"{{k7Qm2x}}"}"#, "-"),
+            (r#"{"request_id":"[FILTERED]"}"#, "-"),
+            (r#"{"request_id":"<hidden>"}"#, "-"),
+            (r#"{"request_id":"[a1] [b2]"}"#, "[a1] [b2]"),
         ],
     );
 }
@@ -65,7 +68,10 @@ fn the_application_of_spring_boot_precedes_a_thread_name_of_any_length() {
     for (groups, expected) in [
         ("[payment] [http-nio-8080-exec-1]", "payment"),
         ("[payment] [main]", "payment"),
-        ("[payment-2] [scheduling-1]", "payment-2"),
+        ("[payment-service] [scheduling-1]", "payment-service"),
+        ("[nio-8080-exec-1] [tenant-7]", "-"),
+        ("[           main] [tenant-7]", "-"),
+        ("[ionShutdownHook] [acme]", "-"),
         ("[payment] [Timer] [TRACE_ID-SPAN_ID]", "payment"),
         ("[http-nio-8080-exec-1] [TRACE_ID-SPAN_ID]", "-"),
         ("[Timer] [                                ]", "-"),
@@ -99,7 +105,8 @@ fn a_zone_before_further_header_columns_counts_although_the_first_lines_have_non
         ("+0200 ERROR unreachable", "2024-03-05T10:00:01Z"),
         ("-0500 [main] unreachable", "2024-03-05T17:00:01Z"),
         ("CET [12] LOG:  checkpoint", "2024-03-05T11:00:01Z"),
-        ("+0200 | error | unreachable", "2024-03-05T10:00:01Z"),
+        ("+1000 | account 7731", "2024-03-05T12:00:01Z"),
+        ("PST ERROR in the mailbox", "2024-03-05T12:00:01Z"),
         ("-0500 units sold", "2024-03-05T12:00:01Z"),
     ] {
         let log = "2024-03-05 06:00:00 INFO polling\n".repeat(5) + "2024-03-05 12:00:01 " + rest;
@@ -108,10 +115,14 @@ fn a_zone_before_further_header_columns_counts_although_the_first_lines_have_non
 }
 
 #[test]
-fn a_syslog_time_with_a_zone_outranks_an_inner_one_without() {
+fn a_syslog_time_supplies_the_zone_that_an_inner_one_lacks() {
     for (record, expected) in [
-        (r#"{"time":"2024-03-05T04:00:01","msg":"a"}"#, "10:00:02"),
-        (r#"time="2024-03-05 04:00:01" msg=a"#, "10:00:02"),
+        (
+            r#"{"time":"2024-03-05T04:00:01.25","msg":"a"}"#,
+            "10:00:01.25",
+        ),
+        (r#"{"time":"2020-01-01T04:00:01","msg":"a"}"#, "10:00:02"),
+        (r#"time="2024-03-05 04:00:01" msg=a"#, "10:00:01"),
         (r#"{"time":"2024-03-05T10:00:01Z","msg":"a"}"#, "10:00:01"),
     ] {
         let line = format!("2024-03-05T11:00:02+01:00 app-1 billing[41]: {record}");
@@ -128,7 +139,7 @@ fn zone_abbreviations_of_all_regions_are_read() {
         ("ChST", "00:00"),
         ("MEZ", "09:00"),
         ("MESZ", "08:00"),
-        ("NPT", "04:15"),
+        ("GST", "10:00"),
         ("CLST", "13:00"),
     ] {
         let line = format!("2024-03-05 10:00:00 {zone} [12] LOG:  checkpoint");
@@ -195,6 +206,9 @@ fn random_letters_after_a_prefix_are_an_id_and_words_are_none() {
         "not-propagated",
         "analytics-pipeline",
         "outside-of-request",
+        "prometheus-scrape",
+        "cron-backfill",
+        "get-metadata",
     ] {
         check_values("request", &[(&format!("request_id={words} msg=a"), "-")]);
     }
@@ -213,4 +227,11 @@ fn pairs_in_the_message_of_a_record_are_fields() {
     let event = read_one(r#"{"orderId":7,"msg":"paid order_id=7 traceId=TRACE_ID"}"#);
     let values = ["orderId", "order_id", "traceId"].map(|name| get_field(&event, name));
     assert_eq!(values, ["7", "-", TRACE]);
+}
+
+#[test]
+#[should_panic(expected = "the ID counts as words")]
+fn known_issue_625_pronounceable_id() {
+    let event = read_one("request_id=api_hatumekel msg=a");
+    assert!(event.request_id.is_some(), "the ID counts as words");
 }

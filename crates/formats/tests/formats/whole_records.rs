@@ -41,7 +41,7 @@ fn the_inner_lines_of_an_error_stay_in_it() {
         "2024-03-05 10:00:01.000 ERROR query failed\nERROR: duplicate key\n  Detail: Key (id)=(7) exists.",
         "F, [2024-03-05T10:00:01.100000 #7] FATAL -- : [TRACE_ID]\n[TRACE_ID] NoMethodError (undefined method):\n[TRACE_ID]\n[TRACE_ID] app/cart.rb:7:in `save'",
         "{\"timestamp\": \"2024-03-05T10:00:01,789Z\", \"level\": \"ERROR\", \"message\": \"failed\" , \n\"stacktrace\": [\"a.LockException: held\",\n\"at a.Node.open(Node.java:12)\"] }",
-        "{\"level\":\"error\",\"msg\":\"failed\",\"causes\":[\n{\"code\":1},\n{\"code\":2}\n]}",
+        "{\"level\":\"error\",\"msg\":\"failed\",\"causes\":[\n  {\"code\":1},\n  {\"code\":2}\n]}",
     ] {
         let record = expand_ids(record);
         let line_count = record.lines().count();
@@ -50,6 +50,8 @@ fn the_inner_lines_of_an_error_stay_in_it() {
     }
     for log in [
         "2024-03-05 10:00:01 INFO running the job\nERROR: the job failed\n",
+        "2024-03-05 10:00:01 ERROR query failed\nERROR:    Exception in ASGI application\n",
+        "{\"level\":\"error\",\"tags\":[\n{\"order\":7}\n",
         "2024-03-05 10:00:01 ERROR query failed\nWARNING: the disk is slow\n",
         "{\"level\":\"error\",\"msg\":\"cut\",\n{\"level\":\"info\",\"msg\":\"whole\"}\n",
         "{\"level\":\"error\",\"tags\":[\n{\"level\":\"info\",\"msg\":\"whole\"}\n",
@@ -161,4 +163,10 @@ fn known_issue_624_line_before_the_first_frame() {
         [2, 1],
         "the exception has lost its frames"
     );
+}
+
+#[test]
+fn a_traceback_from_the_outermost_frame_stays_with_a_message_about_a_failure() {
+    let log = "2024-03-05 10:00:00 INFO Retrying\nTraceback (most recent call last):\n  File \"a.py\", line 9, in <module>\nTimeoutError\n";
+    assert_eq!(count_lines(log), [4]);
 }

@@ -350,3 +350,9 @@ fn values_without_spaces_parse_in_linear_time() {
         assert!(measure_parse(&compact) < 15 * measure_parse(&spaced));
     }
 }
+
+#[test]
+#[should_panic(expected = "elapsed_ms>900")]
+fn known_issue_622_grouped_number_like_a_list() {
+    check_line("level=info elapsed_ms=123,456", &["elapsed_ms>900"], &[]);
+}

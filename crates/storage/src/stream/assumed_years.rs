@@ -7,7 +7,7 @@
 use crate::content::{Content, LocatedEvent, parse_events};
 use crate::index::SegmentSet;
 use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
-use insitu_formats::{MAX_DAYS_BACK, Micros, ReadState, TimeSource};
+use insitu_formats::{MAX_DAYS_BACK, Micros, ReadState, TimeSource, YearStart};
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
 use insitu_query::time::{DAY, HOUR};
@@ -34,7 +34,7 @@ const FIRST_SAMPLE_COUNT: u64 = 3;
 #[derive(Clone, Copy)]
 pub struct YearCheck {
     modified: Micros,
-    year_start: Option<Micros>,
+    year_start: Option<YearStart>,
 }
 
 /// Sets the `year_start` of `content` if it needs one, and moves the times of `head` to it.
@@ -81,7 +81,7 @@ pub fn assume_years(
         year_start
     });
     if let Some(start) = content.year_start {
-        head.move_to(start);
+        head.move_to(start.time);
     }
 }
 
@@ -90,7 +90,7 @@ fn find_year_start(
     content: &Content,
     first_time: Micros,
     work: &Arc<Work>,
-) -> Result<Option<Micros>, ReadError> {
+) -> Result<Option<YearStart>, ReadError> {
     let generation = &content.generation;
     let max_span = match generation.is_compressed {
         true => MAX_ROTATION_PERIOD,
@@ -119,11 +119,17 @@ fn find_year_start(
         return Ok(None);
     };
     // A copy may be a concatenation in any order.
-    let max_step_back = match last.abs_diff(generation.modified) <= TOLERANCE as u64 {
-        true => MAX_STEP_BACK,
-        false => YEAR / 2,
+    let has_long_pauses =
+        last.abs_diff(generation.modified) <= TOLERANCE as u64 && has_long_pauses(&times);
+    let max_step_back = if has_long_pauses {
+        MAX_STEP_BACK
+    } else {
+        YEAR / 2
     };
-    let mut start = last - measure_span(&times, max_step_back);
+    let steps = times
+        .array_windows()
+        .map(|&[from, to]| measure_step(from, to, max_step_back));
+    let mut start = last - steps.sum::<Micros>();
     // A long pause reads as a step back.
     if start > last.max(generation.modified) + TOLERANCE {
         start -= YEAR;
@@ -134,7 +140,10 @@ fn find_year_start(
         TimeZone::UTC.to_timestamp(time.checked_sub(year_count.years())?)
     };
     let start = subtract_years().ok().filter(|_| year_count > 0);
-    Ok(start.map(|start| start.as_microsecond()))
+    Ok(start.map(|start| YearStart {
+        time: start.as_microsecond(),
+        has_long_pauses,
+    }))
 }
 
 /// The time that the whole file spans if it grows at the rate of its head, whose first event is at `first_time`.
@@ -155,26 +164,36 @@ fn estimate_span(
     Ok((head_span as f64 * scale) as Micros)
 }
 
-/// The time from the first of `times` to the last, which are in file order and may each be off by whole years.
-fn measure_span(times: &[Micros], max_step_back: Micros) -> Micros {
-    let measure_step =
-        |from: Micros, to: Micros| (to - from + max_step_back).rem_euclid(YEAR) - max_step_back;
-    let is_near = |from: Micros, to: Micros| measure_step(from, to).abs() <= MAX_STEP_BACK;
-    let runs = Vec::from_iter(times.chunk_by(|&from, &to| is_near(from, to)));
-    let (mut span, mut previous) = (0, times[0]);
-    for (index, run) in runs.iter().enumerate() {
-        // A clock that was unset for a while, as after a boot, comes back to where it was.
-        let is_clock_error = index > 0
-            && !is_near(previous, run[0])
-            && runs
-                .get(index + 1)
-                .is_some_and(|next| measure_step(previous, next[0]).abs() <= TOLERANCE);
-        for &time in run.iter().filter(|_| !is_clock_error) {
-            span += measure_step(previous, time);
-            previous = time;
+/// The time from `from` to `to`, which may each be off by whole years, if it is at most `max_step_back` backwards.
+fn measure_step(from: Micros, to: Micros, max_step_back: Micros) -> Micros {
+    (to - from + max_step_back).rem_euclid(YEAR) - max_step_back
+}
+
+/// Whether the jumps back in `times` are pauses of over half a year. They may also be a clock that is stale after a
+/// boot, but that soon jumps forward again, in a file that otherwise has no jumps.
+fn has_long_pauses(times: &[Micros]) -> bool {
+    let measure = |from: Micros, to: Micros| measure_step(from, to, YEAR / 2);
+    let runs =
+        Vec::from_iter(times.chunk_by(|&from, &to| measure(from, to).abs() <= MAX_STEP_BACK));
+    let measure_run = |run: &[Micros]| measure(run[0], run[run.len() - 1]).abs();
+    let jumps = Vec::from_iter(
+        runs.array_windows()
+            .map(|[from, to]| measure(from[from.len() - 1], to[0])),
+    );
+    let Some(first_back) = jumps.iter().position(|&jump| jump < 0) else {
+        return false;
+    };
+    let is_sparse = runs.len() > 3 && runs.iter().all(|run| measure_run(run) < HOUR);
+    match jumps[first_back..].iter().any(|&jump| jump > 0) {
+        true => {
+            is_sparse
+                && first_back > 0
+                && jumps
+                    .array_windows()
+                    .all(|[out, back]| (out + back).abs() > TOLERANCE)
         }
+        false => is_sparse || measure_run(runs[runs.len() - 1]) > DAY,
     }
-    span
 }
 
 /// The times of events without a year in evenly spaced samples, from the first event to the last.

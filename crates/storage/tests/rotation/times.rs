@@ -219,6 +219,7 @@ fn a_long_file_without_years_ends_at_its_modification_time() {
         create_days(366),
         create_days(800),
         vec![0, 61 * DAY, 304 * DAY, 455 * DAY],
+        Vec::from_iter((0..60).chain(300..450).map(|day| day * DAY)),
         vec![0, 250 * DAY, 500 * DAY, 750 * DAY],
         vec![0, 340 * DAY],
         vec![0, 220 * DAY, 300 * DAY],
@@ -276,4 +277,34 @@ fn a_large_archive_without_years_may_start_a_year_before_its_last_days() {
     );
     set_modified(&node.get_log_path("syslog.1.gz"), MIDNIGHT);
     check_times(&mut node, &times);
+}
+
+#[test]
+fn stale_clocks_at_boot_move_no_other_line_to_another_year() {
+    for ages in [
+        &[30, 20, 90, 10, 90, 1, 0][..],
+        &[10, 9, 70, 1, 0],
+        &[10, 9, 70, 120, 0],
+        &[90, 10, 9, 90, 1, 0],
+    ] {
+        let format_line = |age: &i64| {
+            let time = jiff::Timestamp::from_microsecond(MIDNIGHT - age * DAY).unwrap();
+            let message = if *age > 60 { "booting" } else { "order placed" };
+            format!(
+                "{} web1 shop[7]: {message}\n",
+                time.strftime("%b %e %H:%M:%S")
+            )
+        };
+        let mut node = Node::new(false);
+        append(
+            &node.get_log_path("syslog"),
+            String::from_iter(ages.iter().map(format_line)).as_bytes(),
+        );
+        set_modified(&node.get_log_path("syslog"), MIDNIGHT);
+        let times = ages
+            .iter()
+            .filter(|&&age| age <= 60)
+            .map(|age| MIDNIGHT - age * DAY);
+        check_times(&mut node, &Vec::from_iter(times));
+    }
 }

@@ -78,7 +78,7 @@ fn a_comparison_reads_grouped_digits() {
     let format_line = |index: i64| {
         let time = format_utc(START + index);
         format!(
-            "{time} INFO served elapsed_ms={},{:03} status=200,404\n",
+            "{time} INFO served elapsed_ms={},{:03} status=200,404 delays_ms=100,200,400\n",
             1 + index / 1000,
             index % 1000
         )
@@ -92,6 +92,6 @@ fn a_comparison_reads_grouped_digits() {
     ] {
         assert_eq!(count_matches(&*store, "elapsed_ms>=3500").0, 500);
         assert_eq!(count_matches(&*store, "elapsed_ms<1.5s").0, 500);
-        assert_eq!(count_matches(&*store, "status>=500").0, 0);
+        assert_eq!(count_matches(&*store, "status>=500 or delays_ms>1000").0, 0);
     }
 }
