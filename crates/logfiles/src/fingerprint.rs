@@ -263,6 +263,11 @@ impl Fingerprint {
         }
     }
 
+    /// Of the file's own bytes, which for a compressed file are not its content.
+    pub fn get_file_end_mark(&self) -> ContentMark {
+        self.anchors[1]
+    }
+
     pub fn get_damage(&self) -> Option<String> {
         self.decoded_end.lock().as_ref()?.damage.clone()
     }

@@ -42,6 +42,7 @@ mod reader;
 mod reconcile;
 mod screening;
 mod service;
+mod sharing;
 mod stamp;
 mod stored_state;
 mod stream;

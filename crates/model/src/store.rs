@@ -170,6 +170,31 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         None
     }
 
+    /// Lets calls skip the unread archives whose dates lie before their window, and list them as
+    /// [`SnapshotReport::assumed`], until [`Self::end_assumptions`].
+    fn allow_assumptions(&self) {}
+
+    /// Whether [`SnapshotReport::assumed`] would name a file.
+    fn has_assumptions(&self, _window: Window) -> bool {
+        false
+    }
+
+    /// Reads the times of the archives that calls have skipped. Returns a snapshot that replaces this one, and whether
+    /// those calls may have missed events in `window`. `None` if they have skipped nothing.
+    fn end_assumptions(&self, _window: Window) -> Option<(Arc<dyn Snapshot>, bool)> {
+        None
+    }
+
+    /// A snapshot that replaces this one, and has no events of the `files` that another node reads.
+    fn exclude_shared_files(&self, _files: &[SharedFile]) -> Option<Arc<dyn Snapshot>> {
+        None
+    }
+
+    /// The files that may have events in `window`, and those that [`Self::exclude_shared_files`] has found.
+    fn list_file_identities(&self, _window: Window, _filters: &[&Filter]) -> Vec<FileIdentity> {
+        Vec::new()
+    }
+
     /// Every generation of the snapshot, without reading any.
     fn list_files(&self) -> Vec<SnapshotFile> {
         Vec::new()
@@ -191,6 +216,29 @@ pub struct SnapshotFile {
     pub window: Window,
     /// Some call has matched one of its events.
     pub has_matches: bool,
+}
+
+/// The size of a file, and a hash of its last bytes.
+pub type FileEnd = (u64, u64);
+
+/// A file that several nodes read.
+#[derive(Clone, Copy, Debug)]
+pub struct SharedFile {
+    pub identity: u64,
+    /// A file with the identity that neither has this end nor has grown from it is another file.
+    pub end: Option<FileEnd>,
+    /// Another node answers for the file.
+    pub is_excluded: bool,
+}
+
+/// One file of a [`Snapshot`], as other nodes can recognise it.
+#[derive(Clone, Copy, Debug)]
+pub struct FileIdentity {
+    /// Equal on the nodes that read one file.
+    pub identity: u64,
+    pub end: FileEnd,
+    /// False if the file's node, service, path or labels rule out every filter.
+    pub may_match: bool,
 }
 
 /// An event as its source's format reads it.

@@ -15,7 +15,7 @@
 //! - `tail_cache` indexes the newest events of live files in memory.
 //!
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
-//! or left out of it is read from the log, except for the archives that a report lists as `assumed`.
+//! or left out of it is read from the log. A preview may skip archives, which its report lists as `assumed`.
 
 mod boundary;
 mod config;

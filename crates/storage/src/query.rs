@@ -1,6 +1,7 @@
 //! One query's view of the node.
 
 mod aggregates;
+mod assumptions;
 mod blocks;
 mod cached_tuples;
 mod candidates;
@@ -34,6 +35,7 @@ mod scan;
 mod search;
 mod select;
 mod shape_counts;
+mod shared_files;
 mod sinks;
 mod snapshot_files;
 mod spanning;
@@ -51,14 +53,15 @@ use crate::layout::{Layout, LogFile, SegmentUse, group_by_segment};
 use crate::store::Shared;
 use aggregates::LastCount;
 use duplicates::DuplicateFinder;
+use foldhash::HashMap;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::templates::Templates;
 use insitu_model::facts::FactSpec;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
-    Extent, FoundLines, LinePage, LineSearch, ParsedEvent, Snapshot, SnapshotFile, SnapshotReport,
-    StepCounts, StepScan, Tuple, TupleRun, Work,
+    Extent, FileIdentity, FoundLines, LinePage, LineSearch, ParsedEvent, SharedFile, Snapshot,
+    SnapshotFile, SnapshotReport, StepCounts, StepScan, Tuple, TupleRun, Work,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
@@ -71,7 +74,7 @@ use search::LastSearch;
 use select::Projection;
 use sinks::{CountSink, TupleSink};
 use std::ops::ControlFlow;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 pub struct NodeSnapshot {
@@ -83,6 +86,10 @@ pub struct NodeSnapshot {
     /// Newest first.
     segments: Vec<SegmentUse>,
     fields: OnceLock<Arc<QueryFields>>,
+    /// See [`Snapshot::allow_assumptions`]. The snapshots that replace this one share it.
+    may_assume: Arc<AtomicBool>,
+    /// By the index of a file, the identity under which other nodes are known to read it.
+    shared_identities: HashMap<usize, u64>,
     findings: Arc<Mutex<Findings>>,
     scanned_ranges: Mutex<Vec<ScannedRange>>,
     last_search: Mutex<Option<Arc<LastSearch>>>,
@@ -100,6 +107,8 @@ impl NodeSnapshot {
             files: layout.files,
             segments,
             fields: OnceLock::new(),
+            may_assume: Arc::default(),
+            shared_identities: HashMap::default(),
             findings,
             scanned_ranges: Mutex::default(),
             last_search: Mutex::default(),
@@ -240,6 +249,30 @@ impl Snapshot for NodeSnapshot {
             filters,
             filtered_since,
         )?))
+    }
+
+    fn allow_assumptions(&self) {
+        self.may_assume.store(true, Ordering::Relaxed);
+    }
+
+    fn has_assumptions(&self, window: Window) -> bool {
+        let indexes = Vec::from_iter(self.findings.lock().assumed_files.clone());
+        !self.list_assumed_paths(indexes, window).is_empty()
+    }
+
+    fn end_assumptions(&self, window: Window) -> Option<(Arc<dyn Snapshot>, bool)> {
+        let result = self.read_assumed_files(window);
+        self.may_assume.store(false, Ordering::Relaxed);
+        let (snapshot, has_missed_events) = result?;
+        Some((Arc::new(snapshot), has_missed_events))
+    }
+
+    fn exclude_shared_files(&self, files: &[SharedFile]) -> Option<Arc<dyn Snapshot>> {
+        Some(Arc::new(self.apply_shared_files(files)))
+    }
+
+    fn list_file_identities(&self, window: Window, filters: &[&Filter]) -> Vec<FileIdentity> {
+        self.identify_files(window, filters)
     }
 
     fn list_files(&self) -> Vec<SnapshotFile> {

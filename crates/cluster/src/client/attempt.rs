@@ -3,7 +3,7 @@
 use super::ClientState;
 use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use crate::liveness::{Signal, watch};
-use crate::protocol::{Frame, FromClient, Hello, Losses, ToClient, Wire, WireError};
+use crate::protocol::{FileOwner, Frame, FromClient, Hello, Losses, ToClient, Wire, WireError};
 use crate::timelines::{PageLines, ReceivedLines, TimelinePage};
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -33,6 +33,8 @@ pub(super) enum Event {
     Outdated(String),
     /// See [`ToClient::Saturated`].
     Saturated,
+    /// See [`ToClient::FileOwners`].
+    FileOwners(Vec<FileOwner>),
     Failed(WireError),
 }
 
@@ -121,6 +123,7 @@ impl Connection {
                 return Ok(Some(Event::Timelines(page, lines)));
             }
             ToClient::Error(cause) => return Ok(Some(Event::Rejected(cause))),
+            ToClient::FileOwners(owners) => return Ok(Some(Event::FileOwners(owners))),
             ToClient::Saturated => return Ok(Some(Event::Saturated)),
             ToClient::Outdated(cause) => return Ok(Some(Event::Outdated(cause))),
             ToClient::Frame { header, group } => {

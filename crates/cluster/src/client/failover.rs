@@ -11,7 +11,9 @@ use crate::liveness::timeouts::{
     CONNECT_HEDGE_DELAY, COORDINATOR_HEDGE_DELAY, MAX_POLL_PERIOD, MAX_ROUND_TRIP, MIN_POLL_PERIOD,
 };
 use crate::liveness::{Race, Signal};
-use crate::protocol::{ClientHedge, Hello, Query, WireError, encode, get_required_level};
+use crate::protocol::{
+    ClientHedge, FileOwner, FileSharing, Hello, Query, WireError, encode, get_required_level,
+};
 use crate::runtime::{to_duration, to_micros};
 use crate::statement::Statement;
 use crate::timelines::build_traces;
@@ -37,6 +39,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A later attempt gets the rest of the timeout, but at least this.
 const MIN_RETRY_TIMEOUT: Micros = SECOND;
 const MAX_REJECTIONS: usize = 3;
+/// How often a query starts again with other owners of shared files. A file takes up to three, and a rotation makes a new one.
+const MAX_SHARING_RESTARTS: usize = 6;
 /// After this many saturated coordinators, the next one has to accept the query.
 const MAX_DECLINES: usize = 2;
 /// After the query's timeout, the client fails once this many polls have been answered without a part of the result.
@@ -59,6 +63,8 @@ pub(super) struct Failover {
     failed_coordinators: HashSet<usize>,
     rejection_count: usize,
     decline_count: usize,
+    file_owners: Vec<FileOwner>,
+    sharing_restart_count: usize,
     overdue_heartbeat_count: u32,
     /// Since the last part of the result, or the last report that the coordinator waits for a node.
     idle_heartbeat_count: u32,
@@ -104,6 +110,8 @@ impl Failover {
             failed_coordinators: HashSet::new(),
             rejection_count: 0,
             decline_count: 0,
+            file_owners: Vec::new(),
+            sharing_restart_count: 0,
             overdue_heartbeat_count: 0,
             idle_heartbeat_count: 0,
             is_stuck: false,
@@ -170,6 +178,14 @@ impl Failover {
                 self.decline_count += 1;
                 let attempt = self.race.attempts.remove(index).key;
                 self.candidates.push_back(attempt.coordinator_index);
+            }
+            Event::FileOwners(owners) => {
+                self.file_owners = owners;
+                self.sharing_restart_count += 1;
+                let ended = self.race.end_other_attempts(index);
+                (self.candidates).extend(ended.iter().map(|attempt| attempt.coordinator_index));
+                let attempt = self.race.attempts.remove(0).key;
+                self.candidates.push_front(attempt.coordinator_index);
             }
             Event::Outdated(cause) => self.remove_rejected_attempt(index, &cause)?,
             Event::Failed(cause) => self.remove_failed_attempt(index, &cause),
@@ -287,6 +303,10 @@ impl Failover {
             coordinator: client.coordinators[coordinator_index].0.clone(),
             permit_key: secret.derive_permit_key().get_public_key().to_vec().into(),
             id: client.runtime.get_random(),
+            sharing: FileSharing {
+                owners: self.file_owners.clone(),
+                may_restart: self.sharing_restart_count < MAX_SHARING_RESTARTS,
+            },
             required_level: get_required_level(&request),
             request,
             resume: self.delivery.resume.clone().map(Box::new),

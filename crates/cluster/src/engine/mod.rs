@@ -18,6 +18,7 @@ mod plan;
 mod planner;
 mod presence;
 mod rounds;
+mod sharing;
 mod stages;
 mod usage;
 

@@ -6,8 +6,11 @@ use crate::fanout::Merger;
 use crate::liveness::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD};
 use crate::operators::probe::Probe;
 use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
-use crate::protocol::{Block, CallMode, Liveness, NodeIndex, Target, Task, Value, encode};
+use crate::protocol::{
+    Block, CallMode, FileReport, Liveness, NodeIndex, Target, Task, Value, encode,
+};
 use insitu_model::coverage::{GapReason, Round};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use tokio::time::{Instant, sleep};
@@ -20,6 +23,8 @@ struct RoundRequest {
     round: Round,
     mode: CallMode,
     task: Task,
+    /// Those of the accepted replies to a first round.
+    file_reports: Mutex<Vec<(NodeIndex, FileReport)>>,
 }
 
 impl Pass<'_> {
@@ -35,6 +40,7 @@ impl Pass<'_> {
             },
             mode: CallMode::First,
             task: self.encode_task(&operator),
+            file_reports: Mutex::default(),
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let targets = Vec::from_iter(self.manifest.list_live_nodes().into_iter().map(Target::new));
@@ -63,6 +69,8 @@ impl Pass<'_> {
         for node in unanswered {
             self.manifest.remove_node(node, self.get_gap_reason(node));
         }
+        self.check_shared_files(&request.file_reports.into_inner())
+            .await;
         merger.reply
     }
 
@@ -92,6 +100,7 @@ impl Pass<'_> {
                 CallMode::Later
             },
             task: self.encode_task(&operator),
+            file_reports: Mutex::default(),
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let targets = self.build_targets(arguments);
@@ -112,6 +121,7 @@ impl Pass<'_> {
             round: O::ROUND,
             mode: CallMode::Later,
             task: self.encode_task(&operator),
+            file_reports: Mutex::default(),
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let mut targets = self
@@ -141,6 +151,7 @@ impl Pass<'_> {
             round: O::ROUND,
             mode: CallMode::Later,
             task: self.encode_task(operator),
+            file_reports: Mutex::default(),
         };
         let targets = self.build_targets(arguments).into_iter();
         let mut targets = targets.map(|target| (target.node, target)).collect();
@@ -388,7 +399,10 @@ impl Pass<'_> {
             }
             return;
         }
-        for (node, report) in block.reports {
+        for (node, mut report) in block.reports {
+            if request.mode != CallMode::Later {
+                (request.file_reports.lock()).push((node, std::mem::take(&mut report.files)));
+            }
             match request.mode {
                 CallMode::Later => self.manifest.add_later_report(node, report, request.round),
                 _ => self

@@ -6,7 +6,7 @@ use crate::agent::admission::Rank;
 use crate::operators::{Operator, Reply, ReplyMerger};
 use crate::protocol::{Block, CallMode};
 use crate::runtime::{run_with, to_duration};
-use insitu_model::coverage::GapReason;
+use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::time::{Window, format_duration};
@@ -43,6 +43,8 @@ struct Scan<O: Operator> {
     merger: ReplyMerger<O>,
     /// `None` until the snapshot is open.
     slicer: Option<Slicer>,
+    /// All slices are read, but they have skipped archives by their dates.
+    has_assumptions: bool,
     deadline: Option<Instant>,
 }
 
@@ -78,7 +80,14 @@ impl NodeCall {
                     .is_stopped
                     .fetch_or(self.mode == CallMode::LastPreview, Relaxed);
                 let latest = first_round.state.borrow().latest.clone();
-                return latest.unwrap_or(Err(GapReason::Deadline));
+                let mut block = latest.unwrap_or(Err(GapReason::Deadline))?;
+                let gaps = block.reports.iter_mut().flat_map(|it| &mut it.1.store.gaps);
+                for gap in gaps.filter(|gap| gap.reason == GapReason::Pending) {
+                    if self.mode == CallMode::LastPreview {
+                        gap.reason = GapReason::Deadline;
+                    }
+                }
+                return Ok(block);
             }
         };
         let mut receiver = first_round.state.subscribe();
@@ -110,6 +119,7 @@ impl NodeCall {
                 read,
                 slicing,
                 slicer: None,
+                has_assumptions: false,
                 deadline: options
                     .limit
                     .map(|_| Instant::now() + to_duration(options.timeout)),
@@ -163,6 +173,12 @@ impl<O: Operator> Scan<O> {
             (self, block) = leaf
                 .call_store(move |leaf| self.read_slice(leaf).map(|block| (self, block)))
                 .await?;
+            if self.has_assumptions {
+                first_round
+                    .state
+                    .send_modify(|state| state.latest = Some(Ok(block)));
+                continue;
+            }
             let Some(slicer) = self
                 .slicer
                 .as_mut()
@@ -183,7 +199,11 @@ impl<O: Operator> Scan<O> {
     /// Returns the block of all slices so far.
     fn read_slice(&mut self, leaf: &Leaf) -> Result<Block, GapReason> {
         let window = self.operator.get_window(leaf);
+        if std::mem::take(&mut self.has_assumptions) {
+            return self.finish_scan(leaf, window);
+        }
         let slicer = self.slicer.get_or_insert_with(|| {
+            leaf.get_snapshot().allow_assumptions();
             let extents = leaf.get_snapshot().list_extents(window);
             if !leaf.statement.has_regex() && lacks_index(&extents) {
                 leaf.work.mark_unindexed();
@@ -206,10 +226,45 @@ impl<O: Operator> Scan<O> {
             self.merger.reply = Reply::default();
         }
         self.merger.add_decoded(reply);
-        let frontier = slicer.get_frontier();
+        if let frontier @ Some(_) = slicer.get_frontier() {
+            return Ok(self.build_block(leaf, window, frontier));
+        }
+        // An early revision can show the slices while the archives are read. Its later rounds name this frontier.
+        let starts = [
+            leaf.get_timeline_window().since.min(window.since),
+            window.since,
+        ];
+        let frontier = starts.into_iter().find(|&since| since > Micros::MIN);
+        self.has_assumptions = frontier.is_some() && leaf.get_snapshot().has_assumptions(window);
+        match self.has_assumptions {
+            true => Ok(self.build_block(leaf, window, frontier)),
+            false => self.finish_scan(leaf, window),
+        }
+    }
+
+    /// Reads the archives that the slices have skipped, and the whole range again if they have events in it.
+    fn finish_scan(&mut self, leaf: &Leaf, window: Window) -> Result<Block, GapReason> {
+        if leaf.end_assumptions(window) {
+            leaf.drop_selections(|selection| selection.key.filter_hash.is_none());
+            self.merger.reply = Reply::default();
+            (self.merger).add_decoded((self.read)(&self.operator, leaf, Window::ALL)?);
+        }
+        leaf.check_cancellation()?;
+        Ok(self.build_block(leaf, window, None))
+    }
+
+    /// The block of the slices from `frontier` on.
+    fn build_block(&self, leaf: &Leaf, window: Window, frontier: Option<Micros>) -> Block {
         let since = window.since.max(frontier.unwrap_or(Micros::MIN));
         let snapshot = leaf.get_snapshot();
         let mut report = snapshot.get_report(Window { since, ..window });
+        report.gaps.extend(report.assumed.iter().map(|path| Gap {
+            window: Window { since, ..window },
+            reason: GapReason::Pending,
+            path: Some(path.clone()),
+            round: None,
+            detail: Some("its dates lie before the window, but it has not been read yet".into()),
+        }));
         if leaf.statement.has_absence() && snapshot.has_events_outside(leaf.get_searched_window()) {
             let margin = format_duration(leaf.request.options.margin);
             report.notices.push(format!(
@@ -224,12 +279,13 @@ impl<O: Operator> Scan<O> {
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;
+            report.files = leaf.build_file_report(result_window);
             report.file_digest = leaf.record_files(result_window);
             report.ids = leaf.get_id_presence(Window {
+                since: frontier.unwrap_or(Micros::MIN),
                 until: Micros::MAX,
-                ..slicer.get_range()
             });
         }
-        Ok(block)
+        block
     }
 }

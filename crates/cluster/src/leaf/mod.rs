@@ -7,6 +7,7 @@
 //! | `selections`, `encoding`, `trace_lines` | The tuples of a pattern, their batches, and the lines of traces |
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
 //! | `file_lists` | What a resumed query has lost of its first snapshot |
+//! | `sharing` | The files that other nodes read too |
 //! | `pull` | An owner's call to the senders of its partition |
 //! | `store_calls` | The blocking calls of all queries |
 
@@ -18,6 +19,7 @@ mod link_memory;
 mod links;
 mod pull;
 mod selections;
+mod sharing;
 mod slicer;
 mod store_calls;
 mod trace_lines;
@@ -36,7 +38,7 @@ use crate::liveness::timeouts::URGENT_PERIOD;
 use crate::operators::Reply;
 use crate::operators::read_partition::PendingPass;
 use crate::protocol::{
-    Block, CallMode, LeafReport, NodeIndex, Query, Resume, Start, Usage, Value, encode,
+    Block, CallMode, FileOwner, LeafReport, NodeIndex, Query, Resume, Start, Usage, Value, encode,
 };
 use crate::runtime::to_duration;
 use crate::statement::{Statement, get_timeline_window};
@@ -58,6 +60,7 @@ pub(crate) struct Leaf {
     pub node: NodeIndex,
     pub request: Request,
     resume: Option<Box<Resume>>,
+    file_owners: Vec<FileOwner>,
     pub statement: Statement,
     pub work: Arc<Work>,
     /// Only store calls lock it, since opening the snapshot may hang.
@@ -103,6 +106,7 @@ impl Leaf {
             node,
             request: query.request.clone(),
             resume: query.resume.clone(),
+            file_owners: query.sharing.owners.clone(),
             statement,
             work: Arc::new(work),
             snapshot: Mutex::default(),
@@ -135,6 +139,7 @@ impl Leaf {
     pub fn get_snapshot(&self) -> Arc<dyn Snapshot> {
         let open_snapshot = || {
             let snapshot = self.get_store().open_snapshot(self.work.clone());
+            let snapshot = self.exclude_shared_files(snapshot);
             snapshot.bind_fields(self.statement.fields.clone());
             if self.statement.groups.is_some() && self.agent.membership.has_shared_streams() {
                 let streams = self.get_store().list_stream_identities().into_iter();
@@ -157,6 +162,16 @@ impl Leaf {
         {
             *self.snapshot.lock() = Some(snapshot);
         }
+    }
+
+    /// Reads the archives that the first round has skipped, and returns whether it may have missed events in `window`.
+    fn end_assumptions(&self, window: Window) -> bool {
+        let Some((snapshot, has_missed_events)) = self.get_snapshot().end_assumptions(window)
+        else {
+            return false;
+        };
+        *self.snapshot.lock() = Some(snapshot);
+        has_missed_events
     }
 
     /// A store call that still runs closes the snapshot itself, when it drops the last reference to this leaf.

@@ -32,8 +32,8 @@ impl Finding {
                  the operator's directory; run `insitu node pull`"
             ),
             Finding::SharedStream { path, node } => format!(
-                "{node} also reads {path}, so its lines are counted and returned twice; remove it from one \
-                 node's sources"
+                "{node} also reads {path}, so a query starts twice to return its lines from only one node; remove \
+                 it from one node's sources"
             ),
         }
     }

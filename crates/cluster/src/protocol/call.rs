@@ -1,6 +1,6 @@
 //! A call and its updates. Their operator's own values are opaque bytes, so routing needs no operator.
 
-use super::{FeatureLevel, Frame, NodeIndex, tag_enum, tag_struct};
+use super::{FeatureLevel, FileReport, Frame, NodeIndex, tag_enum, tag_struct};
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::GapReason;
@@ -170,6 +170,8 @@ pub(crate) struct LeafReport {
     pub feature_level: FeatureLevel,
     /// Only the first round of a query that can be resumed has it, if the result depends on any file.
     pub file_digest: Option<FileDigest>,
+    /// Only the first round of a scan has it.
+    pub files: FileReport,
 }
 tag_struct!(LeafReport {
     1: store,
@@ -178,6 +180,7 @@ tag_struct!(LeafReport {
     4: ids,
     5: feature_level,
     6: file_digest,
+    7: files,
 });
 
 /// Identifies the files of one node's snapshot that a result depends on.

@@ -8,6 +8,7 @@ mod frames;
 #[cfg(test)]
 pub(crate) mod golden;
 mod schema;
+mod sharing;
 mod wire;
 
 pub(crate) use call::{
@@ -19,6 +20,7 @@ pub(crate) use features::RESUMPTION_LEVEL;
 pub(crate) use features::{BASE_LEVEL, describe_outdated_agent, get_required_level};
 pub use features::{FEATURE_LEVEL, FeatureLevel};
 pub(crate) use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
+pub(crate) use sharing::{FileOwner, FileReport, FileSharing};
 pub(crate) use wire::{Wire, WireError, WireReader, WireWriter};
 
 use crate::membership::{Gossip, InventoryVersion};
@@ -93,6 +95,7 @@ pub(crate) struct Query {
     pub coordinator: String,
     /// The public key of the query's permits.
     pub permit_key: Bytes,
+    pub sharing: FileSharing,
 }
 tag_struct!(Query {
     1: id,
@@ -101,6 +104,7 @@ tag_struct!(Query {
     4: required_level,
     5: coordinator,
     6: permit_key,
+    7: sharing,
 });
 
 /// Continues a result whose first records came from another coordinator.
@@ -227,6 +231,8 @@ pub(crate) enum ToClient {
     PrecedingMatches(Vec<[u8; 8]>),
     /// The query has not started, since most other nodes would run it sooner.
     Saturated,
+    /// Several nodes read one file. The client must start the query again with these [`FileSharing::owners`].
+    FileOwners(Vec<FileOwner>),
 }
 tag_enum!(ToClient {
     1: Heartbeat,
@@ -244,6 +250,7 @@ tag_enum!(ToClient {
     10: Outdated(value),
     11: PrecedingMatches(value),
     12: Saturated,
+    13: FileOwners(value),
 });
 
 /// What a coordinator queues for its client.

@@ -5,6 +5,7 @@ mod cause_routes;
 mod causes;
 mod check;
 mod context_lines;
+mod coverage;
 mod errors;
 mod exports;
 mod fidelity;

@@ -438,27 +438,6 @@ fn trace_with_only_linked_lines_has_the_notice_of_its_unknown_id() {
     assert!((answer.summary.notices.iter()).any(|notice| notice.contains("unknown-")));
 }
 
-/// A known issue: each node counts the file.
-#[test]
-#[should_panic(expected = "the lines of a shared file are repeated")]
-fn file_that_two_nodes_read_is_returned_once() {
-    let _machine = share_machine();
-    let logs = Logs::new();
-    logs.append_lines("app.log", 0..10, "request");
-    fs::hard_link(
-        logs.get_path("app.log"),
-        logs.0.path().join("second/app.log"),
-    )
-    .unwrap();
-    let cluster = start_cluster(logs.0.path());
-    let answer = cluster.client.run_query(&build_search()).unwrap();
-    assert_eq!(
-        answer.lines.len(),
-        10,
-        "the lines of a shared file are repeated"
-    );
-}
-
 /// The killed coordinator is a gap, so the next one can prove no absence.
 #[test]
 fn resumed_export_that_lacks_counted_matches_is_truncated() {

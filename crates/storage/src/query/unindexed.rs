@@ -1,5 +1,5 @@
-//! Keeps queries from each reading a long history that has no index yet: they skip the archives that lie before their
-//! window, and wait for the indexer to read the rest once for all of them.
+//! Keeps queries from each reading a long history that has no index yet: they wait for the indexer to read it once for
+//! all of them.
 
 use super::NodeSnapshot;
 use super::scan::ScanTask;
@@ -8,7 +8,7 @@ use crate::layout::{LogFile, apply_current_index, group_by_segment};
 use insitu_model::store::Extent;
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Target};
-use insitu_query::time::{MINUTE, Window};
+use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -16,14 +16,9 @@ use std::sync::atomic::Ordering::Relaxed;
 pub const MIN_SHARED_BYTES: u64 = 32 << 20;
 /// A query that waits does so until less is left. It would scan that rest in each round, and so would all that waited with it.
 const MAX_REMAINING_BYTES: u64 = 2 << 20;
-/// If all unindexed content before the window is smaller, it is read, and nothing is assumed.
-const MIN_ASSUMED_BYTES: u64 = 16 << 20;
-/// How much later than its rotation a file's timestamps may be, as when the clock is set back.
-const ROTATION_TOLERANCE: Micros = MINUTE;
 
-/// Whether `filter` may match the events of `file` that have the service of its first. It is a guess that decides only how
-/// much of the file is indexed at once.
-fn may_match_service(filter: &Filter, file: &LogFile) -> bool {
+/// Whether `filter` may match the events of `file` that have the service of its first. It is a guess.
+pub(super) fn may_match_service(filter: &Filter, file: &LogFile) -> bool {
     let service = match file.head.get_service() {
         [] => file.get_fields().service.as_bytes(),
         service => service,
@@ -35,47 +30,6 @@ fn may_match_service(filter: &Filter, file: &LogFile) -> bool {
 }
 
 impl NodeSnapshot {
-    /// The time that no event of a rotated file should be after, by its modification time and by its successor.
-    fn get_assumed_end(&self, file_index: usize) -> Option<Micros> {
-        let file = &self.files[file_index];
-        let successor = self.files.get(file_index + 1)?;
-        let successor_start = successor.head.start_times?.max;
-        let end = successor_start.max(file.content.generation.modified);
-        (successor.position.is_rotation()).then(|| end.saturating_add(ROTATION_TOLERANCE))
-    }
-
-    /// The files with unindexed content, each with whether the part that was never read is assumed to lie before
-    /// `window`.
-    pub(super) fn list_unindexed_files(&self, window: Window) -> Vec<(usize, bool)> {
-        let is_before = |index| {
-            self.get_assumed_end(index)
-                .is_some_and(|end| end < window.since)
-        };
-        let mut files: Vec<(usize, bool)> = (0..self.files.len())
-            .filter(|&index| self.files[index].list_unindexed_ranges().next().is_some())
-            .map(|index| (index, is_before(index)))
-            .collect();
-        let assumed_files = files.iter().filter(|(_, is_assumed)| *is_assumed);
-        let lengths =
-            assumed_files.map(|(index, _)| self.files[*index].estimate_unindexed_length());
-        if lengths.sum::<u64>() < MIN_ASSUMED_BYTES {
-            files.iter_mut().for_each(|file| file.1 = false);
-        }
-        files
-    }
-
-    /// The paths of those of the files at `indexes`, which calls have skipped, that were not read later or that
-    /// turned out to have later events.
-    pub(super) fn list_assumed_paths(&self, indexes: Vec<usize>, window: Window) -> Vec<String> {
-        let is_assumed = |index: &usize| {
-            let known_window = || self.files[*index].get_known_window(&self.shared.scan_cache);
-            self.get_assumed_end(*index)
-                .is_some_and(|end| end < window.since || end < known_window().until - 1)
-        };
-        let get_path = |index: usize| self.files[index].get_fields().path.clone();
-        Vec::from_iter(indexes.into_iter().filter(is_assumed).map(get_path))
-    }
-
     /// What a scan of `window` has to parse, without reading anything, each task with the index of its file.
     fn list_needed_tasks(&self, window: Window) -> Vec<(usize, ScanTask<'_>)> {
         let mut needed_tasks = Vec::new();
@@ -165,7 +119,7 @@ impl NodeSnapshot {
     }
 
     /// The same files and lengths, with the extents that the index has got since.
-    fn apply_current_index(&self) -> NodeSnapshot {
+    pub(super) fn apply_current_index(&self) -> NodeSnapshot {
         let files = apply_current_index(&self.files, &self.shared, &self.work);
         NodeSnapshot {
             shared: self.shared.clone(),
@@ -174,6 +128,8 @@ impl NodeSnapshot {
             segments: group_by_segment(&files),
             files,
             fields: self.fields.clone(),
+            may_assume: self.may_assume.clone(),
+            shared_identities: self.shared_identities.clone(),
             findings: self.findings.clone(),
             scanned_ranges: Mutex::default(),
             last_count: Mutex::default(),

@@ -79,6 +79,7 @@ fn concurrent_queries_share_one_read_of_the_files_in_their_window() {
     let snapshots = works
         .each_ref()
         .map(|work| store.open_snapshot(work.clone()));
+    snapshots.iter().for_each(|it| it.allow_assumptions());
     std::thread::scope(|scope| {
         for snapshot in &snapshots {
             scope.spawn(|| {
@@ -147,6 +148,7 @@ fn archive_is_read_unless_both_its_dates_are_before_the_window() {
     let window = get_window_from(LINES_PER_FILE * 5 / 2);
     let list_names = || {
         let snapshot = open_scanning(&node.logs).open_snapshot(Arc::default());
+        snapshot.allow_assumptions();
         assert_eq!(count_retries(&snapshot, window), LINES_PER_FILE / 2 / 50);
         list_assumed_names(&*snapshot, window)
     };
@@ -157,6 +159,7 @@ fn archive_is_read_unless_both_its_dates_are_before_the_window() {
 
     set_modified("app.log.1.gz", SystemTime::UNIX_EPOCH).unwrap();
     let snapshot = open_scanning(&node.logs).open_snapshot(Arc::default());
+    snapshot.allow_assumptions();
     let window = get_window_from(LINES_PER_FILE * 3 / 2);
     assert_eq!(
         count_retries(&snapshot, window),
@@ -195,6 +198,7 @@ fn burst_of_a_live_file_is_not_held_to_the_backfill_rate() {
 fn extents_have_all_bytes_and_let_a_slice_end_between_unread_files() {
     let node = create_history();
     let snapshot = open_scanning(&node.logs).open_snapshot(Arc::default());
+    snapshot.allow_assumptions();
     let extents = snapshot.list_extents(Window::ALL);
     assert_eq!(extents.len(), 3);
     let newest_window = Window {

@@ -1,0 +1,47 @@
+//! Leaves out the files that another node answers for, and reports the files that another node may read too.
+
+use super::Leaf;
+use crate::protocol::FileReport;
+use insitu_model::request::Operation;
+use insitu_model::store::{SharedFile, Snapshot};
+use insitu_query::time::Window;
+use std::collections::HashSet;
+use std::sync::Arc;
+
+impl Leaf {
+    pub(super) fn exclude_shared_files(&self, snapshot: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
+        if self.file_owners.is_empty() {
+            return snapshot;
+        }
+        let files = Vec::from_iter(self.file_owners.iter().map(|owner| SharedFile {
+            identity: owner.identity,
+            end: owner.end,
+            is_excluded: owner.node != self.node,
+        }));
+        snapshot.exclude_shared_files(&files).unwrap_or(snapshot)
+    }
+
+    /// Only a store call may use it.
+    pub(super) fn build_file_report(&self, window: Window) -> FileReport {
+        let owned = HashSet::<u64>::from_iter(self.file_owners.iter().map(|owner| owner.identity));
+        let filters = self.statement.list_filters();
+        let mut files = self.get_snapshot().list_file_identities(window, &filters);
+        // Any file may have events of a timeline, or of the baseline of a comparison.
+        let needs_all_files = self.request.options.analysis.is_some()
+            || matches!(
+                self.request.operation,
+                Operation::Traces { .. } | Operation::Trace { .. }
+            );
+        files.retain(|file| needs_all_files || file.may_match || owned.contains(&file.identity));
+        let pack_identities = |may_match| {
+            let files = files.iter().filter(|file| file.may_match == may_match);
+            files.flat_map(|file| file.identity.to_le_bytes()).collect()
+        };
+        let owned_files = files.iter().filter(|file| owned.contains(&file.identity));
+        FileReport {
+            matching_identities: pack_identities(true),
+            other_identities: pack_identities(false),
+            ends: owned_files.map(|file| (file.identity, file.end)).collect(),
+        }
+    }
+}

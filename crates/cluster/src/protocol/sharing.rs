@@ -1,0 +1,46 @@
+//! How the nodes that read one file agree on which of them answers for it. `engine::sharing` has the rules.
+
+use super::{NodeIndex, tag_struct};
+use bytes::Bytes;
+use insitu_model::store::FileEnd;
+
+/// What earlier attempts at a query have found.
+#[derive(Clone, Default)]
+pub(crate) struct FileSharing {
+    pub owners: Vec<FileOwner>,
+    /// The client would start the query again with other owners.
+    pub may_restart: bool,
+}
+tag_struct!(FileSharing {
+    1: owners,
+    2: may_restart
+});
+
+/// The node that answers for a file that several read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FileOwner {
+    pub identity: u64,
+    pub node: NodeIndex,
+    /// See [`insitu_model::store::SharedFile::end`]. `None` while all readers see one end.
+    pub end: Option<FileEnd>,
+}
+tag_struct!(FileOwner {
+    1: identity,
+    2: node,
+    3: end
+});
+
+/// The files that one node's share of a result may depend on. An identity takes 8 bytes, in little-endian order.
+#[derive(Clone, Default)]
+pub(crate) struct FileReport {
+    /// Of the files that may have matches.
+    pub matching_identities: Bytes,
+    pub other_identities: Bytes,
+    /// By the identity of each file that has an owner.
+    pub ends: Vec<(u64, FileEnd)>,
+}
+tag_struct!(FileReport {
+    1: matching_identities,
+    2: other_identities,
+    3: ends
+});

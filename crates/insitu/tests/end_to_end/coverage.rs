@@ -1,0 +1,122 @@
+//! A complete result has each line once, also from a file that two nodes read, or from an archive with misleading dates.
+
+use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
+use insitu_testkit::answer::Status;
+use insitu_testkit::time::{HOUR, Micros, SECOND, format_time};
+use insitu_testkit::{Query, ScriptedLogs};
+use std::fs;
+use std::io::Write;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, UNIX_EPOCH};
+
+fn format_lines(traces: Range<usize>, time: Micros, message: &str) -> String {
+    let time = format_time(time);
+    let trace_ids = traces.map(ScriptedLogs::format_trace_id);
+    String::from_iter(trace_ids.map(|id| format!("ts={time} trace_id={id} msg={message:?}\n")))
+}
+
+fn write_log(path: &Path, text: &str) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, text).unwrap();
+}
+
+#[test]
+fn file_that_two_nodes_read_is_returned_once() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |name| logs.path().join(name);
+    write_log(
+        &get_path("a/app.log"),
+        &format_lines(0..10, FLEET_START, "request"),
+    );
+    write_log(
+        &get_path("b/own.log"),
+        &format_lines(10..12, FLEET_START, "request"),
+    );
+    fs::hard_link(get_path("a/app.log"), get_path("b/linked.log")).unwrap();
+    let cluster = start_cluster(logs.path());
+    let run_query = |query: Query| {
+        let answer = cluster.client.run_query(&query).unwrap();
+        assert_eq!(answer.summary.status, Status::Complete, "{query}");
+        answer
+    };
+    let count_lines = |filter| run_query(Query::search(filter, ALL_TIME)).lines.len();
+    assert_eq!(count_lines("request"), 12);
+    assert_eq!(count_lines("node:b request"), 12);
+    assert_eq!(count_lines("service:linked"), 10);
+    assert_eq!(
+        run_query(Query::traces("{request} times 2", ALL_TIME))
+            .traces
+            .len(),
+        0
+    );
+    let traces = run_query(Query::traces("{service:linked}", ALL_TIME)).traces;
+    assert_eq!(
+        Vec::from_iter(traces.iter().map(|trace| trace.events.len())),
+        [1; 10]
+    );
+
+    // The two snapshots of a growing file end at different lines.
+    let is_done = AtomicBool::new(false);
+    let mut file = fs::File::options()
+        .append(true)
+        .open(get_path("a/app.log"))
+        .unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                file.write_all(format_lines(20..21, FLEET_START, "idle").as_bytes())
+                    .unwrap();
+                std::thread::sleep(Duration::from_micros(200));
+            }
+        });
+        let answers = [(); 5].map(|()| {
+            cluster
+                .client
+                .run_query(&Query::search("request", ALL_TIME))
+        });
+        is_done.store(true, Relaxed);
+        for answer in answers.map(Result::unwrap) {
+            assert_eq!(
+                (answer.lines.len(), answer.summary.status),
+                (12, Status::Complete)
+            );
+        }
+    });
+}
+
+#[test]
+fn unindexed_rotation_with_old_dates_is_read_for_the_final_answer() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let old_time = FLEET_START - 4 * HOUR;
+    let filler = format_lines(1..10_000, old_time, &"served ".repeat(200));
+    let late_line = format_lines(0..1, FLEET_START, "failed");
+    let path = logs.path().join("a/app.log.1");
+    write_log(&path, &[&*filler, &late_line, &filler].concat());
+    let modified = UNIX_EPOCH + Duration::from_micros(old_time as u64);
+    fs::File::open(path)
+        .unwrap()
+        .set_modified(modified)
+        .unwrap();
+    write_log(
+        &logs.path().join("a/app.log"),
+        &format_lines(1..2, old_time + SECOND, "started"),
+    );
+    write_log(
+        &logs.path().join("a/insitu.toml"),
+        "[index]\nenabled = false\n",
+    );
+    let window = FLEET_START - HOUR..FLEET_START + HOUR;
+    for query in [
+        Query::search("failed", window.clone()),
+        Query::traces("{failed}", window),
+    ] {
+        let cluster = start_cluster(logs.path());
+        let answer = cluster.client.run_query(&query).unwrap();
+        assert_eq!(answer.lines.len() + answer.traces.len(), 1, "{query}");
+        assert_eq!(answer.summary.status, Status::Complete, "{query}");
+    }
+}

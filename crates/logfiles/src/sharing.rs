@@ -1,0 +1,74 @@
+//! Recognises a file on every node that reads it, as on a share that two nodes mount.
+
+use crate::generation::Generation;
+use crate::mark::ContentMark;
+use parking_lot::RwLock;
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::sync::{Arc, LazyLock};
+use xxhash_rust::xxh3::Xxh3;
+
+/// Tells a file from an earlier one with the same inode number.
+const HEAD_BYTES: usize = 64;
+
+/// The `f_type` of statfs(2) for the file systems that several machines can mount at once.
+const SHARED_FILE_SYSTEMS: [u32; 12] = [
+    0x0000_6969, // NFS
+    0x0000_517b, // SMB
+    0xff53_4d42, // CIFS
+    0xfe53_4d42, // SMB2
+    0x00c3_6400, // Ceph
+    0x6573_5546, // FUSE, which includes GlusterFS and virtiofs
+    0x0102_1997, // 9p
+    0x0bd0_0bd0, // Lustre
+    0x0116_1970, // GFS2
+    0x7461_636f, // OCFS2
+    0x4750_4653, // GPFS
+    0x5346_414f, // AFS
+];
+
+impl Generation {
+    /// Equal on all nodes that read this file. Machines from one disk image have equal inode numbers and content, so a
+    /// file on a local disk is also identified by the running kernel and the device. Files in two clones of a share can
+    /// still have one identity, and only [`Generation::has_end`] tells them apart.
+    pub fn compute_file_identity(&self) -> u64 {
+        static BOOT_ID: LazyLock<Vec<u8>> =
+            LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+        let (stamp, head) = (self.fingerprint.stamp, &self.fingerprint.head);
+        let mut hasher = Xxh3::new();
+        (stamp.inode, &head[..head.len().min(HEAD_BYTES)]).hash(&mut hasher);
+        if !self.is_on_shared_file_system() {
+            (&BOOT_ID[..], stamp.device).hash(&mut hasher);
+        }
+        hasher.digest()
+    }
+
+    /// The size of the file, and a hash of its last bytes.
+    pub fn get_end(&self) -> (u64, u64) {
+        let mark = self.fingerprint.get_file_end_mark();
+        (mark.offset, mark.get_hash())
+    }
+
+    /// Whether the file has, or has grown from, the `end` that another node saw.
+    pub fn has_end(self: &Arc<Self>, end: (u64, u64)) -> bool {
+        let mark = ContentMark::from_hash(end.0, end.1).toggle_revision(self.revision);
+        end == self.get_end() || (!self.is_compressed && self.has_mark(&mark))
+    }
+
+    fn is_on_shared_file_system(&self) -> bool {
+        static BY_DEVICE: RwLock<BTreeMap<u64, bool>> = RwLock::new(BTreeMap::new());
+        if self.remote_mount.is_some() {
+            return true;
+        }
+        let device = self.fingerprint.stamp.device;
+        if let Some(&is_shared) = BY_DEVICE.read().get(&device) {
+            return is_shared;
+        }
+        let Ok(file_system) = rustix::fs::statfs(&self.real_path) else {
+            return false;
+        };
+        let is_shared = SHARED_FILE_SYSTEMS.contains(&(file_system.f_type as u32));
+        BY_DEVICE.write().insert(device, is_shared);
+        is_shared
+    }
+}
