@@ -118,10 +118,18 @@ pub(super) fn parse_element(
         }
         Some((spelling, Relation::Order(operator))) if !spelling.starts_with(':') => {
             ahead.advance(spelling.len());
-            match parse_bound(&mut ahead, target.clone(), operator, terminators) {
-                // `<nil>` is text, and so is `>next` in a message.
-                Err(_) if spelling == "<" || *target == Target::Message => {
+            let result = parse_bound(&mut ahead, target.clone(), operator, terminators);
+            let text = cursor.text[cursor.position..ahead.position].trim_end();
+            let is_version = text.matches('.').count() > 1;
+            match result {
+                // `<nil>` and `>=1.2.3` are text, and so is `>next` in a message.
+                Err(_) if spelling == "<" || is_version || *target == Target::Message => {
                     return parse_value(cursor, target, terminators);
+                }
+                // A value can also be the very text of the comparison.
+                Ok(bound) if matches!(target, Target::Named(_)) => {
+                    let equals = Test::Equals(Equals::new(&[text.to_owned()]));
+                    Filter::Or(vec![bound, build_filter(target.clone(), equals)])
                 }
                 result => result?,
             }

@@ -121,7 +121,8 @@ fn is_version(name: &str) -> bool {
     name == "v" || VERSION_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
-/// The phrase, its spellings in Latin-1, and the phrase without the escapes that it may have been copied with.
+/// The phrase, its spellings in Latin-1, the phrase without the escapes that it may have been copied with, and the one
+/// with the ASCII spaces that the parser gives a text line.
 fn list_phrase_tests(segments: &[String]) -> Vec<Test> {
     let arena = Bump::new();
     let unescape_text =
@@ -130,7 +131,15 @@ fn list_phrase_tests(segments: &[String]) -> Vec<Test> {
     let is_escaped = unescaped != segments && !unescaped.iter().all(String::is_empty);
     let phrase = Phrase::new(segments);
     let latin1_spellings = phrase.list_latin1_spellings();
-    let others = latin1_spellings.chain(is_escaped.then(|| Phrase::new(&unescaped)));
+    let is_unicode_space = |character: char| character.is_whitespace() && !character.is_ascii();
+    let spaced = Vec::from_iter(
+        segments
+            .iter()
+            .map(|text| text.replace(is_unicode_space, " ")),
+    );
+    let others = latin1_spellings
+        .chain(is_escaped.then(|| Phrase::new(&unescaped)))
+        .chain((spaced != segments).then(|| Phrase::new(&spaced)));
     [phrase]
         .into_iter()
         .chain(others)

@@ -356,3 +356,23 @@ fn values_without_spaces_parse_in_linear_time() {
 fn known_issue_622_grouped_number_like_a_list() {
     check_line("level=info elapsed_ms=123,456", &["elapsed_ms>900"], &[]);
 }
+
+#[test]
+fn a_pasted_unicode_space_finds_its_line() {
+    for line in [
+        "2027-01-07T10:00:00Z INFO total 4711\u{a0}EUR",
+        "{\"msg\":\"total 4711\u{a0}EUR\"}",
+    ] {
+        let matching = ["\"4711\u{a0}EUR\"", "message:\"4711\u{a0}EUR\""];
+        check_line(line, &matching, &["\"4711\u{a0}USD\""]);
+    }
+}
+
+#[test]
+fn a_version_constraint_among_the_values_of_a_field_is_text() {
+    check_line(
+        r#"{"constraint":">=1.2.3","python":">=3.9"}"#,
+        &["constraint:(>=1.2.3 or any)", "python in (>=3.9, any)"],
+        &["constraint:(>=1.2.4)"],
+    );
+}
