@@ -8,6 +8,7 @@ use insitu_model::record::Line;
 use insitu_model::request::Operation;
 use insitu_model::store::ParsedEvent;
 use insitu_query::Micros;
+use insitu_query::ids::{IdFields, KEY_RANK};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::ops::ControlFlow;
@@ -42,7 +43,32 @@ impl TraceSet {
         arrays.iter().copied().map(u64::from_le_bytes).collect()
     }
 
-    /// The traces of a lookup follow from the pairs of other nodes, so no node can check them.
+    /// Whether `operation` looks up an ID that can only be a trace's name, and this set or `members` name another trace.
+    /// The traces of any other ID follow from the pairs of other nodes, so no node can check them.
+    pub fn exceeds_lookup(
+        &self,
+        members: &[Member],
+        operation: &Operation,
+        fields: &IdFields,
+        seed: u64,
+    ) -> bool {
+        let Operation::Trace { trace_id } = operation else {
+            return false;
+        };
+        let parse_id = |rank| fields.parse_id(seed, rank, trace_id.as_bytes());
+        let own = parse_id(KEY_RANK).map(|id| id.fingerprint);
+        let keys = members
+            .iter()
+            .filter(|member| member.id.rank == KEY_RANK)
+            .map(|member| member.id.fingerprint);
+        let mut fingerprints = self.list_fingerprints().into_iter().chain(keys);
+        fields
+            .list_ranks()
+            .filter_map(parse_id)
+            .all(|id| id.rank == KEY_RANK)
+            && fingerprints.any(|fingerprint| Some(fingerprint) != own)
+    }
+
     pub fn is_allowed(operation: &Operation) -> bool {
         matches!(
             operation,
@@ -99,6 +125,47 @@ impl Leaf {
             (&traces.list_fingerprints(), members),
             (window, &scans),
             visit,
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OWN_ID: &str = "4bf92f3577b34da6a3ce929d0e0e4736";
+    const OTHER_ID: &str = "0af7651916cd43dd8448eb211c80319c";
+
+    /// Whether a lookup of `OWN_ID` refuses a fetch of `trace_id` with the member `member_id`.
+    fn is_refused(links_requests: bool, trace_id: &str, member_id: &str) -> bool {
+        let fields = IdFields::new(None, &[], links_requests, &Default::default()).unwrap();
+        let parse_id = |text: &str| fields.parse_id(7, KEY_RANK, text.as_bytes()).unwrap();
+        let trace = parse_id(trace_id).fingerprint;
+        let member = Member {
+            id: parse_id(member_id),
+            trace,
+            times: vec![Window::ALL],
+        };
+        let lookup = Operation::Trace {
+            trace_id: OWN_ID.into(),
+        };
+        TraceSet::new([trace], 0).exceeds_lookup(&[member], &lookup, &fields, 7)
+    }
+
+    #[test]
+    fn lookup_without_links_allows_only_its_own_trace() {
+        assert!(!is_refused(false, OWN_ID, OWN_ID));
+        assert!(is_refused(false, OTHER_ID, OWN_ID));
+        assert!(is_refused(false, OWN_ID, OTHER_ID));
+        assert!(!TraceSet::is_allowed(&Operation::Status));
+    }
+
+    #[test]
+    #[should_panic(expected = "a lookup allows the fetch of another trace")]
+    fn known_issue_417_lookup_allows_another_trace() {
+        assert!(
+            is_refused(true, OTHER_ID, OTHER_ID),
+            "a lookup allows the fetch of another trace"
         );
     }
 }

@@ -92,6 +92,10 @@ impl Operator for FetchStepEvents {
         TraceSet::is_allowed(operation)
     }
 
+    fn get_traces<'a>(&'a self, members: &'a Vec<Member>) -> Option<(&'a TraceSet, &'a [Member])> {
+        Some((&self.0, members))
+    }
+
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
         let read_events = move |operator: &Self, leaf: &Leaf, range| {
             let share = operator.1.map_or(MAX_STEP_EVENTS, |share| share as usize);

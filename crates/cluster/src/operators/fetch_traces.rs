@@ -71,6 +71,10 @@ impl Operator for FetchTraces {
         TraceSet::is_allowed(operation)
     }
 
+    fn get_traces<'a>(&'a self, members: &'a Vec<Member>) -> Option<(&'a TraceSet, &'a [Member])> {
+        Some((&self.traces, members))
+    }
+
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
         // The first round of a lookup has no members.
         if members.is_empty() {
@@ -131,28 +135,4 @@ fn fetch_lines(
     let mut reply = Reply { output, frames };
     limit_lines(&mut reply, max_bytes);
     Ok(reply)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a lookup allows the fetch of another trace")]
-    fn known_issue_417_lookup_allows_another_trace() {
-        let inventory = Inventory::default();
-        let seed = inventory.fingerprint_seed;
-        let ids = insitu_query::ids::IdFields::default();
-        let other_id = ids
-            .parse_id(seed, insitu_query::ids::KEY_RANK, b"abc124")
-            .unwrap();
-        let fetch = FetchTraces {
-            traces: TraceSet::new([other_id.fingerprint], 0),
-            max_bytes: u64::MAX,
-            max_branch_bytes: u64::MAX,
-        };
-        let trace_id = "abc123".into();
-        let is_allowed = fetch.is_allowed(&Vec::new(), &Operation::Trace { trace_id }, &inventory);
-        assert!(!is_allowed, "a lookup allows the fetch of another trace");
-    }
 }

@@ -28,6 +28,10 @@ impl Operator for MeasureTraces {
         TraceSet::is_allowed(operation)
     }
 
+    fn get_traces<'a>(&'a self, members: &'a Vec<Member>) -> Option<(&'a TraceSet, &'a [Member])> {
+        Some((&self.0, members))
+    }
+
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
         call.read_store(self, move |operator, leaf, range| {
             Ok(measure_traces(leaf, (&operator.0, &members), range).into())

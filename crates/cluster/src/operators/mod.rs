@@ -29,11 +29,12 @@ pub(crate) mod sample_trace;
 pub(crate) mod select_tuples;
 
 use crate::fanout::{Merger, RelayKind};
-use crate::leaf::{Leaf, NodeCall};
+use crate::leaf::{Leaf, NodeCall, TraceSet};
 use crate::protocol::{Block, FeatureLevel, Frame, Task, Value, WireError, decode, encode};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
@@ -60,6 +61,11 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
         operation: &Operation,
         inventory: &Inventory,
     ) -> bool;
+
+    /// The traces whose lines the request reads, with their members.
+    fn get_traces<'a>(&'a self, _: &'a Self::Argument) -> Option<(&'a TraceSet, &'a [Member])> {
+        None
+    }
 
     /// The node half. It depends only on the request, the call's range and the snapshot, so its reply may be cached.
     fn run(
@@ -185,11 +191,14 @@ impl<O: Operator> AnyOperator for O {
         let run = async move {
             let argument = decode(&argument)?;
             let session = &call.session;
-            if !self.is_allowed(
-                &argument,
-                &session.get_request().operation,
-                &session.inventory,
-            ) {
+            let operation = &session.get_request().operation;
+            let exceeds_lookup = |(traces, members): (&TraceSet, _)| {
+                let ids = &session.leaf.statement.fields.ids;
+                traces.exceeds_lookup(members, operation, ids, session.inventory.fingerprint_seed)
+            };
+            if !self.is_allowed(&argument, operation, &session.inventory)
+                || self.get_traces(&argument).is_some_and(exceeds_lookup)
+            {
                 let cause = format!("operator {} is no part of the signed request", O::TAG);
                 session.agent.record_refusal(&session.user, &cause);
                 return Err(GapReason::Unauthorized);

@@ -48,6 +48,10 @@ impl Operator for SampleTrace {
         TraceSet::is_allowed(operation)
     }
 
+    fn get_traces<'a>(&'a self, members: &'a Vec<Member>) -> Option<(&'a TraceSet, &'a [Member])> {
+        Some((&self.trace, members))
+    }
+
     async fn run(self, call: NodeCall, members: Vec<Member>) -> Result<Block, GapReason> {
         call.read_store(self, move |operator, leaf, range| {
             sample_lines(operator, &members, leaf, range)
