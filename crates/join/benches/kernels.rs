@@ -93,6 +93,7 @@ fn measure_join(
         window: Window::ALL,
         settled_until: Micros::MAX,
         has_gaps: false,
+        copy_free_nodes: &[],
         clocks: &clocks,
     };
     let histogram = AggregateSpec {

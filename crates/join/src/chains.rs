@@ -7,15 +7,18 @@ use crate::clocks::{Clocks, TraceEvent};
 use crate::constraints::{PairTest, iterate_constraints};
 use insitu_query::pattern::Sequence;
 
-/// Past either limit, a chain stays possible.
-const MAX_CHAIN_EVENTS: usize = 64;
-const MAX_TESTS: usize = 200_000;
+/// A match of more events stays possible.
+const MAX_CHAIN_EVENTS: usize = 512;
+const MAX_TESTS: usize = 2_000_000;
 
 pub(crate) enum Chain {
     /// The indexes of its events, and of a pair of them that is not certain.
     Found(Vec<u32>, Option<(u32, u32)>),
     Impossible,
-    Unknown,
+    /// The match that was given stands.
+    Unchanged,
+    /// The search has reached its limit.
+    Undecided,
 }
 
 /// Whether pairs of adjacent groups do not decide if `sequence` is possible.
@@ -32,11 +35,19 @@ struct ChainSearch<'a> {
     /// The index of the event in each of the first slots.
     chosen: Vec<usize>,
     remaining_tests: usize,
+    /// No file's order contradicts its timestamps, so every pair of groups must be in order.
+    is_monotonic: bool,
 }
 
 /// Searches `events` for a possible match in which the groups that are not adjacent can be in order too.
+/// `witness` is a match by adjacent groups, and is tried first if it is in the order of the groups.
 #[cold]
-pub(crate) fn find_chain(sequence: &Sequence, events: &[TraceEvent], clocks: &Clocks) -> Chain {
+pub(crate) fn find_chain(
+    sequence: &Sequence,
+    events: &[TraceEvent],
+    clocks: &Clocks,
+    witness: Option<&[u32]>,
+) -> Chain {
     let groups = sequence.groups.iter().enumerate();
     let slots = groups.flat_map(|(index, group)| std::iter::repeat_n(index, group.count));
     let mut search = ChainSearch {
@@ -46,13 +57,24 @@ pub(crate) fn find_chain(sequence: &Sequence, events: &[TraceEvent], clocks: &Cl
         slots: slots.take(MAX_CHAIN_EVENTS + 1).collect(),
         chosen: Vec::new(),
         remaining_tests: MAX_TESTS,
+        is_monotonic: false,
     };
     if search.slots.len() > MAX_CHAIN_EVENTS {
-        return Chain::Unknown;
+        return Chain::Unchanged;
     }
+    if let Some(witness) = witness {
+        search
+            .chosen
+            .extend(witness.iter().map(|&index| index as usize));
+        if search.is_consistent() {
+            return Chain::Unchanged;
+        }
+        search.chosen.clear();
+    }
+    search.is_monotonic = is_monotonic(events);
     if !search.fill_slots() {
         return match search.remaining_tests {
-            0 => Chain::Unknown,
+            0 => Chain::Undecided,
             _ => Chain::Impossible,
         };
     }
@@ -66,7 +88,38 @@ pub(crate) fn find_chain(sequence: &Sequence, events: &[TraceEvent], clocks: &Cl
     )
 }
 
+fn is_one_file(first: &TraceEvent, second: &TraceEvent) -> bool {
+    (first.node, first.stream) == (second.node, second.stream)
+}
+
+fn is_monotonic(events: &[TraceEvent]) -> bool {
+    let mut events = events.to_vec();
+    events.sort_unstable_by_key(|event| (event.node, event.stream, event.position));
+    (events.array_windows())
+        .all(|[first, second]| !is_one_file(first, second) || first.time <= second.time)
+}
+
 impl ChainSearch<'_> {
+    /// For two events whose groups are not adjacent.
+    fn may_precede(&self, first: &TraceEvent, second: &TraceEvent) -> bool {
+        (self.clocks.test_pair(PairTest::ORDER, first, second)).is_possible
+            || is_one_file(first, second) && second.time > first.time
+    }
+
+    /// False if a later group has no event that the last chosen one may precede.
+    fn may_be_extended(&mut self) -> bool {
+        let slot = self.chosen.len() - 1;
+        let (first, mut test_count) = (&self.events[self.chosen[slot]], 0);
+        let mut groups = self.sequence.groups.iter().skip(self.slots[slot] + 2);
+        let has_successors = !self.is_monotonic
+            || groups.all(|group| {
+                let mut events = self.events.iter().rev().inspect(|_| test_count += 1);
+                events.any(|second| second.has_step(group.step) && self.may_precede(first, second))
+            });
+        self.remaining_tests = self.remaining_tests.saturating_sub(test_count);
+        has_successors
+    }
+
     fn fill_slots(&mut self) -> bool {
         let slot = self.chosen.len();
         let Some(&group) = self.slots.get(slot) else {
@@ -95,7 +148,7 @@ impl ChainSearch<'_> {
                     .test_pair(test, &self.events[first], &self.events[second]))
                 .is_possible
             });
-            if is_possible && self.fill_slots() {
+            if is_possible && self.may_be_extended() && self.fill_slots() {
                 return true;
             }
             self.chosen.pop();
@@ -129,18 +182,11 @@ impl ChainSearch<'_> {
     }
 
     fn is_consistent(&self) -> bool {
-        let is_one_file = |first: &TraceEvent, second: &TraceEvent| {
-            (first.node, first.stream) == (second.node, second.stream)
-        };
         // Where a file's order contradicts its timestamps, those say nothing about the other events.
         let has_inversion = (self.list_pairs(|distance| distance == 1))
             .any(|(first, second)| is_one_file(first, second) && second.get_end() < first.time);
         has_inversion
-            || (self.list_pairs(|distance| distance > 1)).all(|(first, second)| {
-                self.clocks
-                    .test_pair(PairTest::ORDER, first, second)
-                    .is_possible
-                    || is_one_file(first, second) && second.time > first.time
-            })
+            || (self.list_pairs(|distance| distance > 1))
+                .all(|(first, second)| self.may_precede(first, second))
     }
 }

@@ -7,10 +7,16 @@ use std::cmp::Reverse;
 /// `events` without the repeated steps of `sequence` in those that may be copies, or `None` if there is no such event.
 ///
 /// The events of one step with the same node and time count only in the stream that has the most, or in the first of those.
-pub(crate) fn remove_copies(sequence: &Sequence, events: &[TraceEvent]) -> Option<Vec<TraceEvent>> {
+pub(crate) fn remove_copies(
+    sequence: &Sequence,
+    events: &[TraceEvent],
+    copy_free_nodes: &[u32],
+) -> Option<Vec<TraceEvent>> {
     let mut result: Option<Vec<TraceEvent>> = None;
     let is_tied = |left: &TraceEvent, right: &TraceEvent| {
-        (left.time, left.node) == (right.time, right.node) && left.stream != right.stream
+        (left.time, left.node) == (right.time, right.node)
+            && left.stream != right.stream
+            && copy_free_nodes.binary_search(&left.node).is_err()
     };
     let has_tie = match events.is_sorted() {
         true => events
@@ -19,12 +25,9 @@ pub(crate) fn remove_copies(sequence: &Sequence, events: &[TraceEvent]) -> Optio
         false => (events.iter()).any(|left| events.iter().any(|right| is_tied(left, right))),
     };
     for group in (sequence.groups.iter()).filter(|group| has_tie && group.count > 1) {
-        let mut own = Vec::from_iter(
-            events
-                .iter()
-                .zip(0..)
-                .filter(|entry| entry.0.has_step(group.step)),
-        );
+        let mut own = Vec::from_iter(events.iter().zip(0..).filter(|entry| {
+            entry.0.has_step(group.step) && copy_free_nodes.binary_search(&entry.0.node).is_err()
+        }));
         own.sort_unstable();
         for tied in
             own.chunk_by(|left, right| (left.0.time, left.0.node) == (right.0.time, right.0.node))

@@ -47,6 +47,8 @@ pub struct MatchContext<'a> {
     /// A node is known to be missing or partial, so no absence is certain, and none excludes a trace.
     pub has_gaps: bool,
     pub clocks: &'a Clocks,
+    /// The nodes that have found no record of a repeated step in two files, in increasing order.
+    pub copy_free_nodes: &'a [u32],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -297,7 +299,7 @@ impl<'a> Evaluator<'a> {
         let outcome = self.search_sequence(sequence, events)?;
         if outcome == Outcome::Certain
             && sequence.groups.iter().any(|group| group.count > 1)
-            && let Some(distinct) = remove_copies(sequence, events)
+            && let Some(distinct) = remove_copies(sequence, events, self.context.copy_free_nodes)
         {
             let middle = self.witness.len();
             if self.search_sequence(sequence, &distinct) != Some(Outcome::Certain) {
@@ -323,7 +325,8 @@ impl<'a> Evaluator<'a> {
         if !is_chain(sequence) || !matches!(outcome, Outcome::UncertainPair(..)) {
             return Some(outcome);
         }
-        match find_chain(sequence, events, clocks) {
+        let witness = (events.len() > small_search::MAX_EVENTS).then(|| &self.witness[start..]);
+        match find_chain(sequence, events, clocks, witness) {
             Chain::Found(chosen, uncertain_pair) => {
                 self.witness.splice(start.., chosen);
                 Some(uncertain_pair.map_or(Outcome::Certain, |(first, second)| {
@@ -331,7 +334,8 @@ impl<'a> Evaluator<'a> {
                 }))
             }
             Chain::Impossible => None,
-            Chain::Unknown => Some(outcome),
+            Chain::Unchanged => Some(outcome),
+            Chain::Undecided => Some(Outcome::Undecided),
         }
     }
 

@@ -58,6 +58,8 @@ pub(super) struct Pass<'a> {
     pub manifest: Manifest,
     pub summary: SummaryDraft,
     pub has_first_round: bool,
+    /// See [`insitu_join::MatchContext::copy_free_nodes`].
+    pub copy_free_nodes: Vec<NodeIndex>,
     /// The link set of the join if owners have made it, and the nodes that hold it, in increasing order.
     pub held_links: Option<(u64, Vec<NodeIndex>)>,
     /// Those that the client knows of.
@@ -188,6 +190,7 @@ impl<'a> Pass<'a> {
             manifest: Manifest::new(session, &context.plan.scopes),
             summary: SummaryDraft::default(),
             has_first_round: false,
+            copy_free_nodes: Vec::new(),
             held_links: None,
             announced_losses: None,
         };
@@ -247,7 +250,7 @@ impl<'a> Pass<'a> {
         self.manifest.mark_unlinked_events();
         self.truncate(format!(
             "a linked ID is logged with too many traces to tell a batch from a placeholder, so its events are in none of them \
-             (the limit is {MAX_PARENT_COUNT} in an hour on one node, or 100 for a reused request ID)"
+             (the limit is {MAX_PARENT_COUNT} in an hour on one node, or 100 for a request ID)"
         ));
     }
 

@@ -71,6 +71,8 @@ pub(crate) struct NodeTuples {
     pub extent: Option<Window>,
     /// The estimated size of their distinct group values.
     pub group_bytes: u64,
+    /// See [`Leaf::is_copy_free`].
+    pub is_copy_free: bool,
 }
 tag_struct!(NodeTuples {
     1: node,
@@ -83,6 +85,7 @@ tag_struct!(NodeTuples {
     8: ungrouped_steps,
     9: extent,
     10: group_bytes,
+    11: is_copy_free,
 });
 
 impl NodeTuples {
@@ -222,6 +225,7 @@ pub(super) fn select_tuples(
         ungrouped_steps: 0,
         extent: None,
         group_bytes: selection.group_bytes,
+        is_copy_free: false,
     };
     let is_inline = tuples.get_weight() <= operator.max_inline_tuples && selection.is_held();
     if is_inline {
@@ -229,6 +233,7 @@ pub(super) fn select_tuples(
         reply.frames = leaf.encode_steps(&selection, StepMask::MAX);
     }
     if operator.key.link_set.is_none() && operator.filter.is_none() && key.sample.is_none() {
+        tuples.is_copy_free = leaf.is_copy_free(&selection);
         let has_few_tuples = is_inline && range == Window::ALL;
         tuples.extent = (!has_few_tuples).then(|| leaf.find_log_extent());
         tuples.keyless_ranks = leaf.find_keyless_ranks(&selection);

@@ -13,12 +13,14 @@ pub(crate) struct Matcher {
     pub settled_until: Micros,
     pub has_gaps: bool,
     pub clocks: Clocks,
+    pub copy_free_nodes: Vec<u32>,
 }
 tag_struct!(Matcher {
     1: window,
     2: settled_until,
     3: has_gaps,
-    4: clocks
+    4: clocks,
+    5: copy_free_nodes
 });
 
 impl Matcher {
@@ -29,6 +31,7 @@ impl Matcher {
             settled_until: self.settled_until,
             has_gaps: self.has_gaps,
             clocks: &self.clocks,
+            copy_free_nodes: &self.copy_free_nodes,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Joins and aggregates that reach a limit of time, of memory or of their shortcuts.
 
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
-use insitu_testkit::answer::Status;
+use insitu_testkit::answer::{Certainty, Status};
 use insitu_testkit::time::{MILLISECOND, Micros, SECOND, format_time};
 use insitu_testkit::{Answer, Operation, Query};
 use serde_json::{Value, json};
@@ -259,4 +259,24 @@ fn timeline_of_over_a_million_events_has_its_match() {
         .unwrap();
     let marked = (answer.traces[0].events.iter()).filter(|line| line.get_marks().matched);
     assert_eq!(marked.count(), 3);
+}
+
+#[test]
+fn only_equal_records_in_two_files_are_no_certain_repetition() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    for (node, trace, attempts) in [("copies", 1, [1, 1]), ("workers", 2, [1, 2])] {
+        for (service, attempt) in ["first", "second"].into_iter().zip(attempts) {
+            let trace_id = &format_trace(trace)["trace_id=".len()..];
+            let event = json!({"msg": "retrying", "attempt": attempt, "trace_id": trace_id});
+            crate::causes::write_log(logs.path(), node, service, [(0, event)].into_iter());
+        }
+    }
+    let cluster = start_cluster(logs.path());
+    for plan in ["--plan-owner-count=1", "--plan-owner-count=2"] {
+        let query = Query::traces("{retrying} times 2", ALL_TIME).with_arguments(&[plan]);
+        let answer = cluster.client.run_query(&query).unwrap();
+        let certainties = Vec::from_iter(answer.traces.iter().map(|trace| trace.certainty));
+        assert_eq!(certainties, [Certainty::Certain, Certainty::Possible]);
+    }
 }

@@ -610,7 +610,7 @@ fn start_batch_fleet(job: &str, request_count: i64, minute_count: i64) -> Fleet 
 
 #[test]
 fn a_large_batch_is_in_all_its_traces() {
-    for (job, minute_count) in [("job_id=J-1", 30), ("R", 5)] {
+    for (job, minute_count) in [("job_id=J-1", 30), ("job_id=J-2", 1)] {
         let fleet = start_batch_fleet(job, 1_500, minute_count);
         let answer = fleet.run(&[
             "traces",
@@ -634,7 +634,7 @@ fn a_large_batch_is_in_all_its_traces() {
 #[test]
 fn a_constant_is_flagged_if_the_result_needs_its_links() {
     for (job, value, request_count) in [("job_id=J-1", "J-1", 10_001), ("R", R, 101)] {
-        let fleet = start_batch_fleet(job, request_count, 30);
+        let fleet = start_batch_fleet(job, request_count, 2);
         for plan in PLANS {
             let run = |arguments: &[&str]| {
                 fleet.run_once(&[arguments, plan, &["--link=job_id"]].concat())

@@ -5,13 +5,12 @@ use foldhash::HashSet;
 use insitu_model::links::Pair;
 use insitu_query::Micros;
 use insitu_query::ids::Id;
-use insitu_query::time::{HOUR, MINUTE, Window};
+use insitu_query::time::{HOUR, Window};
 
 /// A child with more parents on one node in one UTC hour is a constant, and that hour gives no link for it.
 pub const MAX_PARENT_COUNT: usize = 10_000;
-/// The same for a request ID whose pairs in that hour are over [`MAX_REQUEST_MINUTES`] apart, as those of a reused ID are.
-const MAX_REUSED_PARENT_COUNT: usize = 100;
-const MAX_REQUEST_MINUTES: u8 = 10;
+/// The same for an ID that links without `--link`. A client that reuses its request ID looks like a batch.
+const MAX_REQUEST_PARENT_COUNT: usize = 100;
 /// For a pair that counts only towards a constant.
 const NO_TIMES: Window = Window {
     since: Micros::MAX,
@@ -20,34 +19,6 @@ const NO_TIMES: Window = Window {
 const MIN_COMPACTED_LENGTH: usize = 1 << 12;
 /// With the pairs between two compactions, this many links take 30 MB.
 const MAX_COLLECTED_LINKS: usize = 1 << 18;
-
-/// When the pairs of a link were logged.
-#[derive(Clone, Copy)]
-struct PairTimes {
-    hour: i32,
-    first_minute: u8,
-    last_minute: u8,
-}
-
-impl PairTimes {
-    fn new(time: Micros) -> PairTimes {
-        let minute = (time.rem_euclid(HOUR) / MINUTE) as u8;
-        PairTimes {
-            hour: time.div_euclid(HOUR) as i32,
-            first_minute: minute,
-            last_minute: minute,
-        }
-    }
-
-    /// `other` is in the same hour.
-    fn unite(self, other: PairTimes) -> PairTimes {
-        PairTimes {
-            hour: self.hour,
-            first_minute: self.first_minute.min(other.first_minute),
-            last_minute: self.last_minute.max(other.last_minute),
-        }
-    }
-}
 
 /// The result of a [`LinkCollector`].
 pub(super) struct CollectedLinks {
@@ -64,10 +35,11 @@ pub(super) struct CollectedLinks {
 pub(super) struct LinkCollector<'a> {
     context: LinkContext<'a>,
     drops_constants: bool,
-    links: Vec<(PairTimes, Link)>,
+    /// Each with the hour of its pairs.
+    links: Vec<(Micros, Link)>,
     /// The length of `links` after the last compaction.
     compacted_length: usize,
-    constants: HashSet<(Id, i32)>,
+    constants: HashSet<(Id, Micros)>,
     /// The lowest child whose links are kept.
     first_child: Id,
     /// The lowest child whose links did not fit.
@@ -99,10 +71,10 @@ impl<'a> LinkCollector<'a> {
             time,
         } in pairs
         {
-            let pair_times = PairTimes::new(time);
+            let hour = time.div_euclid(HOUR);
             if child >= self.first_child
                 && self.next_child.is_none_or(|next| child < next)
-                && !self.constants.contains(&(child, pair_times.hour))
+                && !self.constants.contains(&(child, hour))
             {
                 let times = if time < self.context.frontier {
                     NO_TIMES
@@ -112,7 +84,7 @@ impl<'a> LinkCollector<'a> {
                     Window::at(time).widen(self.context.margin, self.context.margin)
                 };
                 self.links.push((
-                    pair_times,
+                    hour,
                     Link {
                         child,
                         parent,
@@ -141,24 +113,17 @@ impl<'a> LinkCollector<'a> {
     }
 
     /// `group` has the links of one child in one hour, ordered by parent.
-    fn is_constant(&self, group: &[(PairTimes, Link)]) -> bool {
-        if !self.drops_constants || group.len() <= MAX_REUSED_PARENT_COUNT {
-            return false;
-        }
-        let (first_times, Link { child, .. }) = group[0];
-        let times = (group.iter().map(|entry| entry.0)).fold(first_times, PairTimes::unite);
-        let is_reused = self.context.fields.get_request_ranks() >> child.rank & 1 == 1
-            && times.last_minute - times.first_minute > MAX_REQUEST_MINUTES;
+    fn is_constant(&self, group: &[(Micros, Link)]) -> bool {
+        let max_count = match self.context.fields.get_request_ranks() >> group[0].1.child.rank & 1 {
+            1 => MAX_REQUEST_PARENT_COUNT,
+            _ => MAX_PARENT_COUNT,
+        };
         let parents = group.chunk_by(|left, right| left.1.parent == right.1.parent);
-        parents.count()
-            > match is_reused {
-                true => MAX_REUSED_PARENT_COUNT,
-                false => MAX_PARENT_COUNT,
-            }
+        self.drops_constants && parents.count() > max_count
     }
 
     fn compact_links(&mut self) {
-        let get_group = |(times, link): &(PairTimes, Link)| (link.child, times.hour);
+        let get_group = |(hour, link): &(Micros, Link)| (link.child, *hour);
         (self.links).sort_by_key(|entry| (get_group(entry), entry.1.parent, entry.1.times.since));
         self.links.dedup_by(|next, merged| {
             let is_adjacent = (get_group(next), next.1.parent)
@@ -166,7 +131,6 @@ impl<'a> LinkCollector<'a> {
                 && next.1.times.since <= merged.1.times.until
                 && (next.1.times == NO_TIMES) == (merged.1.times == NO_TIMES);
             if is_adjacent {
-                merged.0 = merged.0.unite(next.0);
                 merged.1.times = merged.1.times.unite(next.1.times);
             }
             is_adjacent

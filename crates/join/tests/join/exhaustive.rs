@@ -369,3 +369,34 @@ fn the_match_time_decides_the_window_and_whether_an_absence_is_settled() {
     context.window.since = 11 * SECOND;
     assert_eq!(find_match(context, &events), None);
 }
+
+#[test]
+fn an_impossible_chain_is_no_match_in_a_large_trace() {
+    let steps = [(0, 0, 4), (1, 50, 2), (0, 100, 1)];
+    let events = Vec::from_iter(steps.into_iter().flat_map(|(node, start, step)| {
+        (0..300).map(move |index| {
+            create_event(
+                node,
+                (start * 1_000 + index) as u64,
+                start * MILLISECOND + index,
+                step,
+            )
+        })
+    }));
+    assert_eq!(evaluate("{a} then {b} then {c}", &events), None);
+}
+
+#[test]
+#[should_panic(expected = "a copy is a certain repetition")]
+fn known_issue_987_copy_with_a_coarser_timestamp_is_a_repetition() {
+    let copy = TraceEvent {
+        stream: 1,
+        resolution: Resolution::Millisecond,
+        ..create_event(0, 0, 123_000, 1)
+    };
+    let found = evaluate("{a} times 2", &[create_event(0, 0, 123_456, 1), copy]);
+    assert!(
+        found.is_none_or(|found| found.verdict != Verdict::Certain),
+        "a copy is a certain repetition"
+    );
+}

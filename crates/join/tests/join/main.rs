@@ -33,6 +33,7 @@ fn create_context<'a>(pattern: &'a Pattern, clocks: &'a Clocks) -> MatchContext<
         window: Window::ALL,
         settled_until: Micros::MAX,
         has_gaps: false,
+        copy_free_nodes: &[],
         clocks,
     }
 }

@@ -67,17 +67,12 @@ fn create_events(random: &mut StdRng) -> Vec<Event> {
     }
     // One child with about as many parents as make a constant, which may be in two hours.
     let field = random.random_range(1..3);
-    let first_minute = random.random_range(100..121);
-    let minute_count = random.random_range(9..15);
+    let first_minute = random.random_range(110..121);
     for index in 0..random.random_range(99..104) {
         let mut values: [Vec<String>; 4] = Default::default();
         values[0].push(format_value(0, 4 * index + 1));
         values[field].push(format_value(field, 0));
-        events.push((
-            0,
-            first_minute + random.random_range(0..minute_count),
-            values,
-        ));
+        events.push((0, first_minute + random.random_range(0..2), values));
     }
     let convert = |((node, minute, values), index): ((usize, Micros, _), Micros)| Event {
         node,
@@ -151,11 +146,8 @@ impl<'a> BruteForce<'a> {
         }
         for ((_, _, child), pairs) in pairs_by_hour {
             let parents = BTreeSet::from_iter(pairs.iter().map(|pair| pair.0));
-            let minutes = BTreeSet::from_iter(pairs.iter().map(|pair| pair.2 / MINUTE));
-            let is_reused = rule.fields[0] <= 1
-                && child.0 <= 1
-                && minutes.last().unwrap() - minutes.first().unwrap() > 10;
-            if parents.len() <= 100 || !is_reused || (rule.fields[0], child.0) == (0, 0) {
+            let is_request_id = rule.fields[0] <= 1 && child.0 <= 1;
+            if parents.len() <= 100 || !is_request_id || (rule.fields[0], child.0) == (0, 0) {
                 rule.pairs.extend(pairs);
             }
         }

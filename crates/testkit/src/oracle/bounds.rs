@@ -135,13 +135,9 @@ impl Evaluator {
             };
             sequence.evaluate(events, assumptions)
         };
-        let required = evaluate(operands.required, self.clock_skew);
-        let mut min = required;
-        if has_possible_copies(sequence, operands.allowed) {
-            min = min.min(Some(Possible));
-        }
+        let mut min = evaluate(operands.required, self.clock_skew);
         let mut max = match operands.allowed.len() == operands.required.len() {
-            true => required,
+            true => min,
             false => evaluate(operands.allowed, self.clock_skew),
         };
         let Some(spread) = self.measured_spread else {
@@ -172,19 +168,6 @@ impl Evaluator {
         }
         Bounds { min, max }
     }
-}
-
-/// Whether two events of a `times` step may be one record in two files.
-fn has_possible_copies(sequence: &Expression, events: &[Occurrence]) -> bool {
-    let Expression::Sequence(sequence) = sequence else {
-        return false;
-    };
-    let repeated = sequence.groups.iter().filter(|group| group.count > 1);
-    let steps = repeated.fold(0, |steps, group| steps | 1 << group.step);
-    let is_pair = |first: &Occurrence, second: &Occurrence| {
-        first.steps & second.steps & steps != 0 && first.may_be_copy(second)
-    };
-    steps != 0 && (events.iter()).any(|first| events.iter().any(|second| is_pair(first, second)))
 }
 
 fn get_certainty(is_certain: bool) -> Option<Certainty> {

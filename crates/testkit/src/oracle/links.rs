@@ -6,16 +6,15 @@
 use super::claims::{Claims, Inclusion, Inclusions};
 use super::{KnownEvent, RankedId, TraceKey};
 use crate::linking::get_low_half;
-use crate::time::{HOUR, MINUTE, Micros};
+use crate::time::{HOUR, Micros};
 use crate::{Operation, Query};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 /// A child with more parents on one node in one UTC hour is a constant.
 const MAX_PARENT_COUNT: usize = 10_000;
-/// The same for a request ID whose pairs there are over [`MAX_REQUEST_MINUTES`] apart.
-const MAX_REUSED_PARENT_COUNT: usize = 100;
-const MAX_REQUEST_MINUTES: i64 = 10;
+/// The same for an ID that links without `--link`.
+const MAX_REQUEST_PARENT_COUNT: usize = 100;
 /// With the default key.
 const REQUEST_ID_RANK: usize = 1;
 
@@ -90,13 +89,11 @@ impl<'a> Linker<'a> {
                 let events = events
                     .iter()
                     .filter(|event| counts_concurrent || !event.is_concurrent);
-                let minutes = events.clone().map(|event| event.occurrence.time / MINUTE);
-                let is_reused = !query.linking.is_link_rank(child.0)
-                    && minutes.clone().max()
-                        > minutes.min().map(|first| first + MAX_REQUEST_MINUTES);
                 let parents = BTreeSet::from_iter(events.flat_map(|event| event.split_ids().0));
-                parents.len() > MAX_PARENT_COUNT
-                    || is_reused && parents.len() > MAX_REUSED_PARENT_COUNT
+                match query.linking.is_link_rank(child.0) {
+                    true => parents.len() > MAX_PARENT_COUNT,
+                    false => parents.len() > MAX_REQUEST_PARENT_COUNT,
+                }
             };
             if is_constant(false) {
                 continue;

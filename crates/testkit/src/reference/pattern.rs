@@ -67,13 +67,6 @@ pub struct Occurrence {
     pub steps: u32,
 }
 
-impl Occurrence {
-    /// Whether both may be one record that a logger has written to two files.
-    pub fn may_be_copy(&self, other: &Occurrence) -> bool {
-        (self.node, self.time) == (other.node, other.time) && self.stream != other.stream
-    }
-}
-
 /// The assumptions under which a trace is evaluated.
 #[derive(Clone, Copy, Debug)]
 pub struct Assumptions {
@@ -270,11 +263,7 @@ impl Search<'_> {
             Certainty::Certain => -limit.duration <= lowest && highest <= limit.duration,
             Certainty::Possible => -limit.duration < highest && lowest < limit.duration,
         };
-        let is_distinct = self.goal == Certainty::Possible
-            || later.group != earlier.group
-            || !first.may_be_copy(second);
         earlier.event != later.event
-            && is_distinct
             && (later.group != earlier.group + 1 || is_ordered)
             && self.sequence.limits.iter().all(is_within)
     }

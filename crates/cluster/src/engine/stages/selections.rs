@@ -246,6 +246,8 @@ pub(super) async fn prepare_join(
         };
         selections = select_from_all(pass, key).await;
     }
+    let copy_free = (selections.by_node.values()).filter(|tuples| tuples.is_copy_free);
+    pass.copy_free_nodes = copy_free.map(|tuples| tuples.node).collect();
     if selections.key.has_other_values || pass.session.leaf.statement.facts.is_encoded() {
         pass.manifest.require_all_nodes();
     }

@@ -51,6 +51,7 @@ pub(super) fn build_matcher(
             .started
             .saturating_sub(options.settle),
         has_gaps: pass.manifest.has_tuple_gaps(),
+        copy_free_nodes: pass.copy_free_nodes.clone(),
         clocks: Clocks {
             skew: options
                 .clock_skew
