@@ -200,6 +200,17 @@ impl Summary {
     pub fn is_final(&self) -> bool {
         self.is_final != Some(false)
     }
+
+    /// Whether it is truncated because it needs the links of a constant.
+    pub fn reports_constant(&self) -> bool {
+        (self.reason.as_ref())
+            .is_some_and(|reason| reason.starts_with("a linked ID is logged with too many"))
+    }
+
+    /// Whether it is truncated for a reason that excuses missing results. A constant does not.
+    pub fn is_cut(&self) -> bool {
+        self.status == Status::Truncated && !self.reports_constant()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

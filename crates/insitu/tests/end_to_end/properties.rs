@@ -4,7 +4,7 @@
 
 use crate::support::{ALL_TIME, BINARY, LONG_STALL_TIMEOUT, read_variable, share_machine};
 use anyhow::{Context, Result, anyhow, ensure};
-use insitu_testkit::answer::{Line, Status};
+use insitu_testkit::answer::Line;
 use insitu_testkit::random::{RandomLogs, draw_linked_query, draw_plan, draw_query};
 use insitu_testkit::time::{MINUTE, Micros};
 use insitu_testkit::{Client, LocalCluster, Operation, Query, Reference};
@@ -281,7 +281,7 @@ fn check_cut_timelines(
     let answer = client.run_query(&query)?;
     let is_cut = answer.traces.iter().any(|trace| trace.truncated);
     ensure!(
-        is_cut == (answer.summary.status == Status::Truncated),
+        is_cut == answer.summary.is_cut() || answer.summary.reports_constant(),
         "{query}: {:?}",
         answer.summary
     );

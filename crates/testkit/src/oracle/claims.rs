@@ -37,7 +37,7 @@ pub struct Claims {
     is_count_exact: bool,
     /// The query's window, or its newer part if a tuple budget has moved `since` for the whole fleet.
     pub window: Range<Micros>,
-    /// Some node is not `complete` or `excluded`.
+    /// Some node is not `complete` or `excluded`, or the count lacks the links of a constant.
     pub has_gaps: bool,
 }
 
@@ -101,7 +101,7 @@ impl Claims {
             nodes,
             is_count_exact: summary.count.exact,
             window: since..query.window.end,
-            has_gaps,
+            has_gaps: has_gaps || (summary.reports_constant() && !summary.count.exact),
         })
     }
 

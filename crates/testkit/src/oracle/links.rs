@@ -22,6 +22,8 @@ pub struct Linker<'a> {
     query: &'a Query,
     /// By child.
     pairs: HashMap<&'a RankedId, Vec<Pair<'a>>>,
+    /// The children that may be a constant in some hour.
+    constants: BTreeSet<&'a RankedId>,
     /// The 128-bit trace IDs by their low half, each with the strongest inclusion of its events in the fetch.
     long_ids: HashMap<&'a str, BTreeMap<&'a TraceKey, Inclusion>>,
 }
@@ -60,6 +62,7 @@ impl<'a> Linker<'a> {
         let mut linker = Linker {
             query,
             pairs: HashMap::new(),
+            constants: BTreeSet::new(),
             long_ids: HashMap::new(),
         };
         let has_default_key = query.linking.has_default_key();
@@ -95,10 +98,11 @@ impl<'a> Linker<'a> {
                     false => parents.len() > MAX_REQUEST_PARENT_COUNT,
                 }
             };
+            let may_be_constant = is_constant(true);
+            linker.constants.extend(may_be_constant.then_some(child));
             if is_constant(false) {
                 continue;
             }
-            let may_be_constant = is_constant(true);
             for event in &events {
                 let inclusions =
                     get_pair_inclusions(event, hour, claims).weaken_if(may_be_constant);
@@ -116,6 +120,10 @@ impl<'a> Linker<'a> {
             }
         }
         linker
+    }
+
+    pub fn may_be_constant(&self, id: &RankedId) -> bool {
+        self.constants.contains(id)
     }
 
     /// Appends the traces that `id` leads to at `time`. `inclusions` are those of the path so far.

@@ -5,7 +5,6 @@ use super::links::Linker;
 use super::matches::{KnownTrace, group_traces};
 use super::{Batch, Case, RankedId, require};
 use crate::Query;
-use crate::answer::Status;
 use crate::oracle::claims::Claims;
 use anyhow::{Context, Result};
 
@@ -71,7 +70,7 @@ impl Case<'_> {
                 Ok(())
             })?;
         timelines.check_all_taken()?;
-        if self.answer.summary.status == Status::Truncated {
+        if self.answer.summary.is_cut() {
             min_count = self.answer.summary.returned;
         }
         self.check_total(min_count, max_count)

@@ -3,7 +3,7 @@
 use super::claims::{Claims, Inclusion};
 use super::matches::Outcomes;
 use super::{Case, EventSource, require, violation};
-use crate::answer::{Row, Status, TimeRange, ValueSummary};
+use crate::answer::{Row, TimeRange, ValueSummary};
 use crate::reference::{Group, Rows, add_to_rows};
 use crate::{Grouping, Operation, Query};
 use anyhow::{Result, bail, ensure};
@@ -165,7 +165,7 @@ impl Case<'_> {
                 || top.is_some()
                 || is_fields
                 || bounds.has_overlapping_groups
-                || summary.status == Status::Truncated,
+                || summary.is_cut(),
             Authenticity,
             "the rows add up to {sum}, but count.total is {}",
             summary.count.total

@@ -9,7 +9,7 @@ use super::timelines::Timeline;
 use super::{Case, require, violation};
 use crate::Grouping;
 use crate::answer::Certainty::{self, Certain};
-use crate::answer::{Status, Trace};
+use crate::answer::Trace;
 use crate::linking::get_low_half;
 use crate::reference::pattern::DURATION_BIT;
 use anyhow::{Context, Result};
@@ -171,7 +171,7 @@ impl Case<'_> {
             "{count:?}, expected {min_count}..={max_count} certain matches"
         );
         // A match stays in the result when its nodes are lost after the count.
-        if count.exact && summary.status != Status::Truncated {
+        if count.exact && !summary.is_cut() {
             self.check_result_count()?;
         }
         Ok(())

@@ -139,7 +139,7 @@ impl Reference {
     pub fn check(&self, query: &Query, answer: &Answer) -> Result<()> {
         let summary = &answer.summary;
         ensure!(
-            summary.status <= Status::Partial,
+            summary.status <= Status::Partial || summary.reports_constant(),
             "{query}: the status is {:?} ({:?})",
             summary.status,
             summary.reason
