@@ -139,13 +139,14 @@ fn zone_abbreviations_of_all_regions_are_read() {
         ("ChST", "00:00"),
         ("MEZ", "09:00"),
         ("MESZ", "08:00"),
-        ("GST", "10:00"),
         ("CLST", "13:00"),
     ] {
         let line = format!("2024-03-05 10:00:00 {zone} [12] LOG:  checkpoint");
         check_values("time", &[(&line, &format!("2024-03-05T{expected}:00Z"))]);
     }
     let line = "2024-03-05 10:00:00 AST built in 3 ms";
+    check_values("time", &[(line, "2024-03-05T10:00:00Z")]);
+    let line = "2024-03-05 10:00:00 GST ERROR invoice failed";
     check_values("time", &[(line, "2024-03-05T10:00:00Z")]);
 }
 
@@ -234,4 +235,12 @@ fn pairs_in_the_message_of_a_record_are_fields() {
 fn known_issue_625_pronounceable_id() {
     let event = read_one("request_id=api_hatumekel msg=a");
     assert!(event.request_id.is_some(), "the ID counts as words");
+}
+
+#[test]
+#[should_panic(expected = "the zone is ignored")]
+fn known_issue_630_abbreviation_outside_the_table() {
+    let event = read_one("2024-03-05 10:00:00 NPT [12] LOG:  checkpoint");
+    let time = get_field(&event, "time");
+    assert_eq!(time, "2024-03-05T04:15:00Z", "the zone is ignored");
 }
