@@ -19,8 +19,6 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-/// Above this size, a copy is compared by samples while it is written, and in full once it is idle.
-const LARGE_COPY_SIZE: u64 = 32 << 20;
 /// The coarsest resolution of a modification time, in nanoseconds.
 const MODIFICATION_TIME_RESOLUTION: i64 = 2_000_000_000;
 /// Up to this size, a compressed file is decoded at each listing while it is written.
@@ -262,19 +260,13 @@ impl ObservedFile<'_> {
             && Some(stamp.modified) >= comparer.read_birth_time(&source.member.real_path)
     }
 
-    /// Whether this file starts with all the content of `other`. Samples decide only about a damaged archive, and about
-    /// a large copy that is still written.
+    /// Whether this file starts with all the content of `other`. Samples decide only about a damaged archive.
     fn starts_with(&self, other: ObservedFile<'_>, cache: &Arc<Cache>) -> Result<bool, ReadError> {
         let end = other.read_end_mark(cache)?;
         if !self.has_mark(&end, cache)? {
             return Ok(false);
         }
-        let stamp = other.fingerprint.stamp;
-        if end.offset <= MARK_LENGTH as u64
-            || (stamp.size > LARGE_COPY_SIZE
-                && stamp.is_recent()
-                && other.is_created_after(*self, cache))
-        {
+        if end.offset <= MARK_LENGTH as u64 {
             return Ok(true);
         }
         let own_hash = self.hash_content(end.offset, cache)?;

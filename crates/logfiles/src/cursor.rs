@@ -11,6 +11,8 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::Xxh3;
 
 const HASH_READ_LENGTH: u64 = 1 << 20;
+/// A content hash is a chain with links of this length, so that of a growing copy continues from its last whole link.
+const HASH_LINK_LENGTH: u64 = 4 << 20;
 
 /// Each method fails with [`ReadError::Gone`] if the file holds other content.
 pub(crate) struct FileCursor {
@@ -183,19 +185,37 @@ impl FileCursor {
 
     /// A hash of all the content before `end`, which the fingerprint then keeps. `None` if it is damaged or shorter.
     pub fn hash_content(&mut self, end: u64) -> Result<Option<u64>, ReadError> {
-        let (mut hasher, mut offset) = (Xxh3::new(), self.fingerprint.start);
+        let start = self.fingerprint.start;
+        let is_link = |offset: u64| {
+            offset <= end
+                && offset
+                    .saturating_sub(start)
+                    .is_multiple_of(HASH_LINK_LENGTH)
+        };
+        let (mut offset, mut hash) = self
+            .fingerprint
+            .find_last_content_hash(is_link)
+            .unwrap_or((start, 0));
         let mut buffer = vec![0; end.saturating_sub(offset).min(HASH_READ_LENGTH) as usize];
         while offset < end {
-            let count = match self.read_at(offset, clip_buffer(&mut buffer, offset, end)) {
-                Ok(0) | Err(ReadError::Damaged(_)) => return Ok(None),
-                result => result?,
-            };
-            hasher.update(&buffer[..count]);
-            offset += count as u64;
+            let link_end = end.min(offset + HASH_LINK_LENGTH);
+            if link_end == end && offset > start {
+                self.fingerprint.add_content_hash(offset, hash);
+            }
+            let mut hasher = Xxh3::with_seed(hash);
+            while offset < link_end {
+                let count = match self.read_at(offset, clip_buffer(&mut buffer, offset, link_end)) {
+                    Ok(0) | Err(ReadError::Damaged(_)) => return Ok(None),
+                    result => result?,
+                };
+                hasher.update(&buffer[..count]);
+                offset += count as u64;
+            }
+            hash = hasher.digest();
         }
-        self.fingerprint.add_content_hash(end, hasher.digest());
+        self.fingerprint.add_content_hash(end, hash);
         self.cache.mark_dirty();
-        Ok(Some(hasher.digest()))
+        Ok(Some(hash))
     }
 
     pub fn has_mark(&mut self, mark: &ContentMark) -> Result<bool, ReadError> {

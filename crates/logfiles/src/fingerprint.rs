@@ -337,11 +337,17 @@ impl Fingerprint {
 
     /// The hash of all the content before `end`, if it has been read.
     pub fn look_up_content_hash(&self, end: u64) -> Option<u64> {
+        Some(self.find_last_content_hash(|offset| offset == end)?.1)
+    }
+
+    /// The greatest end of a known content hash for which `is_usable` holds, and that hash.
+    pub fn find_last_content_hash(&self, is_usable: impl Fn(u64) -> bool) -> Option<(u64, u64)> {
         let marks = self.marks.lock();
-        let mark = marks
+        let hashes = marks
             .iter()
-            .find(|mark| mark.offset == end | CONTENT_HASH_FLAG);
-        mark.map(ContentMark::get_hash)
+            .filter(|mark| mark.offset & CONTENT_HASH_FLAG != 0);
+        let hashes = hashes.map(|mark| (mark.offset ^ CONTENT_HASH_FLAG, mark.get_hash()));
+        hashes.filter(|&(end, _)| is_usable(end)).max()
     }
 
     pub fn add_content_hash(&self, end: u64, hash: u64) {

@@ -20,14 +20,14 @@ use std::path::Path;
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const MAX_RETIRED_IDS: usize = 1024;
+const MAX_RETIRED_IDS: usize = 2 * 1024;
 /// Bounds on the write history of a file that starts with a time, and of one that does not. A span has 32 bytes.
 const MAX_DATED_SPAN_COUNT: usize = 32;
 const MAX_UNDATED_SPAN_COUNT: usize = 512;
 /// Growth alone rewrites the state file at most once in this many microseconds.
 const HISTORY_SAVE_INTERVAL: i64 = 60_000_000;
 
-/// The IDs whose content has most recently left its stream, oldest first.
+/// The IDs whose content has most recently left its stream, oldest first, each followed by its [`hash_first_events`].
 pub(crate) type RetiredIds = VecDeque<u64>;
 
 /// Of the generations of one stream.
@@ -189,7 +189,11 @@ pub(crate) fn update_identities(
             identity.write_history = orphan.write_history;
         }
     }
-    retired_ids.extend(orphans.iter().map(|orphan| orphan.id));
+    retired_ids.extend(
+        orphans
+            .iter()
+            .flat_map(|it| [it.id, hash_first_events(it.id, &it.fingerprint)]),
+    );
     retired_ids.drain(..retired_ids.len().saturating_sub(MAX_RETIRED_IDS));
     has_changed
 }
@@ -343,8 +347,18 @@ fn derive_id(
     let length = timed_line_end.or_else(first_line_end).unwrap_or(head.len());
     let mut id = xxh3_64_with_seed(&head[..length], stream_hash);
     // A program writes the same banner on each start, but the lines after it must get new IDs.
-    while (!file.has_date() && retired_ids.contains(&id)) || !used_ids.insert(id) {
+    let is_same_content =
+        |id| file.is_distinctive() && retired_ids.contains(&hash_first_events(id, file));
+    while (retired_ids.contains(&id) && !is_same_content(id)) || !used_ids.insert(id) {
         id = xxh3_64_with_seed(head, id);
     }
     id
+}
+
+/// Covers the head up to its second line with a time, since the first may be a banner with the time of a build.
+fn hash_first_events(id: u64, file: &Fingerprint) -> u64 {
+    let head = &*file.head;
+    let first_end = find_timed_line_end(head).unwrap_or(head.len());
+    let length = first_end + find_timed_line_end(&head[first_end..]).unwrap_or(0);
+    xxh3_64_with_seed(&head[..length], !id)
 }

@@ -4,7 +4,7 @@ use crate::support::*;
 use insitu_logfiles::{Catalog, SourcePaths};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 use std::fs::{self, File};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::Duration;
 
 /// Longer than the delay after which equal content can be a copy.
@@ -119,4 +119,71 @@ fn copy_adds_nothing_after_it_or_its_source_is_compressed() {
             assert_eq!(list_ids(&catalog), ids, "{names:?}");
         }
     }
+}
+
+#[test]
+fn large_new_file_that_differs_between_the_samples_is_no_copy() {
+    let (logs, content) = (LogDirectory::new(), generate_lines(0..450_000));
+    logs.write("a.log", &content);
+    logs.write("a.log.1", &content[..10_000_000]);
+    let catalog = logs.open_catalog();
+    assert_eq!(list_names(&catalog), ["a.log"]);
+    logs.append("a.log.1", &content[10_000_000..20_000_000]);
+    assert_eq!(list_names(&catalog), ["a.log"]);
+    logs.append(
+        "a.log.1",
+        content[20_000_000..].replace("line=300000 ", "line=XXXXXX "),
+    );
+    assert_eq!(list_names(&catalog), ["a.log.1", "a.log"]);
+}
+
+#[test]
+fn restart_with_a_dated_banner_gets_a_new_id_but_a_returned_file_does_not() {
+    let banner = "server 4.2, built 2026-11-03 10:15:00\n";
+    let logs = LogDirectory::new();
+    let catalog = logs.open_catalog();
+    let list_run_ids = |numbers| {
+        logs.write("a.log", "");
+        assert!(list_ids(&catalog).is_empty());
+        logs.write("a.log", banner.to_owned() + &generate_lines(numbers));
+        list_ids(&catalog)
+    };
+    let first_ids = list_run_ids(0..3);
+    assert_eq!(list_run_ids(0..4), first_ids);
+    assert_ne!(list_run_ids(10..13), first_ids);
+}
+
+#[test]
+#[should_panic(expected = "the rewritten line has its old time")]
+fn known_issue_309_longer_output_that_is_rewritten_in_place_has_a_new_time() {
+    let logs = LogDirectory::new();
+    logs.write("job.log", "backup failed\n");
+    let file = File::open(logs.get_path("job.log")).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1_700_000_000))
+        .unwrap();
+    let catalog = logs.open_catalog();
+    list_settled_ids(&logs, &catalog);
+    logs.write("job.log", "backup failed\nretry failed\n");
+    let file = list_generations(&catalog).remove(0);
+    let write_time = file.write_history.get_write_time(0);
+    assert_eq!(
+        write_time, file.modified,
+        "the rewritten line has its old time"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a line inside a long hole is skipped")]
+fn known_issue_809_short_line_inside_a_long_hole_is_listed() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", "");
+    let file = File::options()
+        .write(true)
+        .open(logs.get_path("a.log"))
+        .unwrap();
+    file.write_all_at(b"first\n", 300_000_000).unwrap();
+    file.write_all_at(&b"later\n".repeat(6 << 20), 900_000_000)
+        .unwrap();
+    let start = list_generations(&logs.open_catalog())[0].start;
+    assert_eq!(start, 300_000_000, "a line inside a long hole is skipped");
 }

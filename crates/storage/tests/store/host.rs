@@ -5,7 +5,7 @@ use crate::support::*;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::{LogStore, Work};
 use insitu_query::time::Window;
-use insitu_storage::open_store;
+use insitu_storage::{Store, open_store};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::{self, File};
 use std::io::Write;
@@ -310,5 +310,43 @@ fn fetch_from_an_archive_without_checkpoints_reports_progress() {
     assert!(
         step_count >= keys[0].id.offset / (8 << 20),
         "{step_count} steps"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the edit is not seen before its recheck")]
+fn known_issue_808_edit_of_a_growing_file_is_seen_by_the_next_query() {
+    let node = Node::new(30_000);
+    let config = create_config(&node.logs, Some(node.index.clone()));
+    let store = Store::open(config, Default::default()).unwrap();
+    wait_until_indexed(&store);
+    // That stops the indexer, so the query certainly precedes the recheck.
+    let _successor = store.reopen(create_config(&node.logs, None), Default::default());
+    redact_and_append(&node.logs.join("app.log"));
+    let (count, _) = count_matches(&store, "retrying");
+    assert_eq!(count, 599, "the edit is not seen before its recheck");
+}
+
+#[test]
+#[should_panic(expected = "the words of a deleted file stay in a shared segment")]
+fn known_issue_813_deleted_file_leaves_the_index() {
+    let node = Node::new(0);
+    let get_path = |number: u64| node.logs.join(format!("app.log.{}.gz", 4 - number));
+    for number in 0..4 {
+        write_log(
+            &get_path(number),
+            &create_content(number * 5000..(number + 1) * 5000),
+        );
+    }
+    let store = node.open();
+    wait_until(|| list_segments(&node.index.directory).len() == 1);
+    let segments = list_segments(&node.index.directory);
+    fs::remove_file(get_path(0)).unwrap();
+    // Longer than an unused segment is kept.
+    std::thread::sleep(Duration::from_secs(4));
+    wait_until_indexed(&*store);
+    assert!(
+        !segments[0].exists(),
+        "the words of a deleted file stay in a shared segment"
     );
 }
