@@ -24,7 +24,7 @@ use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, format_utc, get_current_time};
 use node_counts::{CountKey, NodeCounts, is_included};
 use returned_lines::ReturnedLines;
-use skipped_lines::SkippedLines;
+use skipped_lines::{SkippedLines, create_min_key};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
@@ -133,11 +133,20 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         return runner.stream(request.clone()).await;
     };
     let start = get_current_time();
-    let (records, mut summary) = runner.collect(request.clone()).await?;
+    // The newest match tells where the left-out lines end, also if none is to be returned.
+    let mut first_request = request.clone();
+    first_request.options.limit = request.options.limit.map(|limit| limit.max(1));
+    let (records, mut summary) = runner.collect(first_request).await?;
+    let mut lines = select_lines(records);
+    let mut first_key = lines.last().map(|line| line.key.clone());
+    if request.options.limit == Some(0) {
+        first_key = first_key.map(|key| create_min_key(key.time + 1));
+        (lines, summary.returned) = (Vec::new(), 0);
+    }
     if summary.status > Status::Partial {
+        let records = lines.into_iter().map(Record::Line).collect();
         return runner.send(records).await.map(|()| summary);
     }
-    let lines = select_lines(records);
     let is_limited = summary.count.total > lines.len() as u64;
     let last_runner = Runner {
         interrupt: &CancellationToken::new(),
@@ -157,8 +166,9 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         has_abandoned_gap: false,
     };
     if is_limited {
+        let first_key = first_key.unwrap_or(create_min_key(start));
         follower
-            .count_skipped_lines(&lines, &summary, start)
+            .count_skipped_lines(first_key, &lines, &summary, start)
             .await?;
     }
     follower.add_fetched_counts(&lines);

@@ -2,18 +2,22 @@
 
 use super::node_counts::NodeCounts;
 use super::skipped_lines::{SkippedLines, create_min_key};
-use super::{Follower, list_lost_nodes, select_lines};
+use super::{Follower, floor_time, list_lost_nodes, select_lines};
 use crate::runner::Stop;
 use insitu_model::coverage::Coverage;
 use insitu_model::record::{Line, LineKey, Status, Summary};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::syntax::quote_value;
-use insitu_query::time::{SECOND, Window, get_current_time};
+use insitu_query::time::{MINUTE, SECOND, Window, get_current_time};
 use std::collections::BTreeSet;
 
 /// The time between two attempts to count, each of which covers the whole window.
 const RETRY_INTERVAL: Micros = 10 * SECOND;
+
+/// A line dated from the start until this long after a count may have been written since the start, so it is never
+/// left out.
+const MAX_CLOCK_LEAD: Micros = MINUTE;
 
 /// Whether the request with `summary` has covered all of `nodes`.
 fn is_counted(summary: &Summary, nodes: &BTreeSet<String>) -> bool {
@@ -28,14 +32,15 @@ fn find_middle_bucket(counts: &NodeCounts) -> Option<Micros> {
 }
 
 impl Follower<'_> {
-    /// Counts the matches before `lines`, the result with `summary` of the search that began at `start`.
+    /// Counts the matches before `first_key`. `lines` and `summary` are the result of the search that began at `start`.
     pub(super) async fn count_skipped_lines(
         &mut self,
+        first_key: LineKey,
         lines: &[Line],
         summary: &Summary,
         start: Micros,
     ) -> Result<(), Stop> {
-        let skipped_lines = SkippedLines::new(lines, summary, start);
+        let skipped_lines = SkippedLines::new(first_key, lines, summary, start);
         let end_key = skipped_lines.first_key.clone();
         self.skipped_lines = Some(skipped_lines);
         self.count_new_nodes(&summary.coverage, &end_key).await
@@ -70,7 +75,12 @@ impl Follower<'_> {
                 break;
             };
             match result {
-                Ok(counts) => {
+                Ok(mut counts) => {
+                    let current = Window {
+                        since: skipped_lines.start + 1,
+                        until: get_current_time() + MAX_CLOCK_LEAD,
+                    };
+                    counts.remove_counts(current, |_| true);
                     self.fetched_counts.add_counts(&counts);
                     skipped_lines.add_counts(&counts);
                     skipped_lines
@@ -110,7 +120,12 @@ impl Follower<'_> {
             filter = format!("not node:({}) ({filter})", other_nodes.join(" or "));
         }
         let since = self.request.window.since;
+        let start = skipped_lines.start;
+        let next_second = floor_time(start, SECOND) + SECOND;
+        let is_after_start_in_its_second = |time| (start..next_second).contains(&time);
         let mut bounds = [
+            start,
+            next_second,
             since,
             skipped_lines.by_node_start,
             skipped_lines.seconds_start,
@@ -123,7 +138,9 @@ impl Follower<'_> {
                 .array_windows()
                 .map(|&[since, until]| Window { since, until }),
         );
-        windows.retain(|window| window.since < window.until);
+        windows.retain(|window| {
+            window.since < window.until && !is_after_start_in_its_second(window.since)
+        });
         let mut counts = NodeCounts::default();
         while let Some(window) = windows.pop() {
             let step = skipped_lines.get_step(window.since);
@@ -150,7 +167,7 @@ impl Follower<'_> {
                 _ => return Ok(Err(summary)),
             }
         }
-        if end_key.node.is_empty() {
+        if end_key.node.is_empty() || is_after_start_in_its_second(end_key.time) {
             return Ok(Ok(counts));
         }
         // Of the lines that have the time of the first returned line, only those with smaller keys were left out.

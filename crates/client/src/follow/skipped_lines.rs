@@ -53,14 +53,17 @@ pub fn create_min_key(time: Micros) -> LineKey {
 
 impl SkippedLines {
     /// `first_result` and `summary` are those of the search that began at `start`.
-    pub fn new(first_result: &[Line], summary: &Summary, start: Micros) -> SkippedLines {
+    pub fn new(
+        first_key: LineKey,
+        first_result: &[Line],
+        summary: &Summary,
+        start: Micros,
+    ) -> SkippedLines {
         let mut initial_offsets = HashMap::default();
         for line in first_result {
             let offset = initial_offsets.entry(get_file_key(line)).or_default();
             *offset = line.key.id.offset.max(*offset);
         }
-        let first_key =
-            (first_result.last()).map_or(create_min_key(Micros::MAX), |line| line.key.clone());
         let end = floor_time(first_key.time.min(start), SECOND);
         let seconds_start = floor_time(end - HOUR, MINUTE);
         let nodes = &summary.coverage.nodes;
@@ -135,7 +138,9 @@ impl SkippedLines {
             let key = self.get_count_key(&line);
             if self.uncounted_nodes.contains(line.key.node.as_str()) {
                 lines.extend((line.key.time >= self.start).then_some(line));
-            } else if key.0 <= self.start || self.counts.0.contains_key(&key) {
+            } else if line.key.time < self.start
+                || key.0 > self.start && self.counts.0.contains_key(&key)
+            {
                 buckets.entry(key).or_default().push(line);
             } else {
                 lines.push(line);

@@ -461,3 +461,40 @@ fn known_issue_214_deletion_cancels_late_line_of_its_node() {
         "the late line is missing"
     );
 }
+
+#[test]
+fn lines_that_are_written_during_the_first_search_are_not_left_out() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+    let ahead = jiff::Timestamp::now() + Duration::from_secs(3_600);
+    append_text(&alpha, &format_line(600, "old"));
+    append_text(&beta, &format!("{ahead:.3} ERROR ahead\n").repeat(3));
+    let cluster = start_cluster(logs.path());
+    cluster.pause_agent("beta").unwrap();
+    let followers = ["--limit=0", "--limit=1"].map(|limit| {
+        Follower::start(
+            &cluster,
+            &["*", "--coordinator=alpha", "--stall-timeout=5m", limit],
+        )
+    });
+    let audit_path = cluster
+        .get_node_directory("alpha")
+        .join("audit/queries.ndjson");
+    wait_until("both searches run", TIMEOUT, || {
+        Ok(fs::read_to_string(&audit_path)
+            .unwrap_or_default()
+            .lines()
+            .count()
+            >= 2)
+    })
+    .unwrap();
+    // A timestamp in milliseconds must not be rounded to before the start.
+    std::thread::sleep(Duration::from_millis(2));
+    append_text(&alpha, &format_line(0, "during"));
+    cluster.resume_agent("beta").unwrap();
+    let line_counts = followers
+        .each_ref()
+        .map(|follower| follower.wait_for_text("during\n").lines().count());
+    assert_eq!(line_counts, [1, 2]);
+}
