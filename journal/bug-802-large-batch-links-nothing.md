@@ -8,7 +8,7 @@ Found by the independent test of the documented limits, run by a model.
 
 **Fix.** The limit for a `--link` field is 10,000. A request ID links without being asked for, and a client that always sends the same one would put its proxy lines into every trace. So it keeps the limit of 100. The first attempt kept it only if the pairs spanned over 10 minutes, and an independent test then got 300 false `certain` matches from a burst with one ID (bugs 974 and 975). Nodes report the constants that they drop. If a tuple, a lookup or a line of a timeline has one, the result is `truncated`, and for a tuple the count is not exact and no absence is certain.
 
-Dropping the limit was rejected: a placeholder on a million traces gives each of its lines a million tuples. Returning the constants in the output of `ReadLinkPartition` failed the golden schema, so they travel as links to themselves, which earlier releases ignore.
+Dropping the limit was rejected: a placeholder on a million traces gives each of its lines a million tuples. Returning the constants in the output of `ReadLinkPartition` failed the golden schema, so they travel as links to themselves, which earlier releases ignore. In the output of `FindLinks`, a relay of the previous release dropped them (bug 996), so they travel that way there too.
 
 Resolved runs are now emitted in parts, and a position leaves room for 256 traces for each byte of an event.
 

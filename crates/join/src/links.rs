@@ -47,6 +47,22 @@ pub struct Link {
     pub times: Window,
 }
 
+impl Link {
+    /// How a constant travels among links. Relays of an earlier release pass it on, and a graph ignores it.
+    pub fn mark_constant(child: Id, times: Window) -> Link {
+        Link {
+            child,
+            parent: child,
+            times,
+        }
+    }
+
+    /// Whether it is from [`Self::mark_constant`].
+    pub fn is_constant(&self) -> bool {
+        self.child == self.parent
+    }
+}
+
 /// What all nodes must agree on to link the events of one query.
 #[derive(Clone, Copy)]
 pub struct LinkContext<'a> {

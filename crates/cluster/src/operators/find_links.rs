@@ -33,7 +33,7 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
         Round::Join
     };
     type Argument = ();
-    /// Without its links.
+    /// Without its links and constants.
     type Output = LinkReply;
 
     /// A filter matches IDs that the caller does not know, so a lookup must list its own.
@@ -56,6 +56,8 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
             if let Some(id) = operator.link_set {
                 (output.links).extend(leaf.find_held_links(id, range, &operator.request));
             }
+            let build_marker = |child| Link::mark_constant(child, operator.window);
+            (output.links).extend(output.constants.drain(..).map(build_marker));
             let bytes = encode_links(std::mem::take(&mut output.links), &[]);
             let frame =
                 (!bytes.is_empty()).then(|| Frame::new(leaf.node, FrameKind::Binary, bytes));
@@ -94,5 +96,7 @@ pub(crate) fn decode_link_frames(
             return Err(GapReason::Budget);
         }
     }
+    let markers = output.links.extract_if(.., |link| link.is_constant());
+    output.constants.extend(markers.map(|link| link.child));
     Ok(output)
 }

@@ -202,9 +202,7 @@ impl Owner<'_> {
             }
         };
         let is_requested = |link: &Link| request.has_child(link.child);
-        let mut reply = decode_link_frames(output, &frames, is_requested)?;
-        let markers = reply.links.extract_if(.., |link| link.child == link.parent);
-        reply.constants.extend(markers.map(|link| link.child));
+        let reply = decode_link_frames(output, &frames, is_requested)?;
         self.output.has_constant |= (reply.constants.iter()).any(|&id| request.has_child(id));
         Ok(reply)
     }

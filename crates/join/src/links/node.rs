@@ -103,11 +103,7 @@ pub fn pack_partitions(
             hour,
             &mut pack_links,
         )?;
-        let build_marker = |child| Link {
-            child,
-            parent: child,
-            times: context.window,
-        };
+        let build_marker = |child| Link::mark_constant(child, context.window);
         if !pack_links(constants.into_iter().map(build_marker).collect()) {
             return Err(TooManyLinks);
         }
