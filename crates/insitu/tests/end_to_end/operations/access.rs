@@ -396,6 +396,23 @@ async fn a_restarted_node_does_not_serve_an_ended_query_again() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a restarted node serves a query again")]
+async fn known_issue_418_query_that_ran_at_a_restart_is_not_served_again() {
+    let mut installation = Installation::start(&["a", "b", "c"]);
+    let search = RunningSearch::start(&mut installation, "*").await;
+    installation.expect_audit_line("c", "queries", "search *");
+    let message = search.redirect_call(0);
+    installation.stop_agent("c");
+    drop(search);
+    installation.start_agent("c");
+    let reply = send_as_node(&installation, "a", "c", message).await;
+    assert!(
+        reply.len() <= MAX_REFUSAL_BYTES,
+        "a restarted node serves a query again"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_node_can_replay_a_query_that_has_ended() {
     const LATER_QUERY_COUNT: usize = 300;
     let mut installation = Installation::start(&["a", "b", "c"]);
