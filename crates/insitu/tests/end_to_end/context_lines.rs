@@ -110,3 +110,29 @@ fn interleaved_container_line_costs_its_block_no_context() {
     let (cluster, _logs) = start_with_logs([("a", "app.log".into(), text)]);
     assert_eq!(search_with_context(&cluster, 20).context_lines.len(), 40);
 }
+
+#[test]
+fn context_crosses_a_rotation_whose_times_overlap() {
+    let _machine = share_machine();
+    let logs = [("a", 9), ("b", 10)]
+        .into_iter()
+        .flat_map(|(node, match_index)| {
+            let format_event = |index: usize| {
+                let time_ms = match index {
+                    9 | 10 => 19 - index,
+                    _ => index,
+                };
+                let message = if index == match_index {
+                    "crashed"
+                } else {
+                    "served"
+                };
+                format_line(time_ms, message)
+            };
+            [("app.log.1", 0..10), ("app.log", 10..20)]
+                .map(|(name, range)| (node, name.into(), range.map(format_event).collect()))
+        });
+    let (cluster, _logs) = start_with_logs(logs);
+    let answer = search_with_context(&cluster, 3);
+    assert_eq!((answer.lines.len(), answer.context_lines.len()), (2, 12));
+}

@@ -6,6 +6,7 @@ use crate::operators::find_lines::CompactKey;
 use crate::protocol::NodeIndex;
 use foldhash::HashSet;
 use insitu_model::record::{EventId, Line, LineKey};
+use insitu_model::store::get_log_id;
 use insitu_query::Micros;
 use insitu_trust::Inventory;
 use std::cmp::Ordering;
@@ -120,10 +121,10 @@ impl<'a> LineMerger<'a> {
         lines.dedup_by(|next, first| next.key == first.key);
         let matches = HashSet::from_iter(page.iter().map(|key| (key.node, key.id)));
         let mut is_selected = Vec::with_capacity(lines.len());
-        let is_same_stream = |left: &Line, right: &Line| {
-            (&left.key.node, left.stream) == (&right.key.node, right.stream)
+        let is_same_log = |left: &Line, right: &Line| {
+            left.key.node == right.key.node && get_log_id(left.stream) == get_log_id(right.stream)
         };
-        for stream in lines.chunk_by(is_same_stream) {
+        for stream in lines.chunk_by(is_same_log) {
             let start = is_selected.len();
             is_selected.resize(start + stream.len(), false);
             if let Some(node) = find_node(self.inventory, &stream[0].key.node) {
@@ -197,6 +198,7 @@ impl<'a> LineMerger<'a> {
     }
 }
 
+/// Context also crosses rotations whose times overlap, which are several streams of one log.
 fn get_position(line: &Line) -> (&str, u32, u64) {
-    (&line.key.node, line.stream, line.position)
+    (&line.key.node, get_log_id(line.stream), line.position)
 }
