@@ -4,10 +4,12 @@
 
 **Cause.** Every line without a trace ID counted as one that another trace may have, and the client kept its whole key.
 
-**Fix.** A line whose only ID names its trace is in no other, and is not kept. The same export takes 74 MiB. Of a linked line, the client keeps an offset and an index.
+**Fix.** Of a line that another trace may have, the client keeps only an offset and an index.
 
 **Test.** `exports::client_keeps_little_for_each_line_with_a_request_id`.
 
-**Limit.** Memory still grows with the linked lines, by 20 to 60 bytes each.
+**Limit.** Memory still grows with the lines that lack a trace ID, by 20 to 60 bytes each.
+
+**Failed attempt.** Keeping nothing for a line whose only ID names its trace. The same export took 74 MiB, but that caused bugs 994 and 995.
 
 **Rejected.** Forgetting lines that the export has passed: a later trace can have a line of any time.

@@ -1,7 +1,7 @@
 //! Finds the lines that several traces of one result have, so that the output has each line's text once.
 
 use foldhash::HashMap;
-use insitu_model::record::{Line, LineKey, Record};
+use insitu_model::record::{LineKey, Record};
 
 /// The first trace of each line that may be in several.
 #[derive(Default)]
@@ -20,13 +20,8 @@ impl SharedLines {
             _ => return,
         };
         let trace_index = self.trace_ids.len();
-        // A request ID that equals this trace's ID has it as a parent, and may have others.
-        let is_keyed = |line: &Line| {
-            line.get_trace_name().is_some() && line.ids.as_ref().is_none_or(|ids| !ids.is_unpaired)
-        };
-        let has_key = trace.events.iter().any(is_keyed);
         for line in &mut trace.events {
-            let Some(ids) = &mut line.ids else {
+            let Some(ids) = line.ids.as_mut().filter(|ids| ids.may_be_shared) else {
                 continue;
             };
             let mut file = LineKey {
@@ -34,10 +29,9 @@ impl SharedLines {
                 ..line.key.clone()
             };
             let offset = std::mem::take(&mut file.id.offset);
-            // A line whose pair is lost after an earlier page is no longer marked as shared.
             if let Some(&index) = self.by_file.get(&file).and_then(|lines| lines.get(&offset)) {
                 ids.shared_with = Some(self.trace_ids[index].to_string());
-            } else if ids.may_be_shared || (ids.is_unpaired && has_key) {
+            } else if ids.may_be_shared {
                 self.by_file
                     .entry(file)
                     .or_default()

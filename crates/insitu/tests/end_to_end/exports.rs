@@ -29,10 +29,20 @@ impl RunningQuery {
     }
 
     /// Calls `inject_fault` after the first record, while backpressure holds the rest.
-    pub fn finish_after_first_record(mut self, inject_fault: impl FnOnce()) -> Answer {
+    pub fn finish_after_first_record(self, inject_fault: impl FnOnce()) -> Answer {
+        self.finish_after_records(1, inject_fault)
+    }
+
+    pub fn finish_after_records(
+        mut self,
+        record_count: usize,
+        inject_fault: impl FnOnce(),
+    ) -> Answer {
         let mut stdout = BufReader::new(self.0.stdout.take().unwrap());
         let mut ndjson = String::new();
-        stdout.read_line(&mut ndjson).unwrap();
+        for _ in 0..record_count {
+            stdout.read_line(&mut ndjson).unwrap();
+        }
         inject_fault();
         stdout.read_to_string(&mut ndjson).unwrap();
         Answer::parse(&ndjson, self.0.wait().unwrap().code().unwrap()).unwrap()
@@ -225,4 +235,32 @@ fn known_issue_215_client_keeps_an_entry_for_each_linked_line() {
         byte_count < 5,
         "the client's memory grows with the linked lines"
     );
+}
+
+/// The ID that leads to both requests is also the name of one of them.
+#[test]
+fn line_whose_id_names_one_of_its_two_traces_is_written_once() {
+    const TRACE_ID: &str = "f610fb1c7fd92d5fa2e81478007152de";
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let events = [
+        "msg=done request_id=c6c829f137175376186829585af03283".into(),
+        "msg=proxied".into(),
+        format!("msg=done request_id={TRACE_ID}"),
+    ];
+    let lines = (0..).zip(events).map(|(index, event)| {
+        let time = format_time(FLEET_START + index * MILLISECOND);
+        format!("ts={time} {event} trace_id={TRACE_ID}\n")
+    });
+    std::fs::create_dir(directory.path().join("web")).unwrap();
+    std::fs::write(
+        directory.path().join("web/app.log"),
+        String::from_iter(lines),
+    )
+    .unwrap();
+    let cluster = start_cluster(directory.path());
+    let query = Query::traces("{done}", ALL_TIME).with_arguments(&["--key", "request_id"]);
+    let mut command = cluster.client.build_command(&query.to_ndjson_arguments());
+    let ndjson = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    assert_eq!(ndjson.matches("msg=proxied").count(), 1, "{ndjson}");
 }

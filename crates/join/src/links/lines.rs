@@ -119,11 +119,10 @@ fn list_line_ids(
     let is_own = |(trace, logged): &&(u64, &LoggedId<'_>)| logged.id.fingerprint == *trace;
     let own_id = paths.iter().find(is_own).map(|(_, logged)| *logged);
     let has_one_primary = event.ids.iter().filter(|logged| logged.is_primary).count() == 1;
-    // An ID below the key names a trace only where it has no parent, so it then leads to no other.
-    let is_exclusive = has_one_primary && own_id.is_some();
-    let has_key = own_id.is_some_and(|logged| logged.id.rank == KEY_RANK);
+    // An ID below the key can name one trace and have another as its parent.
+    let is_exclusive = has_one_primary && own_id.is_some_and(|logged| logged.id.rank == KEY_RANK);
     let content_id = line.content.get_trace_id().map(str::as_bytes);
-    if has_key && event.ids.len() == 1 && content_id == own_id.map(|logged| logged.text) {
+    if is_exclusive && event.ids.len() == 1 && content_id == own_id.map(|logged| logged.text) {
         return None;
     }
     let linked_ids = paths
