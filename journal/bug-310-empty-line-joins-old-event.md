@@ -5,4 +5,4 @@
 - **Cause.** A newline counted as indentation.
 - **Fix.** The first line that is not blank decides.
 - **Test.** `undated::text_after_empty_lines_does_not_continue_an_old_event`.
-- **Cost.** None known. Left: the index version is not raised yet, so segments of f0cb4ee keep the old events.
+- **Cost.** None known. The index is built again.
