@@ -232,13 +232,16 @@ pub struct SharedFile {
 }
 
 /// One file of a [`Snapshot`], as other nodes can recognise it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct FileIdentity {
     /// Equal on the nodes that read one file.
     pub identity: u64,
     pub end: FileEnd,
     /// False if the file's node, service, path or labels rule out every filter.
     pub may_match: bool,
+    /// For a file that is known to be shared, and each predicate of the filters: 0 if those fields decide it against a
+    /// match, 2 if for one, and otherwise 1. A reader with no lower verdict than another finds all of that one's matches.
+    pub verdicts: Vec<u8>,
 }
 
 /// An event as its source's format reads it.

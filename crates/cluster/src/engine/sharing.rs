@@ -22,15 +22,12 @@ impl Pass<'_> {
     pub(super) async fn check_shared_files(&mut self, reports: &[(NodeIndex, FileReport)]) {
         let sharing = &self.session.query.sharing;
         let (owners, nodes) = assign_owners(&sharing.owners, reports);
-        if nodes.is_empty() {
-            return;
-        }
-        if sharing.may_restart && !self.context.is_due() {
+        if owners != sharing.owners && sharing.may_restart && !self.context.is_due() {
             self.context.send(ToClient::FileOwners(owners)).await;
             // The client closes its channel, which drops this future.
             self.context.wait_until_overdue().await;
         }
-        let cause = "several nodes read one file, and its lines may be repeated; remove it from all but one node's sources";
+        let cause = "several nodes read one file, and its matches may be repeated or missing; remove it from all but one node's sources";
         let mut report = LeafReport::default();
         report.store.notices.push(cause.into());
         report.store.gaps.push(Gap {
@@ -46,14 +43,19 @@ impl Pass<'_> {
     }
 }
 
-/// The owners after `reports` of a round with the `known` ones, and the readers of the files whose entry has changed.
+/// The owners after `reports` of a round with the `known` ones, and the readers of the files whose entry has changed, or
+/// for which no single reader finds all matches.
 fn assign_owners(
     known: &[FileOwner],
     reports: &[(NodeIndex, FileReport)],
 ) -> (Vec<FileOwner>, Vec<NodeIndex>) {
     let mut readers = Vec::new();
     let mut ends: BTreeMap<u64, Vec<FileEnd>> = BTreeMap::new();
+    let mut verdicts: BTreeMap<u64, Vec<(NodeIndex, &[u8])>> = BTreeMap::new();
     for &(node, ref report) in reports {
+        for (identity, bytes) in &report.verdicts {
+            verdicts.entry(*identity).or_default().push((node, bytes));
+        }
         for (has_no_match, bytes) in [
             (false, &report.matching_identities),
             (true, &report.other_identities),
@@ -73,7 +75,9 @@ fn assign_owners(
     let mut changed_nodes = Vec::new();
     for readers in readers.chunk_by(|a, b| a.identity == b.identity) {
         let Reader { identity, node, .. } = readers[0];
-        let is_reader = |node| readers.iter().any(|reader| reader.node == node);
+        let mut candidates = verdicts
+            .remove(&identity)
+            .map_or_else(Vec::new, list_sufficient_readers);
         let has_answered = |node| reports.iter().any(|report| report.0 == node);
         let owner = match owners.get(&identity) {
             None if readers.iter().all(|reader| reader.node == node) => continue,
@@ -83,14 +87,18 @@ fn assign_owners(
                 end: None,
             },
             Some(known) => {
+                if candidates.is_empty() {
+                    candidates.extend(readers.iter().map(|reader| reader.node));
+                    changed_nodes.extend(&candidates);
+                }
                 let ends = ends.get(&identity).into_iter().flatten().copied();
                 let longest_end = (ends.clone().max()).filter(|&end| Some(end) != ends.min());
                 FileOwner {
                     identity,
                     // An owner that has not answered is a gap already.
-                    node: match is_reader(known.node) || !has_answered(known.node) {
+                    node: match candidates.contains(&known.node) || !has_answered(known.node) {
                         true => known.node,
-                        false => node,
+                        false => candidates[0],
                     },
                     end: known.end.or(longest_end),
                 }
@@ -105,6 +113,18 @@ fn assign_owners(
     (owners.into_values().collect(), changed_nodes)
 }
 
+/// The nodes, in ascending order, whose verdicts for one file are nowhere below another node's.
+fn list_sufficient_readers(mut verdicts: Vec<(NodeIndex, &[u8])>) -> Vec<NodeIndex> {
+    let mut maxima = verdicts[0].1.to_vec();
+    for (_, bytes) in &verdicts {
+        (maxima.iter_mut().zip(*bytes))
+            .for_each(|(maximum, &verdict)| *maximum = verdict.max(*maximum));
+    }
+    verdicts.sort_unstable();
+    verdicts.retain(|(_, bytes)| *bytes == maxima);
+    verdicts.into_iter().map(|(node, _)| node).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -113,6 +133,7 @@ mod tests {
         let report = FileReport {
             matching_identities: identity.to_le_bytes().to_vec().into(),
             ends: vec![(identity, end)],
+            verdicts: vec![(identity, vec![1].into())],
             ..FileReport::default()
         };
         (node, report)

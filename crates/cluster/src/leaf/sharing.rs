@@ -41,6 +41,9 @@ impl Leaf {
         FileReport {
             matching_identities: pack_identities(true),
             other_identities: pack_identities(false),
+            verdicts: (owned_files.clone())
+                .map(|file| (file.identity, file.verdicts.clone().into()))
+                .collect(),
             ends: owned_files.map(|file| (file.identity, file.end)).collect(),
         }
     }

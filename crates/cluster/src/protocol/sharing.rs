@@ -38,9 +38,12 @@ pub(crate) struct FileReport {
     pub other_identities: Bytes,
     /// By the identity of each file that has an owner.
     pub ends: Vec<(u64, FileEnd)>,
+    /// The same for [`insitu_model::store::FileIdentity::verdicts`].
+    pub verdicts: Vec<(u64, Bytes)>,
 }
 tag_struct!(FileReport {
     1: matching_identities,
     2: other_identities,
-    3: ends
+    3: ends,
+    4: verdicts
 });

@@ -46,6 +46,15 @@ fn file_that_two_nodes_read_is_returned_once() {
     assert_eq!(count_lines("request"), 12);
     assert_eq!(count_lines("node:b request"), 12);
     assert_eq!(count_lines("service:linked"), 10);
+    assert_eq!(count_lines("service:linked or failed"), 10);
+    assert_eq!(count_lines("not (node:a request)"), 12);
+    assert_eq!(count_lines("(node:a or node:b) request"), 12);
+    let absence = Query::traces("{service:linked} and not {failed}", ALL_TIME);
+    assert_eq!(run_query(absence).traces.len(), 10);
+    // Neither reader alone finds all matches.
+    let query = Query::search("(node:a failed) or (node:b request)", ALL_TIME);
+    let answer = cluster.client.run_query(&query).unwrap();
+    assert_eq!(answer.summary.status, Status::Partial);
     assert_eq!(
         run_query(Query::traces("{request} times 2", ALL_TIME))
             .traces
@@ -119,4 +128,34 @@ fn unindexed_rotation_with_old_dates_is_read_for_the_final_answer() {
         assert_eq!(answer.lines.len() + answer.traces.len(), 1, "{query}");
         assert_eq!(answer.summary.status, Status::Complete, "{query}");
     }
+}
+
+/// `--follow` knows a printed line by its node and its ID.
+#[test]
+#[should_panic(expected = "a line of a shared file has changed its node")]
+fn known_issue_801_shared_line_keeps_its_id_while_its_owner_is_down() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |name| logs.path().join(name);
+    write_log(
+        &get_path("a/app.log"),
+        &format_lines(0..1, FLEET_START, "request"),
+    );
+    fs::create_dir(get_path("b")).unwrap();
+    fs::hard_link(get_path("a/app.log"), get_path("b/app.log")).unwrap();
+    let mut cluster = start_cluster(logs.path());
+    let query = Query::search("request", ALL_TIME);
+    let owner = cluster
+        .client
+        .run_query(&query)
+        .unwrap()
+        .lines
+        .remove(0)
+        .node;
+    cluster.kill_agent(&owner).unwrap();
+    let lines = cluster.client.run_query(&query).unwrap().lines;
+    assert!(
+        lines.iter().all(|line| line.node == owner),
+        "a line of a shared file has changed its node"
+    );
 }

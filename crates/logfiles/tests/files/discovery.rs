@@ -465,3 +465,24 @@ fn real_samples_are_read_in_full() {
         assert_eq!(actual, (stream_count, line_count), "{name}");
     }
 }
+
+#[test]
+#[should_panic(expected = "an unreadable olddir with a neutral name is no problem")]
+fn known_issue_307_olddir_that_was_never_readable_is_a_problem() {
+    let logs = LogDirectory::new();
+    for (index, name) in (0..).zip(["kept/a.log.2", "a.log.1", "a.log"]) {
+        logs.write(name, generate_lines(index..index + 1));
+    }
+    let set_mode = |mode| fs::set_permissions(logs.get_path("kept"), Permissions::from_mode(mode));
+    let problems = std::sync::Mutex::new(Vec::new());
+    set_mode(0o000).unwrap();
+    run_without_privileges(|| {
+        *problems.lock().unwrap() = list_problems(&logs.open_glob_catalog(&["a.log"]));
+    });
+    set_mode(0o700).unwrap();
+    let problem_count = problems.into_inner().unwrap().len();
+    assert_eq!(
+        problem_count, 1,
+        "an unreadable olddir with a neutral name is no problem"
+    );
+}

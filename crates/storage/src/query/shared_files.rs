@@ -1,7 +1,7 @@
 //! The files that other nodes read too, as on a share that several mount.
 
 use super::NodeSnapshot;
-use super::unindexed::may_match_service;
+use super::unindexed::get_first_service;
 use crate::layout::{LogFile, Part, group_by_segment};
 use foldhash::HashMap;
 use insitu_model::store::{FileIdentity, SharedFile};
@@ -10,13 +10,32 @@ use insitu_query::time::Window;
 use std::sync::atomic::Ordering::Relaxed;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A guess from what the node's config says about `file`.
-fn may_match_source(filter: &Filter, file: &LogFile) -> bool {
-    let verdict = filter.evaluate(&mut |predicate| {
-        let value = predicate.target.get_source_value(file.get_fields())?;
-        (!matches!(predicate.target, Target::Service)).then(|| predicate.test.matches(value))
-    });
-    verdict != Some(false) && may_match_service(filter, file)
+/// The value of `filter` for all events of `file`, as far as its node, path, labels and first service decide that.
+fn evaluate_source(filter: &Filter, file: &LogFile) -> Option<bool> {
+    filter.evaluate(&mut |predicate| {
+        let value = match predicate.target {
+            Target::Service => get_first_service(file),
+            _ => predicate.target.get_source_value(file.get_fields())?,
+        };
+        Some(predicate.test.matches(value))
+    })
+}
+
+/// Appends the [`FileIdentity::verdicts`] of `filter`, which is below an odd number of negations if `is_negated`.
+fn append_verdicts(filter: &Filter, file: &LogFile, is_negated: bool, verdicts: &mut Vec<u8>) {
+    match (evaluate_source(filter, file), filter) {
+        (Some(value), _) => {
+            let verdict = 2 * u8::from(value != is_negated);
+            verdicts.extend(filter.get_predicates().into_iter().map(|_| verdict));
+        }
+        (None, Filter::Predicate(_)) => verdicts.push(1),
+        (None, Filter::Not(operand)) => append_verdicts(operand, file, !is_negated, verdicts),
+        (None, Filter::And(operands) | Filter::Or(operands)) => {
+            for operand in operands {
+                append_verdicts(operand, file, is_negated, verdicts);
+            }
+        }
+    }
 }
 
 impl NodeSnapshot {
@@ -59,11 +78,18 @@ impl NodeSnapshot {
                 .is_none_or(|next| next.stream_index != file.stream_index);
             let is_needed =
                 shared_identity.is_some() || is_newest || file.parts.iter().any(may_overlap);
+            let mut verdicts = Vec::new();
+            for filter in filters.iter().filter(|_| shared_identity.is_some()) {
+                append_verdicts(filter, file, false, &mut verdicts);
+            }
             is_needed.then(|| FileIdentity {
+                verdicts,
                 identity: shared_identity.unwrap_or_else(|| generation.compute_file_identity()),
                 end: generation.get_end(),
                 may_match: file.has_matches.load(Relaxed)
-                    || filters.iter().any(|filter| may_match_source(filter, file)),
+                    || filters
+                        .iter()
+                        .any(|filter| evaluate_source(filter, file) != Some(false)),
             })
         };
         Vec::from_iter(self.files.iter().enumerate().filter_map(identify_file))

@@ -17,12 +17,16 @@ pub const MIN_SHARED_BYTES: u64 = 32 << 20;
 /// A query that waits does so until less is left. It would scan that rest in each round, and so would all that waited with it.
 const MAX_REMAINING_BYTES: u64 = 2 << 20;
 
-/// Whether `filter` may match the events of `file` that have the service of its first. It is a guess.
-pub(super) fn may_match_service(filter: &Filter, file: &LogFile) -> bool {
-    let service = match file.head.get_service() {
+pub(super) fn get_first_service(file: &LogFile) -> &[u8] {
+    match file.head.get_service() {
         [] => file.get_fields().service.as_bytes(),
         service => service,
-    };
+    }
+}
+
+/// Whether `filter` may match the events of `file` that have the service of its first. It is a guess.
+fn may_match_service(filter: &Filter, file: &LogFile) -> bool {
+    let service = get_first_service(file);
     let verdict = filter.evaluate(&mut |predicate| {
         matches!(predicate.target, Target::Service).then(|| predicate.test.matches(service))
     });
