@@ -20,7 +20,6 @@ mod budget;
 mod host_load;
 mod monitor;
 mod os_thread;
-mod permit;
 mod queue;
 mod runner;
 mod scheduler;
@@ -30,7 +29,6 @@ mod work;
 
 pub use host_load::{read_host_load, read_process_cpu_time};
 pub use os_thread::ThreadWatch;
-pub use permit::LargeAggregatePermit;
 pub use runner::{PinGuard, WaitGuard, get_current_work, pin_thread, start_wait};
 pub use scheduler::Scheduler;
 pub use work::{Priority, Work};

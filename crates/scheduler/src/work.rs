@@ -1,11 +1,9 @@
 //! The unit of scheduling: one query on one node, or the indexer.
 
-use crate::permit::LargeAggregatePermit;
 use crate::runner::end_expired_slice;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 /// In increasing order of nice value.
@@ -58,7 +56,6 @@ pub struct Work {
     /// Gives the work the low priority until its next job starts within the budget.
     pub(crate) is_over_budget: AtomicBool,
     is_unindexed: AtomicBool,
-    aggregate_permit: Mutex<Weak<LargeAggregatePermit>>,
 }
 
 impl Work {
@@ -92,15 +89,6 @@ impl Work {
     /// Lowers the work's priority for good. Its running threads follow at the end of their slices.
     pub fn demote(&self, priority: Priority) {
         self.priority.lower_to(priority);
-    }
-
-    /// The work's one permit, which is released with its last reference. So a caller that goes on to merge and encode an
-    /// aggregate keeps the permit that its scan has acquired.
-    pub fn share_aggregate_permit(&self) -> Arc<LargeAggregatePermit> {
-        let mut shared = self.aggregate_permit.lock();
-        let permit = shared.upgrade().unwrap_or_default();
-        *shared = Arc::downgrade(&permit);
-        permit
     }
 
     /// Records that the work needs content which has no index yet.

@@ -1,5 +1,7 @@
 //! Computes an aggregate, and keeps the counts of a field's values for a round that asks for some of them.
 
+pub mod permit;
+
 use super::NodeSnapshot;
 use super::select::{Projection, Selection};
 use super::sinks::AggregateSink;
@@ -7,6 +9,7 @@ use super::value_counts::ValueCounts;
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
+use permit::LargeAggregatePermit;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// For all snapshots together. A query holds its snapshot while it waits for other nodes, so further counts are
@@ -48,7 +51,7 @@ impl NodeSnapshot {
         window: Window,
         spec: &AggregateSpec,
     ) -> Aggregate {
-        let permit = self.work.share_aggregate_permit();
+        let permit = LargeAggregatePermit::default();
         let acquire_permit = || permit.acquire(&self.work);
         let aggregate_with = |value_counts: Option<&ValueCounts>| {
             let projection = Projection {

@@ -5,6 +5,7 @@ use crate::content::LocatedEvent;
 use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Shape};
 use crate::layout::LogFile;
 use crate::query::NodeSnapshot;
+use crate::query::aggregates::permit::LargeAggregatePermit;
 use crate::query::blocks::{BlockView, RowMatch};
 use crate::query::select::{Projection, Selection};
 use crate::query::sinks::DiscardingSink;
@@ -18,10 +19,8 @@ use insitu_model::store::Work;
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use insitu_query::{Level, Micros};
-use insitu_scheduler::LargeAggregatePermit;
 use parking_lot::Mutex;
 use std::cell::RefCell;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use thread_local::ThreadLocal;
 
@@ -60,7 +59,7 @@ struct ThreadCounts {
 
 struct TemplateCounter<'a> {
     work: &'a Work,
-    permit: Arc<LargeAggregatePermit>,
+    permit: LargeAggregatePermit,
     /// The oldest time of each stream.
     log_starts: HashMap<u32, Micros>,
     threads: ThreadLocal<RefCell<ThreadCounts>>,
@@ -94,7 +93,7 @@ impl NodeSnapshot {
         }
         let counter = TemplateCounter {
             work: &self.work,
-            permit: self.work.share_aggregate_permit(),
+            permit: LargeAggregatePermit::default(),
             log_starts,
             threads: ThreadLocal::new(),
             unmerged_count: AtomicUsize::new(0),

@@ -1,8 +1,8 @@
 //! Limits how many queries of the process hold a large aggregate, or many templates, at a time. One takes up to 60 MB, and queries share
 //! the threads in slices, so without a limit all of them would grow at once.
 
-use crate::runner::start_wait;
-use crate::work::Work;
+use insitu_model::store::Work;
+use insitu_scheduler::start_wait;
 use parking_lot::{Condvar, Mutex};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,8 +16,8 @@ static NEXT_TICKET: AtomicU64 = AtomicU64::new(0);
 static QUEUE: Mutex<Vec<u64>> = Mutex::new(Vec::new());
 static RELEASED: Condvar = Condvar::new();
 
-/// One work's position in the queue, from its first [`Self::acquire`] until it is dropped. See [`Work::share_aggregate_permit`].
-#[derive(Debug, Default)]
+/// One aggregate's position in the queue, from its first [`Self::acquire`] until it is dropped.
+#[derive(Default)]
 pub struct LargeAggregatePermit {
     ticket: OnceLock<u64>,
 }
