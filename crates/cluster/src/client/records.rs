@@ -37,7 +37,7 @@ impl Delivery {
         Delivery {
             started,
             resume: None,
-            returned_traces: ReturnedTraces::new(Resume::get_recent_time(started)),
+            returned_traces: ReturnedTraces::default(),
             notes: TimelineNotes::default(),
             revision_count: 0,
             best_revision: BestRevision::default(),

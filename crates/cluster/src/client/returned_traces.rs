@@ -12,10 +12,8 @@ const MIN_EVICTION_LENGTH: usize = 400_000;
 
 #[derive(Default)]
 pub(super) struct ReturnedTraces {
-    /// A coordinator lists no forgotten trace from this match time on, so the digest leaves those out.
-    recent_time: Micros,
-    /// By fingerprint, the earliest match time that the trace can get, and whether it is recent.
-    earliest_times: HashMap<u64, (Micros, bool)>,
+    /// By fingerprint, the earliest match time that the trace can get.
+    earliest_times: HashMap<u64, Micros>,
     /// The length of `earliest_times` after the last eviction.
     kept_count: usize,
     forgotten: Digest,
@@ -53,24 +51,15 @@ impl ResumeCheck {
 }
 
 impl ReturnedTraces {
-    pub fn new(recent_time: Micros) -> ReturnedTraces {
-        ReturnedTraces {
-            recent_time,
-            ..ReturnedTraces::default()
-        }
-    }
-
     pub fn contains(&self, fingerprint: u64) -> bool {
         self.earliest_times.contains_key(&fingerprint)
     }
 
     /// Traces come newest first. `earliest_time` is that of the trace's first event.
     pub fn add_trace(&mut self, fingerprint: u64, (earliest_time, match_time): (Micros, Micros)) {
-        let entry = (earliest_time, match_time >= self.recent_time);
-        self.earliest_times.insert(fingerprint, entry);
+        self.earliest_times.insert(fingerprint, earliest_time);
         if self.earliest_times.len() >= MIN_EVICTION_LENGTH.max(2 * self.kept_count) {
-            let passed = (self.earliest_times).extract_if(|_, (time, _)| *time > match_time);
-            let passed = passed.filter(|(_, (_, is_recent))| !is_recent);
+            let passed = (self.earliest_times).extract_if(|_, time| *time > match_time);
             passed.for_each(|(fingerprint, _)| self.forgotten.add(fingerprint));
             self.kept_count = self.earliest_times.len();
         }
@@ -94,7 +83,7 @@ mod tests {
 
     /// Trace `n` matches at `-n`, and lasts 100, except for `LONG_TRACE`.
     fn export_traces() -> ReturnedTraces {
-        let mut returned = ReturnedTraces::new(1);
+        let mut returned = ReturnedTraces::default();
         for trace in 0..TRACE_COUNT {
             let time = -trace.cast_signed();
             let length = if trace == LONG_TRACE { 1 << 40 } else { 100 };

@@ -77,14 +77,6 @@ impl TimelineNotes {
             count.exact = false;
         }
         count.exact &= is_checked && summary.reason.as_deref() != Some(Resume::UNCHECKED_REASON);
-        // A resumed join also counts the traces that were written ahead of the cursor meanwhile.
-        if has_traces
-            && self.trace_count < limit
-            && summary.status == Status::Complete
-            && request.operation.get_aggregate().is_none()
-        {
-            self.replace_count(summary);
-        }
     }
 
     fn replace_count(&self, summary: &mut Summary) {

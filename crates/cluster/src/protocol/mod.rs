@@ -129,13 +129,6 @@ tag_struct!(Resume {
 
 impl Resume {
     pub const UNCHECKED_REASON: &str = "the query was resumed, and an agent or client of an earlier release cannot check that no log was lost meanwhile";
-    /// A line may reach the disk this long after its time.
-    const MAX_WRITE_DELAY: Micros = 60 * insitu_query::time::SECOND;
-
-    /// From this match time on, a trace may have been written after the first snapshots of a query that has `started`.
-    pub fn get_recent_time(started: Micros) -> Micros {
-        started.saturating_sub(Resume::MAX_WRITE_DELAY)
-    }
 }
 
 /// The first and the last match that the user has.

@@ -53,11 +53,21 @@ impl Logs {
         coordinator: &str,
         change_logs: impl FnOnce(&LocalCluster),
     ) -> Answer {
+        self.resume_after_records(1, query, coordinator, change_logs)
+    }
+
+    fn resume_after_records(
+        &self,
+        record_count: usize,
+        query: &Query,
+        coordinator: &str,
+        change_logs: impl FnOnce(&LocalCluster),
+    ) -> Answer {
         let mut cluster = start_cluster(self.0.path());
         let client = cluster.client.with_coordinators(&[coordinator.into()]);
         let running = start_query(&client.unwrap(), query);
         let pid = running.get_pid();
-        running.finish_after_first_record(|| {
+        running.finish_after_records(record_count, || {
             // The client would fail while its only coordinator is down.
             kill_process(pid, Signal::STOP).unwrap();
             let running = cluster.client.run_ndjson(&["queries"]).unwrap();
@@ -367,25 +377,40 @@ fn export_of_another_window_does_not_replace_the_files_of_a_resumed_one() {
     }
 }
 
-#[test]
-fn resumed_export_is_complete_beside_a_new_trace_but_not_without_an_old_one() {
+/// Resumes an export after `trace` has logged a match at the current time.
+fn resume_beside_new_event(trace: usize) -> Answer {
     let _machine = share_machine();
-    for (trace, expected_status) in [(LINE_COUNT, Status::Complete), (0, Status::Truncated)] {
-        let logs = Logs::new();
-        logs.append_lines("app.log", 0..LINE_COUNT, "request");
-        let query = Query::traces("{request}", ALL_TIME).with_limit(None);
-        let answer = logs.resume_query(&query, "first", || {
-            let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
-            let time_ms = ((now - FLEET_START) / MILLISECOND) as usize;
-            append_text(
-                &logs.get_path("app.log"),
-                &format_line(time_ms, trace, "request"),
-            );
-        });
-        assert_eq!(answer.summary.status, expected_status);
-        assert_eq!(answer.summary.count.total, LINE_COUNT as u64);
-        assert_eq!(answer.traces.len() == LINE_COUNT, trace == LINE_COUNT);
-    }
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..LINE_COUNT, "request");
+    let query = Query::traces("{request}", ALL_TIME).with_limit(None);
+    logs.resume_query(&query, "first", || {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+        let time_ms = ((now - FLEET_START) / MILLISECOND) as usize;
+        append_text(
+            &logs.get_path("app.log"),
+            &format_line(time_ms, trace, "request"),
+        );
+    })
+}
+
+#[test]
+fn resumed_export_without_an_old_trace_is_truncated() {
+    let answer = resume_beside_new_event(0);
+    assert_eq!(answer.summary.status, Status::Truncated);
+    assert_eq!(answer.summary.count.total, LINE_COUNT as u64);
+    assert_ne!(answer.traces.len(), LINE_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "a new trace truncates a resumed export")]
+fn known_issue_926_new_trace_truncates_a_resumed_export() {
+    let answer = resume_beside_new_event(LINE_COUNT);
+    assert_eq!(answer.traces.len(), LINE_COUNT);
+    assert_eq!(
+        (answer.summary.status, answer.summary.count.total),
+        (Status::Complete, LINE_COUNT as u64),
+        "a new trace truncates a resumed export"
+    );
 }
 
 #[test]
@@ -519,5 +544,60 @@ fn check_context_beside_late_match(coordinator: &str) {
         answer.context_lines.len(),
         1,
         "the neighbour of a late match is not returned"
+    );
+}
+
+/// Without the killed coordinator's line, a recent trace matches ahead of the cursor.
+#[test]
+fn resumed_export_that_skips_a_recent_match_is_truncated() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..LINE_COUNT, "started");
+    let coordinators = ["first", "second"].map(String::from);
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+    let time_ms = ((now - FLEET_START) / MILLISECOND) as usize - 10_000;
+    for (trace, node) in (LINE_COUNT..).zip(&coordinators) {
+        append_text(
+            &logs.get_path("app.log"),
+            &format_line(time_ms, trace, "started"),
+        );
+        let path = logs.0.path().join(node).join("app.log");
+        append_text(&path, &format_line(time_ms + 1, trace, "finished"));
+    }
+    let mut cluster = start_cluster(logs.0.path());
+    let client = cluster.client.with_coordinators(&coordinators).unwrap();
+    let query = Query::traces("{started} and not {finished}", ALL_TIME).with_limit(None);
+    let answer = run_export(&client, &query, || {
+        let coordinator = get_running_query(&cluster)["coordinator"].clone();
+        cluster.kill_agent(coordinator.as_str().unwrap()).unwrap();
+    });
+    assert_eq!(
+        (
+            answer.traces.len(),
+            answer.summary.count.total,
+            answer.summary.status
+        ),
+        (LINE_COUNT, LINE_COUNT as u64 + 1, Status::Truncated)
+    );
+}
+
+/// The client forgets returned traces once it has 400,000.
+#[test]
+fn new_event_of_a_forgotten_trace_does_not_truncate_a_resumed_export() {
+    const RETURNED_COUNT: usize = 405_000;
+    const TRACE_COUNT: usize = RETURNED_COUNT + 2 * LINE_COUNT;
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..TRACE_COUNT, "request");
+    let query = Query::traces("{request}", ALL_TIME).with_limit(None);
+    let answer = logs.resume_after_records(RETURNED_COUNT, &query, "first", |_| {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+        let time_ms = ((now - FLEET_START) / MILLISECOND) as usize;
+        let line = format_line(time_ms, TRACE_COUNT - 1, "request");
+        append_text(&logs.get_path("app.log"), &line);
+    });
+    assert_eq!(
+        (answer.traces.len(), answer.summary.status),
+        (TRACE_COUNT, Status::Complete)
     );
 }

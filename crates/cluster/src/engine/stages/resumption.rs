@@ -5,7 +5,7 @@
 
 use super::timelines::{MAX_PAGE_TRACES, measure_winners};
 use crate::engine::pass::Pass;
-use crate::protocol::{Cursor, Resume, ToClient};
+use crate::protocol::{Cursor, ToClient};
 use insitu_join::Winner;
 use insitu_join::links::LinkGraph;
 
@@ -27,23 +27,17 @@ pub(super) async fn skip_preceding_matches<'w>(
         return winners;
     };
     let match_time = *match_time;
-    let recent_time = Resume::get_recent_time(resume.started);
     let preceding = (winners.iter().copied()).take_while(|winner| winner.match_time >= match_time);
-    let (measured, others): (Vec<_>, Vec<_>) =
-        preceding.partition(|it| it.match_time >= recent_time || it.match_time == match_time);
+    let (ties, others): (Vec<_>, Vec<_>) = preceding.partition(|it| it.match_time == match_time);
     let mut fingerprints = Vec::from_iter(others.iter().map(|winner| winner.fingerprint));
-    for page in measured.chunks(MAX_PAGE_TRACES) {
+    for page in ties.chunks(MAX_PAGE_TRACES) {
         let sizes = match pass.may_start_page() {
             true => measure_winners(pass, page, graph).await,
             false => Default::default(),
         };
         let is_listed = |winner: &&Winner| {
             let size = sizes.get(&winner.fingerprint);
-            match winner.match_time == match_time {
-                true => size.is_some_and(|size| size.trace_id >= *trace_id),
-                // Without an event behind the cursor, it was either returned or written after the first snapshots.
-                false => size.and_then(|size| size.first_time) <= Some(match_time),
-            }
+            size.is_some_and(|size| size.trace_id >= *trace_id)
         };
         fingerprints.extend(
             page.iter()
