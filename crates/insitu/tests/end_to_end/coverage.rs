@@ -133,7 +133,7 @@ fn unindexed_rotation_with_old_dates_is_read_for_the_final_answer() {
 /// `--follow` knows a printed line by its node and its ID.
 #[test]
 #[should_panic(expected = "a line of a shared file has changed its node")]
-fn known_issue_801_shared_line_keeps_its_id_while_its_owner_is_down() {
+fn known_issue_998_shared_line_keeps_its_id_while_its_owner_is_down() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let get_path = |name| logs.path().join(name);
