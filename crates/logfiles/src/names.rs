@@ -108,6 +108,22 @@ pub(crate) fn is_derived_name(name: &OsStr, stream_name: &OsStr) -> bool {
                 .any(|base| base == stream_name))
 }
 
+/// Whether the digits that `name` adds to `stream_name` can be an instance's index, port or process ID, as in
+/// `app-2.log`: they are no known rotation suffix and no date, and the file is not compressed.
+pub(crate) fn may_name_instance(name: &OsStr, stream_name: &OsStr) -> bool {
+    static SHORT_DATE: LazyLock<Regex> = LazyLock::new(|| {
+        let (month, day) = (r"(?:0[1-9]|1[0-2])", r"[0-3]\d");
+        compile_regex(&format!(
+            r"(?:^|\D)(?:20\d\d[-_.]?{day}|\d\d[-_.]?(?:{month}[-_.]?{day}|\d\d[-_.]?20\d\d))"
+        ))
+    });
+    let stem = Path::new(stream_name).file_stem().unwrap_or(stream_name);
+    let suffix = name.as_bytes().strip_prefix(stem.as_bytes());
+    !has_compression_extension(name)
+        && !list_base_names(name).iter().any(|base| base == stream_name)
+        && !SHORT_DATE.is_match(suffix.unwrap_or(name.as_bytes()))
+}
+
 /// Whether the rotated files in a directory of this name belong to the streams of its parent.
 pub(crate) fn is_archive_directory(name: &OsStr) -> bool {
     static ARCHIVE: LazyLock<Regex> = LazyLock::new(|| {

@@ -7,7 +7,7 @@ use crate::access::{GroupSet, PathGroups};
 use crate::discovery::StreamFiles;
 use crate::fingerprint::Fingerprint;
 use crate::identity::{Identity, find_identity};
-use crate::names::{NameRank, is_derived_name};
+use crate::names::{NameRank, is_derived_name, may_name_instance};
 use crate::observe::StreamObservation;
 use crate::reconcile::StreamStates;
 use crate::stamp::FileId;
@@ -306,10 +306,12 @@ impl ListedFile<'_> {
         let (content, original) = (self.file.fingerprint, source.file.fingerprint);
         let name = self.file.member.get_name();
         let is_derived = is_derived_name(name, source.stream.get_name());
+        // Two instances of a program can write the same undated output.
+        let is_rotation = is_derived && !may_name_instance(name, source.stream.get_name());
         let is_unique = content.is_distinctive()
-            || (content.is_fragment() && (is_derived || original.is_distinctive()))
-            || (is_derived && (original.prefix_hash.is_some() && !content.is_short_text()))
-            || (is_derived && content.has_date() && content.head == original.head);
+            || (content.is_fragment() && (is_rotation || original.is_distinctive()))
+            || (is_rotation && (original.prefix_hash.is_some() && !content.is_short_text()))
+            || (is_rotation && content.has_date() && content.head == original.head);
         let min_delay =
             match content.compression.is_some() || (is_derived && !original.is_short_text()) {
                 true => 0,

@@ -46,6 +46,35 @@ fn equal_undated_output_of_two_jobs_is_no_copy() {
 }
 
 #[test]
+fn equal_undated_output_is_a_copy_only_under_a_name_that_no_instance_has() {
+    let text = "applying a migration: done\n".repeat(3000);
+    for (name, expected_count) in [
+        ("worker-2.log", 2),
+        ("worker2.log", 2),
+        ("worker.8080.log", 2),
+        ("worker.1934567.log", 2),
+        ("worker-202701.log", 1),
+        ("worker-270107.log", 1),
+    ] {
+        for globs in [&["worker.log", name][..], &["*"]] {
+            let logs = LogDirectory::new();
+            logs.write("worker.log", &text);
+            let sources = globs.iter().map(|glob| {
+                SourcePaths::Globs(vec![logs.get_path(glob).to_str().unwrap().to_owned()])
+            });
+            let catalog = Catalog::new(sources.collect(), None).unwrap();
+            list_settled_ids(&logs, &catalog);
+            logs.write(name, &text);
+            assert_eq!(
+                list_ids(&catalog).len(),
+                expected_count,
+                "{name}, {globs:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn touched_log_keeps_its_id_after_a_change_of_mode_or_a_read() {
     for is_read in [false, true] {
         let logs = LogDirectory::new();
