@@ -3,6 +3,7 @@
 use crate::model::Claim;
 use crate::statistics::{Sample, format_bytes};
 use anyhow::{Result, anyhow};
+use insitu_generator::Micros;
 use insitu_model::coverage::{self, GapReason, Round};
 use insitu_model::record;
 use insitu_model::record::{Line, Record, Summary};
@@ -46,9 +47,9 @@ pub struct Observation {
     pub elapsed: Duration,
     pub revision: u32,
     pub is_final: bool,
-    /// A budget has cut the window or the results.
+    /// The later `since` that a budget has set for the whole fleet.
     #[serde(skip)]
-    pub is_over_budget: bool,
+    pub budget_since: Option<Micros>,
     pub status: Status,
     pub reason: Option<String>,
     pub count: u64,
@@ -85,6 +86,7 @@ pub struct UncoveredNode {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TraceDigest {
     pub trace_id: String,
+    pub is_truncated: bool,
     pub lines: Vec<LineDigest>,
 }
 
@@ -105,16 +107,14 @@ impl Observation {
                     max_timeline_node_count = max_timeline_node_count.max(node_count);
                     traces.push(TraceDigest {
                         lines: trace.events.iter().map(&mut digest).collect(),
+                        is_truncated: trace.is_truncated,
                         trace_id: trace.trace_id,
                     });
                 }
                 _ => {}
             }
         }
-        let mut gaps = summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
-        let is_over_budget = summary.status == record::Status::Truncated
-            && !gaps.clone().any(|gap| gap.reason == GapReason::Deadline)
-            || gaps.any(|gap| gap.reason == GapReason::Budget);
+        let budget_since = find_budget_since(&summary.coverage.nodes);
         let describe_uncovered = |node: &coverage::NodeCoverage| {
             let status = match node.status {
                 coverage::NodeStatus::Missing => NodeStatus::Missing,
@@ -127,14 +127,14 @@ impl Observation {
                 name: node.node.clone(),
                 status,
                 reason: reason.map(|reason| format!("{reason:?}").to_lowercase()),
-                claim: Claim::from_coverage(node),
+                claim: Claim::from_coverage(node, budget_since),
             })
         };
         Observation {
             elapsed,
             revision: summary.revision,
             is_final: summary.is_final,
-            is_over_budget,
+            budget_since,
             status: match summary.status {
                 record::Status::Complete => Status::Complete,
                 record::Status::Partial => Status::Partial,
@@ -189,7 +189,7 @@ impl Observation {
             elapsed,
             revision: 1,
             is_final: true,
-            is_over_budget: false,
+            budget_since: None,
             status: summary.status,
             reason: summary.reason.clone(),
             count: summary.count.total,
@@ -226,11 +226,26 @@ impl Observation {
                 .iter()
                 .map(|trace| TraceDigest {
                     trace_id: trace.trace_id.clone(),
+                    is_truncated: trace.truncated,
                     lines: digest_lines(&trace.events),
                 })
                 .collect(),
         }
     }
+}
+
+/// The end of the `budget` gap that every node with ranges has before them.
+fn find_budget_since(nodes: &[coverage::NodeCoverage]) -> Option<Micros> {
+    let find_gap_end = |node: &coverage::NodeCoverage| {
+        let gap = node.gaps.iter().rfind(|gap| {
+            gap.reason == GapReason::Budget && gap.round.is_none() && gap.path.is_none()
+        })?;
+        Some(gap.window.until)
+    };
+    let answering_nodes = nodes.iter().filter(|node| !node.ranges.is_empty());
+    let mut gap_ends = answering_nodes.map(find_gap_end);
+    let since = gap_ends.next()??;
+    gap_ends.all(|end| end == Some(since)).then_some(since)
 }
 
 fn count_distinct<T: Ord>(items: impl Iterator<Item = T>) -> usize {

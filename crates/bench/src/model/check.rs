@@ -22,7 +22,8 @@ impl Model {
         );
         let uncovered_nodes = &observation.uncovered_nodes;
         ensure!(
-            (observation.status == Status::Complete) == uncovered_nodes.is_empty(),
+            (observation.status == Status::Complete) == uncovered_nodes.is_empty()
+                || observation.status == Status::Truncated,
             "the status is {:?} with {} uncovered nodes",
             observation.status,
             uncovered_nodes.len()
@@ -33,7 +34,11 @@ impl Model {
             .collect();
         let get_claim = |node: &Node| *claims_by_name.get(&node.name).unwrap_or(&Claim::COMPLETE);
         let claims: Vec<Claim> = self.fleet.nodes.iter().map(get_claim).collect();
-        self.check_claims(query, observation, &claims, None)
+        let mut query = query.clone();
+        if let Some(since) = observation.budget_since {
+            query.query.window.start = since;
+        }
+        self.check_claims(&query, observation, &claims, None)
     }
 
     /// Checks the complete answer of one agent that serves the logs of `nodes` under the first one's name.
@@ -147,6 +152,12 @@ impl Checker<'_> {
             })
         })?;
         for (trace, found) in observation.traces.iter().zip(identified) {
+            ensure!(
+                !trace.is_truncated || observation.status == Status::Truncated,
+                "trace {} is truncated, but the status is {:?}",
+                trace.trace_id,
+                observation.status
+            );
             self.check_timeline(trace, &found)
                 .with_context(|| format!("trace {}", trace.trace_id))?;
         }
@@ -225,7 +236,9 @@ impl Checker<'_> {
                     || self.fetched.get_proxy_role(request, event.line as usize)
                         != ProxyRole::Proxy)
         };
-        if let Some(absent) = unused.values().find(is_required) {
+        if let Some(absent) = unused.values().find(is_required)
+            && !trace.is_truncated
+        {
             let mut text = Vec::new();
             renderer.append_event(absent, &mut text);
             let node = &fleet.nodes[fleet.get_stream(absent).node].name;

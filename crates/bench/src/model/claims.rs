@@ -33,8 +33,8 @@ impl Claim {
     }
 
     /// The claim of a node that is not complete. A node works newest first, so what it has not read is older
-    /// than its range.
-    pub fn from_coverage(node: &NodeCoverage) -> Claim {
+    /// than its range. The time before `budget_since` is outside the window, and still read as its lookback.
+    pub fn from_coverage(node: &NodeCoverage, budget_since: Option<Micros>) -> Claim {
         let Some(range_start) = node.ranges.iter().map(|range| range.since).min() else {
             return Claim::MISSING;
         };
@@ -46,6 +46,7 @@ impl Claim {
             gap.round.is_none() && gap.path.is_none() && gap.window.until <= range_start
         });
         let mut claim = match unread_gaps.iter().map(|gap| gap.window.until).max() {
+            Some(frontier) if Some(frontier) == budget_since => Claim::COMPLETE,
             Some(frontier) => Claim::since(frontier),
             // The node may be in the lookback or the margin, where no gap is listed.
             None if losses.is_empty() => Claim {

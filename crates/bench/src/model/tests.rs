@@ -7,6 +7,7 @@ use crate::observation::{Observation, Revisions};
 use clap::ValueEnum;
 use insitu_generator::{Fleet, FleetConfig, LogWriter, SECOND, Variant};
 use insitu_model::coverage::{self, Gap, GapReason, Round};
+use insitu_model::record;
 use insitu_query::time::Window;
 use insitu_testkit::answer::{Line, NodeCoverage, NodeStatus, Status, Trace};
 use insitu_testkit::{Answer, Reference};
@@ -257,16 +258,19 @@ fn claim_follows_the_frontier_and_the_round_of_a_gap() {
         detail: None,
     };
     let read_claim = |range_start: Option<i64>, gaps| {
-        Claim::from_coverage(&coverage::NodeCoverage {
-            node: "payment-1".to_owned(),
-            status: coverage::NodeStatus::Pending,
-            reason: Some(GapReason::Pending),
-            ranges: Vec::from_iter(range_start.map(|since| Window { since, until: 90 })),
-            gaps,
-            services: Vec::new(),
-            assumed: Vec::new(),
-            last_seen: None,
-        })
+        Claim::from_coverage(
+            &coverage::NodeCoverage {
+                node: "payment-1".to_owned(),
+                status: coverage::NodeStatus::Pending,
+                reason: Some(GapReason::Pending),
+                ranges: Vec::from_iter(range_start.map(|since| Window { since, until: 90 })),
+                gaps,
+                services: Vec::new(),
+                assumed: Vec::new(),
+                last_seen: None,
+            },
+            None,
+        )
     };
     assert_eq!(
         read_claim(None, vec![create_gap(10, 90, None)]),
@@ -314,6 +318,94 @@ fn answer_must_reflect_exactly_the_range_of_a_pending_node() {
 }
 
 #[test]
+fn revision_over_the_budget_must_count_the_range_that_it_lists() {
+    let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
+    let window = fixture.draw_query(QueryClass::Flagship, 1).query.window;
+    let since = window.start.midpoint(window.end);
+    let count_matches =
+        |window| (fixture.observe_reference(&ModelQuery::flagship(window), &[])).count;
+    let create_coverage = |node: &insitu_generator::Node| coverage::NodeCoverage {
+        node: node.name.clone(),
+        status: coverage::NodeStatus::Partial,
+        reason: Some(GapReason::Budget),
+        ranges: vec![Window {
+            since,
+            until: window.end,
+        }],
+        gaps: vec![Gap {
+            window: Window {
+                since: window.start,
+                until: since,
+            },
+            reason: GapReason::Budget,
+            path: None,
+            round: None,
+            detail: None,
+        }],
+        services: Vec::new(),
+        assumed: Vec::new(),
+        last_seen: None,
+    };
+    let get_verdict = |count| {
+        let mut summary = record::Summary {
+            revision: 1,
+            is_final: true,
+            status: record::Status::Truncated,
+            reason: None,
+            retry_after_ms: None,
+            count: Default::default(),
+            returned: 0,
+            notices: Vec::new(),
+            step_counts: Vec::new(),
+            first_seen: None,
+            groups: None,
+            coverage: coverage::Coverage {
+                timeline_window: None,
+                window: Window {
+                    since: window.start,
+                    until: window.end,
+                },
+                nodes: Vec::new(),
+            },
+            stats: Default::default(),
+            plan: None,
+        };
+        summary.count.total = count;
+        summary.coverage.nodes = fixture
+            .model
+            .fleet
+            .nodes
+            .iter()
+            .map(create_coverage)
+            .collect();
+        let mut query = ModelQuery::flagship(window.clone());
+        query.query.limit = Some(0);
+        let outcome = Outcome {
+            class: QueryClass::Flagship,
+            user: 0,
+            offset: Duration::ZERO,
+            due_time: jiff::Timestamp::UNIX_EPOCH,
+            query,
+            revisions: Revisions {
+                observations: vec![Observation::from_records(
+                    Vec::new(),
+                    summary,
+                    Duration::ZERO,
+                )],
+                error: None,
+            },
+        };
+        CheckedOutcome::new(&fixture.model, &SickNodes::default(), outcome).verdict
+    };
+    assert_eq!(
+        get_verdict(count_matches(since..window.end)),
+        Verdict::Truncated
+    );
+    assert_eq!(get_verdict(count_matches(window.clone())), Verdict::Wrong);
+    assert_eq!(get_verdict(0), Verdict::Wrong);
+}
+
+#[test]
 fn useful_answer_covers_every_healthy_node_and_every_revision_is_checked() {
     let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
     let query = fixture.draw_query(QueryClass::Flagship, 1);
@@ -352,6 +444,11 @@ fn useful_answer_covers_every_healthy_node_and_every_revision_is_checked() {
     assert_eq!(
         check(&growing, |revisions| revisions.observations[0].count += 1),
         (None, Verdict::Wrong)
+    );
+    assert_eq!(
+        check(&[&[]], |revisions| revisions.observations[0].status =
+            Status::Truncated),
+        (Some(0), Verdict::Truncated)
     );
     assert_eq!(
         check(&growing, |revisions| drop(revisions.observations.pop())),

@@ -111,14 +111,15 @@ impl CheckedOutcome {
     }
 }
 
-/// A result that was cut at its timeout is right for its ranges too, but the model knows no budgets.
+/// A truncated result must be right for its ranges too.
 fn is_checkable(revision: &Observation) -> bool {
-    revision.status != Status::Refused && !revision.is_over_budget
+    revision.status != Status::Refused
 }
 
 fn has_all_results(query: &ModelQuery, revision: &Observation) -> bool {
     let limit = query.query.limit.unwrap_or(usize::MAX);
     revision.lines.len() + revision.traces.len() == limit.min(revision.count as usize)
+        && !revision.traces.iter().any(|trace| trace.is_truncated)
 }
 
 fn lacks_only(revision: &Observation, is_allowed: impl Fn(&String) -> bool) -> bool {
