@@ -100,3 +100,22 @@ pub(crate) fn decode_link_frames(
     output.constants.extend(markers.map(|link| link.child));
     Ok(output)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_query::ids::Id;
+
+    #[test]
+    fn constant_is_read_from_the_frames_if_a_relay_drops_it_from_the_output() {
+        let constant = Id {
+            rank: 2,
+            fingerprint: 7,
+        };
+        let times = Window { since: 0, until: 1 };
+        let bytes = encode_links(vec![Link::mark_constant(constant, times)], &[]);
+        let frames = [Frame::new(0, FrameKind::Binary, bytes)];
+        let output = decode_link_frames(LinkReply::default(), &frames, |_| true).unwrap();
+        assert_eq!((output.links, output.constants), (vec![], vec![constant]));
+    }
+}
