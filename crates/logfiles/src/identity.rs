@@ -88,7 +88,8 @@ impl Identity {
                 || self.may_be_rotated_to(file, stream))
     }
 
-    /// Whether a step of a rotation can have written `file` from this one: a copy of a live file, or a change of compression.
+    /// Whether a step of a rotation can have written `file` from this one: a copy of a live file, a copy of a rotation to
+    /// a higher number or into an `olddir`, or a change of compression.
     fn may_be_rotated_to(&self, file: ObservedFile<'_>, stream: &StreamFiles) -> bool {
         let path = Path::new(&*self.real_path);
         let (name, new_name) = (path.file_name().unwrap_or_default(), file.member.get_name());
@@ -96,7 +97,15 @@ impl Identity {
         let is_near = path.parent() == file.member.real_path.parent()
             || path.starts_with(stream.real_path.parent().unwrap_or(path))
             || !stream.has_live_file();
-        let is_copied = NameRank::new(name, &stream_name) >= NameRank::Renamed;
+        let [rank, new_rank] = [name, new_name].map(|name| NameRank::new(name, &stream_name));
+        let archived_stream = file.member.is_archived.then_some(&stream.real_path);
+        let is_archived = (archived_stream.or(file.member.parent_stream.as_ref()))
+            .is_some_and(|stream_path| stream_path.parent() == path.parent());
+        let is_shifted = match path.parent() == file.member.real_path.parent() {
+            true => new_rank < rank,
+            false => is_archived && new_rank <= rank,
+        };
+        let is_copied = rank >= NameRank::Renamed || is_shifted;
         let is_compressed =
             self.fingerprint.compression.is_none() && file.fingerprint.compression.is_some();
         is_near
@@ -238,9 +247,12 @@ fn assign_ids<'a>(
         .map(|entry| entry.1)
         .collect();
     // The longest orphan matches first, since one that is only a banner starts every other file too.
+    // Equal outputs that are shifted together match oldest first.
+    let get_shift_order = |file: &Fingerprint| (file.compression.is_some(), file.stamp.modified);
     orphans.sort_by_key(|orphan| {
         (
             Reverse(orphan.fingerprint.get_end_mark().map(|end| end.offset)),
+            get_shift_order(&orphan.fingerprint),
             orphan.id,
         )
     });

@@ -216,3 +216,40 @@ fn known_issue_809_short_line_inside_a_long_hole_is_listed() {
     let start = list_generations(&logs.open_catalog())[0].start;
     assert_eq!(start, 300_000_000, "a line inside a long hole is skipped");
 }
+
+#[test]
+fn undated_rotation_that_is_shifted_by_copying_keeps_its_id() {
+    for name in [
+        "job.log.2",
+        "old/job.log.1",
+        "old/job.log.2",
+        "attic/job.log.1",
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("job.log.1", "job failed\n");
+        logs.write("job.log", "");
+        let catalog = logs.open_catalog();
+        let ids = list_settled_ids(&logs, &catalog);
+        logs.copy("job.log.1", name);
+        logs.remove("job.log.1");
+        assert_eq!(list_ids(&catalog), ids, "{name}");
+    }
+}
+
+#[test]
+fn equal_outputs_that_are_shifted_together_by_copying_keep_their_ids() {
+    let logs = LogDirectory::new();
+    let catalog = logs.open_catalog();
+    for run_count in 1..=4 {
+        logs.write("job.log", "job failed\n");
+        let ids = list_settled_ids(&logs, &catalog);
+        assert_eq!(ids.len(), run_count);
+        for number in (1..run_count).rev() {
+            let [from, to] = [number, number + 1].map(|number| format!("job.log.{number}"));
+            logs.copy(&from, &to);
+        }
+        logs.copy("job.log", "job.log.1");
+        logs.remove("job.log");
+        assert_eq!(list_settled_ids(&logs, &catalog), ids);
+    }
+}
