@@ -11,6 +11,10 @@
   max_fail_percentage: 0
   vars:
     insitu_node_dir: "{{ insitu_dir }}/nodes/{{ inventory_hostname }}"
+    insitu_config_text: "{{ lookup('ansible.builtin.file', insitu_node_dir ~ '/agent.toml') }}"
+    # Captures state_directory and index.directory, as `insitu init` writes them.
+    insitu_directory_pattern: '(?m)^(?:state_|\[index\]\n(?:\w.*\n)*)directory = .(.*).$'
+    insitu_directories: "{{ insitu_config_text | regex_findall(insitu_directory_pattern) }}"
 
   tasks:
     - name: Copy the package
@@ -41,9 +45,39 @@
         mode: "0644"
       register: insitu_config
 
+    # The unit's ProtectSystem=strict leaves only the default state directory writable.
+    - name: Let the agent write to its configured directories
+      ansible.builtin.file:
+        path: /etc/systemd/system/insitu-agent.service.d
+        state: directory
+        mode: "0755"
+
+    - name: List those directories in a drop-in
+      ansible.builtin.copy:
+        content: |
+          [Service]
+          {% for directory in insitu_directories %}
+          ReadWritePaths="-{{ ['/etc/insitu', directory] | path_join | replace('%', '%%') }}"
+          {% endfor %}
+        dest: /etc/systemd/system/insitu-agent.service.d/directories.conf
+        mode: "0644"
+
+    # An earlier run may have ended between the copy and the restart.
+    - name: Compare the config with that of the last restart
+      ansible.builtin.copy: &insitu_applied_config
+        src: "{{ insitu_node_dir }}/agent.toml"
+        dest: /etc/insitu/agent.toml.applied
+        mode: "0644"
+      check_mode: true
+      register: insitu_pending_config
+
     # systemd returns once the agent is ready, at whichever port its config has.
     - name: Start the agent, or restart it if its config changed
       ansible.builtin.systemd:
         name: insitu-agent
+        daemon_reload: true
         enabled: true
-        state: "{{ 'restarted' if insitu_config is changed else 'started' }}"
+        state: "{{ 'restarted' if insitu_config is changed or insitu_pending_config is changed else 'started' }}"
+
+    - name: Record the config that the agent runs with
+      ansible.builtin.copy: *insitu_applied_config

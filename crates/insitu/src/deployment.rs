@@ -49,6 +49,9 @@ const OPERATOR_LIFETIME: Micros = HOUR;
 /// One node's settings: the keys of its `agent.toml`, and its entry in the inventory.
 pub struct NodeSettings {
     pub node: Node,
+    /// See [`AgentFile::find_unused_log_directory`].
+    pub unused_log_directory: Option<PathBuf>,
+    pub source_count: usize,
     table: toml::Table,
 }
 
@@ -56,13 +59,19 @@ impl NodeSettings {
     pub fn new(table: toml::Table) -> anyhow::Result<NodeSettings> {
         let file: AgentFile = table.clone().try_into()?;
         file.check_sources()?;
+        let unused_log_directory = file.find_unused_log_directory().map(Path::to_owned);
         let node = Node {
             name: file.name.context("`name` is missing")?.0,
             address: file.address.context("`address` is missing")?.to_string(),
             labels: file.labels,
             ..Node::default()
         };
-        Ok(NodeSettings { node, table })
+        Ok(NodeSettings {
+            node,
+            unused_log_directory,
+            source_count: file.source.len(),
+            table,
+        })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Compares the operator's directory with the running agents, and delivers its inventory to them.
 
 use crate::deployment::Deployment;
-use crate::inventory_sample::sample_inventories;
+use crate::inventory_sample::{InventorySample, sample_inventories};
 use crate::{ExitStatus, host};
 use anyhow::{bail, ensure};
 use futures::StreamExt;
@@ -29,9 +29,12 @@ pub async fn check_directory(deployment: &Deployment) -> anyhow::Result<()> {
         own.inventory.list_active_nodes().collect(),
     )
     .await?;
-    if sample.is_empty() && !own.inventory.nodes.is_empty() {
+    if let Some(description) = describe_incompatible_nodes(&sample) {
+        eprintln!("warning: {description}, so --dir is not compared with it");
+    } else if sample.inventories.is_empty() && !own.inventory.nodes.is_empty() {
         eprintln!("warning: no agent answers, so --dir is taken to be up to date");
     }
+    let sample = sample.inventories;
     let has_majority = 2 * count_included(own, &sample) > sample.len();
     for (name, other) in sample.iter().filter(|(_, other)| !own.includes(other)) {
         // The fleet has refused that inventory, and only this directory can bring its node back.
@@ -46,6 +49,17 @@ pub async fn check_directory(deployment: &Deployment) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+fn describe_incompatible_nodes(sample: &InventorySample) -> Option<String> {
+    let name = sample.incompatible_nodes.first()?;
+    let subject = match sample.incompatible_nodes.len() - 1 {
+        0 => format!("node {name:?} runs"),
+        other_count => format!("node {name:?} and at least {other_count} more run"),
+    };
+    Some(format!(
+        "{subject} release 0.2.0 or earlier, whose inventory this release can neither read nor update"
+    ))
 }
 
 fn count_included(inventory: &SignedInventory, sample: &[(String, SignedInventory)]) -> usize {
@@ -68,14 +82,21 @@ pub async fn pull_inventory(deployment: &mut Deployment) -> anyhow::Result<ExitS
         own.inventory.list_active_nodes().collect(),
     )
     .await?;
+    if first_sample.inventories.is_empty()
+        && let Some(description) = describe_incompatible_nodes(&first_sample)
+    {
+        bail!("{description}; upgrade one agent first");
+    }
+    let first_sample = first_sample.inventories;
     // The nodes that the directory lacks count too.
     let inventories = first_sample.iter().map(|(_, other)| other).chain([&own]);
     let nodes: BTreeMap<_, _> = inventories
         .flat_map(|signed| signed.inventory.list_active_nodes())
         .map(|node| ((&node.name, &node.address), node))
         .collect();
-    let mut sample =
-        sample_inventories(&deployment.operator, nodes.into_values().collect()).await?;
+    let mut sample = sample_inventories(&deployment.operator, nodes.into_values().collect())
+        .await?
+        .inventories;
     if sample.is_empty() {
         sample = first_sample;
     }

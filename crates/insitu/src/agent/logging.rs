@@ -95,7 +95,8 @@ impl Logger {
             tracing::warn!(
                 state_directory = %state_directory.display(),
                 %error,
-                "cannot write to state_directory: the audit log goes to stderr, and queries scan what is not indexed"
+                "cannot write to state_directory: the audit log goes to stderr, and queries scan what is not indexed. \
+                 Under systemd, a directory outside /var/lib/insitu needs ReadWritePaths= in the unit"
             );
         }
         Ok(logger)

@@ -51,6 +51,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     }
     for settings in &nodes {
         deployment.register_node(&settings.node)?;
+        if let Some(directory) = &settings.unused_log_directory {
+            eprintln!(
+                "warning: no source of node {:?} uses log_directory {}; an empty [[node.source]] reads all logs below it",
+                settings.node.name,
+                directory.display()
+            );
+        }
     }
     let is_changed = deployment.publish_inventory()?;
     for settings in &nodes {

@@ -101,13 +101,27 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
         toml::Table::from_iter(labels.into_iter().map(|(name, value)| (name, value.into())));
     let mut overrides =
         toml::toml! { name = (name.as_str()) address = address roles = roles labels = labels };
+    let shared_settings = deployment.read_shared_settings()?;
+    let build_settings = |overrides: &toml::Table| {
+        let settings = shared_settings.build_node_settings(overrides.clone());
+        settings.with_context(|| format!("node {name:?}"))
+    };
     if !sources.is_empty() {
-        overrides.extend(toml::toml! { source = [{ paths = sources }] });
+        overrides.extend(toml::toml! { source = [{ paths = (sources.clone()) }] });
     }
-    let settings = deployment
-        .read_shared_settings()?
-        .build_node_settings(overrides);
-    let settings = settings.with_context(|| format!("node {name:?}"))?;
+    let mut settings = build_settings(&overrides)?;
+    // Without `--source`, the node would have no source, and so would read all of `log_directory`.
+    if !sources.is_empty()
+        && settings.source_count == 1
+        && let Some(directory) = &settings.unused_log_directory
+    {
+        println!(
+            "the node also reads log_directory {}: in the inventory file, give it an empty [[node.source]] for that",
+            directory.display()
+        );
+        overrides.extend(toml::toml! { source = [{}, { paths = sources }] });
+        settings = build_settings(&overrides)?;
+    }
     deployment.register_node(&settings.node)?;
     deployment.publish_inventory()?;
     deployment.write_node_files(&settings, lifetime)?;

@@ -138,6 +138,17 @@ impl AgentFile {
         Ok(())
     }
 
+    /// `log_directory`, if it is set and each glob of each source starts outside it.
+    pub fn find_unused_log_directory(&self) -> Option<&Path> {
+        let directory = self.log_directory.as_deref()?;
+        let is_outside =
+            |glob: &String| glob.starts_with('/') && !Path::new(glob).starts_with(directory);
+        let is_external = |source: &SourceTable| {
+            (source.paths.as_ref()).is_some_and(|globs| globs.iter().all(is_outside))
+        };
+        (!self.source.is_empty() && self.source.iter().all(is_external)).then_some(directory)
+    }
+
     /// The sources with absolute paths. Without a `[[source]]`, every log file below `log_directory` is one.
     pub fn resolve_sources(&self, log_directory: &Path) -> anyhow::Result<Vec<SourceConfig>> {
         let default_source = self.source.is_empty().then(SourceTable::default);

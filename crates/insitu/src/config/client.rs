@@ -158,7 +158,7 @@ impl ClientInventory for ClientSetup {
             let is_untried = |node: &&Node| !self.coordinators.is_empty() && !self.is_listed(node);
             let nodes = Vec::from_iter(inventory.list_active_nodes().filter(is_untried));
             let sample = sample_inventories(&self.credential, nodes).await;
-            for (_, signed) in sample.into_iter().flatten() {
+            for (_, signed) in sample.unwrap_or_default().inventories {
                 self.import_inventory(signed.as_bytes());
             }
         })

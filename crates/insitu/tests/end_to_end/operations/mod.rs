@@ -1,6 +1,7 @@
 //! Setting up, changing and guarding a cluster, as docs/operations.md and docs/security.md describe it.
 
 mod access;
+mod added_sources;
 mod changes;
 mod config_errors;
 mod groups;
@@ -12,4 +13,5 @@ mod membership;
 mod notify_socket;
 mod outdated_state;
 mod package;
+mod playbook;
 mod replaced_files;

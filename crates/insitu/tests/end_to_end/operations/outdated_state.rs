@@ -372,3 +372,24 @@ fn known_issue_969_renewal_after_a_restore_without_a_pull_keeps_the_limit() {
         "a renewal lifts the limit"
     );
 }
+
+#[test]
+fn operator_commands_name_the_release_of_incompatible_agents() {
+    use std::io::{Read, Write};
+    /// The fatal TLS alert `no_application_protocol`, with which 0.2.0 answers a later release.
+    const ALERT_RECORD: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
+    let installation = Installation::create(&["a"]);
+    let address = installation.read_setting("cluster/nodes/a", "address");
+    let listener = std::net::TcpListener::bind(address).unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let _ = stream.write_all(&ALERT_RECORD);
+            let _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    for (action, exit_code) in [("renew", 0), ("publish", 3), ("pull", 1)] {
+        let output = installation.run_operator_command(&["node", action]);
+        assert_output(&output, exit_code, "0.2.0");
+        assert!(!output.stderr.contains("no agent"), "{}", output.stderr);
+    }
+}
