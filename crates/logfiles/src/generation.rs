@@ -59,6 +59,17 @@ impl Generation {
         }
     }
 
+    /// The same generation as it was when it had `length`. Its readers end there, but later marks still hold.
+    pub fn limit_length(self: &Arc<Self>, length: Option<u64>) -> Arc<Generation> {
+        match length.is_some() && (self.length.is_none() || length < self.length) {
+            true => Arc::new(Generation {
+                length,
+                ..Generation::clone(self)
+            }),
+            false => self.clone(),
+        }
+    }
+
     /// Whether the content before the mark's offset is still what was marked. False past the listed length.
     /// Needs no read if the file has only grown since the last check, for compressed files also after a restart.
     pub fn has_mark(self: &Arc<Self>, mark: &ContentMark) -> bool {

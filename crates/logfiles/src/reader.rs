@@ -44,7 +44,7 @@ impl ContentReader {
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<usize, ReadError> {
-        let length = self.listed.fingerprint.get_length();
+        let length = (self.listed.length).or_else(|| self.listed.fingerprint.get_length());
         let buffer = clip_buffer(buffer, offset, length.unwrap_or(u64::MAX));
         if buffer.is_empty() {
             return Ok(0);

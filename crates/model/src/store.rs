@@ -13,7 +13,7 @@ use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -22,6 +22,11 @@ pub use insitu_scheduler::{Priority, Scheduler, Work, read_host_load, read_proce
 pub trait LogStore: Send + Sync {
     /// Fixes the files and their lengths. Every line on disk before this call is in the snapshot.
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot>;
+
+    /// Like [`Self::open_snapshot`], without the content that was written after the snapshot of `bounds`.
+    fn reopen_snapshot(&self, work: Arc<Work>, _bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
+        self.open_snapshot(work)
+    }
 
     fn get_status(&self) -> StoreStatus;
 
@@ -200,6 +205,11 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
+    /// The argument of [`LogStore::reopen_snapshot`].
+    fn get_bounds(&self) -> SnapshotBounds {
+        SnapshotBounds::new()
+    }
+
     /// What the calls so far could not cover within `window`.
     fn get_report(&self, window: Window) -> SnapshotReport;
 }
@@ -216,6 +226,17 @@ pub struct SnapshotFile {
     pub window: Window,
     /// Some call has matched one of its events.
     pub has_matches: bool,
+}
+
+/// Where a [`Snapshot`] ends in each of its generations, by [`EventId::generation`].
+pub type SnapshotBounds = BTreeMap<u64, GenerationBound>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenerationBound {
+    /// See [`SnapshotFile::length`].
+    pub length: Option<u64>,
+    /// A last line without a newline is an event.
+    pub is_settled: bool,
 }
 
 /// The size of a file, and a hash of its last bytes.

@@ -14,7 +14,7 @@ use crate::stream::repeated_hour::choose_pass;
 use foldhash::HashMap;
 use insitu_formats::Micros;
 use insitu_logfiles::{Listing, Stream};
-use insitu_model::store::Work;
+use insitu_model::store::{SnapshotBounds, Work};
 use insitu_query::filter::SourceFields;
 use insitu_query::time::{Window, get_current_time};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
@@ -180,10 +180,19 @@ impl LogFile {
 
 impl Layout {
     pub fn create(shared: &Shared, groups: Option<&[String]>, work: &Arc<Work>) -> Layout {
+        Layout::create_within(shared, groups, None, work)
+    }
+
+    /// With `bounds`, it has only the content inside them.
+    pub fn create_within(shared: &Shared, groups: Option<&[String]>, bounds: Option<&SnapshotBounds>, work: &Arc<Work>) -> Layout {
         // The index is taken first, so that it covers no byte past a listed length.
         let segments = shared.index.get_segments();
         let time = get_current_time();
-        let listing = Arc::new(shared.list_files(groups));
+        let mut listing = shared.list_files(groups);
+        if let Some(bounds) = bounds {
+            apply_bounds(&mut listing, bounds);
+        }
+        let listing = Arc::new(listing);
         work.report_progress();
         let mut files = Vec::new();
         for (stream_index, stream) in listing.streams.iter().enumerate() {
@@ -194,6 +203,9 @@ impl Layout {
                     shared.sources[stream.source_index].clone(),
                     time,
                 );
+                if let Some(bounds) = bounds {
+                    content.is_settled = bounds[&generation.id].is_settled;
+                }
                 content.format = shared.scan_cache.get_format(&content, &segments, work);
                 let mut parts = split_content(&content, &segments, work);
                 let mut head = find_head(shared, &content, &parts, work);
@@ -237,6 +249,15 @@ impl Layout {
             files,
         }
     }
+}
+
+fn apply_bounds(listing: &mut Listing, bounds: &SnapshotBounds) {
+    for stream in &mut listing.streams {
+        stream.generations = (stream.generations.iter())
+            .filter_map(|generation| Some(generation.limit_length(bounds.get(&generation.id)?.length)))
+            .collect();
+    }
+    (listing.streams).retain(|stream| !stream.generations.is_empty());
 }
 
 /// The same `files`, with the extents that the index has got since they were listed.
@@ -299,7 +320,7 @@ fn split_range(
     for extent in segments.get_extents(generation.id) {
         let chunk = &extent.chunk;
         if chunk.start.offset < cursor.offset
-            || end.is_some_and(|end| chunk.end.offset > end)
+            || (end.or(generation.length)).is_some_and(|end| chunk.end.offset > end)
             || extent.segment.is_damaged()
             || extent.format_digest != content.format.get_digest()
             || !content.has_dates_of(&chunk.start)

@@ -60,7 +60,7 @@ use insitu_model::facts::FactSpec;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
-    Extent, FileIdentity, FoundLines, LinePage, LineSearch, ParsedEvent, SharedFile, Snapshot,
+    Extent, FileIdentity, FoundLines, GenerationBound, SnapshotBounds, LinePage, LineSearch, ParsedEvent, SharedFile, Snapshot,
     SnapshotFile, SnapshotReport, StepCounts, StepScan, Tuple, TupleRun, Work,
 };
 use insitu_query::Micros;
@@ -277,6 +277,16 @@ impl Snapshot for NodeSnapshot {
 
     fn list_files(&self) -> Vec<SnapshotFile> {
         Vec::from_iter(self.files.iter().map(|file| self.describe_file(file)))
+    }
+
+    fn get_bounds(&self) -> SnapshotBounds {
+        SnapshotBounds::from_iter(self.files.iter().map(|LogFile { content, .. }| {
+            let bound = GenerationBound {
+                length: content.generation.length,
+                is_settled: content.is_settled,
+            };
+            (content.generation.id, bound)
+        }))
     }
 
     fn get_report(&self, window: Window) -> SnapshotReport {

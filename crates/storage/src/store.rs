@@ -15,7 +15,7 @@ use crate::source::Source;
 use crate::tail_cache::TailCache;
 use crate::tuple_cache::{TUPLE_CACHE_BYTES, TupleCache};
 use insitu_logfiles::{Catalog, CatalogConfig, Listing, Stream};
-use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
+use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::collections::BTreeSet;
@@ -153,11 +153,9 @@ impl Store {
             groups: None,
         })
     }
-}
 
-impl LogStore for Store {
-    fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
-        let mut layout = Layout::create(&self.shared, self.groups.as_deref(), &work);
+    fn create_snapshot(&self, work: Arc<Work>, bounds: Option<&SnapshotBounds>) -> Arc<dyn Snapshot> {
+        let mut layout = Layout::create_within(&self.shared, self.groups.as_deref(), bounds, &work);
         if let Some(indexer) = &self.shared.indexer
             && layout
                 .files
@@ -170,6 +168,17 @@ impl LogStore for Store {
         }
         layout.join_continuations(&self.shared.scan_cache, &work);
         Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))
+    }
+
+}
+
+impl LogStore for Store {
+    fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
+        self.create_snapshot(work, None)
+    }
+
+    fn reopen_snapshot(&self, work: Arc<Work>, bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
+        self.create_snapshot(work, Some(bounds))
     }
 
     fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore> {

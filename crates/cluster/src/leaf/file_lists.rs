@@ -7,7 +7,6 @@ use super::Leaf;
 use crate::protocol::{Cursor, FileDigest};
 use crate::statement::has_revisions;
 use insitu_model::coverage::{Gap, GapReason};
-use insitu_model::record::EventId;
 use insitu_model::request::Operation;
 use insitu_model::store::SnapshotFile;
 use insitu_query::Micros;
@@ -84,7 +83,10 @@ impl Leaf {
         }
         let mut files = self.list_result_files();
         files.retain(|file| file.has_matches || file.window.overlaps(window));
-        let digest = compute_digest(&files);
+        let digest = FileDigest {
+            bounds_hash: *self.bounds_hash.get_or_init(|| self.save_bounds()),
+            ..compute_digest(&files)
+        };
         if !files.is_empty() && limit.is_none_or(|limit| limit > MAX_UNLISTED_LIMIT) {
             let key = (self.statement.groups.clone(), digest);
             self.agent.file_lists.insert_list(key, files.into());
@@ -140,26 +142,6 @@ impl Leaf {
         (first_files.iter().filter(is_lost).map(describe_loss)).collect()
     }
 
-    /// A function that tells whether a match is absent from the first snapshot of a resumed search, if that is known.
-    pub(crate) fn build_late_line_test(&self) -> impl Fn(EventId) -> bool + use<> {
-        let digest = (self.resume.as_ref()).and_then(|it| it.lost.file_digests.get(&self.node));
-        let lengths = digest.and_then(|&digest| {
-            let files = match digest.file_count {
-                0 => FileList::default(),
-                _ => (self.agent.file_lists).get_list(&(self.statement.groups.clone(), digest))?,
-            };
-            let lengths = files
-                .iter()
-                .map(|file| (file.generation, file.length.unwrap_or(u64::MAX)));
-            Some(HashMap::<u64, u64>::from_iter(lengths))
-        });
-        move |id| {
-            (lengths.as_ref()).is_some_and(|lengths| {
-                id.offset >= lengths.get(&id.generation).copied().unwrap_or(0)
-            })
-        }
-    }
-
     /// Any file may have events of a timeline, but a search needs only those with a match.
     fn list_result_files(&self) -> Vec<SnapshotFile> {
         let mut files = self.get_snapshot().list_files();
@@ -175,6 +157,7 @@ fn compute_digest<'a>(files: impl IntoIterator<Item = &'a SnapshotFile>) -> File
         file_count: 0,
         generation_sum: 0,
         byte_count: 0,
+        bounds_hash: None,
     };
     for file in files {
         digest.file_count += 1;

@@ -7,6 +7,7 @@
 //! | `selections`, `encoding`, `trace_lines` | The tuples of a pattern, their batches, and the lines of traces |
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
 //! | `file_lists` | What a resumed query has lost of its first snapshot |
+//! | `snapshot_bounds` | Where that snapshot ended |
 //! | `sharing` | The files that other nodes read too |
 //! | `pull` | An owner's call to the senders of its partition |
 //! | `store_calls` | The blocking calls of all queries |
@@ -21,6 +22,7 @@ mod pull;
 mod selections;
 mod sharing;
 mod slicer;
+mod snapshot_bounds;
 mod store_calls;
 mod trace_lines;
 
@@ -65,6 +67,8 @@ pub(crate) struct Leaf {
     pub work: Arc<Work>,
     /// Only store calls lock it, since opening the snapshot may hang.
     snapshot: Mutex<Option<Arc<dyn Snapshot>>>,
+    /// The result of [`Leaf::save_bounds`].
+    bounds_hash: OnceLock<Option<u64>>,
     /// The paths of a limited user's streams. It is set only if another node reads one of this node's streams too.
     readable_paths: OnceLock<Vec<String>>,
     /// The log and index bytes that updates have reported so far.
@@ -110,6 +114,7 @@ impl Leaf {
             statement,
             work: Arc::new(work),
             snapshot: Mutex::default(),
+            bounds_hash: OnceLock::new(),
             readable_paths: OnceLock::new(),
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
@@ -138,7 +143,10 @@ impl Leaf {
     /// Blocks, so only a store call may use it.
     pub fn get_snapshot(&self) -> Arc<dyn Snapshot> {
         let open_snapshot = || {
-            let snapshot = self.get_store().open_snapshot(self.work.clone());
+            let snapshot = match self.load_bounds() {
+                Some(bounds) => self.get_store().reopen_snapshot(self.work.clone(), &bounds),
+                None => self.get_store().open_snapshot(self.work.clone()),
+            };
             let snapshot = self.exclude_shared_files(snapshot);
             snapshot.bind_fields(self.statement.fields.clone());
             if self.statement.groups.is_some() && self.agent.membership.has_shared_streams() {

@@ -32,15 +32,12 @@ pub(crate) struct CompactKey {
     pub id: EventId,
     /// An upper bound of the length of the line's text, or 0 if that is unknown.
     pub text_bytes: u32,
-    /// In a resumed query, the first coordinator's snapshot is known to lack the line.
-    pub is_late: bool,
 }
 tag_struct!(CompactKey {
     1: time,
     2: node,
     3: id,
     4: text_bytes,
-    5: is_late
 });
 
 impl CompactKey {
@@ -50,7 +47,6 @@ impl CompactKey {
             node,
             id: key.id,
             text_bytes,
-            is_late: false,
         }
     }
 
@@ -110,10 +106,6 @@ pub(super) fn find_keys(
         needs_count,
     });
     let keys = found.keys.iter().zip(found.sizes);
-    let is_late = leaf.build_late_line_test();
-    let keys = keys.map(|(key, text_bytes)| CompactKey {
-        is_late: is_late(key.id),
-        ..CompactKey::new(leaf.node, key, text_bytes)
-    });
+    let keys = keys.map(|(key, text_bytes)| CompactKey::new(leaf.node, key, text_bytes));
     Ok((found.count, keys.collect()))
 }

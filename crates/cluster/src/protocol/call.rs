@@ -191,11 +191,14 @@ pub(crate) struct FileDigest {
     pub generation_sum: u64,
     /// The sum of their known lengths.
     pub byte_count: u64,
+    /// Names the bounds of the whole snapshot, if the node has saved them.
+    pub bounds_hash: Option<u64>,
 }
 tag_struct!(FileDigest {
     1: file_count,
     2: generation_sum,
     3: byte_count,
+    4: bounds_hash,
 });
 
 /// In increasing order of silence. None is permanent: a node that answers again is responsive.

@@ -158,6 +158,8 @@ pub(crate) struct Losses {
     pub first_total: u64,
     /// That of this coordinator, which `cancel` names.
     pub query_id: u64,
+    /// The first coordinator's [`Parameters::started`].
+    pub first_started: Option<Micros>,
 }
 tag_struct!(Losses {
     1: nodes,
@@ -167,6 +169,7 @@ tag_struct!(Losses {
     5: file_digests,
     6: first_total,
     7: query_id,
+    8: first_started,
 });
 
 #[derive(Clone, Copy, PartialEq)]
@@ -312,6 +315,8 @@ pub(crate) struct Parameters {
     pub stall_timeout: Micros,
     /// See [`ClientHedge::elapsed`].
     pub client_elapsed: Micros,
+    /// Set if the query is resumed and judges absences as of this time, so that nodes may read their first snapshots.
+    pub first_started: Option<Micros>,
 }
 tag_struct!(Parameters {
     1: coordinator,
@@ -321,7 +326,15 @@ tag_struct!(Parameters {
     5: user_share,
     6: stall_timeout,
     7: client_elapsed,
+    8: first_started,
 });
+
+impl Parameters {
+    /// When the query's first coordinator started it.
+    pub fn get_first_start(&self) -> Micros {
+        self.first_started.unwrap_or(self.started)
+    }
+}
 
 pub(crate) enum ToCallee {
     /// The next call on this link, after the last one has accounted for all its targets.

@@ -5,7 +5,7 @@ use super::logging::Logger;
 use crate::config::{AgentFile, ConfigText, LimitsTable};
 use anyhow::{Context, ensure};
 use insitu_cluster::Limits;
-use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
+use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
 use insitu_storage::{AgentDirectories, Scheduler, Store, StoreConfig};
 use insitu_trust::{Node, TrustStore, Verifier};
 use parking_lot::RwLock;
@@ -65,6 +65,10 @@ impl ReloadableStore {
 impl LogStore for ReloadableStore {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
         self.get_store().open_snapshot(work)
+    }
+
+    fn reopen_snapshot(&self, work: Arc<Work>, bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
+        self.get_store().reopen_snapshot(work, bounds)
     }
 
     fn get_status(&self) -> StoreStatus {

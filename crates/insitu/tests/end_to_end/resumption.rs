@@ -101,6 +101,12 @@ fn append_text(path: &Path, text: &str) {
     file.unwrap().write_all(text.as_bytes()).unwrap();
 }
 
+fn compress_text(text: &str) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(text.as_bytes()).unwrap();
+    encoder.finish().unwrap()
+}
+
 /// The reason of each gap of `data`, with the name of its file.
 fn list_gaps(answer: &Answer) -> Vec<(&str, Option<&str>)> {
     let mut nodes = answer.summary.coverage.nodes.iter();
@@ -171,9 +177,7 @@ fn resumed_export_keeps_the_gap_of_a_repaired_archive() {
     let logs = Logs::new();
     logs.append_lines("app.log", 0..LINE_COUNT, "request");
     let lines = (LINE_COUNT..LINE_COUNT + 2_000).map(|index| format_line(index, index, "request"));
-    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
-    (encoder.write_all(String::from_iter(lines).as_bytes())).unwrap();
-    let archive = encoder.finish().unwrap();
+    let archive = compress_text(&String::from_iter(lines));
     let path = logs.get_path("batch.log.1.gz");
     fs::write(&path, &archive[..archive.len() / 2]).unwrap();
     let repair_archive = || fs::write(&path, &archive).unwrap();
@@ -377,13 +381,30 @@ fn export_of_another_window_does_not_replace_the_files_of_a_resumed_one() {
     }
 }
 
+/// Makes `data` resume on a new snapshot, as after a write to a full disk.
+fn remove_snapshot_bounds(cluster: &LocalCluster) {
+    fs::remove_dir_all(wait_for_snapshot_bounds(cluster)).unwrap();
+}
+
+/// Returns their directory on `data`.
+fn wait_for_snapshot_bounds(cluster: &LocalCluster) -> PathBuf {
+    let directory = cluster.get_node_directory("data").join("snapshot-bounds");
+    let is_saved = || {
+        let mut entries = fs::read_dir(&directory).into_iter().flatten().flatten();
+        Ok(entries.any(|entry| !entry.file_name().to_string_lossy().starts_with('.')))
+    };
+    wait_until("the bounds are saved", WAIT_TIMEOUT, is_saved).unwrap();
+    directory
+}
+
 /// Resumes an export after `trace` has logged a match at the current time.
-fn resume_beside_new_event(trace: usize) -> Answer {
+fn resume_beside_new_event(trace: usize, change_state: fn(&LocalCluster)) -> Answer {
     let _machine = share_machine();
     let logs = Logs::new();
     logs.append_lines("app.log", 0..LINE_COUNT, "request");
     let query = Query::traces("{request}", ALL_TIME).with_limit(None);
-    logs.resume_query(&query, "first", || {
+    logs.resume_beside_cluster(&query, "first", |cluster| {
+        change_state(cluster);
         let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
         let time_ms = ((now - FLEET_START) / MILLISECOND) as usize;
         append_text(
@@ -395,16 +416,15 @@ fn resume_beside_new_event(trace: usize) -> Answer {
 
 #[test]
 fn resumed_export_without_an_old_trace_is_truncated() {
-    let answer = resume_beside_new_event(0);
+    let answer = resume_beside_new_event(0, remove_snapshot_bounds);
     assert_eq!(answer.summary.status, Status::Truncated);
     assert_eq!(answer.summary.count.total, LINE_COUNT as u64);
     assert_ne!(answer.traces.len(), LINE_COUNT);
 }
 
 #[test]
-#[should_panic(expected = "a new trace truncates a resumed export")]
-fn known_issue_926_new_trace_truncates_a_resumed_export() {
-    let answer = resume_beside_new_event(LINE_COUNT);
+fn new_trace_does_not_truncate_a_resumed_export() {
+    let answer = resume_beside_new_event(LINE_COUNT, |_| ());
     assert_eq!(answer.traces.len(), LINE_COUNT);
     assert_eq!(
         (answer.summary.status, answer.summary.count.total),
@@ -499,38 +519,48 @@ fn resumed_limit_inside_a_tie_skips_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a trace with a new event is not returned")]
-fn known_issue_926_new_event_moves_a_trace_ahead_of_the_cursor() {
+fn new_events_move_no_trace_ahead_of_the_cursor() {
     let _machine = share_machine();
-    let logs = Logs::new();
-    logs.append_lines("app.log", 0..LINE_COUNT, "request");
-    let query = Query::traces("{request}", ALL_TIME).with_limit(None);
-    let add_event = || {
-        append_text(
-            &logs.get_path("app.log"),
-            &format_line(LINE_COUNT, 0, "request"),
-        )
-    };
-    let answer = logs.resume_query(&query, "first", add_event);
-    assert_eq!(
-        answer.traces.len(),
-        LINE_COUNT,
-        "a trace with a new event is not returned"
-    );
+    for (coordinator, is_compressed) in [("first", false), ("data", false), ("first", true)] {
+        let logs = Logs::new();
+        logs.append_lines("app.log", 0..LINE_COUNT, "request");
+        let path = logs.get_path("app.log");
+        let query = Query::traces("{request}", ALL_TIME).with_limit(None);
+        let answer = logs.resume_query(&query, coordinator, || {
+            append_text(&path, &format_line(LINE_COUNT, 0, "request"));
+            if is_compressed {
+                let archive = compress_text(&fs::read_to_string(&path).unwrap());
+                fs::write(logs.get_path("app.log.1.gz"), archive).unwrap();
+                fs::remove_file(&path).unwrap();
+            }
+            append_text(&path, &format_line(LINE_COUNT + 1, 1, "request"));
+        });
+        assert_eq!(
+            (answer.traces.len(), answer.summary.status),
+            (LINE_COUNT, Status::Complete),
+            "on {coordinator}, is_compressed: {is_compressed}"
+        );
+    }
 }
 
 #[test]
 fn late_match_ahead_of_the_cursor_hides_no_context_line() {
-    check_context_beside_late_match("first");
+    for coordinator in ["first", "data"] {
+        let answer = resume_beside_late_match(coordinator, |_| ());
+        assert_eq!(
+            (answer.context_lines.len(), answer.summary.status),
+            (1, Status::Complete)
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "the neighbour of a late match is not returned")]
-fn known_issue_210_restarted_node_takes_a_late_match_for_returned() {
-    check_context_beside_late_match("data");
+fn late_match_truncates_a_search_with_context_whose_snapshot_is_lost() {
+    let answer = resume_beside_late_match("data", remove_snapshot_bounds);
+    assert_eq!(answer.summary.status, Status::Truncated);
 }
 
-fn check_context_beside_late_match(coordinator: &str) {
+fn resume_beside_late_match(coordinator: &str, change_state: fn(&LocalCluster)) -> Answer {
     let _machine = share_machine();
     let logs = Logs::new();
     let end = 2 * LINE_COUNT;
@@ -538,13 +568,10 @@ fn check_context_beside_late_match(coordinator: &str) {
     logs.append_lines("quiet.log", 5..6, "request");
     logs.append_lines("quiet.log", end - 3..end - 2, "other");
     let query = build_search().with_arguments(&["-C", "1"]);
-    let add_late_match = || logs.append_lines("quiet.log", end - 2..end - 1, "request");
-    let answer = logs.resume_query(&query, coordinator, add_late_match);
-    assert_eq!(
-        answer.context_lines.len(),
-        1,
-        "the neighbour of a late match is not returned"
-    );
+    logs.resume_beside_cluster(&query, coordinator, |cluster| {
+        change_state(cluster);
+        logs.append_lines("quiet.log", end - 2..end - 1, "request");
+    })
 }
 
 /// Without the killed coordinator's line, a recent trace matches ahead of the cursor.
@@ -590,7 +617,8 @@ fn new_event_of_a_forgotten_trace_does_not_truncate_a_resumed_export() {
     let logs = Logs::new();
     logs.append_lines("app.log", 0..TRACE_COUNT, "request");
     let query = Query::traces("{request}", ALL_TIME).with_limit(None);
-    let answer = logs.resume_after_records(RETURNED_COUNT, &query, "first", |_| {
+    let answer = logs.resume_after_records(RETURNED_COUNT, &query, "first", |cluster| {
+        remove_snapshot_bounds(cluster);
         let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
         let time_ms = ((now - FLEET_START) / MILLISECOND) as usize;
         let line = format_line(time_ms, TRACE_COUNT - 1, "request");

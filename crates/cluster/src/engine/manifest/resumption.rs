@@ -16,6 +16,7 @@ impl Manifest {
         let mut losses = Losses {
             nodes: self.list_losses(),
             query_id: self.session.query.id,
+            first_started: Some(self.session.start.parameters.get_first_start()),
             node_count: self.session.start.parameters.node_count,
             file_digests: resume.map_or_else(Default::default, |it| it.lost.file_digests.clone()),
             ..Losses::default()

@@ -94,13 +94,17 @@ async fn replay_matches(
     let oldest = returned.map_or(cursor, |returned| &returned.oldest);
     let returned_count = pass.summary.returned_count;
     let mut buffers = create_key_buffers(pass, counts, Some(before), returned_count);
+    let mut replayed_count = 0;
     while !buffers.is_empty() {
         refill_key_buffers(pass, &mut buffers).await;
         let mut keys = take_ordered_keys(&mut buffers, nodes);
         let returned_length = keys.partition_point(|key| key.expand(nodes) >= *oldest);
         let is_last = returned_length < keys.len();
         keys.truncate(returned_length);
-        keys.retain(|key| !key.is_late);
+        replayed_count += keys.len() as u64;
+        if replayed_count > returned_count {
+            pass.truncate("the query was resumed, and a node could not tell new matches from returned ones, so context lines may be missing");
+        }
         if !pager.replay_lines(pass, &keys).await || !pass.may_start_page() {
             return false;
         }

@@ -48,7 +48,7 @@ pub(super) fn build_matcher(
             .session
             .start
             .parameters
-            .started
+            .get_first_start()
             .saturating_sub(options.settle),
         has_gaps: pass.manifest.has_tuple_gaps(),
         copy_free_nodes: pass.copy_free_nodes.clone(),

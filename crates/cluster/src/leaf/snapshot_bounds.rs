@@ -1,0 +1,94 @@
+//! Lets a resumed query read the snapshot of its first coordinator again.
+//!
+//! A new event moves a trace in the order of an export, and a new match changes which context lines were returned. So
+//! the node saves the lengths of its files under their hash, which the client carries. They are in the state directory,
+//! since a restart is one cause of a resumption.
+
+use super::Leaf;
+use crate::runtime::{JobKind, run_blocking};
+use crate::state_file::{decode_state_file, encode_state_file};
+use insitu_model::request::Operation;
+use insitu_model::store::SnapshotBounds;
+use insitu_trust::{Visibility, write_atomically};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+use xxhash_rust::xxh3::xxh3_64;
+
+const DIRECTORY_NAME: &str = "snapshot-bounds";
+const MAX_DIRECTORY_BYTES: u64 = 8 << 20;
+/// A file takes a multiple of this.
+const BLOCK_BYTES: u64 = 4 << 10;
+/// Up to this `limit`, traces come in one page unless they are large. Their bounds would evict those of exports.
+const MAX_UNSAVED_TRACE_LIMIT: u64 = 128;
+
+impl Leaf {
+    fn get_bounds_path(&self, hash: u64) -> Option<PathBuf> {
+        let directory = self.agent.config.state_directory.as_ref()?;
+        Some(directory.join(DIRECTORY_NAME).join(format!("{hash:016x}")))
+    }
+
+    /// Starts saving the snapshot's bounds, and returns their hash. `None` if a resumption does not need them.
+    pub(super) fn save_bounds(&self) -> Option<u64> {
+        let limit = self.request.options.limit;
+        let is_needed = match self.request.operation {
+            Operation::Search { context, .. } => context > 0,
+            _ => limit.is_none_or(|limit| limit > MAX_UNSAVED_TRACE_LIMIT),
+        };
+        let bytes = is_needed.then(|| encode_state_file(&self.get_snapshot().get_bounds()))?;
+        let hash = xxh3_64(&bytes);
+        let path = self.get_bounds_path(hash)?;
+        let runtime = self.agent.runtime.clone();
+        self.agent.spawn(async move {
+            let write = move || write_bounds(&path, &bytes);
+            if let Ok(Err(error)) = run_blocking(&*runtime, JobKind::Store(Arc::default()), write).await {
+                tracing::debug!(%error, "cannot save the bounds of a snapshot");
+            }
+        });
+        Some(hash)
+    }
+
+    /// Those of the first snapshot, if the query is resumed and the node still has them.
+    pub(super) fn load_bounds(&self) -> Option<SnapshotBounds> {
+        self.start.parameters.first_started?;
+        let digest = self.resume.as_ref()?.lost.file_digests.get(&self.node)?;
+        decode_state_file(&fs::read(self.get_bounds_path(digest.bounds_hash?)?).ok()?)
+    }
+}
+
+/// Also removes the oldest siblings of `path` that exceed [`MAX_DIRECTORY_BYTES`].
+fn write_bounds(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    write_atomically(path, bytes, Visibility::Private, false).map_err(io::Error::other)?;
+    let describe_entry = |entry: fs::DirEntry| {
+        let metadata = entry.metadata().ok()?;
+        let name = entry.file_name().into_string().ok()?;
+        let is_own_file = name.len() == 16 && u64::from_str_radix(&name, 16).is_ok();
+        is_own_file.then_some((metadata.modified().ok()?, metadata.len(), entry.path()))
+    };
+    let entries = fs::read_dir(path.with_file_name(""))?.flatten();
+    let mut files = Vec::from_iter(entries.filter_map(describe_entry));
+    files.sort_unstable();
+    let mut byte_count = 0;
+    for (_, length, path) in files.into_iter().rev() {
+        byte_count += length.max(1).next_multiple_of(BLOCK_BYTES);
+        if byte_count > MAX_DIRECTORY_BYTES {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_bounds_are_removed_past_the_size_limit() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = [0, 1, 2].map(|hash| directory.path().join(format!("{hash:016x}")));
+        for path in &paths {
+            write_bounds(path, &vec![0; MAX_DIRECTORY_BYTES as usize / 2]).unwrap();
+        }
+        assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+    }
+}
