@@ -12,4 +12,4 @@
 
 **Failed attempt.** Carrying the last 1,024 keys and each file's oldest match. It lost the next line of a quiet file, and caused bug 927.
 
-**Limit.** A node marks the matches that its first snapshot lacked, which the replay skips. After a restart it cannot, so a late match ahead of the cursor counts as returned, and so do its neighbours there. After a second resumption, the context of a late match that was returned can be repeated or lost.
+**Second fix.** A late match ahead of the cursor counted as returned, and so did its neighbours. Marking such matches from a list in the node's memory failed after a restart, under a small `--limit`, and on a second resumption. A search with context now reads its first snapshots again, as in bug 926. If a node has lost those bounds and the replay finds more matches than were returned, the result is `truncated`. The tests are `resumption::late_match_ahead_of_the_cursor_hides_no_context_line` and `late_match_truncates_a_search_with_context_whose_snapshot_is_lost`.

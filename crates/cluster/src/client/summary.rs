@@ -50,6 +50,7 @@ impl TimelineNotes {
         );
         // The gap of a lost node stands for its own matches, but also makes those of other nodes uncertain.
         let has_lost_matches = summary.status == Status::Partial && !request.options.only_certain;
+        let counted_total = summary.count.total;
         let mut truncate = |reason: &str| {
             if summary.status != Status::Truncated {
                 (summary.status, summary.reason) = (Status::Truncated, Some(reason.into()));
@@ -59,7 +60,7 @@ impl TimelineNotes {
         // With other nodes and clock offsets, a coordinator can lack a match although no log has changed.
         let lacks_traces =
             has_traces && self.trace_count < first_total.min(limit) && !has_lost_matches;
-        if lacks_traces {
+        if lacks_traces || (has_traces && self.trace_count < counted_total.min(limit)) {
             truncate(
                 "the query was resumed, and its next coordinator did not find all matches that were counted",
             );

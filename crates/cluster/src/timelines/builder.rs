@@ -80,12 +80,9 @@ pub(crate) async fn build_traces(
     traces.sort_by(|(_, left), (_, right)| {
         (right.match_time, &right.trace_id).cmp(&(left.match_time, &left.trace_id))
     });
-    if let Some(Cursor::Trace {
-        match_time,
-        trace_id,
-    }) = &builder.page.cursor
-    {
-        traces.retain(|(_, trace)| (trace.match_time, &trace.trace_id) < (*match_time, trace_id));
+    // The ties of the cursor that the user has are dropped by their fingerprints, since a loss can change an ID.
+    if let Some(Cursor::Trace { match_time, .. }) = builder.page.cursor {
+        traces.retain(|(_, trace)| trace.match_time <= match_time);
     }
     traces.truncate(builder.page.max_count as usize);
     Ok(traces)
@@ -117,6 +114,10 @@ impl TimelineBuilder {
     /// One trace, unless different IDs share the winner's fingerprint.
     fn build_winner(&self, winner: Winner, lines: Vec<Line>) -> Vec<Trace> {
         let mut by_id = group_by_trace_id(&self.statement.fields.ids, lines);
+        // The only winner of a lookup has no time, and exists only if it has lines.
+        if by_id.is_empty() && winner.match_time != Micros::MIN {
+            return vec![self.build_trace(winner, Vec::new(), None)];
+        }
         let Some(pattern) = self.statement.get_pattern() else {
             if let Some(trace_id) = self.trace_id.as_ref().filter(|id| by_id.contains_key(*id)) {
                 by_id.retain(|id, _| id == trace_id);
@@ -129,7 +130,7 @@ impl TimelineBuilder {
                     .unwrap_or_default();
                 self.build_trace(
                     Winner {
-                        match_time,
+                        match_time: match_time.max(winner.match_time),
                         ..winner
                     },
                     lines,
@@ -138,9 +139,6 @@ impl TimelineBuilder {
             };
             return by_id.into_values().map(build_trace).collect();
         };
-        if by_id.is_empty() {
-            return vec![self.build_trace(winner, Vec::new(), None)];
-        }
         let has_collision = by_id.len() > 1;
         let build_matching_trace = |mut lines: Vec<Line>| {
             let found = self.find_match(pattern, &lines);
@@ -273,5 +271,45 @@ fn set_trace_name(line: &mut Line, name: &str) {
     }
     if let Some(ids) = &mut line.ids {
         ids.trace = Some(name.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::runtime::SystemRuntime;
+    use crate::timelines::Matcher;
+    use insitu_join::{Clocks, Verdict};
+    use insitu_query::time::Window;
+
+    #[tokio::test]
+    async fn tie_of_the_cursor_is_returned_although_its_lines_are_lost() {
+        let request = Request {
+            operation: Operation::Traces { pattern: "{request}".into(), aggregate: None },
+            window: Window::ALL,
+            options: Default::default(),
+        };
+        let page = TimelinePage {
+            winners: vec![Winner { match_time: 5, fingerprint: 7, verdict: Verdict::Certain }],
+            names: BTreeMap::new(),
+            matcher: Matcher {
+                window: Window::ALL,
+                settled_until: 0,
+                has_gaps: false,
+                clocks: Clocks { skew: 0, offsets: Default::default() },
+                copy_free_nodes: Vec::new(),
+            },
+            is_whole: false,
+            sample: None,
+            cursor: Some(Cursor::Trace { match_time: 5, trace_id: "f".repeat(32) }),
+            max_count: 1,
+            line_groups: Vec::new(),
+            kept_groups: Vec::new(),
+        };
+        let runtime = SystemRuntime { clock_offset: 0, scheduler: None, engine_threads: None };
+        let statement = Arc::new(Statement::parse(&request).unwrap());
+        let lines = async { Ok(PageLines::default()) };
+        let traces = build_traces(&runtime, &request, statement, page, lines).await;
+        assert_eq!(traces.unwrap().len(), 1);
     }
 }

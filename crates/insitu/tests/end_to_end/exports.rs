@@ -33,17 +33,22 @@ impl RunningQuery {
         self.finish_after_records(1, inject_fault)
     }
 
-    pub fn finish_after_records(
-        mut self,
-        record_count: usize,
-        inject_fault: impl FnOnce(),
-    ) -> Answer {
+    pub fn finish_after_records(self, record_count: usize, inject_fault: impl FnOnce()) -> Answer {
+        self.finish_with_reader(|read_records| {
+            read_records(record_count);
+            inject_fault();
+        })
+    }
+
+    /// `inject_faults` gets a function that reads a number of records.
+    pub fn finish_with_reader(mut self, inject_faults: impl FnOnce(&mut dyn FnMut(usize))) -> Answer {
         let mut stdout = BufReader::new(self.0.stdout.take().unwrap());
         let mut ndjson = String::new();
-        for _ in 0..record_count {
-            stdout.read_line(&mut ndjson).unwrap();
-        }
-        inject_fault();
+        inject_faults(&mut |record_count| {
+            for _ in 0..record_count {
+                stdout.read_line(&mut ndjson).unwrap();
+            }
+        });
         stdout.read_to_string(&mut ndjson).unwrap();
         Answer::parse(&ndjson, self.0.wait().unwrap().code().unwrap()).unwrap()
     }

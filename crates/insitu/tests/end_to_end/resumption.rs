@@ -71,6 +71,10 @@ impl Logs {
             // The client would fail while its only coordinator is down.
             kill_process(pid, Signal::STOP).unwrap();
             let running = cluster.client.run_ndjson(&["queries"]).unwrap();
+            let needs_bounds = |argument: &String| argument == "traces" || argument == "-C";
+            if query.to_ndjson_arguments().iter().any(needs_bounds) {
+                wait_for_snapshot_bounds(&cluster);
+            }
             cluster.kill_agent(coordinator).unwrap();
             change_logs(&cluster);
             cluster.restart_agent(coordinator).unwrap();
@@ -206,9 +210,8 @@ fn lookup_counts_the_traces_beyond_its_limit() {
     );
 }
 
-#[test]
-fn resumed_lookup_counts_each_trace_once_towards_its_limit() {
-    let _machine = share_machine();
+/// 600 traces, which fill several pages.
+fn write_long_session() -> Logs {
     let logs = Logs::new();
     let format_event = |index: usize| {
         let words =
@@ -219,6 +222,24 @@ fn resumed_lookup_counts_each_trace_once_towards_its_limit() {
         &logs.get_path("app.log"),
         &String::from_iter((0..24_000).map(format_event)),
     );
+    logs
+}
+
+#[test]
+fn lookup_keeps_the_traces_of_a_node_that_is_lost_in_the_fetch() {
+    let _machine = share_machine();
+    let logs = write_long_session();
+    let mut cluster = start_cluster(logs.0.path());
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    let answer = run_export(&client, &build_session_lookup(650), || cluster.kill_agent("data").unwrap());
+    let summary = &answer.summary;
+    assert_eq!((answer.traces.len(), summary.count.total, summary.status), (600, 600, Status::Partial));
+}
+
+#[test]
+fn resumed_lookup_counts_each_trace_once_towards_its_limit() {
+    let _machine = share_machine();
+    let logs = write_long_session();
     let answer = logs.resume_query(&build_session_lookup(650), "first", || ());
     assert_eq!(
         (answer.traces.len(), answer.summary.count.total),
