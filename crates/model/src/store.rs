@@ -220,6 +220,8 @@ pub struct SnapshotFile {
     /// See [`EventId::generation`].
     pub generation: u64,
     pub path: String,
+    /// Equal for the rotations of one log.
+    pub stream_index: u32,
     /// Uncompressed. `None` for an archive that was never read to its end.
     pub length: Option<u64>,
     /// The times of its events, as far as they are known.

@@ -184,7 +184,12 @@ impl Layout {
     }
 
     /// With `bounds`, it has only the content inside them.
-    pub fn create_within(shared: &Shared, groups: Option<&[String]>, bounds: Option<&SnapshotBounds>, work: &Arc<Work>) -> Layout {
+    pub fn create_within(
+        shared: &Shared,
+        groups: Option<&[String]>,
+        bounds: Option<&SnapshotBounds>,
+        work: &Arc<Work>,
+    ) -> Layout {
         // The index is taken first, so that it covers no byte past a listed length.
         let segments = shared.index.get_segments();
         let time = get_current_time();
@@ -254,7 +259,9 @@ impl Layout {
 fn apply_bounds(listing: &mut Listing, bounds: &SnapshotBounds) {
     for stream in &mut listing.streams {
         stream.generations = (stream.generations.iter())
-            .filter_map(|generation| Some(generation.limit_length(bounds.get(&generation.id)?.length)))
+            .filter_map(|generation| {
+                Some(generation.limit_length(bounds.get(&generation.id)?.length))
+            })
             .collect();
     }
     (listing.streams).retain(|stream| !stream.generations.is_empty());

@@ -60,8 +60,9 @@ use insitu_model::facts::FactSpec;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
-    Extent, FileIdentity, FoundLines, GenerationBound, SnapshotBounds, LinePage, LineSearch, ParsedEvent, SharedFile, Snapshot,
-    SnapshotFile, SnapshotReport, StepCounts, StepScan, Tuple, TupleRun, Work,
+    Extent, FileIdentity, FoundLines, GenerationBound, LinePage, LineSearch, ParsedEvent,
+    SharedFile, Snapshot, SnapshotBounds, SnapshotFile, SnapshotReport, StepCounts, StepScan,
+    Tuple, TupleRun, Work,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;

@@ -154,7 +154,11 @@ impl Store {
         })
     }
 
-    fn create_snapshot(&self, work: Arc<Work>, bounds: Option<&SnapshotBounds>) -> Arc<dyn Snapshot> {
+    fn create_snapshot(
+        &self,
+        work: Arc<Work>,
+        bounds: Option<&SnapshotBounds>,
+    ) -> Arc<dyn Snapshot> {
         let mut layout = Layout::create_within(&self.shared, self.groups.as_deref(), bounds, &work);
         if let Some(indexer) = &self.shared.indexer
             && layout
@@ -169,7 +173,6 @@ impl Store {
         layout.join_continuations(&self.shared.scan_cache, &work);
         Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))
     }
-
 }
 
 impl LogStore for Store {

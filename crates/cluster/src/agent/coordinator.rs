@@ -218,7 +218,8 @@ async fn start_session(
         user_share,
         stall_timeout,
         client_elapsed: elapsed,
-        first_started: (verified.query.resume.as_ref()).and_then(|resume| resume.lost.first_started),
+        first_started: (verified.query.resume.as_ref())
+            .and_then(|resume| resume.lost.first_started),
     };
     let clock_offset = get_offset_window(&verified, started).map(|window| ClockOffset {
         periods: vec![OffsetPeriod {

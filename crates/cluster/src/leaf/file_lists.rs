@@ -145,10 +145,21 @@ impl Leaf {
     /// Any file may have events of a timeline, but a search needs only those with a match.
     fn list_result_files(&self) -> Vec<SnapshotFile> {
         let mut files = self.get_snapshot().list_files();
-        if let Operation::Search { .. } = self.request.operation {
+        if let Operation::Search { context, .. } = self.request.operation {
+            if context > 0 {
+                extend_windows_to_streams(&mut files);
+            }
             files.retain(|file| file.has_matches);
         }
         files
+    }
+}
+
+/// The context of a match can lie in any rotation, so its file is needed until the cursor has passed them all.
+fn extend_windows_to_streams(files: &mut [SnapshotFile]) {
+    for stream in files.chunk_by_mut(|left, right| left.stream_index == right.stream_index) {
+        let since = (stream.iter()).fold(Micros::MAX, |since, file| since.min(file.window.since));
+        (stream.iter_mut()).for_each(|file| file.window.since = since);
     }
 }
 

@@ -41,7 +41,9 @@ impl Leaf {
         let runtime = self.agent.runtime.clone();
         self.agent.spawn(async move {
             let write = move || write_bounds(&path, &bytes);
-            if let Ok(Err(error)) = run_blocking(&*runtime, JobKind::Store(Arc::default()), write).await {
+            if let Ok(Err(error)) =
+                run_blocking(&*runtime, JobKind::Store(Arc::default()), write).await
+            {
                 tracing::debug!(%error, "cannot save the bounds of a snapshot");
             }
         });

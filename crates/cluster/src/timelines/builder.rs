@@ -285,28 +285,45 @@ mod tests {
     #[tokio::test]
     async fn tie_of_the_cursor_is_returned_although_its_lines_are_lost() {
         let request = Request {
-            operation: Operation::Traces { pattern: "{request}".into(), aggregate: None },
+            operation: Operation::Traces {
+                pattern: "{request}".into(),
+                aggregate: None,
+            },
             window: Window::ALL,
             options: Default::default(),
         };
         let page = TimelinePage {
-            winners: vec![Winner { match_time: 5, fingerprint: 7, verdict: Verdict::Certain }],
+            winners: vec![Winner {
+                match_time: 5,
+                fingerprint: 7,
+                verdict: Verdict::Certain,
+            }],
             names: BTreeMap::new(),
             matcher: Matcher {
                 window: Window::ALL,
                 settled_until: 0,
                 has_gaps: false,
-                clocks: Clocks { skew: 0, offsets: Default::default() },
+                clocks: Clocks {
+                    skew: 0,
+                    offsets: Default::default(),
+                },
                 copy_free_nodes: Vec::new(),
             },
             is_whole: false,
             sample: None,
-            cursor: Some(Cursor::Trace { match_time: 5, trace_id: "f".repeat(32) }),
+            cursor: Some(Cursor::Trace {
+                match_time: 5,
+                trace_id: "f".repeat(32),
+            }),
             max_count: 1,
             line_groups: Vec::new(),
             kept_groups: Vec::new(),
         };
-        let runtime = SystemRuntime { clock_offset: 0, scheduler: None, engine_threads: None };
+        let runtime = SystemRuntime {
+            clock_offset: 0,
+            scheduler: None,
+            engine_threads: None,
+        };
         let statement = Arc::new(Statement::parse(&request).unwrap());
         let lines = async { Ok(PageLines::default()) };
         let traces = build_traces(&runtime, &request, statement, page, lines).await;

@@ -41,7 +41,10 @@ impl RunningQuery {
     }
 
     /// `inject_faults` gets a function that reads a number of records.
-    pub fn finish_with_reader(mut self, inject_faults: impl FnOnce(&mut dyn FnMut(usize))) -> Answer {
+    pub fn finish_with_reader(
+        mut self,
+        inject_faults: impl FnOnce(&mut dyn FnMut(usize)),
+    ) -> Answer {
         let mut stdout = BufReader::new(self.0.stdout.take().unwrap());
         let mut ndjson = String::new();
         inject_faults(&mut |record_count| {

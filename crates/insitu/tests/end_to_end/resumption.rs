@@ -231,9 +231,14 @@ fn lookup_keeps_the_traces_of_a_node_that_is_lost_in_the_fetch() {
     let logs = write_long_session();
     let mut cluster = start_cluster(logs.0.path());
     let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
-    let answer = run_export(&client, &build_session_lookup(650), || cluster.kill_agent("data").unwrap());
+    let answer = run_export(&client, &build_session_lookup(650), || {
+        cluster.kill_agent("data").unwrap()
+    });
     let summary = &answer.summary;
-    assert_eq!((answer.traces.len(), summary.count.total, summary.status), (600, 600, Status::Partial));
+    assert_eq!(
+        (answer.traces.len(), summary.count.total, summary.status),
+        (600, 600, Status::Partial)
+    );
 }
 
 #[test]
@@ -649,4 +654,20 @@ fn new_event_of_a_forgotten_trace_does_not_truncate_a_resumed_export() {
         (answer.traces.len(), answer.summary.status),
         (TRACE_COUNT, Status::Complete)
     );
+}
+
+#[test]
+fn emptied_log_is_a_gap_if_its_context_lies_in_a_rotation() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let end = 2 * LINE_COUNT;
+    logs.append_lines("app.log", 0..end, "request");
+    logs.append_lines("quiet.log.1", 5..6, "request");
+    logs.append_lines("quiet.log.1", end..end + 1, "other");
+    logs.append_lines("quiet.log", end + 1..end + 2, "request");
+    let query = build_search().with_arguments(&["-C", "1"]);
+    let empty_log = || fs::write(logs.get_path("quiet.log"), "").unwrap();
+    let answer = logs.resume_query(&query, "first", empty_log);
+    assert_eq!(list_gaps(&answer), [("gone", Some("quiet.log"))]);
+    assert_eq!(answer.context_lines.len(), 1);
 }

@@ -16,6 +16,7 @@ impl NodeSnapshot {
         SnapshotFile {
             generation: generation.id,
             path: generation.path.to_string_lossy().into_owned(),
+            stream_index: file.stream_index,
             length: generation.length,
             window,
             has_matches: file.has_matches.load(Ordering::Relaxed),

@@ -148,6 +148,10 @@ impl<'a> LinePager<'a> {
         }
         if let Some(cursor) = &self.replay_cursor {
             lines.retain(|line| line.key < *cursor);
+        } else if let Some(cursor) = get_line_cursor(pass).filter(|_| self.merger.context > 0) {
+            // The user may have these lines as the context of a match that is gone.
+            let nodes = pass.manifest.list_nodes_with_lost_content();
+            lines.retain(|line| line.key < cursor || !nodes.contains(line.key.node.as_str()));
         }
         let lines = self.merger.order_lines(lines, &min_key.expand(nodes));
         let records = Vec::from_iter(lines.into_iter().map(Record::Line));
