@@ -8,7 +8,6 @@ use crate::decode::{CheckpointFile, Compression};
 use crate::fingerprint::Fingerprint;
 use foldhash::HashSet;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -77,16 +76,17 @@ impl Cache {
         directories.map(|directory| directory.join(STATE_FILE_NAME))
     }
 
-    pub fn load_state<T: DeserializeOwned>(&self) -> Option<T> {
+    /// The bytes of each intact state file, newest first.
+    pub fn read_states(&self) -> Vec<Vec<u8>> {
         let read_body = |path: PathBuf| {
             let bytes = fs::read(&path).ok()?;
             let (checksum, body) = bytes.split_first_chunk()?;
             let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION);
             is_intact.then_some((path.metadata().ok()?.modified().ok(), body.to_vec()))
         };
-        let (_, body) =
-            (self.list_state_paths().filter_map(read_body)).max_by_key(|file| file.0)?;
-        postcard::from_bytes(&body).ok()
+        let mut files = Vec::from_iter(self.list_state_paths().filter_map(read_body));
+        files.sort_by_key(|file| file.0);
+        files.into_iter().rev().map(|file| file.1).collect()
     }
 
     /// The bytes for [`Cache::write_state`], if anything was learned since the last call.

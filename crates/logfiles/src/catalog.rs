@@ -15,6 +15,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -66,6 +67,8 @@ pub(crate) struct SharedCatalog {
     listing_ended: Condvar,
     /// Another catalog writes the state file now. The lock orders the writes.
     is_superseded: Mutex<bool>,
+    /// The `access_version` of the last state that was written, or whose write has failed.
+    saved_access_version: AtomicU64,
 }
 
 #[derive(Default)]
@@ -164,12 +167,16 @@ impl Catalog {
             mounts: predecessor.map_or_else(|| Arc::new(Mounts::open()), |it| it.mounts.clone()),
             listing_ended: Condvar::new(),
             is_superseded: Mutex::new(false),
+            saved_access_version: AtomicU64::new(0),
         })))
     }
 
     /// A consistent view of all streams, with each piece of content once and each length fixed.
+    /// The access groups that it shows are stored before it is returned.
     pub fn list(&self) -> Listing {
-        Listing::clone(&self.0.list_after(Instant::now()))
+        let listing = self.0.list_after(Instant::now());
+        self.0.save_new_groups();
+        Listing::clone(&listing)
     }
 
     /// Lets the cache directory grow by at most `bytes` from now on. A gzip file whose checkpoints do not fit
@@ -233,6 +240,15 @@ impl SharedCatalog {
         find_successor(&listing, lost)
             .filter(|found| !Arc::ptr_eq(found, tried))
             .or_else(|| find_successor(&self.list_after(call_start), lost))
+    }
+
+    fn save_new_groups(&self) {
+        let version = self.latest.lock().state.access_version;
+        if self.saved_access_version.load(SeqCst) < version {
+            self.cache.mark_dirty();
+            self.save_state();
+            self.saved_access_version.fetch_max(version, SeqCst);
+        }
     }
 
     fn save_state(&self) {

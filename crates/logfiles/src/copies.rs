@@ -2,6 +2,7 @@
 //! copytruncate or a compression in progress, and restored copies.
 
 mod between_streams;
+mod recurring;
 
 pub(crate) use between_streams::remove_copies_between_streams;
 
@@ -13,7 +14,9 @@ use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::names::{NameRank, strip_compression};
+use crate::reconcile::StreamState;
 use crate::stamp::{Stamp, get_birth_time};
+use recurring::StreamChange;
 use std::cmp::Reverse;
 use std::fs;
 use std::path::Path;
@@ -34,6 +37,7 @@ pub(crate) struct Candidate<'a> {
 /// Keeps the longest file of each content, in the given order. [`ReadError::Gone`] asks for another listing.
 pub(crate) fn remove_copies(
     candidates: &mut Vec<Candidate<'_>>,
+    previous: Option<&StreamState>,
     cache: &Arc<Cache>,
 ) -> Result<(), ReadError> {
     // In this order, the files that start with a file's head follow it directly.
@@ -44,6 +48,10 @@ pub(crate) fn remove_copies(
             &*candidates[index].fingerprint.head,
         )
     });
+    let change = StreamChange {
+        candidates,
+        previous,
+    };
     let mut is_copy = vec![false; candidates.len()];
     for (position, &first_index) in order.iter().enumerate() {
         let first = &candidates[first_index];
@@ -57,7 +65,7 @@ pub(crate) fn remove_copies(
                 && first.fingerprint.starts_like(&second.fingerprint)
                 && first.member.groups.get_named_groups() == second.member.groups.get_named_groups()
             {
-                match find_copy(first, second, cache) {
+                match find_copy(first, second, change, cache) {
                     Ok(Some(copy)) if copy.member_index == first.member_index => {
                         is_copy[first_index] = true
                     }
@@ -87,7 +95,7 @@ pub(crate) trait ContentComparer {
     /// In nanoseconds since the Unix epoch.
     fn read_birth_time(&self, path: &Path) -> Option<i64>;
 
-    fn read_size(&self, path: &Path) -> Option<u64>;
+    fn read_stamp(&self, path: &Path) -> Option<Stamp>;
 
     /// False only if the file at `path`, which has `fingerprint` and starts like `original`, is known to differ from it.
     fn may_continue(
@@ -112,8 +120,8 @@ impl ContentComparer for Arc<Cache> {
         get_birth_time(&fs::metadata(path).ok()?)
     }
 
-    fn read_size(&self, path: &Path) -> Option<u64> {
-        Some(Stamp::read(path).ok()?.size)
+    fn read_stamp(&self, path: &Path) -> Option<Stamp> {
+        Stamp::read(path).ok()
     }
 
     fn may_continue(
@@ -132,6 +140,7 @@ impl ContentComparer for Arc<Cache> {
 fn find_copy<'a, 'b>(
     first: &'a Candidate<'b>,
     second: &'a Candidate<'b>,
+    change: StreamChange<'_>,
     cache: &Arc<Cache>,
 ) -> Result<Option<&'a Candidate<'b>>, ReadError> {
     let is_one_name = have_same_base_name(first.member, second.member);
@@ -168,11 +177,11 @@ fn find_copy<'a, 'b>(
             Err(ReadError::Gone)
         };
     }
-    let is_copy = !shorter.fingerprint.may_recur()
-        || shorter
-            .as_file()
-            .may_be_copied_from(longer.as_file(), cache);
-    Ok(is_copy.then_some(shorter))
+    if !shorter.fingerprint.may_recur() || change.is_copy(shorter, longer, cache) {
+        return Ok(Some(shorter));
+    }
+    let is_equal = shorter_end.offset == longer_end.offset;
+    Ok((is_equal && change.is_later_copy(longer, shorter)).then_some(longer))
 }
 
 /// Whether the names differ only by what a compressor adds.

@@ -159,6 +159,12 @@ impl Fingerprint {
         birth_time.is_some_and(|time| self.stamp.changed < time && time <= stamp.modified)
     }
 
+    /// Makes the next listing read the file anew, as if it had been replaced.
+    pub fn invalidate_samples(&mut self) {
+        self.is_settled = false;
+        self.anchors[0] = ContentMark::from_hash(self.anchors[0].offset, 0);
+    }
+
     /// The size of the file without any padding at its end.
     pub fn get_used_size(&self) -> u64 {
         self.anchors[1].offset

@@ -7,7 +7,7 @@ use crate::discovery::StreamFiles;
 use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::generation::Generation;
 use crate::names::{NameRank, is_derived_name, list_base_names, strip_compression};
-use crate::observe::StreamObservation;
+use crate::observe::{Observation, StreamObservation};
 use crate::reconcile::CatalogState;
 use crate::stamp::FileId;
 use foldhash::{HashMap, HashSet};
@@ -26,6 +26,12 @@ const MAX_DATED_SPAN_COUNT: usize = 32;
 const MAX_UNDATED_SPAN_COUNT: usize = 512;
 /// Growth alone rewrites the state file at most once in this many microseconds.
 const HISTORY_SAVE_INTERVAL: i64 = 60_000_000;
+/// A listing sees the file shorter during a run that takes longer, in microseconds.
+const MAX_UNSEEN_RUN_DURATION: i64 = 1_000_000;
+/// The longest time in which `sed -i` or `cp` writes a small file, in microseconds.
+const MAX_COPY_DURATION: i64 = 50_000;
+/// Text that is written again this many times faster than at first is a copy.
+const MIN_COPY_SPEEDUP: i64 = 60;
 
 /// The IDs whose content has most recently left its stream, oldest first, each followed by its [`hash_first_events`].
 pub(crate) type RetiredIds = VecDeque<u64>;
@@ -50,22 +56,47 @@ impl Identity {
     /// Whether `file` is the output of another run of the program, even if it starts with the same bytes.
     fn is_repeated_by(&self, file: ObservedFile<'_>, comparer: &impl ContentComparer) -> bool {
         let (earlier, current) = (&self.fingerprint, file.fingerprint);
-        if earlier.compression.is_some() || current.compression.is_some() {
+        let has_same_path = *self.real_path == *file.member.real_path;
+        if !has_same_path || earlier.compression.is_some() || current.compression.is_some() {
             return false;
         }
-        let has_same_path = *self.real_path == *file.member.real_path;
         // A modification time before the last known change was set, and is not that of a write.
         let is_written_later = current.stamp.modified > earlier.stamp.modified
             && current.stamp.modified >= earlier.stamp.changed
             && !current.is_touched;
-        let read_birth_time = || comparer.read_birth_time(&file.member.real_path);
-        has_same_path
-            && (current.get_used_size() < earlier.get_used_size()
-                || (earlier.may_recur() && earlier.is_recreated(&current.stamp, read_birth_time()))
-                || (is_written_later
-                    && current.get_used_size() == earlier.get_used_size()
-                    && current.may_be_edit_of(earlier)
-                    && !current.has_date()))
+        let birth_time = comparer.read_birth_time(&file.member.real_path);
+        let creation_time = birth_time.filter(|_| earlier.is_recreated(&current.stamp, birth_time));
+        let is_rewritten = (earlier.may_recur() && creation_time.is_some())
+            || (is_written_later
+                && current.get_used_size() == earlier.get_used_size()
+                && current.may_be_edit_of(earlier)
+                && !current.has_date());
+        current.get_used_size() < earlier.get_used_size()
+            || (is_rewritten && !self.is_replaced_by_copy(file, creation_time, comparer))
+    }
+
+    /// Whether `file`, which repeats this content at its path, was written by an editor or a copy and not by a run: it was
+    /// renamed to that path, or written far faster than this content. `creation_time` is `None` for a rewrite in place.
+    fn is_replaced_by_copy(
+        &self,
+        file: ObservedFile<'_>,
+        creation_time: Option<i64>,
+        comparer: &impl ContentComparer,
+    ) -> bool {
+        let stamp = file.fingerprint.stamp;
+        let duration = creation_time.map(|time| (stamp.modified - time) / 1000);
+        // A rename within the clock tick of the last write leaves no trace. A single line is then rather a job's status.
+        let line_count = memchr::memchr_iter(b'\n', &self.fingerprint.head).count();
+        let may_be_renamed = |duration: i64| {
+            let directory = (file.member.real_path.parent()).and_then(|it| comparer.read_stamp(it));
+            stamp.get_file_id() != self.fingerprint.stamp.get_file_id()
+                && directory.is_some_and(|directory| directory.modified >= stamp.modified)
+                && (stamp.changed > stamp.modified
+                    || (duration <= MAX_COPY_DURATION && line_count > 1))
+        };
+        self.write_history.get_duration() / MIN_COPY_SPEEDUP
+            > duration.unwrap_or(MAX_UNSEEN_RUN_DURATION)
+            || duration.is_some_and(may_be_renamed)
     }
 
     /// Whether there is evidence, beyond equal bytes, that `file` of `stream` has this content.
@@ -135,19 +166,29 @@ impl Identity {
     }
 }
 
-/// Gives each of `observations` a state with an identity for each log, and returns whether any identity has changed.
-/// Removes the states of all other streams, except `hidden_streams`.
+/// Gives each observed stream a state with an identity for each log, and returns whether any identity has changed.
+/// Removes the states of all other streams, except hidden ones. Files that are unmounted or unreachable keep their identities.
 pub(crate) fn update_identities(
     state: &mut CatalogState,
-    observations: &[StreamObservation],
-    hidden_streams: &HashSet<Arc<OsStr>>,
+    observation: &Observation,
     comparer: &impl ContentComparer,
 ) -> bool {
+    let Observation {
+        streams: observations,
+        hidden_streams,
+        hidden_generations,
+        ..
+    } = observation;
     let CatalogState {
         streams,
         retired_ids,
+        volumes,
         ..
     } = state;
+    let mut kept_generations = volumes.find_unmounted_generations(streams);
+    let unreachable = hidden_generations.iter().filter(|it| it.is_unreachable);
+    kept_generations.extend(unreachable.map(|it| (it.id, it.stream_key.clone())));
+    let mut has_changed = false;
     let mut used_ids: Option<HashSet<u64>> = None;
     let mut orphans: Vec<Identity> = Vec::new();
     let mut new_files = Vec::new();
@@ -169,6 +210,7 @@ pub(crate) fn update_identities(
                 .collect()
         });
         let identities = &mut Arc::make_mut(streams.entry(key.into()).or_default()).identities;
+        has_changed |= !contents.iter().all(|(_, file)| is_known(identities, file));
         let (stream_orphans, files) =
             assign_ids(identities, observation, used_ids, retired_ids, comparer);
         orphans.extend(stream_orphans);
@@ -185,7 +227,6 @@ pub(crate) fn update_identities(
             orphans.extend(stream.identities.values().cloned());
         }
     }
-    let has_changed = used_ids.is_some() || !orphans.is_empty();
     for (files, file) in new_files {
         let may_have_moved = |orphan: &Identity| orphan.may_have_moved_to(file, files, comparer);
         if let Some(orphan) = take_orphan(&mut orphans, file, may_have_moved, comparer)
@@ -198,13 +239,20 @@ pub(crate) fn update_identities(
             identity.write_history = orphan.write_history;
         }
     }
+    for identity in orphans.extract_if(.., |it| kept_generations.contains_key(&it.id)) {
+        let key = kept_generations[&identity.id].clone();
+        let stream = Arc::make_mut(streams.entry(key).or_default());
+        let file_id = identity.fingerprint.stamp.get_file_id();
+        (stream.fingerprints.entry(file_id)).or_insert(identity.fingerprint.clone());
+        stream.identities.entry(file_id).or_insert(identity);
+    }
     retired_ids.extend(
         orphans
             .iter()
             .flat_map(|it| [it.id, hash_first_events(it.id, &it.fingerprint)]),
     );
     retired_ids.drain(..retired_ids.len().saturating_sub(MAX_RETIRED_IDS));
-    has_changed
+    has_changed || !orphans.is_empty()
 }
 
 /// The identity of `file`, unless its content has been replaced since.

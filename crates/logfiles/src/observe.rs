@@ -18,6 +18,7 @@ use crate::stamp::{FileId, Stamp, get_birth_time};
 use foldhash::{HashMap, HashSet};
 use rustix::fs::{Mode, OFlags};
 use std::ffi::OsStr;
+use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -41,6 +42,8 @@ pub(crate) struct Observation {
     pub unsupported_files: Vec<Problem>,
     /// The keys of the previous streams that `problems` may have kept from being observed.
     pub hidden_streams: HashSet<Arc<OsStr>>,
+    /// The generations of the previous state that lie below the paths of `problems`.
+    pub hidden_generations: Vec<HiddenGeneration>,
     /// For a problem whose sources are unknown.
     pub every_source: Access,
     /// Before and after the streams were observed.
@@ -49,6 +52,14 @@ pub(crate) struct Observation {
     pub removed_mount_points: Vec<PathBuf>,
     /// Microseconds since the Unix epoch.
     pub time: i64,
+}
+
+pub(crate) struct HiddenGeneration {
+    pub id: u64,
+    pub stream_key: Arc<OsStr>,
+    pub problem_index: usize,
+    /// Not even the existence of its file is known.
+    pub is_unreachable: bool,
 }
 
 /// The files of one stream.
@@ -134,6 +145,7 @@ impl<'a> FileObserver<'a> {
         };
         Observation {
             hidden_streams,
+            hidden_generations: self.find_hidden_generations(&problems),
             unsupported_files: unsupported_files.map(read_modification_time).collect(),
             streams: outcome.observations,
             discovery: outcome.last_discovery,
@@ -146,6 +158,30 @@ impl<'a> FileObserver<'a> {
                 .unwrap_or_default()
                 .as_micros() as i64,
         }
+    }
+
+    fn find_hidden_generations(&self, problems: &[Problem]) -> Vec<HiddenGeneration> {
+        let resolve_path = |problem: &Problem| {
+            let path = Some(&problem.path).filter(|path| self.guard.is_reachable(path));
+            (path.and_then(|path| path.canonicalize().ok())).unwrap_or_else(|| problem.path.clone())
+        };
+        let problem_indexes: HashMap<_, _> = problems.iter().map(resolve_path).zip(0..).collect();
+        let mut generations = Vec::new();
+        for (key, stream) in (self.previous.streams.iter()).take_while(|_| !problems.is_empty()) {
+            generations.extend(stream.identities.values().filter_map(|identity| {
+                let path = Path::new(&*identity.real_path);
+                Some(HiddenGeneration {
+                    problem_index: *path.ancestors().find_map(|it| problem_indexes.get(it))?,
+                    id: identity.id,
+                    stream_key: key.clone(),
+                    is_unreachable: !self.guard.is_reachable(path)
+                        || path
+                            .try_exists()
+                            .is_err_and(|error| error.kind() == ErrorKind::PermissionDenied),
+                })
+            }));
+        }
+        generations
     }
 
     /// The previous streams that `outcome` lacks, although their files may still exist.
@@ -261,7 +297,7 @@ impl Observer for FileObserver<'_> {
         for (member, error) in failures {
             observation.add_failure(member, error, &candidates, previous);
         }
-        match remove_copies(&mut candidates, self.cache) {
+        match remove_copies(&mut candidates, previous.map(Arc::as_ref), self.cache) {
             Ok(()) => {}
             Err(ReadError::Gone) => return None,
             Err(error) => candidates.drain(..).for_each(|file| {

@@ -10,7 +10,7 @@ use crate::copies::{ContentComparer, remove_copies_between_streams};
 use crate::discovery::{Discovery, Member};
 use crate::fingerprint::Fingerprint;
 use crate::generation::Generation;
-use crate::identity::{Identities, Identity, RetiredIds, update_identities};
+use crate::identity::{Identities, Identity, RetiredIds, find_identity, update_identities};
 use crate::mounts::MountGuard;
 use crate::observe::{Observation, StreamObservation};
 use crate::stamp::FileId;
@@ -39,6 +39,9 @@ pub(crate) struct CatalogState {
     pub group_history: Arc<GroupHistory>,
     #[serde(skip)]
     pub discovery: Arc<Discovery>,
+    /// Increases with each listing after which a crash could make a file lose a named group, unless the state is saved.
+    #[serde(skip)]
+    pub access_version: u64,
 }
 
 pub(crate) type StreamStates = HashMap<Arc<OsStr>, Arc<StreamState>>;
@@ -97,15 +100,16 @@ pub(crate) fn reconcile_observation(
         skipped: observation.discovery.skipped.clone(),
         ..Listing::default()
     };
+    for hidden in &observation.hidden_generations {
+        let access = &mut listing.problems[hidden.problem_index].access;
+        previous
+            .group_history
+            .add_affected_groups(hidden.id, access);
+    }
     listing.problems.append(&mut observation.unsupported_files);
     update_volumes(&mut state, &observation, &mut listing);
     remove_copies_between_streams(&mut observation.streams, &previous.streams, comparer);
-    if update_identities(
-        &mut state,
-        &observation.streams,
-        &observation.hidden_streams,
-        comparer,
-    ) {
+    if update_identities(&mut state, &observation, comparer) {
         context.cache.mark_dirty();
     }
     for observed in &observation.streams {
@@ -113,6 +117,10 @@ pub(crate) fn reconcile_observation(
             unreachable!("`update_identities` adds a state for each observed stream");
         };
         let stream = create_stream(stream_state, &mut state.group_history, observed, context);
+        let previous_stream = previous.streams.get(observed.files.get_key());
+        if !(stream.generations.iter()).all(|file| has_recorded_groups(file, previous_stream)) {
+            state.access_version = previous.access_version + 1;
+        }
         listing.streams.extend(split_stream(stream));
         let mut problems = observed.problems.clone();
         for (file_id, &index) in &observed.unreadable_files {
@@ -135,6 +143,21 @@ pub(crate) fn reconcile_observation(
     }
     state.discovery = observation.discovery;
     (state, listing)
+}
+
+/// Whether the previous listing of `stream` had the named groups of `file`, and enough of its content to recognise it
+/// under another name.
+fn has_recorded_groups(file: &Generation, stream: Option<&Arc<StreamState>>) -> bool {
+    if file.access.get_required_groups().is_empty() {
+        return true;
+    }
+    let identity = stream.and_then(|stream| find_identity(&stream.identities, &file.fingerprint));
+    let known = identity.and_then(|identity| identity.generation.as_ref());
+    known.is_some_and(|known| {
+        known.access == file.access
+            && (known.fingerprint.head == file.fingerprint.head
+                || known.fingerprint.is_distinctive() == file.fingerprint.is_distinctive())
+    })
 }
 
 /// One stream for each set of required groups, so that no event and no context crosses groups.

@@ -1,5 +1,7 @@
 //! The state as it passes to the next catalog, through the state file or in a reload.
 
+mod earlier_release;
+
 use crate::access::GroupHistory;
 use crate::cache::Cache;
 use crate::config::CatalogConfig;
@@ -32,9 +34,17 @@ impl StoredState {
     }
 
     pub fn load(cache: &Cache) -> StoredState {
-        cache.load_state().unwrap_or_else(|| StoredState {
-            state: cache.load_state().unwrap_or_default(),
-            ..StoredState::default()
+        let bodies = cache.read_states();
+        let parse_body = |index: usize| postcard::from_bytes(bodies.get(index)?).ok();
+        parse_body(0).unwrap_or_else(|| {
+            let own_state: StoredState = parse_body(1).unwrap_or_default();
+            match bodies
+                .first()
+                .and_then(|body| postcard::from_bytes(body).ok())
+            {
+                Some(state) => own_state.merge_earlier_release(state),
+                None => own_state,
+            }
         })
     }
 

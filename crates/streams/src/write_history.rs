@@ -93,6 +93,27 @@ impl WriteHistory {
         is_new_span
     }
 
+    /// The time from the first write time to the last.
+    pub fn get_duration(&self) -> Micros {
+        (self.get_write_time(u64::MAX)).saturating_sub(self.get_write_time(0))
+    }
+
+    /// Takes the write times of `earlier`, a history of the same content, if this one was started after its end.
+    pub fn prepend_history(&mut self, earlier: &WriteHistory) {
+        let first = self.spans[0];
+        if first.listed_length < earlier.length || first.time < earlier.modified {
+            return;
+        }
+        let rest = (self.spans.get(1).map_or(self.length, |it| it.start) > earlier.length)
+            .then_some(Span {
+                start: earlier.length,
+                previous_time: earlier.modified,
+                ..first
+            });
+        self.spans
+            .splice(..1, earlier.spans.iter().copied().chain(rest));
+    }
+
     /// The modification time with which the byte at `offset` was first listed.
     pub fn get_write_time(&self, offset: u64) -> Micros {
         self.find_span(offset).time

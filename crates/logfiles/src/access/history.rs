@@ -83,8 +83,23 @@ impl GroupHistory {
         }
     }
 
+    /// Makes the problem with `access` a gap for the groups of the generation `id`.
+    pub fn add_affected_groups(&self, id: u64, access: &mut Access) {
+        let known = self.generations.get(&id);
+        for groups in known.into_iter().flat_map(|known| &known.named_sets) {
+            access.add_affected_groups(groups);
+        }
+    }
+
     pub fn set_known_groups(&mut self, id: u64, known: KnownGroups) {
         self.generations.insert(id, known);
+    }
+
+    /// Gives the generation `id` the groups that `earlier` has for `earlier_id`.
+    pub fn copy_known_groups(&mut self, id: u64, earlier: &GroupHistory, earlier_id: u64) {
+        let known = earlier.generations.get(&earlier_id);
+        self.generations
+            .extend(known.map(|known| (id, known.clone())));
     }
 
     pub fn get_generation_count(&self) -> usize {

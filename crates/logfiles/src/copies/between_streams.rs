@@ -12,6 +12,7 @@ use crate::observe::StreamObservation;
 use crate::reconcile::StreamStates;
 use crate::stamp::FileId;
 use foldhash::{HashMap, HashSet};
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 /// Two programs that start within one second can write equal lines with equal timestamps.
@@ -26,7 +27,7 @@ struct ListedFile<'a> {
     identity: Option<&'a Identity>,
     /// The previous listing saw content in this inode.
     had_content: bool,
-    /// The previous listing dropped content of this stream that starts like this file.
+    /// The previous listing dropped this file, or content of this stream that starts like it.
     was_copy: bool,
     /// The named access groups of the file's paths.
     groups: GroupSet,
@@ -101,6 +102,7 @@ fn list_files<'a>(
     observations: &'a [StreamObservation],
     previous: &'a StreamStates,
 ) -> Vec<ListedFile<'a>> {
+    let dropped_files = LazyCell::new(|| list_dropped_files(previous));
     let mut files = Vec::new();
     for (stream_index, observation) in observations.iter().enumerate() {
         let stream = &*observation.files;
@@ -118,8 +120,13 @@ fn list_files<'a>(
                         .values()
                         .any(|it| is_alike(&it.fingerprint))
             });
+            let is_renamed_copy = earlier.is_none()
+                && dropped_files.get(&file_id).is_some_and(|file| {
+                    file.stamp.modified == fingerprint.stamp.modified
+                        && file.head == fingerprint.head
+                });
             files.push(ListedFile {
-                was_copy,
+                was_copy: was_copy || is_renamed_copy,
                 key: (stream_index, *member_index),
                 stream,
                 file: ObservedFile {
@@ -131,6 +138,15 @@ fn list_files<'a>(
                 had_content: earlier.is_some_and(|earlier| !earlier.head.is_empty()),
             });
         }
+    }
+    files
+}
+
+/// The files that have a fingerprint, but an identity in no stream.
+fn list_dropped_files(states: &StreamStates) -> HashMap<&FileId, &Arc<Fingerprint>> {
+    let mut files = HashMap::from_iter(states.values().flat_map(|state| &state.fingerprints));
+    for file_id in states.values().flat_map(|state| state.identities.keys()) {
+        files.remove(file_id);
     }
     files
 }
@@ -195,13 +211,9 @@ fn find_new_copies(
                 && (comparer.is_prefix(copy.file, source.file)
                     || copy.has_overtaken(source, comparer))
         };
-        // A source that has just been compressed has no identity yet.
+        // A source that has just been compressed has no identity yet. If it is gone, another copy stands for it.
         let new_files = copy.was_copy.then_some(&unknown).into_iter().flatten();
-        if known
-            .iter()
-            .chain(new_files.filter(|file| !file.was_copy))
-            .any(is_source)
-        {
+        if known.iter().chain(new_files).any(is_source) {
             removed_keys.insert(copy.key);
         }
     }
@@ -226,7 +238,7 @@ fn find_moved_archives(
         let path = archive.file.member.real_path.with_extension("");
         if by_path.get(path.as_os_str()).is_some_and(|source| {
             archive.may_repeat(source, removed_keys)
-                && comparer.read_size(&source.file.member.real_path).is_none()
+                && comparer.read_stamp(&source.file.member.real_path).is_none()
         }) {
             removed_keys.insert(archive.key);
         }
@@ -332,7 +344,7 @@ impl ListedFile<'_> {
     fn has_overtaken(&self, source: &ListedFile<'_>, comparer: &impl ContentComparer) -> bool {
         let listed_size = source.file.fingerprint.stamp.size;
         let unexplained_sizes = listed_size..self.file.fingerprint.get_length().unwrap_or(u64::MAX);
-        let size = comparer.read_size(&source.file.member.real_path);
+        let size = (comparer.read_stamp(&source.file.member.real_path)).map(|stamp| stamp.size);
         size.is_none_or(|size| size != listed_size && !unexplained_sizes.contains(&size))
             && comparer.is_prefix(source.file, self.file)
     }

@@ -2,7 +2,7 @@
 
 use super::MAX_FILE_COUNT;
 use crate::names::{self, StemNumber};
-use crate::stamp::Stamp;
+use crate::stamp::{Stamp, get_birth_time};
 use foldhash::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, FileType};
@@ -162,12 +162,10 @@ fn find_numbered_stems(path: &Path, entries: &mut [Entry], file_names: &HashSet<
         .collect();
     // A file that was written after its archive is another instance's log.
     let is_new_archive = |entry: &Entry| {
-        let read_stamp = |name| Stamp::read(&path.join(name)).ok();
         let name = entry.get_stream_name();
         entry.base_names.len() > 1
             && (!file_names.contains(name)
-                || (read_stamp(name).zip(read_stamp(entry.get_name())))
-                    .is_none_or(|(plain, archive)| plain.modified <= archive.changed))
+                || is_written_after(&path.join(name), &path.join(entry.get_name())) != Some(true))
     };
     let archived_names: HashSet<_> = (entries.iter().zip(&numbers))
         .filter(|(entry, number)| number.is_some() && is_new_archive(entry))
@@ -189,4 +187,12 @@ fn find_numbered_stems(path: &Path, entries: &mut [Entry], file_names: &HashSet<
                 || (is_in_sequence && number.value > 0 && !number.is_instance_style),
         });
     }
+}
+
+/// Whether the file at `path` was written after the one at `archive_path`. The archive's change time, which `chown` and
+/// `chmod` advance, counts only on a file system without birth times.
+fn is_written_after(path: &Path, archive_path: &Path) -> Option<bool> {
+    let (plain, archive) = (Stamp::read(path).ok()?, Stamp::read(archive_path).ok()?);
+    let birth_time = get_birth_time(&archive_path.metadata().ok()?);
+    Some(plain.modified > archive.modified.max(birth_time.unwrap_or(archive.changed)))
 }

@@ -193,7 +193,10 @@ impl<'a> Walk<'a> {
             self.visit_directory(with_directories(rest), path);
         }
         for entry in &directory.entries {
-            if entry.file_type.is_file() || !component.matches(entry.get_name()) {
+            if entry.file_type.is_file()
+                || entry.get_name() == LOST_AND_FOUND
+                || !component.matches(entry.get_name())
+            {
                 continue;
             }
             let child_path = path.join(entry.get_name());
@@ -205,7 +208,7 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Whether `**` must not enter `entry`: the file system's own directory, or a symlink to an ancestor.
+    /// Whether `**` must not enter `entry`, a symlink to an ancestor.
     fn is_outside_walk(
         &mut self,
         selector: Selector<'a>,
@@ -214,10 +217,9 @@ impl<'a> Walk<'a> {
     ) -> bool {
         let path = directory.real_path.join(entry.get_name());
         let is_ancestor = |target: PathBuf| directory.real_path.starts_with(target);
-        entry.get_name() == LOST_AND_FOUND
-            || (entry.file_type.is_symlink()
-                && self.is_reachable(selector, &path)
-                && fs::canonicalize(path).is_ok_and(is_ancestor))
+        entry.file_type.is_symlink()
+            && self.is_reachable(selector, &path)
+            && fs::canonicalize(path).is_ok_and(is_ancestor)
     }
 
     fn visit_child(&mut self, selector: Selector<'a>, path: &Path) {

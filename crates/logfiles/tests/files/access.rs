@@ -186,6 +186,47 @@ fn a_renamed_file_keeps_its_group_and_its_id_while_it_is_unreadable() {
 }
 
 #[test]
+fn an_unreadable_directory_is_a_gap_for_the_group_of_a_file_that_moved_there() {
+    for name in ["old/saved.log", "old/b.log.1"] {
+        let directory = create_logs("p/a.log b.log");
+        fs::create_dir(directory.get_path("old")).unwrap();
+        let set_mode = |mode| {
+            let permissions = fs::Permissions::from_mode(mode);
+            fs::set_permissions(directory.get_path("old"), permissions).unwrap();
+        };
+        run_without_privileges(|| {
+            let catalog = open_catalog(&directory, &["p/a.log partner", "b.log", "old/*.log"]);
+            catalog.list();
+            directory.rename("p/a.log", name);
+            assert_views(&directory, &catalog, [name, "b.log"]);
+            set_mode(0o000);
+            for _ in 0..2 {
+                assert_views(&directory, &catalog, ["gap:", "b.log gap:old"]);
+            }
+            set_mode(0o700);
+            assert_views(&directory, &catalog, [name, "b.log"]);
+        });
+    }
+}
+
+#[test]
+fn a_wildcard_does_not_enter_lost_and_found() {
+    let directory = create_logs("app/a.log");
+    let path = directory.get_path("lost+found");
+    fs::create_dir(&path).unwrap();
+    fs::set_permissions(path, fs::Permissions::from_mode(0o000)).unwrap();
+    run_without_privileges(|| {
+        for source in ["*/*.log", "*/a.log"] {
+            assert_views(
+                &directory,
+                &open_catalog(&directory, &[source]),
+                ["", "app/a.log"],
+            );
+        }
+    });
+}
+
+#[test]
 fn no_stream_has_files_of_different_groups() {
     let directory = create_logs("t.1.log t.2.log t.3.log");
     let listing = open_catalog(&directory, &["*.log", "t.2.log partner"]).list();

@@ -253,3 +253,40 @@ fn equal_outputs_that_are_shifted_together_by_copying_keep_their_ids() {
         assert_eq!(list_settled_ids(&logs, &catalog), ids);
     }
 }
+
+#[test]
+fn copies_count_once_after_their_source_is_deleted_or_all_are_renamed() {
+    for is_deleted in [true, false] {
+        let logs = LogDirectory::new();
+        logs.write("app.log", generate_lines(0..20));
+        let catalog = logs.open_catalog();
+        let ids = list_ids(&catalog);
+        std::thread::sleep(COPY_DELAY);
+        logs.copy("app.log", "incident.log");
+        logs.copy("app.log", "saved.log");
+        assert_eq!(list_ids(&catalog), ids);
+        if is_deleted {
+            logs.remove("app.log");
+        } else {
+            for name in ["app.log", "incident.log", "saved.log"] {
+                logs.rename(name, &format!("kept-{name}"));
+            }
+        }
+        for _ in 0..2 {
+            assert_eq!(list_ids(&catalog), ids, "{is_deleted}");
+        }
+    }
+}
+
+#[test]
+fn instance_log_is_no_rotation_after_a_change_of_its_archives_mode() {
+    let logs = LogDirectory::new();
+    logs.write("app.log", generate_lines(0..5));
+    logs.write("app-1.log.gz", compress_gzip(generate_lines(5..10)));
+    logs.wait_for_settled_stamps();
+    logs.write("app-1.log", generate_lines(10..15));
+    let permissions = fs::Permissions::from_mode(0o640);
+    fs::set_permissions(logs.get_path("app-1.log.gz"), permissions).unwrap();
+    let streams = logs.open_glob_catalog(&["app.log"]).list().streams;
+    assert_eq!(streams[0].generations.len(), 1);
+}

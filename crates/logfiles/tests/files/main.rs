@@ -11,4 +11,6 @@ mod mounts;
 mod names;
 mod page_cache;
 mod rotation;
+mod state;
 mod support;
+mod undated;

@@ -4,7 +4,7 @@ use crate::access::{assert_views, create_logs, open_catalog};
 use crate::support::*;
 use insitu_logfiles::{Catalog, ReadError};
 use insitu_testkit::{FuseMirror, skip_test};
-use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, unmount};
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -137,6 +137,47 @@ fn an_unmounted_volume_is_a_gap_while_any_source_leads_into_it() {
         );
     }
     assert_views(&logs, &open_catalog(&logs, &["a.log"]), ["", "a.log"]);
+}
+
+#[test]
+fn files_keep_their_groups_and_write_times_while_their_volume_is_unmounted() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    for has_log_below_mount in [false, true] {
+        let logs = create_logs("other.log");
+        let _disk = Mount::new(logs.get_path("disk"), "tmpfs", "");
+        let mount_point = logs.get_path("data");
+        let mount_volume = || mount_bind(logs.get_path("disk"), &mount_point).unwrap();
+        let unmount_volume = || unmount(&mount_point, UnmountFlags::DETACH).unwrap();
+        let open_catalog = || open_catalog(&logs, &["data/a.log partner", "data/*.log"]);
+        let list_histories = |catalog: &Catalog| {
+            let files = list_generations(catalog);
+            Vec::from_iter(files.iter().map(|it| (it.id, it.write_history.clone())))
+        };
+        fs::create_dir(&mount_point).unwrap();
+        mount_volume();
+        logs.write("data/a.log", generate_lines(50..55));
+        logs.write("data/job.log", "started\n");
+        let file = File::open(logs.get_path("data/job.log"));
+        file.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        open_catalog().list();
+        logs.rename("data/a.log", "data/saved.log");
+        logs.append("data/job.log", "finished\n");
+        let histories = list_histories(&open_catalog());
+
+        unmount_volume();
+        if has_log_below_mount {
+            logs.write("data/job.log", "started\n");
+        }
+        open_catalog().list();
+        let catalog = open_catalog();
+        catalog.list();
+        mount_volume();
+        assert_views(&logs, &catalog, ["data/saved.log", "data/job.log"]);
+        assert_eq!(list_histories(&catalog), histories);
+        unmount_volume();
+    }
 }
 
 #[test]

@@ -1,0 +1,130 @@
+//! Takes over the state that an earlier release has written, before an upgrade or during a rollback.
+
+use super::StoredState;
+use crate::fingerprint::Fingerprint;
+use crate::identity::Identity;
+use crate::reconcile::CatalogState;
+use foldhash::HashMap;
+use std::sync::Arc;
+
+/// Earlier releases only sampled a leading hole past this offset.
+const MIN_SAMPLED_OFFSET: u64 = 64 << 20;
+
+impl StoredState {
+    /// `state`, which an earlier release has written after this one, with what only this one knows.
+    pub(super) fn merge_earlier_release(self, mut state: CatalogState) -> StoredState {
+        let own_identities = (self.state.streams.values()).flat_map(|stream| &stream.identities);
+        let by_id = HashMap::from_iter(own_identities.clone().map(|(_, it)| (it.id, it)));
+        let by_file_id = HashMap::from_iter(own_identities);
+        let mut group_history = self.group_history.clone();
+        for stream in state.streams.values_mut().map(Arc::make_mut) {
+            stream
+                .fingerprints
+                .values_mut()
+                .for_each(invalidate_outdated_samples);
+            for (file_id, identity) in &mut stream.identities {
+                identity.fingerprint = stream.fingerprints[file_id].clone();
+                let candidates = by_id
+                    .get(&identity.id)
+                    .into_iter()
+                    .chain(by_file_id.get(file_id));
+                let Some(own) = candidates.copied().find(|own| is_continued(own, identity)) else {
+                    continue;
+                };
+                group_history.copy_known_groups(identity.id, &self.group_history, own.id);
+                Arc::make_mut(&mut identity.write_history).prepend_history(&own.write_history);
+            }
+        }
+        StoredState {
+            state,
+            group_history,
+            ..self
+        }
+    }
+}
+
+fn is_continued(earlier: &Identity, later: &Identity) -> bool {
+    let (earlier, later) = (&earlier.fingerprint, &later.fingerprint);
+    later.starts_like(earlier) && later.head.len() >= earlier.head.len()
+}
+
+/// Earlier releases skipped lines between holes, and lines before the damage of an archive.
+fn invalidate_outdated_samples(file: &mut Arc<Fingerprint>) {
+    if file.start >= MIN_SAMPLED_OFFSET || file.get_damage().is_some() {
+        Arc::make_mut(file).invalidate_samples();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cache::Cache;
+    use crate::{Catalog, CatalogConfig, Generation, SourcePaths};
+    use std::fs::{self, File};
+    use std::os::unix::fs::FileExt;
+    use std::path::Path;
+    use std::time::UNIX_EPOCH;
+
+    /// Only this release has a state directory and stores groups.
+    fn list_file(root: &Path, is_this_release: bool) -> Arc<Generation> {
+        let create_source = |glob: &str, group: Option<&str>| {
+            let paths = SourcePaths::Globs(vec![format!("{}/{glob}", root.display())]);
+            (paths, group.map(str::to_owned))
+        };
+        let config = CatalogConfig {
+            sources: vec![
+                create_source("a.log", Some("partner")),
+                create_source("*.log", None),
+            ],
+            cache_directory: Some(root.join("index")),
+            state_directory: is_this_release.then(|| root.join("state")),
+            private_directory: None,
+        };
+        Catalog::open(config).unwrap().list().streams[0].generations[0].clone()
+    }
+
+    fn run_earlier_release(root: &Path) {
+        list_file(root, false);
+        let cache = Cache::open(Some(root.join("index")), None);
+        let state = StoredState::load(&cache).state;
+        cache.write_state(&postcard::to_vec(&state).unwrap());
+        if let Ok(file) = File::open(root.join("state/files.state")) {
+            file.set_modified(UNIX_EPOCH).unwrap();
+        }
+    }
+
+    #[test]
+    fn groups_and_write_times_survive_a_rollback() {
+        for is_index_deleted in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let root = directory.path();
+            let log = File::create(root.join("a.log")).unwrap();
+            log.write_all_at(b"first\n", 0).unwrap();
+            log.set_modified(UNIX_EPOCH).unwrap();
+            list_file(root, true);
+            fs::rename(root.join("a.log"), root.join("saved.log")).unwrap();
+            list_file(root, true);
+            if is_index_deleted {
+                fs::remove_dir_all(root.join("index")).unwrap();
+            }
+            log.write_all_at(b"second\n", 6).unwrap();
+            run_earlier_release(root);
+            let file = list_file(root, true);
+            assert!(!file.access.get_required_groups().is_empty());
+            let times = [0, 6].map(|offset| file.write_history.get_write_time(offset));
+            assert_eq!(times, [0, file.modified]);
+        }
+    }
+
+    #[test]
+    fn hole_that_an_earlier_release_has_sampled_is_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = File::create(directory.path().join("b.log")).unwrap();
+        log.write_all_at(b"second\n", 80 << 20).unwrap();
+        log.set_modified(UNIX_EPOCH).unwrap();
+        run_earlier_release(directory.path());
+        log.write_all_at(b"first\n", 70 << 20).unwrap();
+        log.set_modified(UNIX_EPOCH).unwrap();
+        assert_eq!(list_file(directory.path(), true).start, 70 << 20);
+    }
+}

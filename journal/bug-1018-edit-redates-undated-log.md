@@ -1,0 +1,10 @@
+# Bug 1018: an edit dates an undated log anew
+
+- **Found by** the independent test of operations, run by a model.
+- **Symptom.** After `sed -i`, `cp` and `mv`, or `touch -m`, all lines of a small undated log had the current time.
+- **Cause.** The fix of bug 309 took any new file with the old text for another run of a job.
+- **Fix.** The text is a copy if it was renamed to its path, or if it was written 60 times faster than the agent first saw it grow. A rename leaves another inode, a change time after the last write, and a directory that changed no earlier.
+- **Failed attempt.** The change time alone: `sed -i` creates, writes and renames within one clock tick. Several lines that are written within 50 ms of their file's creation now count as renamed too.
+- **Cost.** A job that repeats its output exactly and renames it into place, or recreates it that fast under a new inode, keeps the old time, as in f0cb4ee.
+- **Left.** `touch -m` leaves the bytes, the inode and the four times that `job > job.log` with the same output leaves, and `sed -i` on one line those of `rm` and `echo`. If the agent did not see the log grow for a minute, both count as a new run.
+- **Test.** `copy_that_is_renamed_over_a_log_keeps_its_times`, `log_of_many_runs_keeps_its_times_if_it_is_rewritten_at_once` and `known_issue_1018_new_modification_time_alone_keeps_the_write_times` in crates/logfiles/tests/files/undated.rs.
