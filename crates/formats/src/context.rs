@@ -8,9 +8,12 @@ use crate::framing::line::decode_text;
 use crate::framing::prefixed;
 use crate::structured::delimited::Columns;
 use crate::structured::{json, logfmt};
+use crate::tables::layouts::SERVICE_MARKER;
 use crate::tables::names::LOCAL_TIME_DIRECTIVE;
-use crate::text::header::{Header, HeaderRules};
-use crate::time::suffix::{Evidence, SuffixRules, find_next_word, is_civil_offset};
+use crate::text::header::{Header, HeaderRules, hash_application};
+use crate::time::suffix::{
+    Evidence, SuffixRules, find_ambiguous_abbreviation, find_next_word, is_civil_offset,
+};
 use crate::time::timestamp::{Timestamp, Zone};
 use crate::{Role, text};
 use bumpalo::Bump;
@@ -50,6 +53,20 @@ pub(crate) struct FileLayout {
     pub prevalent_names: PrevalentNames,
     /// The offset in seconds, if the zone of the timestamps is a number that could also start their messages.
     pub offset_before_message: Option<i32>,
+    /// The one of [`crate::tables::times::AMBIGUOUS_ABBREVIATIONS`] that follows every timestamp without being read as its zone, by index.
+    pub ignored_abbreviation: Option<usize>,
+    pub id_style: IdStyle,
+}
+
+/// How the logger of a file's text lines writes trace and request IDs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IdStyle {
+    #[default]
+    Unknown,
+    /// Most lines have a labelled ID.
+    Labelled,
+    /// More messages start with an ID than lines have a labelled one.
+    MessagePrefix,
 }
 
 impl FileContext {
@@ -148,10 +165,19 @@ impl FileLayout {
                 Some(NumberAfterTime {
                     bare_length,
                     zone_offset: None,
-                }) => Evidence::Absent(bare_length),
-                _ => weigh_suffix(&timestamps, 1),
+                }) => Evidence::Quantity(bare_length),
+                _ => match weigh_suffix(&timestamps, 1) {
+                    Evidence::Absent(length)
+                        if timestamps.iter().any(|line| has_quantity_after_time(line)) =>
+                    {
+                        Evidence::Quantity(length)
+                    }
+                    evidence => evidence,
+                },
             },
         };
+        layout.ignored_abbreviation = find_ignored_abbreviation(&headers);
+        layout.header_rules.application_hash = find_prevalent_application(&headers);
         layout.has_prefixed_records = headers.iter().any(|(line, header)| {
             header.syslog.is_some() || prefixed::split_severity(line).is_some()
         });
@@ -192,12 +218,13 @@ impl FileLayout {
             .filter(|(_, header)| is_event(header))
             .count();
         let (mut line_count, mut service_count, mut undated_count) = (0, 0, 0);
+        let mut labelled_count = 0;
         for (line, header) in headers
             .iter()
             .filter(|(_, header)| event_count == 0 || is_event(header))
         {
             let mut has_time = header.time.is_some();
-            if memchr::memchr2(b'=', b'{', line).is_some() {
+            if memchr::memchr2(b'=', b'{', line).is_some() || header.doubtful_id_start.is_some() {
                 let mut record = Record::new(arena, &mut names);
                 record.has_service_in_message = is_event(header);
                 text::add_fields(&mut record, self, line, line.len());
@@ -207,15 +234,55 @@ impl FileLayout {
                         .get_field(Role::Service)
                         .is_some_and(|field| field.is_mention),
                 );
+                labelled_count += usize::from(record.has_labelled_id());
                 has_time |= record.has(Role::Time);
             }
             line_count += 1;
             undated_count += usize::from(!has_time);
         }
         self.has_service_in_message = service_count >= 2 && 2 * service_count > event_count;
+        let prefix_count = (headers.iter())
+            .filter(|(_, header)| header.doubtful_id_start.is_some())
+            .count();
+        if prefix_count > labelled_count {
+            self.id_style = IdStyle::MessagePrefix;
+        } else if 2 * labelled_count > line_count {
+            self.id_style = IdStyle::Labelled;
+        }
         self.is_undated = 2 * undated_count > line_count;
         self.prevalent_names = name_counts.find_prevalent_names();
     }
+}
+
+/// The hash of a header's service that is the first group after the [`SERVICE_MARKER`] on most lines with that marker.
+fn find_prevalent_application(headers: &[(&[u8], Header<'_>)]) -> Option<u32> {
+    let marker = format!("{SERVICE_MARKER} [");
+    let names = Vec::from_iter(headers.iter().filter_map(|(line, header)| {
+        let rest = &line[memchr::memmem::find(line, marker.as_bytes())? + marker.len()..];
+        let name = &rest[..memchr::memchr(b']', rest)?];
+        Some((name, header.service == Some(name)))
+    }));
+    let (name, _) = names.iter().find(|(_, is_service)| *is_service)?;
+    let count = names.iter().filter(|(other, _)| other == name).count();
+    (2 * count > names.len()).then(|| hash_application(name))
+}
+
+fn find_ignored_abbreviation(headers: &[(&[u8], Header<'_>)]) -> Option<usize> {
+    let mut indexes = headers.iter().filter_map(|(line, header)| {
+        let (timestamp, range) = header.time.as_ref()?;
+        let is_zone_absent = timestamp.zone == Zone::Absent && header.syslog.is_none();
+        Some(find_ambiguous_abbreviation(&line[range.end..]).filter(|_| is_zone_absent))
+    });
+    let first = indexes.next()?;
+    first.filter(|_| indexes.all(|index| index == first))
+}
+
+/// Whether a signed number that is no offset follows the timestamp that `line` starts with.
+fn has_quantity_after_time(line: &[u8]) -> bool {
+    Timestamp::parse_prefix(line, SuffixRules::ANY).is_some_and(|(timestamp, length)| {
+        timestamp.zone == Zone::Absent
+            && matches!(line[length..], [b' ', b'+' | b'-', b'0'..=b'9', ..])
+    })
 }
 
 /// A number such as `-1200` between the timestamps and the messages of a file.

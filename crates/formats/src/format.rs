@@ -16,7 +16,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes whenever the same bytes would give other events. An index of another version counts as absent.
-pub const PARSER_VERSION: u32 = 8;
+pub const PARSER_VERSION: u32 = 9;
 
 const CANONICAL_NAMES: [(&str, Role); 8] = [
     ("time", Role::Time),
@@ -198,6 +198,14 @@ impl Format {
     pub fn measure_doubtful_zone(&self, time: Micros) -> Option<Micros> {
         let stated = self.context.layout.offset_before_message?;
         Some(Micros::from(stated) * MICROS_PER_SECOND - self.get_zone_offset(time))
+    }
+
+    /// The word after each timestamp of the file, if it is not read as a zone but may be one other than the source's at `time`.
+    pub fn find_ignored_zone(&self, time: Micros) -> Option<&'static str> {
+        let index = self.context.layout.ignored_abbreviation?;
+        let (name, minutes) = *crate::tables::times::AMBIGUOUS_ABBREVIATIONS.get(index)?;
+        (Micros::from(minutes) * 60 * MICROS_PER_SECOND != self.get_zone_offset(time))
+            .then_some(name)
     }
 
     /// How far east of UTC the zone of timestamps that state none is at `time`.

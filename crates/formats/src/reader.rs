@@ -197,7 +197,7 @@ impl EventReader {
                     parts,
                     raw: &bytes[part.clone()],
                 };
-                emit_event(&mut record, None, location, &mut self.clock, visit);
+                emit_event(&mut record, raw, None, location, &mut self.clock, visit);
             }
             return;
         }
@@ -392,7 +392,7 @@ impl TextParser<'_> {
                     .map(|skeleton| (key, skeleton));
             }
         }
-        emit_event(&mut record, skeleton, location, self.clock, visit);
+        emit_event(&mut record, text, skeleton, location, self.clock, visit);
         drop(record);
         if let Some((key, skeleton)) = created {
             table.insert(key, skeleton);
@@ -404,6 +404,7 @@ impl TextParser<'_> {
 #[inline(always)]
 fn emit_event(
     record: &mut Record<'_>,
+    text: &[u8],
     skeleton: Option<&Skeleton>,
     location: Location<'_>,
     clock: &mut Clock,
@@ -416,7 +417,7 @@ fn emit_event(
     } else {
         &record.fields
     };
-    let layout = TimeLayout::from_fields(record.format, fields);
+    let layout = TimeLayout::from_fields(record.format, fields, text);
     let (time, resolution, time_source) = clock.advance(canonical.timestamp, layout);
     visit(&Event {
         frame: location.frame.range.clone(),

@@ -16,7 +16,7 @@ mod syslog;
 pub mod template;
 pub mod tokens;
 
-use crate::context::FileLayout;
+use crate::context::{FileLayout, IdStyle};
 use crate::escape::strip_escaped_color;
 use crate::fields::meaning::Meaning;
 use crate::fields::rank::{Origin, Rank, priority};
@@ -26,11 +26,12 @@ use crate::scan::{find_any, is_word_byte, skip_while};
 use crate::structured::json_scanner::Scanner;
 use crate::structured::{json, logfmt};
 use crate::tables::layouts::COMMENT_PREFIX;
+use crate::time::suffix::is_civil_offset;
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Zone};
 use crate::{LineFormat, Micros, Role};
 use free_text::FreeText;
 use header::{Header, HeaderRules};
-use inner_record::{InnerRecord, ZONE_STEP};
+use inner_record::{InnerRecord, MAX_DELAY, ZONE_STEP};
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
 pub fn add_fields<'a>(
@@ -95,7 +96,7 @@ fn add_any_fields<'a>(
             pairs::add_pairs_and_ids(record, columns, FreeText::NONE);
         }
         ids::add_message_ids(record);
-        return;
+        return add_doubtful_id(record, &header, line);
     }
     add_time_and_columns(record, line, &header, priority::HEADER);
     if file.columns.iter().any(|columns| {
@@ -125,10 +126,11 @@ fn add_any_fields<'a>(
         add_continuation_fields(record, &header, text, line_length);
     }
     add_derived_fields(record, &header, text, line_length);
+    add_doubtful_id(record, &header, text);
 }
 
 /// If only the timestamp of the syslog header states its zone, gives that of `record` the zone in which the two agree.
-/// Returns whether there is no such zone, so that the header's time is the better one.
+/// Returns whether they are further apart than any zone explains, so that the header's time is the better one.
 fn infer_inner_zone(record: &mut Record<'_>, header: &Header<'_>) -> bool {
     const MAX_OFFSET: Micros = 14 * 3600 * MICROS_PER_SECOND;
     let (Some((outer, _)), Some(_), Some(field)) =
@@ -151,10 +153,36 @@ fn infer_inner_zone(record: &mut Record<'_>, header: &Header<'_>) -> bool {
         return false;
     };
     record.depends_on_digits = true;
-    let lead = inner.measure_since(*outer) + Micros::from(outer_offset) * MICROS_PER_SECOND;
+    let outer_offset = Micros::from(outer_offset) * MICROS_PER_SECOND;
+    let lead = inner.measure_since(*outer) + outer_offset;
+    if !matches!((inner.date, outer.date), (Date::Days(_), Date::Days(_)))
+        || lead.abs() > MAX_OFFSET + ZONE_STEP / 2
+    {
+        return true;
+    }
+    if let Some(offset) = find_inner_offset(lead, outer_offset) {
+        inner.zone = Zone::Offset((offset / MICROS_PER_SECOND) as i32);
+    }
+    false
+}
+
+/// The offset of a local time that is `lead` after the UTC time at which syslog, in `outer_offset`, received it. `None`
+/// if the record may be in the source's zone, and have waited in a buffer.
+fn find_inner_offset(lead: Micros, outer_offset: Micros) -> Option<Micros> {
+    /// UTC is the usual other zone, so it needs less evidence.
+    const MAX_UTC_DELAY: Micros = 60 * MICROS_PER_SECOND;
     let offset = (lead + ZONE_STEP / 2).div_euclid(ZONE_STEP) * ZONE_STEP;
-    inner.zone = Zone::Offset((offset / MICROS_PER_SECOND) as i32);
-    !matches!((inner.date, outer.date), (Date::Days(_), Date::Days(_))) || offset.abs() > MAX_OFFSET
+    let is_civil = is_civil_offset((offset / MICROS_PER_SECOND) as i32);
+    let max_delay = if offset == 0 {
+        MAX_UTC_DELAY
+    } else {
+        MAX_DELAY
+    };
+    if offset == outer_offset || is_civil && (lead - offset).abs() <= max_delay {
+        return Some(offset);
+    }
+    // No delay puts a record after its header.
+    (offset > outer_offset && (offset <= 0 || is_civil)).then_some(offset.max(0))
 }
 
 /// Adds what `text` has beyond its time, if it is the message of a record that wraps a whole log line.
@@ -190,6 +218,7 @@ pub fn add_wrapped_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
             }
             add_header_values(record, &header, priority::HEADER);
             add_derived_fields(record, &header, text, line_length);
+            add_doubtful_id(record, &header, text);
         });
         record.format = format;
     }
@@ -412,26 +441,41 @@ fn add_header_values<'a>(record: &mut Record<'a>, header: &Header<'a>, header_pr
             record.add_column_value(name, value);
         }
     }
-    if let Some(ids) = header.ids {
-        let role = if is_uuid(ids.trace_id) {
-            Role::RequestId
-        } else {
-            Role::TraceId
-        };
+    if let (Some(ids), None) = (header.ids, header.doubtful_id_start) {
         let id_priority = ids
             .span_id
             .map_or(priority::LAST_RESORT, |_| priority::NESTED);
-        let origin = if header.is_id_doubtful {
-            Origin::Message
-        } else {
-            record.origin
-        };
-        record.with_origin(origin, |record| {
-            record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority))
-        });
+        let role = get_column_role(ids.trace_id);
+        record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority));
         if let Some(span_id) = ids.span_id {
             record.add(b"", span_id, true, Meaning::new(Role::SpanId, id_priority));
         }
+    }
+}
+
+fn get_column_role(id: &[u8]) -> Role {
+    match is_uuid(id) {
+        true => Role::RequestId,
+        false => Role::TraceId,
+    }
+}
+
+/// Adds the ID at the start of the message of `line`, unless the logger labels its IDs. Call it after the last field.
+#[inline]
+fn add_doubtful_id<'a>(record: &mut Record<'a>, header: &Header<'a>, line: &[u8]) {
+    let (Some(ids), Some(start)) = (header.ids, header.doubtful_id_start) else {
+        return;
+    };
+    let is_labelled = match record.id_style {
+        IdStyle::Labelled => true,
+        IdStyle::MessagePrefix => false,
+        IdStyle::Unknown => record.has_labelled_id(),
+    };
+    if !is_labelled && !ids::has_id_label(record, &line[..start]) {
+        let meaning = Meaning::new(get_column_role(ids.trace_id), priority::LAST_RESORT);
+        record.with_origin(Origin::Message, |record| {
+            record.add(b"", ids.trace_id, true, meaning)
+        });
     }
 }
 

@@ -1,5 +1,6 @@
 //! Collects an event's fields. `resolve` chooses the ones that supply the canonical fields.
 
+use crate::context::IdStyle;
 use crate::fields::canonical::Canonical;
 use crate::fields::meaning::Meaning;
 use crate::fields::name_table::NameTable;
@@ -65,6 +66,7 @@ pub struct Record<'a> {
     pub is_undated: bool,
     /// The file's logger writes no JSON object after its header.
     pub has_plain_messages: bool,
+    pub id_style: IdStyle,
     /// The text goes on after its JSON object, or after a syntax error in it.
     pub has_text_after_object: bool,
     pub format: LineFormat,
@@ -90,6 +92,7 @@ impl<'a> Record<'a> {
             has_service_in_message: false,
             is_undated: false,
             has_plain_messages: false,
+            id_style: IdStyle::Unknown,
             has_text_after_object: false,
             format: LineFormat::Json,
             envelope: None,
@@ -125,6 +128,14 @@ impl<'a> Record<'a> {
             .map_or(self.canonical.level.is_some(), |field| {
                 !matches!(field.value, [b'0'..=b'9'])
             })
+    }
+
+    /// Whether a name, and not only a value's form, marks a trace or request ID as the event's own.
+    pub fn has_labelled_id(&self) -> bool {
+        let rank = self
+            .get_rank(Role::TraceId)
+            .max(self.get_rank(Role::RequestId));
+        rank > Rank::new(Origin::Message, priority::LAST_RESORT)
     }
 
     /// Whether the fields are those of an event, and not of data that the event before it shows.

@@ -20,7 +20,7 @@ use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
 use crate::tables::records::{
-    BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, RECORD_STARTS, TRACE_HEADS, TRACEBACK,
+    BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, DRIVER_DETAILS, RECORD_STARTS, TRACE_HEADS, TRACEBACK,
 };
 use crate::tables::starts_with_any;
 use crate::text::header::{Header, parse_level_line};
@@ -133,6 +133,8 @@ pub struct MultilineState {
     level: Option<Level>,
     /// The previous line starts a Python traceback, whose first frame shows whether it is a crash.
     awaits_first_frame: bool,
+    /// The previous line repeats the level of the error. It is part of that only if a database's detail follows.
+    awaits_detail: bool,
     has_frame: bool,
     /// The first line is a JSON or logfmt record, which has its whole message, and no runtime's time shows that the
     /// next lines were written with it.
@@ -426,6 +428,7 @@ impl<'a> Trial<'a> {
             time_start,
             level,
             awaits_first_frame: false,
+            awaits_detail: false,
             head: head[..head.len().min(KEPT_HEAD_BYTES)].to_vec(),
             kind,
             awaits_second_line,
@@ -475,8 +478,18 @@ impl<'a> Trial<'a> {
         if self.is_padded_record(state, line) {
             return Membership::Unrelated;
         }
+        if std::mem::take(&mut state.awaits_detail) {
+            return (starts_with_any(line, &DRIVER_DETAILS) || prefixed::is_bare_detail(line))
+                .into();
+        }
         if state.kind != HeadKind::Other {
-            return self.continues_event(state, line).into();
+            let is_member = self.continues_event(state, line);
+            state.awaits_detail = !is_member && self.repeats_error_level(state, line);
+            return if state.awaits_detail {
+                Membership::Tentative
+            } else {
+                is_member.into()
+            };
         }
         let is_frame = stack_trace::is_any_frame(line);
         let is_member = match state.tentative_text_count {
@@ -544,24 +557,25 @@ impl<'a> Trial<'a> {
         })
     }
 
-    /// Whether `line`, which has no timestamp, repeats the level or the ID of the error that the event reports, as the
-    /// message of a database's exception and the tagged lines of Rails do.
-    fn repeats_error_header(&self, state: &MultilineState, line: &[u8]) -> bool {
+    /// Whether `line` has no timestamp and repeats the level of the event's error, as the message of a database does.
+    fn repeats_error_level(&self, state: &MultilineState, line: &[u8]) -> bool {
+        state.level >= Some(Level::Error)
+            && matches!(state.kind, HeadKind::Timestamped { .. })
+            && parse_level_line(line).is_some_and(|(level, _)| Some(level) == state.level)
+            && !self.matches_pattern(line)
+            && self.parse_header(line).time.is_none()
+    }
+
+    /// Whether `line` has no timestamp and repeats the ID of the event's error, as the tagged lines of Rails do.
+    fn repeats_error_id(&self, state: &MultilineState, line: &[u8]) -> bool {
         if state.level < Some(Level::Error) {
             return false;
         }
         let header = self.parse_header(line);
-        let has_level = parse_level_line(line).is_some_and(|(level, name)| {
-            // A logger that pads its levels writes a record.
-            Some(level) == state.level
-                && line[name.len()..].starts_with(b": ")
-                && !line[name.len()..].starts_with(b":   ")
-        });
-        let has_id = header.level.is_none()
-            && header
-                .ids
-                .is_some_and(|ids| memchr::memmem::find(&state.head, ids.trace_id).is_some());
-        header.time.is_none() && (has_level || has_id)
+        let is_in_head = |id| memchr::memmem::find(&state.head, id).is_some();
+        header.time.is_none()
+            && header.level.is_none()
+            && header.ids.is_some_and(|ids| is_in_head(ids.trace_id))
     }
 
     /// Whether the time in the header of `line` allows it to be part of the record that starts with `head`.
@@ -648,7 +662,7 @@ impl<'a> Trial<'a> {
             HeadKind::Timestamped { is_time_leading } => {
                 !is_crash_head(line)
                     && (!self.starts_event(line, is_time_leading)
-                        || !self.matches_pattern(line) && self.repeats_error_header(state, line))
+                        || !self.matches_pattern(line) && self.repeats_error_id(state, line))
             }
             HeadKind::Other => {
                 let is_message = state.message_line_budget > 0 && !text.starts_with(b"{");

@@ -1,6 +1,7 @@
 //! Cuts the IDs from a propagation header.
 
 use super::classify::is_present;
+use super::classify::is_words;
 use super::key::is_canonical;
 use super::{MAX_ID_BYTES, is_hex_id, is_unpadded_id, is_uuid};
 use crate::tables::ids::{
@@ -20,7 +21,8 @@ pub fn unwrap_id(mut value: &[u8]) -> &[u8] {
         let untyped = WRAPPER_TYPES
             .iter()
             .find_map(|name| value.strip_prefix(name.as_bytes()));
-        value = match untyped.unwrap_or(value) {
+        let wrapped = untyped.unwrap_or(value);
+        value = match wrapped {
             // A template's placeholder.
             [b'{', b'{', ..] => return value,
             [b'[', inner @ .., b']']
@@ -29,7 +31,7 @@ pub fn unwrap_id(mut value: &[u8]) -> &[u8] {
             | [b'<', inner @ .., b'>']
             | [b'"', inner @ .., b'"']
             | [b'\'', inner @ .., b'\'']
-                if is_wrapped_id(inner) =>
+                if is_wrapped_id(wrapped) =>
             {
                 inner
             }
@@ -38,10 +40,10 @@ pub fn unwrap_id(mut value: &[u8]) -> &[u8] {
     }
 }
 
-/// Whether `inner`, which is between brackets or quotes, is one ID. A word there is a mark such as `[FILTERED]`.
-fn is_wrapped_id(inner: &[u8]) -> bool {
-    let inner = inner.trim_ascii();
-    !inner.contains(&b' ') && (inner.iter().any(u8::is_ascii_digit) || is_hex_id(inner))
+/// Whether the brackets or quotes of `wrapped` hold one ID. A word there is a mark such as `[FILTERED]`.
+fn is_wrapped_id(wrapped: &[u8]) -> bool {
+    let inner = wrapped[1..wrapped.len() - 1].trim_ascii();
+    !inner.contains(&b' ') && (!is_words(wrapped) || is_hex_id(inner))
 }
 
 /// The IDs in a field's value, which is a bare trace ID or a propagation header.

@@ -64,7 +64,7 @@ fn is_counter(id: &[u8], role: Role) -> bool {
 }
 
 /// Whether `id` consists of words, as `system`, `NO_TRACE` and `notSet` do.
-fn is_words(id: &[u8]) -> bool {
+pub(super) fn is_words(id: &[u8]) -> bool {
     if id.iter().any(u8::is_ascii_digit) || is_hex_with_dashes(id) {
         return false;
     }

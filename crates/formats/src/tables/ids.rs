@@ -19,7 +19,7 @@ pub static PLACEHOLDER_STEMS: WordTable<()> = WordTable::new(&[(
     (),
     "absent anon anonymous applicable assign available blank changeme default define disable dummy empty error
      example fail fake fallback false foo bar generate generic ignore initial invalid known miss mock nobody none
-     nothing null omit other pending placeholder present provide random redact require sample set skip specified
+     nothing null object omit other pending placeholder present provide random redact require sample set skip specified
      string stub temp test todo true unique valid value void zero
 
      context correlation ctx guid header parent req request root session span trace tracing track transaction uuid

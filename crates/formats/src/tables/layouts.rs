@@ -207,6 +207,16 @@ pub const TIME_ROWS: &[Row] = &[
 pub const SERVICE_MARKER: &str = " ---";
 pub const SERVICE_THREAD_WIDTH: usize = 15;
 pub const MAIN_THREAD: &str = "main";
+/// What precedes a thread's number in the pools of Spring, its servers and the JDK.
+pub const THREAD_POOL_SUFFIXES: [&str; 7] = [
+    "-exec-",
+    "tomcat-handler-",
+    "scheduling-",
+    "-thread-",
+    "-nio-",
+    "-epoll-",
+    "virtual-",
+];
 
 /// The width of the code that follows the level in a CSV row. In Postgres's CSV log it is the SQLSTATE.
 pub const CSV_CODE_WIDTH: usize = 5;

@@ -116,3 +116,12 @@ pub const TYPE_SUFFIXES: [&str; 6] = [
     "Timeout",
     "NotFound",
 ];
+
+/// What the drivers of Postgres put on the line after the server's message.
+pub const DRIVER_DETAILS: [&str; 5] = [
+    "  Detail: ",
+    "  Hint: ",
+    "  Position: ",
+    "  Where: ",
+    "LINE ",
+];

@@ -64,6 +64,15 @@ pub const WORD_ABBREVIATIONS: [&str; 12] = [
     "WET", "WEST", "MET", "ADT", "IDT", "CAT", "EAT", "WAT", "ICT", "AST", "WIT", "SST",
 ];
 
+/// Abbreviations, with their offset in minutes, that are more often the name of a component.
+#[rustfmt::skip]
+pub const AMBIGUOUS_ABBREVIATIONS: [(&str, i32); 27] = [
+    ("GST", 240), ("NPT", 345), ("BOT", -240), ("ART", -180), ("COT", -300), ("PET", -300), ("VET", -240),
+    ("CLT", -240), ("GYT", -240), ("SRT", -180), ("AFT", 270), ("MMT", 390), ("BTT", 360), ("BDT", 360),
+    ("BNT", 480), ("AZT", 240), ("MVT", 300), ("MUT", 240), ("TJT", 300), ("TMT", 300), ("KGT", 360),
+    ("SAMT", 240), ("YEKT", 300), ("OMST", 360), ("KRAT", 420), ("IRKT", 480), ("VLAT", 600),
+];
+
 /// The first parts of IANA zone names.
 pub const ZONE_AREAS: [&str; 8] = [
     "Africa",

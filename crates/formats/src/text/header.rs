@@ -2,9 +2,11 @@
 
 use crate::Level;
 use crate::scan::{find_any, is_blank, is_word_byte, parse_decimal, skip_while};
-use crate::tables::equals_any;
-use crate::tables::layouts::{CSV_CODE_WIDTH, MAIN_THREAD, SERVICE_MARKER, SERVICE_THREAD_WIDTH};
+use crate::tables::layouts::{
+    CSV_CODE_WIDTH, MAIN_THREAD, SERVICE_MARKER, SERVICE_THREAD_WIDTH, THREAD_POOL_SUFFIXES,
+};
 use crate::tables::levels::{LETTERS, LEVEL_PREFIX_WORDS};
+use crate::tables::{ends_with_any, equals_any};
 use crate::text::inner_time::find_inner_time;
 use crate::text::syslog::{self, SyslogHeader};
 use crate::text::tokens::{Column, IdColumn, LevelColumn, skip_separators};
@@ -17,6 +19,8 @@ use std::ops::Range;
 const MAX_HEADER_BYTES: usize = 1024;
 /// How many columns are searched for the timestamp, and how many after it for the rest.
 const MAX_COLUMN_COUNT: usize = 10;
+/// After an unknown name, a longer number is more likely that of an order or a user than of a thread.
+const MAX_THREAD_DIGITS: usize = 4;
 
 /// What the first lines of a file show about the headers of its text lines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +30,8 @@ pub struct HeaderRules {
     pub has_late_times: bool,
     /// The level may follow any number of words.
     pub has_late_levels: bool,
+    /// The [`hash_application`] of the application that most lines name before their thread.
+    pub application_hash: Option<u32>,
 }
 
 #[derive(Default)]
@@ -49,8 +55,8 @@ pub struct Header<'a> {
     pub syslog: Option<SyslogHeader<'a>>,
     pub service: Option<&'a [u8]>,
     pub ids: Option<IdColumn<'a>>,
-    /// `ids` is a single ID at the start of the message, which could also name an order or a file.
-    pub is_id_doubtful: bool,
+    /// The offset of `ids`, if that is a single ID at the start of the message, which could also name an order or a file.
+    pub doubtful_id_start: Option<usize>,
     pub message_start: usize,
     /// The level depends on whether a timestamp other than `time` is valid.
     pub has_second_timestamp: bool,
@@ -315,7 +321,9 @@ impl<'a> Header<'a> {
                     }
                 }
                 marker if marker == SERVICE_MARKER.as_bytes() => {
-                    self.service = self.service.or_else(|| find_application(line, index))
+                    self.service = self
+                        .service
+                        .or_else(|| find_application(line, index, self.rules))
                 }
                 _ if column.is_prose() => {
                     word_count += 1;
@@ -355,7 +363,7 @@ impl<'a> Header<'a> {
                     .find_ids()
                     .filter(|ids| ids.span_id.is_some() || precedes_message && !needs_span_id);
             }
-            self.is_id_doubtful = self.ids.is_some_and(|ids| ids.span_id.is_none());
+            self.doubtful_id_start = self.ids.filter(|ids| ids.span_id.is_none()).map(|_| start);
             if !column.is_bracketed {
                 return;
             }
@@ -559,7 +567,7 @@ fn skip_punctuation(line: &[u8], start: usize) -> usize {
 }
 
 /// The application in `--- [application] [thread]`. A single group is the thread, which IDs may follow.
-fn find_application(line: &[u8], index: usize) -> Option<&[u8]> {
+fn find_application(line: &[u8], index: usize, rules: HeaderRules) -> Option<&[u8]> {
     let parse_group = |index: usize| {
         line[index..]
             .starts_with(b" [")
@@ -570,27 +578,45 @@ fn find_application(line: &[u8], index: usize) -> Option<&[u8]> {
     // Only the console's layout pads the thread's name, or cuts it to that width.
     let has_thread_width = |column: Column<'_>| column.whole.len() == SERVICE_THREAD_WIDTH + 2;
     let is_lowercase = !application.text.iter().any(u8::is_ascii_uppercase);
-    let may_be_application = !is_thread_name(application.text)
+    let may_be_application = !is_standard_thread(application.text)
         && application.whole.len() == application.text.len() + 2
         && (is_lowercase || !has_thread_width(application));
     let is_java_name = thread.text.iter().any(u8::is_ascii_uppercase)
         && thread.text.iter().any(u8::is_ascii_lowercase)
         && !thread.text.iter().any(|byte| b"=,".contains(byte));
     let is_thread = has_thread_width(thread)
+        || rules.application_hash == Some(hash_application(application.text))
+        || may_be_application && is_standard_thread(thread.text)
         || may_be_application
+            && !is_numbered_name(application.text, usize::MAX)
             && thread.find_ids().is_none()
-            && (is_thread_name(thread.text) || is_lowercase && is_java_name);
+            && (is_numbered_name(thread.text, MAX_THREAD_DIGITS) || is_lowercase && is_java_name);
     (application.is_bracketed && thread.is_bracketed && is_thread).then_some(application.text)
 }
 
-/// Whether `name` is that of the main thread, or has the number of a thread in a pool.
-fn is_thread_name(name: &[u8]) -> bool {
-    let number_length = name
-        .iter()
-        .rev()
-        .take_while(|byte| byte.is_ascii_digit())
-        .count();
-    let pool = &name[..name.len() - number_length];
+/// Ignores digits, since a skeleton does not compare them.
+pub fn hash_application(name: &[u8]) -> u32 {
+    let parts = name.split(u8::is_ascii_digit);
+    parts.fold(0, |seed, part| {
+        xxhash_rust::xxh3::xxh3_64_with_seed(part, seed)
+    }) as u32
+}
+
+/// `name` without the digits that it ends with.
+fn strip_thread_number(name: &[u8]) -> &[u8] {
+    let digits = name.iter().rev().take_while(|byte| byte.is_ascii_digit());
+    &name[..name.len() - digits.count()]
+}
+
+fn is_standard_thread(name: &[u8]) -> bool {
     name == MAIN_THREAD.as_bytes()
-        || (1..=4).contains(&number_length) && pool.ends_with(b"-") && pool[0].is_ascii_alphabetic()
+        || ends_with_any(strip_thread_number(name), &THREAD_POOL_SUFFIXES)
+}
+
+/// Whether `name` has the form of a thread in a pool, as `worker-7` has.
+fn is_numbered_name(name: &[u8], max_digit_count: usize) -> bool {
+    let pool = strip_thread_number(name);
+    (1..=max_digit_count).contains(&(name.len() - pool.len()))
+        && pool.ends_with(b"-")
+        && pool[0].is_ascii_alphabetic()
 }

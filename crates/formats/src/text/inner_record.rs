@@ -10,7 +10,7 @@ use crate::{Micros, Role};
 /// All zones differ by a multiple of this.
 pub const ZONE_STEP: Micros = 15 * 60 * MICROS_PER_SECOND;
 /// How far apart two timestamps of one call to a logger may be.
-const MAX_DELAY: Micros = 2 * MICROS_PER_SECOND;
+pub const MAX_DELAY: Micros = 2 * MICROS_PER_SECOND;
 
 /// What a JSON or logfmt record with a message states about itself.
 #[derive(Clone, Copy)]

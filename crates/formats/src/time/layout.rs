@@ -9,8 +9,13 @@ pub struct TimeLayout([u8; 6]);
 
 impl TimeLayout {
     /// Returns `None` unless the timestamp has a form that loggers trim: ISO 8601 with its `T`, or a number.
+    /// `fields` are those of `text`.
     #[inline]
-    pub fn from_fields(format: LineFormat, fields: &[Field<'_>]) -> Option<TimeLayout> {
+    pub fn from_fields(
+        format: LineFormat,
+        fields: &[Field<'_>],
+        text: &[u8],
+    ) -> Option<TimeLayout> {
         let index = fields.iter().position(|field| field.role == Role::Time)?;
         let Field { name, value, .. } = fields[index];
         let is_iso = value.get(10) == Some(&b'T');
@@ -21,12 +26,18 @@ impl TimeLayout {
         };
         let neighbor = fields.get(usize::from(index == 0));
         (is_iso || is_number()).then(|| {
+            let offset = value.as_ptr().addr().wrapping_sub(text.as_ptr().addr());
+            let is_quoted = text.get(offset.wrapping_sub(1)) == Some(&b'"');
+            let level = fields.iter().find(|field| field.role == Role::Level);
+            let is_level_lowercase = level.is_some_and(|field| {
+                !field.name.is_empty() && field.value.first().is_some_and(u8::is_ascii_lowercase)
+            });
             TimeLayout([
                 format as u8,
                 index as u8,
                 name.len() as u8,
                 neighbor.map_or(0, |field| field.name.len() as u8),
-                u8::from(is_iso),
+                u8::from(is_iso) | u8::from(is_quoted) << 1 | u8::from(is_level_lowercase) << 2,
                 u8::from(value.ends_with(b"Z")),
             ])
         })

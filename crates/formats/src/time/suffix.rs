@@ -1,9 +1,12 @@
 //! What may follow the seconds of a timestamp: AM or PM, and a zone. A process ID or the first word of the
 //! message can look the same, so the file's other lines decide.
 
+use crate::framing::prefixed::split_severity;
 use crate::scan::{parse_decimal, skip_alphanumeric, skip_while};
 use crate::tables::equals_any;
-use crate::tables::times::{ABBREVIATIONS, WORD_ABBREVIATIONS, ZONE_AREAS};
+use crate::tables::times::{
+    ABBREVIATIONS, AMBIGUOUS_ABBREVIATIONS, WORD_ABBREVIATIONS, ZONE_AREAS,
+};
 use crate::time::timestamp::{Date, Zone};
 use jiff::tz::{Offset, TimeZone};
 use serde::{Deserialize, Serialize};
@@ -17,6 +20,8 @@ pub enum Evidence {
     Present,
     /// The timestamps whose date and time have this many bytes have no such suffix.
     Absent(u8),
+    /// The same, and messages start with signed numbers, so no single line shows an offset.
+    Quantity(u8),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +60,7 @@ impl Evidence {
         match (self, certainty) {
             (Evidence::Present, _) | (_, Certainty::Certain) => true,
             _ if text.get(end) == Some(&b']') => true,
+            (Evidence::Quantity(length), _) if usize::from(length) == bare_length => false,
             (_, Certainty::Likely) if precedes_header_column(text, end) => true,
             (Evidence::Absent(length), _) if usize::from(length) == bare_length => false,
             (_, Certainty::Likely) => true,
@@ -65,20 +71,65 @@ impl Evidence {
     }
 }
 
-/// Whether a column of the header follows the suffix that ends at `end` of `text`: a process ID in brackets or, after a
-/// numeric offset, any group or a level. A word before those could be the name of a component.
+/// Whether a column of the header follows the suffix that ends at `end` of `text`: a process ID in brackets and a level
+/// or, after a numeric offset, any group or a level. A word before those could be the name of a component.
 fn precedes_header_column(text: &[u8], end: usize) -> bool {
-    let is_offset = text[end - 1].is_ascii_digit();
-    match &text[end..] {
-        [b' ', b'[', first, ..] => is_offset || first.is_ascii_digit(),
-        [b' ', rest @ ..] => {
-            let name = &rest[..skip_while(rest, 0, |byte| byte.is_ascii_alphabetic())];
-            is_offset
+    let starts_with_level = |rest: &[u8]| {
+        let name = rest.get(1..skip_while(rest, 1, |byte| byte.is_ascii_alphabetic()));
+        name.is_some_and(|name| {
+            rest[0] == b' '
                 && name.iter().all(u8::is_ascii_uppercase)
                 && crate::Level::parse(name).is_some()
-        }
-        _ => false,
+        })
+    };
+    let rest = &text[end..];
+    match text[end - 1].is_ascii_digit() {
+        true => rest.starts_with(b" [") || starts_with_level(rest),
+        false => skip_process_id(rest).is_some_and(starts_with_level) || is_database_header(rest),
     }
+}
+
+/// What follows the ` [12]` that `text` starts with.
+fn skip_process_id(text: &[u8]) -> Option<&[u8]> {
+    let end =
+        matches!(text, [b' ', b'[', b'0'..=b'9', ..]).then(|| memchr::memchr(b']', text))??;
+    Some(&text[end + 1..])
+}
+
+/// Whether `text` has the form ` [12] LOG:  message`.
+fn is_database_header(text: &[u8]) -> bool {
+    skip_process_id(text).and_then(split_severity).is_some()
+}
+
+/// The index in [`AMBIGUOUS_ABBREVIATIONS`] of the word after the space that `text` starts with.
+pub fn find_ambiguous_abbreviation(text: &[u8]) -> Option<usize> {
+    let rest = text.strip_prefix(b" ")?;
+    let word = &rest[..skip_alphanumeric(rest, 0, *b"_")];
+    word.ends_with(b"T").then_some(())?;
+    (AMBIGUOUS_ABBREVIATIONS.iter()).position(|(name, _)| name.as_bytes() == word)
+}
+
+/// The zone of the word that [`find_ambiguous_abbreviation`] finds, and what follows it.
+pub fn parse_ambiguous_abbreviation(text: &[u8]) -> Option<(Zone, &[u8])> {
+    let (name, minutes) = AMBIGUOUS_ABBREVIATIONS[find_ambiguous_abbreviation(text)?];
+    Some((Zone::Offset(minutes * 60), &text[1 + name.len()..]))
+}
+
+/// Like [`parse_zone`], for an ambiguous abbreviation that is enclosed in the timestamp or in a database's header.
+fn parse_enclosed_abbreviation(
+    text: &[u8],
+    start: usize,
+    date: Date,
+) -> Option<(Zone, usize, Certainty)> {
+    let (zone, rest) = parse_ambiguous_abbreviation(&text[start..])?;
+    let is_enclosed = match rest {
+        [b']', ..] => true,
+        [b' ', b'2', b'0', b'0'..=b'9', b'0'..=b'9', ..] => {
+            matches!(date, Date::WithoutYear { .. })
+        }
+        _ => is_database_header(rest),
+    };
+    is_enclosed.then_some((zone, text.len() - rest.len(), Certainty::Likely))
 }
 
 /// The word of a sentence that follows the space at the start of `text`.
@@ -129,6 +180,7 @@ pub fn parse_zone(
         }
         ([b' ', b'+' | b'-', b'0'..=b'9', ..] | [b' ', b'A'..=b'Z', b'A'..=b'Z' | b'h', ..], _) => {
             parse_offset_or_abbreviation(text, start + 1)
+                .or_else(|| parse_enclosed_abbreviation(text, start, date))
         }
         ([b'+' | b'-' | b'A'..=b'Z', ..], _) => parse_offset_or_abbreviation(text, start),
         _ => None,

@@ -3,7 +3,7 @@
 use crate::scan::{is_word_byte, parse_decimal, skip_while};
 use crate::time::fast::{parse_common_log_time, parse_iso_seconds, parse_utc};
 use crate::time::forms::Cursor;
-use crate::time::suffix::SuffixRules;
+use crate::time::suffix::{SuffixRules, parse_ambiguous_abbreviation};
 use crate::{Micros, Resolution};
 
 pub const MICROS_PER_SECOND: Micros = 1_000_000;
@@ -61,10 +61,15 @@ impl Timestamp {
     #[inline(never)]
     fn parse_other_value(value: &[u8]) -> Option<Timestamp> {
         let value = value.strip_prefix(b"[").unwrap_or(value);
-        let (timestamp, _) = Timestamp::parse_epoch(value)
+        let (mut timestamp, length) = Timestamp::parse_epoch(value)
             .filter(|&(_, length)| length == value.len())
             .or_else(|| Timestamp::parse_prefix(value, SuffixRules::ANY))
             .or_else(|| Timestamp::parse_rare_epoch(value))?;
+        if timestamp.zone == Zone::Absent
+            && let Some((zone, [])) = parse_ambiguous_abbreviation(&value[length..])
+        {
+            timestamp.zone = zone;
+        }
         (timestamp.date != Date::Absent).then_some(timestamp)
     }
 

@@ -238,9 +238,130 @@ fn known_issue_625_pronounceable_id() {
 }
 
 #[test]
-#[should_panic(expected = "the zone is ignored")]
-fn known_issue_630_abbreviation_outside_the_table() {
-    let event = read_one("2024-03-05 10:00:00 NPT [12] LOG:  checkpoint");
-    let time = get_field(&event, "time");
-    assert_eq!(time, "2024-03-05T04:15:00Z", "the zone is ignored");
+fn an_abbreviation_that_is_also_a_name_is_a_zone_where_no_name_can_be() {
+    for line in [
+        "2024-03-05 10:00:00 NPT [12] LOG:  checkpoint",
+        "Tue Mar 05 10:00:00 NPT 2024 INFO started",
+        "[2024-03-05 10:00:00 NPT] started",
+        r#"{"time":"2024-03-05 10:00:00 NPT","msg":"a"}"#,
+    ] {
+        check_values("time", &[(line, "2024-03-05T04:15:00Z")]);
+    }
+    for rest in ["BOT", "BOT [12] ERROR failed", "GST 2024 return filed"] {
+        let line = format!("2024-03-05 10:00:00 {rest}");
+        check_values("time", &[(&line, "2024-03-05T10:00:00Z")]);
+    }
+}
+
+#[test]
+fn a_value_at_the_start_of_the_message_is_no_id_if_the_logger_labels_its_ids() {
+    let uuid = "1bf76519-16cd-43dd-8448-eb211c80319d";
+    // The trace ID and the request ID of the last line.
+    for (lines, expected) in [
+        (
+            &["[request_id=UUID] INFO c.e.A - [TRACE_ID] read"][..],
+            [uuid, uuid],
+        ),
+        (
+            &["[trace_id=TRACE_ID] INFO c.e.A - [UUID] paid"],
+            [TRACE, "-"],
+        ),
+        (&["[trace_id=] INFO c.e.A - [UUID] paid"], ["-", "-"]),
+        (
+            &["INFO c.e.A - [UUID] paid trace_id=TRACE_ID"],
+            [TRACE, "-"],
+        ),
+        (
+            &[
+                "INFO a trace_id=TRACE_ID",
+                "INFO b trace_id=TRACE_ID",
+                "INFO c.e.A - [UUID] c",
+            ],
+            ["-", "-"],
+        ),
+        (
+            &[
+                "INFO c.e.A - [TRACE_ID] a",
+                "INFO c.e.A - [TRACE_ID] b request_id=UUID",
+            ],
+            [TRACE, uuid],
+        ),
+    ] {
+        let lines = lines
+            .iter()
+            .map(|line| format!("2024-03-05 10:00:01.100 {line}\n"));
+        let log = String::from_iter(lines).replace("UUID", uuid);
+        let ids = ["trace_id", "request"].map(|name| list_values(&log, name).pop().unwrap());
+        assert_eq!(ids, expected, "{log}");
+    }
+}
+
+#[test]
+fn the_delay_of_a_record_in_syslog_is_no_zone() {
+    for (header, inner, expected) in [
+        ("10:00:00+00:00", "09:50:00", "09:50:00"),
+        ("10:00:00+00:00", "09:30:00", "09:30:00"),
+        ("10:00:00+00:00", "09:03:00", "09:03:00"),
+        ("11:00:00+01:00", "09:59:20", "09:59:20"),
+        ("11:00:00+01:00", "10:55:00", "09:55:00"),
+        ("05:00:00-05:00", "09:55:00", "09:55:00"),
+        ("05:00:00-05:00", "09:20:00", "09:20:00"),
+    ] {
+        let line = format!(r#"2024-03-05T{header} a job[41]: time="2024-03-05 {inner}" msg=a"#);
+        check_values("time", &[(&line, &format!("2024-03-05T{expected}Z"))]);
+    }
+}
+
+#[test]
+fn the_application_of_most_lines_precedes_any_thread() {
+    let format_line = |groups| format!("2024-03-05T10:00:01Z INFO 7 --- {groups} c.e.A : a\n");
+    for (groups, expected) in [
+        ("[payment] [tomcat-handler-10000]", "payment"),
+        ("[payment-2] [http-nio-8080-exec-1]", "payment-2"),
+        ("[tomcat-handler-10000] [tenant-12]", "-"),
+        ("[worker-1] [tenant-12]", "-"),
+        ("[housekeeper] [order-123456]", "-"),
+    ] {
+        assert_eq!(list_values(&format_line(groups), "service"), [expected]);
+    }
+    for groups in [
+        "[payment] []",
+        "[payment] [background-preinit]",
+        "[payment] [heartbeat-thread | orders]",
+    ] {
+        let log = format_line("[payment] [main]").repeat(2) + &format_line(groups);
+        assert_eq!(list_values(&log, "service"), ["payment"; 3], "{groups}");
+    }
+}
+
+#[test]
+fn an_amount_or_a_tag_before_a_group_is_no_zone() {
+    for [first, last] in [
+        ["+17 [card] booked", "+1000 [card] booked"],
+        ["-250 ERROR declined", "-1200 ERROR declined"],
+        ["link is up", "PKT [64] received"],
+    ] {
+        let log =
+            format!("2024-03-05 06:00:00 {first}\n").repeat(5) + "2024-03-05 12:00:01 " + last;
+        assert_eq!(
+            list_values(&log, "time")[5],
+            "2024-03-05T12:00:01Z",
+            "{last}"
+        );
+    }
+}
+
+#[test]
+fn a_printed_object_is_no_id_and_random_letters_lose_their_brackets() {
+    check_values(
+        "request",
+        &[
+            (r#"{"requestId":"[object Object]"}"#, "-"),
+            (r#"{"requestId":"[object Promise]"}"#, "-"),
+            (r#"{"requestId":"[Object]"}"#, "-"),
+            ("2024-03-05 10:00:01 INFO requestId=[object Object] a", "-"),
+            ("level=info requestId=[object Object] msg=a", "-"),
+            (r#"{"requestId":"[KxQmZpWvRtYbNcLd]"}"#, "KxQmZpWvRtYbNcLd"),
+        ],
+    );
 }

@@ -164,6 +164,24 @@ fn whole_seconds_are_precise_only_after_a_fraction_in_the_same_layout() {
 }
 
 #[test]
+fn quotes_and_the_case_of_levels_tell_loggers_apart() {
+    for (line, expected) in [
+        (
+            "time=2024-03-05T10:00:01Z level=WARN",
+            Resolution::Millisecond,
+        ),
+        ("time=2024-03-05T10:00:01Z level=warn", Resolution::Second),
+        (
+            r#"time="2024-03-05T10:00:01Z" level=WARN"#,
+            Resolution::Second,
+        ),
+    ] {
+        let log = format!("time=2024-03-05T10:00:00.123Z level=INFO msg=a\n{line} msg=b\n");
+        assert_eq!(read(log)[1].resolution, expected, "{line}");
+    }
+}
+
+#[test]
 fn the_names_of_one_logger_decide_nothing_for_another() {
     for lines in [
         [

@@ -111,6 +111,22 @@ fn an_uncaught_traceback_is_no_part_of_a_record_that_reports_no_failure() {
 }
 
 #[test]
+fn undated_errors_of_another_handler_are_events() {
+    let head = "2024-03-05 10:00:01 ERROR slow disk\n";
+    for (rest, expected) in [
+        ("ERROR: upload failed request_id=TRACE_ID\n", &[1, 1][..]),
+        ("ERROR: upload failed\nERROR: upload failed\n", &[1, 1, 1]),
+        ("ERROR: upload failed\n\tat a.B.c(B.java:7)\n", &[1, 2]),
+        (
+            "ERROR: syntax error\n  Position: 8\nERROR: upload failed\n",
+            &[3, 1],
+        ),
+    ] {
+        assert_eq!(count_lines(&format!("{head}{rest}")), expected, "{rest}");
+    }
+}
+
+#[test]
 fn the_lines_of_other_threads_do_not_split_a_stack_trace() {
     let layouts: [fn(&str, &str) -> String; 2] = [
         |thread, text| format!("2024-03-05 10:00:01,123 ERROR [stderr] (task-{thread}) {text}\n"),

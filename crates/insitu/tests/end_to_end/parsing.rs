@@ -114,3 +114,21 @@ fn a_pair_in_a_message_hides_neither_a_path_field_nor_the_service() {
         ],
     );
 }
+
+#[test]
+fn a_word_that_may_be_the_zone_of_every_line_has_a_notice() {
+    let logs = tempfile::tempdir().unwrap();
+    write_log(logs.path(), "insitu.toml", "[[source]]\ntimezone = 'UTC'\n");
+    let format_line = |word| format!("2024-03-05 10:00:00 {word} INFO served\n");
+    write_log(logs.path(), "a.log", &format_line("NPT").repeat(2));
+    write_log(
+        logs.path(),
+        "b.log",
+        &(format_line("BOT") + &format_line("WEB")),
+    );
+    let notices = "a.log, NPT after each timestamp is read as a word, and the timestamp as UTC; if NPT is its time zone, set the source's `timezone`\"]";
+    check_outputs(
+        logs.path(),
+        &[(&["search", "served", "--since=all"], notices)],
+    );
+}

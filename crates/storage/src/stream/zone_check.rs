@@ -20,7 +20,8 @@ const MAX_BUFFERED_DELAY: Micros = 15 * MINUTE;
 const MAX_OFFSET: Micros = 26 * HOUR;
 
 /// A notice if `file` was written in `window`, and its last timestamp is a zone's offset away from that time. Unless
-/// the file itself suggests that offset, it must have been written in the day before `now`.
+/// the file itself suggests that offset, it must have been written in the day before `now`. Also a notice if a word that
+/// may be a zone follows its timestamps.
 pub fn describe_wrong_zone(
     file: &LogFile,
     window: Window,
@@ -35,10 +36,23 @@ pub fn describe_wrong_zone(
         .format
         .measure_doubtful_zone(modified)
         .filter(|&shift| shift != 0);
+    let known_window = file.get_known_window(scan_cache);
+    if known_window.until.abs_diff(modified) < (OFFSET_STEP / 2) as u64 {
+        return None;
+    }
+    if let Some(name) = content.format.find_ignored_zone(modified)
+        && known_window.since.saturating_sub(MAX_OFFSET) < window.until
+        && known_window.until.min(modified).saturating_add(MAX_OFFSET) > window.since
+    {
+        return Some(format!(
+            "in {}, {name} after each timestamp is read as a word, and the timestamp as {}; if {name} is its time zone, set the source's `timezone`",
+            file.get_stream_path(),
+            content.format.get_zone_name(),
+        ));
+    }
     if generation.is_compressed
         || !window.contains(modified)
         || modified <= now - DAY && number_shift.is_none()
-        || file.get_known_window(scan_cache).until.abs_diff(modified) < (OFFSET_STEP / 2) as u64
     {
         return None;
     }
