@@ -297,10 +297,12 @@ fn assign_ids<'a>(
     // The longest orphan matches first, since one that is only a banner starts every other file too.
     // Equal outputs that are shifted together match oldest first.
     let get_shift_order = |file: &Fingerprint| (file.compression.is_some(), file.stamp.modified);
-    orphans.sort_by_key(|orphan| {
+    orphans.sort_by_cached_key(|orphan| {
+        let name = Path::new(&orphan.real_path).file_name().unwrap_or_default();
         (
             Reverse(orphan.fingerprint.get_end_mark().map(|end| end.offset)),
             get_shift_order(&orphan.fingerprint),
+            NameRank::new(name, files.get_name()),
             orphan.id,
         )
     });

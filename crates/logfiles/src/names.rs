@@ -28,7 +28,9 @@ fn compile_regex(pattern: &str) -> Regex {
 /// Each rule captures a stem and, if its number or date stands before the extension, that extension.
 static SUFFIX_RULES: LazyLock<[Regex; 11]> = LazyLock::new(|| {
     [
-        format!(r"^(.+?)(?:{COMPRESSION_EXTENSION}|\.(?:tmp|old|bak|backup|orig))()$"),
+        format!(
+            r"^(.+?)(?:{COMPRESSION_EXTENSION}|\.(?:tmp|old|bak|backup|orig|rotate\.\d{{8,}}))()$"
+        ),
         format!(r"^(.+?)(?:__|[-_.]){DATE}({KEPT_EXTENSION}|)$"),
         format!(r"^(.*[A-Za-z]){CALENDAR_DATE}({LOG_EXTENSION})$"),
         format!(r"^{DATE}[-_]([A-Za-z].*)()$"),

@@ -4,6 +4,7 @@
 use crate::content::{Content, Cursor, EventStream, LocatedEvent, Stage, TimeRange, parse_events};
 use crate::index::SegmentSet;
 use crate::stream::assumed_years::YearCheck;
+use crate::stream::split_line::may_start_inside_line;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::{CONTEXT_BYTES, Format, Micros, ReadState, TimeSource};
 use insitu_logfiles::{ContentMark, Generation, ReadError};
@@ -101,7 +102,8 @@ impl Head {
             has_ids,
             service,
             could_continue: content.format.measure_continuation(None, bytes) > 0
-                || is_inside_first_line,
+                || is_inside_first_line
+                || may_start_inside_line(bytes),
             is_final: bytes.len() == max_length,
         }
     }

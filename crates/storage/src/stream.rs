@@ -5,6 +5,7 @@ pub mod assumed_years;
 pub mod continuation;
 pub mod order;
 pub mod repeated_hour;
+pub mod split_line;
 mod tail;
 pub mod undated;
 pub mod zone_check;

@@ -29,6 +29,8 @@ struct ListedFile<'a> {
     had_content: bool,
     /// The previous listing dropped this file, or content of this stream that starts like it.
     was_copy: bool,
+    /// The file has no identity yet, but succeeds a generation of the previous listing: by its stream or by its inode.
+    is_successor: bool,
     /// The named access groups of the file's paths.
     groups: GroupSet,
 }
@@ -102,7 +104,7 @@ fn list_files<'a>(
     observations: &'a [StreamObservation],
     previous: &'a StreamStates,
 ) -> Vec<ListedFile<'a>> {
-    let dropped_files = LazyCell::new(|| list_dropped_files(previous));
+    let previous_files = LazyCell::new(|| index_files(previous));
     let mut files = Vec::new();
     for (stream_index, observation) in observations.iter().enumerate() {
         let stream = &*observation.files;
@@ -120,13 +122,27 @@ fn list_files<'a>(
                         .values()
                         .any(|it| is_alike(&it.fingerprint))
             });
-            let is_renamed_copy = earlier.is_none()
-                && dropped_files.get(&file_id).is_some_and(|file| {
-                    file.stamp.modified == fingerprint.stamp.modified
-                        && file.head == fingerprint.head
-                });
+            let renamed = (earlier
+                .is_none()
+                .then(|| previous_files.get(&file_id))
+                .flatten())
+            .filter(|(file, _)| {
+                file.stamp.modified == fingerprint.stamp.modified && file.head == fingerprint.head
+            });
+            let had_identity = renamed.map(|&(_, has_identity)| has_identity);
+            let is_predecessor = |known: &Identity| {
+                let is_listed =
+                    |(_, file): &(_, Arc<Fingerprint>)| file.has_same_lineage(&known.fingerprint);
+                known.fingerprint.starts_like(fingerprint)
+                    && !observation.contents.iter().any(is_listed)
+                    && (known.fingerprint.head == fingerprint.head
+                        || *known.real_path != *stream.members[*member_index].real_path)
+            };
+            let is_rotated = (state.filter(|_| identity.is_none()))
+                .is_some_and(|state| state.identities.values().any(is_predecessor));
             files.push(ListedFile {
-                was_copy: was_copy || is_renamed_copy,
+                was_copy: was_copy || had_identity == Some(false),
+                is_successor: is_rotated || had_identity == Some(true),
                 key: (stream_index, *member_index),
                 stream,
                 file: ObservedFile {
@@ -142,11 +158,14 @@ fn list_files<'a>(
     files
 }
 
-/// The files that have a fingerprint, but an identity in no stream.
-fn list_dropped_files(states: &StreamStates) -> HashMap<&FileId, &Arc<Fingerprint>> {
-    let mut files = HashMap::from_iter(states.values().flat_map(|state| &state.fingerprints));
-    for file_id in states.values().flat_map(|state| state.identities.keys()) {
-        files.remove(file_id);
+/// The fingerprint of each file, and whether the file has an identity in any stream.
+fn index_files(states: &StreamStates) -> HashMap<FileId, (&Fingerprint, bool)> {
+    let mut files = HashMap::default();
+    for state in states.values() {
+        for (file_id, fingerprint) in &state.fingerprints {
+            let file = files.entry(*file_id).or_insert((&**fingerprint, false));
+            file.1 |= state.identities.contains_key(file_id);
+        }
     }
     files
 }
@@ -174,14 +193,15 @@ fn find_olddir_copies(
             {
                 continue;
             }
-            let is_copy = match copy.file.fingerprint.may_recur()
-                || source.file.fingerprint.may_recur()
-            {
-                true => {
-                    copy.identity.is_none() && copy.file.may_be_copied_from(source.file, comparer)
-                }
-                false => true,
-            };
+            let is_copy =
+                match copy.file.fingerprint.may_recur() || source.file.fingerprint.may_recur() {
+                    true => {
+                        copy.identity.is_none()
+                            && !copy.is_successor
+                            && copy.file.may_be_copied_from(source.file, comparer)
+                    }
+                    false => true,
+                };
             if is_copy && comparer.is_prefix(copy.file, source.file) {
                 removed_keys.insert(copy.key);
             } else if is_copy && comparer.is_prefix(source.file, copy.file) {
@@ -201,7 +221,7 @@ fn find_new_copies(
     removed_keys: &mut HashSet<(usize, usize)>,
 ) {
     let (known, unknown): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.identity.is_some());
-    for copy in &unknown {
+    for copy in unknown.iter().filter(|file| !file.is_successor) {
         let is_source = |source: &&ListedFile<'_>| {
             copy.may_repeat(source, removed_keys)
                 && (copy.stream.source_index == source.stream.source_index
@@ -262,7 +282,10 @@ fn find_earlier_copies(
     {
         sources.entry(file.get_first_line()).or_default().push(file);
     }
-    for copy in files.iter().filter(|file| file.identity.is_none()) {
+    for copy in files
+        .iter()
+        .filter(|file| file.identity.is_none() && !file.is_successor)
+    {
         let name = copy.file.member.get_name();
         let read_birth_micros = |file: &ListedFile<'_>| {
             Some(comparer.read_birth_time(&file.file.member.real_path)? / 1000)

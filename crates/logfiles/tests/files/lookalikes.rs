@@ -290,3 +290,47 @@ fn instance_log_is_no_rotation_after_a_change_of_its_archives_mode() {
     let streams = logs.open_glob_catalog(&["app.log"]).list().streams;
     assert_eq!(streams[0].generations.len(), 1);
 }
+
+#[test]
+fn rotated_log_is_no_copy_of_another_that_starts_like_it() {
+    for content in [
+        generate_lines(0..2000),
+        "applying a migration: done\n".repeat(3000),
+    ] {
+        for operation in ["compress", "copytruncate", "rename"] {
+            let logs = LogDirectory::new();
+            logs.write("us/app.log", &content);
+            logs.wait_for_settled_stamps();
+            logs.write(
+                "eu/app.log",
+                String::from_iter(content.split_inclusive('\n').take(80)),
+            );
+            let catalog = logs.open_catalog();
+            let ids = list_settled_ids(&logs, &catalog);
+            assert_eq!(ids.len(), 2);
+            match operation {
+                "compress" => logs.compress("eu/app.log", "eu/app.log.1.gz"),
+                "rename" => logs.rename("eu/app.log", "eu/app-202701.log"),
+                _ => logs.copy("eu/app.log", "eu/app.log.1"),
+            }
+            logs.write("eu/app.log", "");
+            assert_eq!(list_ids(&catalog), ids, "{operation}");
+        }
+    }
+}
+
+/// The steps of Python's concurrent-log-handler with `use_gzip`.
+#[test]
+fn log_is_read_under_a_temporary_name_with_a_random_number() {
+    for number in ["00412345", "1799385600123456789", "18446744073709551615"] {
+        let logs = LogDirectory::new();
+        logs.write("app.log", generate_lines(0..20));
+        let catalog = logs.open_glob_catalog(&["app.log"]);
+        let ids = list_ids(&catalog);
+        let name = format!("app.log.rotate.{number}");
+        logs.rename("app.log", &name);
+        assert_eq!(list_ids(&catalog), ids);
+        logs.compress(&name, &format!("{name}.gz"));
+        assert_eq!(list_ids(&catalog), ids);
+    }
+}

@@ -1,5 +1,6 @@
 //! Gives each frame that a rotation has split to the generation in which it starts.
 
+use super::split_line::{LineRest, find_line_rest};
 use crate::content::{Content, Continuation, EventStream, Stage};
 use crate::layout::{Layout, LogFile, Part};
 use crate::scan_cache::{HEAD_BYTES, ScanCache};
@@ -9,6 +10,9 @@ use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_streams::continuation::Boundary;
 use std::sync::Arc;
+
+/// A buffered writer's blocks are multiples of this.
+const WRITE_BLOCK_BYTES: u64 = 4096;
 
 impl Layout {
     /// Moves the first lines of each file that continue the last frame of its predecessor to that frame.
@@ -58,9 +62,15 @@ fn join_continuation(
     {
         start = chunk.end;
     }
+    // A continuation follows all bytes of the owner, also a last line that has only just been written.
+    let settled_content = Content {
+        is_settled: true,
+        ..owner.content.clone()
+    };
     let (frame_offset, frame, older_last_time) =
-        read_last_frame(EventStream::new(&owner.content, work, start, None))?;
-    let bytes = read_continuation(&file.content, &frame, work)?;
+        read_last_frame(EventStream::new(&settled_content, work, start, None))?;
+    let frame_end = frame_offset + frame.len() as u64;
+    let (bytes, line_rest) = read_continuation(&file.content, &frame, work)?;
     let length = bytes.len();
     let boundary = Boundary {
         older_last_time,
@@ -68,13 +78,21 @@ fn join_continuation(
         newer_first_time: file.head.first_time,
         newer_first_write: generation.write_history.get_write_time(0),
     };
-    if length == 0 || frame.is_empty() || !boundary.is_continued_by(&bytes) {
+    let is_continued = match line_rest {
+        None => boundary.is_continued_by(&bytes),
+        Some(LineRest::Certain) => true,
+        Some(LineRest::Possible) => {
+            frame_end.is_multiple_of(WRITE_BLOCK_BYTES)
+                || (older_last_time.is_some() && boundary.is_continued_by(&bytes))
+        }
+    };
+    if length == 0 || frame.is_empty() || !is_continued {
         scan_cache.set_unrelated(&owner.content.generation, generation);
         return Ok(());
     }
     let empty = || {
         Continuation {
-            offset: frame_offset + frame.len() as u64,
+            offset: frame_end,
             bytes: Vec::new(),
             origins: Vec::new(),
         }
@@ -91,24 +109,30 @@ fn join_continuation(
     Ok(())
 }
 
-/// The first lines of `content` that continue `frame`.
+/// The first lines of `content` that continue `frame`, and how its last line is completed if it lacks a newline.
 fn read_continuation(
     content: &Content,
     frame: &[u8],
     work: &Arc<Work>,
-) -> Result<Vec<u8>, ReadError> {
+) -> Result<(Vec<u8>, Option<LineRest>), ReadError> {
     let (mut reader, mut max_length) = (content.open_reader(work), HEAD_BYTES);
     loop {
         let mut head = reader.read_prefix(content.generation.start, max_length)?;
-        let length = content.format.measure_continuation(Some(frame), &head);
+        let (rest_length, line_rest) = find_line_rest(content, frame, &head).unzip();
+        let (rest, lines) = head.split_at(rest_length.unwrap_or(0));
+        let whole_frame = [frame, rest].concat();
+        let length = rest.len()
+            + content
+                .format
+                .measure_continuation(Some(&whole_frame), lines);
         // With only empty lines left, the file has no frame of its own that the next file could continue.
         if length > 0 && head.len() < max_length && head[length..].trim_ascii().is_empty() {
-            return Ok(head);
+            return Ok((head, line_rest));
         }
         let has_next_line = head[length..].trim_ascii_start().contains(&b'\n');
         if has_next_line || head.len() < max_length || max_length >= MAX_FRAME_BYTES {
             head.truncate(length);
-            return Ok(head);
+            return Ok((head, line_rest));
         }
         max_length *= 4;
     }

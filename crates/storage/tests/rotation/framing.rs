@@ -436,3 +436,75 @@ fn the_last_part_of_a_cut_line_in_an_archive_has_a_notice() {
         assert_eq!(list_gaps(&*snapshot).len(), usize::from(has_notice));
     }
 }
+
+fn format_records(format: &str) -> [String; 3] {
+    [(0, "started"), (1, "completed"), (2, "closed")].map(|(second, word)| match format {
+        "json" => format!("{{\"time\":\"2027-01-07T10:01:0{second}Z\",\"cart\":{{\"size\":2}},\"message\":\"{word}\"}}\n"),
+        "text" => format!("2027-01-07T10:01:0{second}Z INFO checkout {word} size=2\n"),
+        "logfmt" => format!("time=2027-01-07T10:01:0{second}Z level=info msg={word}\n"),
+        _ => format!("Jan  7 10:01:0{second} web-1 shop[41]: checkout {word}\n"),
+    })
+}
+
+fn list_texts_across_a_rotation(older: &str, newer: &str, is_idle: bool) -> Vec<String> {
+    let mut node = Node::new(false);
+    for (name, text) in [("a.log.1", older), ("a.log", newer)] {
+        append(&node.get_log_path(name), text.as_bytes());
+        if is_idle {
+            mark_idle(&node.get_log_path(name));
+        }
+    }
+    let snapshot = node.open_snapshot();
+    let (_, lines) = search_lines(&*snapshot, "*", Window::ALL);
+    assert_eq!(list_gaps(&*snapshot), []);
+    let texts = lines.iter().map(|line| line.content.get_text());
+    Vec::from_iter(texts.map(|text| String::from_utf8_lossy(text).into_owned() + "\n"))
+}
+
+#[test]
+fn line_that_a_rotation_splits_is_one_event() {
+    let mut failures = Vec::new();
+    for format in ["json", "text", "logfmt", "syslog"] {
+        let records = format_records(format);
+        let text = records.concat();
+        for length in 1..records[1].len() {
+            let (older, newer) = text.split_at(records[0].len() + length);
+            if [true, false].map(|is_idle| list_texts_across_a_rotation(older, newer, is_idle))
+                != [&records; 2]
+            {
+                failures.push(records[1][..length].to_owned());
+            }
+        }
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
+#[test]
+fn split_json_line_is_one_event_in_the_index() {
+    let records = format_records("json");
+    let older = records[0].repeat(3000) + &records[1][..4];
+    let newer = records[1][4..].to_owned() + &records[2].repeat(3000);
+    for boundary in ALL_BOUNDARIES {
+        let lines = search_pieces(
+            &[older.as_bytes(), newer.as_bytes()],
+            boundary,
+            "message:completed",
+        );
+        assert_one_event(&lines, records[1].trim_end().as_bytes());
+    }
+}
+
+#[test]
+fn line_that_a_crash_has_cut_joins_no_whole_record() {
+    for format in ["json", "text", "logfmt", "syslog"] {
+        let [first, second, _] = format_records(format);
+        for next_format in ["json", "text"].into_iter().chain([format]) {
+            let [.., next] = format_records(next_format);
+            for length in (3..second.len()).step_by(7) {
+                let older = first.clone() + &second[..length];
+                let texts = list_texts_across_a_rotation(&older, &next, true);
+                assert!(texts.contains(&next), "{texts:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Recognises a line that a rotation has split, as `copytruncate` does between two blocks of a buffered writer.
+//!
+//! A crash leaves a line without its newline too, but the next file then starts with a whole record.
+
+use crate::content::{Content, parse_events};
+use insitu_formats::TimeSource;
+use serde::de::IgnoredAny;
+
+/// The number of bytes in which the starts of two lines are compared.
+const SHAPE_LENGTH: usize = 6;
+
+pub enum LineRest {
+    /// Only both parts together are valid JSON, or start like the next line.
+    Certain,
+    /// The part is no record of its own.
+    Possible,
+}
+
+/// Whether the first line of `head` looks unlike a whole line of its file.
+pub fn may_start_inside_line(head: &[u8]) -> bool {
+    let mut lines = head.split_inclusive(|&byte| byte == b'\n');
+    let first_line = lines.next().unwrap_or_default();
+    match first_line.trim_ascii_end().ends_with(b"}") {
+        true => !is_json(first_line),
+        false => lines
+            .next()
+            .is_some_and(|line| !have_same_shape(first_line, line, SHAPE_LENGTH)),
+    }
+}
+
+/// The length of the first line of `head`, the start of `content`, if it completes the last line of `frame`.
+pub fn find_line_rest(content: &Content, frame: &[u8], head: &[u8]) -> Option<(usize, LineRest)> {
+    let fragment = (frame.rsplit(|&byte| byte == b'\n').next()).filter(|line| !line.is_empty())?;
+    let (rest, next_lines) = head.split_at(memchr::memchr(b'\n', head)? + 1);
+    let line = [fragment, rest].concat();
+    // The end of a timestamp can pass for a whole one.
+    let completes_header = || {
+        !have_same_shape(rest, next_lines, SHAPE_LENGTH)
+            && have_same_shape(&line, next_lines, fragment.len() + SHAPE_LENGTH)
+    };
+    let line_rest = if rest.trim_ascii().is_empty() {
+        Some(LineRest::Possible)
+    } else if fragment.starts_with(b"{") {
+        is_json(&line).then_some(LineRest::Certain)
+    } else if completes_header() {
+        Some(LineRest::Certain)
+    } else {
+        let is_record = (rest.starts_with(b"{") && is_json(rest)) || has_timestamp(content, rest);
+        (!is_record).then_some(LineRest::Possible)
+    };
+    Some((rest.len(), line_rest?))
+}
+
+fn is_json(line: &[u8]) -> bool {
+    serde_json::from_slice::<IgnoredAny>(line).is_ok()
+}
+
+fn has_timestamp(content: &Content, line: &[u8]) -> bool {
+    let mut parser = content.create_parser(content.get_start().state);
+    let mut is_found = false;
+    parse_events(&mut parser, line, 0, true, |located| {
+        is_found |= located.event.time_source == TimeSource::Own;
+    });
+    is_found
+}
+
+fn have_same_shape(line: &[u8], other: &[u8], length: usize) -> bool {
+    let [own, other] = [line, other].map(|line| line.iter().take(length).map(get_byte_class));
+    own.eq(other)
+}
+
+fn get_byte_class(byte: &u8) -> u8 {
+    match byte {
+        b'0'..=b'9' => b'0',
+        b'a'..=b'z' | b'A'..=b'Z' => b'a',
+        _ => *byte,
+    }
+}

@@ -1,0 +1,7 @@
+# Bug 1049: `--follow` repeats an archived log
+
+- **Found by** the independent test of the core, run by a model.
+- **Symptom.** A rotation's lines got new IDs after its `olddir` was unreadable for seconds, or after it was copied there.
+- **Cause.** Its identity was dropped, as in bugs 1043 and 999.
+- **Fix.** Theirs.
+- **Test.** `an_unreadable_directory_is_a_gap_for_the_group_of_a_file_that_moved_there` in crates/logfiles/tests/files/access.rs, and `undated_rotation_that_is_shifted_by_copying_keeps_its_id` in crates/logfiles/tests/files/lookalikes.rs.
