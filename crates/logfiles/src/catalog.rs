@@ -197,6 +197,12 @@ impl Catalog {
         self.0.save_state();
     }
 
+    /// Also stores the latest write times, which [`Catalog::save_state`] does only once a minute.
+    pub fn save_final_state(&self) {
+        self.0.cache.mark_dirty();
+        self.0.save_state();
+    }
+
     /// Like [`Catalog::save_state`]. Also deletes cache files
     /// of generations that neither `listing` nor the latest listing has, and returns the size of the others.
     pub fn prune_cache(&self, listing: &Listing) -> u64 {
@@ -221,9 +227,7 @@ impl Catalog {
 
 impl Drop for Catalog {
     fn drop(&mut self) {
-        // Growth alone marks it only once a minute.
-        self.0.cache.mark_dirty();
-        self.0.save_state();
+        self.save_final_state();
     }
 }
 

@@ -145,6 +145,21 @@ impl Identity {
                     && (is_derived_name(new_name, &stream_name) || file.member.is_archived)))
     }
 
+    /// Whether `other` has the dated events of this generation, which is gone, under an ID of its own: as an edit at the
+    /// same path, or as a whole copy that was created after the last write.
+    fn is_preserved_in(&self, other: ObservedFile<'_>, comparer: &impl ContentComparer) -> bool {
+        let (own, file) = (&self.fingerprint, other.fingerprint);
+        if *self.real_path == *other.member.real_path {
+            let length = (own.head.iter().zip(&*file.head))
+                .take_while(|(a, b)| a == b)
+                .count();
+            return find_timed_line_end(&own.head[..length]).is_some();
+        }
+        file.head == own.head
+            && file.get_file_end_mark() == own.get_file_end_mark()
+            && comparer.read_birth_time(&other.member.real_path) > Some(own.stamp.modified)
+    }
+
     /// Adds the current fingerprint to the write history. An archive's modification time may be that of the compression.
     pub fn record_growth(&mut self, cache: &Cache) {
         let file = &self.fingerprint;
@@ -183,6 +198,7 @@ pub(crate) fn update_identities(
         streams,
         retired_ids,
         volumes,
+        group_history,
         ..
     } = state;
     let mut kept_generations = volumes.find_unmounted_generations(streams);
@@ -246,6 +262,30 @@ pub(crate) fn update_identities(
         (stream.fingerprints.entry(file_id)).or_insert(identity.fingerprint.clone());
         stream.identities.entry(file_id).or_insert(identity);
     }
+    for orphan in &orphans {
+        if !group_history.is_in_named_group(orphan.id) || !orphan.fingerprint.is_distinctive() {
+            continue;
+        }
+        for StreamObservation {
+            files, contents, ..
+        } in observations
+        {
+            for (member_index, fingerprint) in contents {
+                let member = &files.members[*member_index];
+                if orphan.is_preserved_in(
+                    ObservedFile {
+                        member,
+                        fingerprint,
+                    },
+                    comparer,
+                ) && let Some(identity) =
+                    find_identity(&streams[files.get_key()].identities, fingerprint)
+                {
+                    Arc::make_mut(group_history).inherit_groups(identity.id, orphan.id);
+                }
+            }
+        }
+    }
     retired_ids.extend(
         orphans
             .iter()
@@ -281,7 +321,7 @@ fn assign_ids<'a>(
     let StreamObservation {
         files, contents, ..
     } = observation;
-    let (known, unknown): (Vec<_>, Vec<_>) = contents
+    let (known, mut unknown): (Vec<_>, Vec<_>) = contents
         .iter()
         .partition(|(_, file)| is_known(identities, file));
     let known_files: HashSet<FileId> = known
@@ -305,6 +345,18 @@ fn assign_ids<'a>(
             NameRank::new(name, files.get_name()),
             orphan.id,
         )
+    });
+    // A short copy, such as an earlier rotation with only a banner, gets an orphan only if no longer file does.
+    unknown.sort_by_cached_key(|(_, file)| {
+        let sources = orphans.iter().filter(|it| it.fingerprint.starts_like(file));
+        let min_length = sources
+            .map(|it| it.fingerprint.get_length())
+            .min()
+            .flatten();
+        (file
+            .get_length()
+            .filter(|&length| Some(length) < min_length))
+        .map(Reverse)
     });
     let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
     for (member_index, fingerprint) in unknown {

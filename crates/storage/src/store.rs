@@ -78,7 +78,7 @@ pub fn open_store(config: StoreConfig) -> Result<Arc<dyn LogStore>, OpenError> {
 impl Store {
     /// Stores what is known about the files, which otherwise happens in the indexer's next pass.
     pub fn save_state(&self) {
-        self.shared.catalog.save_state();
+        self.shared.catalog.save_final_state();
     }
 
     /// Like [`open_store`], for an agent.

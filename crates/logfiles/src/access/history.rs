@@ -102,6 +102,22 @@ impl GroupHistory {
             .extend(known.map(|known| (id, known.clone())));
     }
 
+    pub fn is_in_named_group(&self, id: u64) -> bool {
+        (self.generations.get(&id)).is_some_and(|known| !known.named_sets.is_empty())
+    }
+
+    /// Adds the groups of the generation `source_id` to those of `id`.
+    pub fn inherit_groups(&mut self, id: u64, source_id: u64) {
+        let source = self
+            .generations
+            .get(&source_id)
+            .cloned()
+            .unwrap_or_default();
+        let named_sets = &mut self.generations.entry(id).or_default().named_sets;
+        named_sets.retain(|set| !source.named_sets.contains(set));
+        named_sets.extend(source.named_sets);
+    }
+
     pub fn get_generation_count(&self) -> usize {
         self.generations.len()
     }

@@ -226,7 +226,8 @@ fn find_new_copies(
             copy.may_repeat(source, removed_keys)
                 && (copy.stream.source_index == source.stream.source_index
                     || copy.may_be_rotation_of(source)
-                    || copy.is_beside_with_derived_name(source))
+                    || copy.is_beside_with_derived_name(source)
+                    || copy.may_be_archived_from(source))
                 && copy.has_evidence_of_copying(source, comparer)
                 && (comparer.is_prefix(copy.file, source.file)
                     || copy.has_overtaken(source, comparer))
@@ -320,6 +321,13 @@ impl ListedFile<'_> {
             && is_derived_name(self.file.member.get_name(), source.stream.get_name())
     }
 
+    /// Whether this is a rotation with dated events and the name of the stream of `source`, in any directory.
+    fn may_be_archived_from(&self, source: &ListedFile<'_>) -> bool {
+        self.file.member.rank != NameRank::Live
+            && self.stream.get_name() == source.stream.get_name()
+            && self.file.fingerprint.is_distinctive()
+    }
+
     fn may_be_rotation_of(&self, source: &ListedFile<'_>) -> bool {
         self.file.member.parent_stream.as_ref() == Some(&source.stream.real_path)
     }
@@ -346,7 +354,8 @@ impl ListedFile<'_> {
         let is_unique = content.is_distinctive()
             || (content.is_fragment() && (is_rotation || original.is_distinctive()))
             || (is_rotation && (original.prefix_hash.is_some() && !content.is_short_text()))
-            || (is_rotation && content.has_date() && content.head == original.head);
+            || (is_rotation && content.has_date() && content.head == original.head)
+            || (!content.is_short_text() && comparer.shares_dated_lines(self.file, source.file));
         let min_delay =
             match content.compression.is_some() || (is_derived && !original.is_short_text()) {
                 true => 0,
@@ -363,12 +372,63 @@ impl ListedFile<'_> {
             && (self.had_content || self.was_copy || source.identity.is_some_and(is_created_later))
     }
 
-    /// Whether this copy is longer than `source` only because that grew between their observations.
+    /// Whether this copy is longer than `source` only because that grew between their observations. A source that is
+    /// gone by now proves nothing, so they must share more than a banner, or be named like one log.
     fn has_overtaken(&self, source: &ListedFile<'_>, comparer: &impl ContentComparer) -> bool {
-        let listed_size = source.file.fingerprint.stamp.size;
+        let original = source.file.fingerprint;
+        if !original.is_distinctive()
+            && original.prefix_hash.is_none()
+            && !self.is_beside_with_derived_name(source)
+        {
+            return false;
+        }
+        let listed_size = original.stamp.size;
         let unexplained_sizes = listed_size..self.file.fingerprint.get_length().unwrap_or(u64::MAX);
         let size = (comparer.read_stamp(&source.file.member.real_path)).map(|stamp| stamp.size);
         size.is_none_or(|size| size != listed_size && !unexplained_sizes.contains(&size))
             && comparer.is_prefix(source.file, self.file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::cache::Cache;
+    use crate::mounts::{MountGuard, Mounts};
+    use crate::observe::FileObserver;
+    use crate::pattern::Pattern;
+    use crate::reconcile::{CatalogState, ReaderContext, reconcile_observation};
+    use crate::{CatalogConfig, SourcePaths};
+    use std::fs::{self, File};
+    use std::sync::{Arc, Weak};
+
+    #[test]
+    fn log_is_no_copy_of_a_banner_that_is_truncated_during_the_listing() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = CatalogConfig {
+            sources: vec![(SourcePaths::Directory(directory.path().into()), None)],
+            ..CatalogConfig::default()
+        };
+        let patterns = Pattern::parse_sources(&config).unwrap();
+        let mounts = Arc::new(Mounts::open());
+        let context = ReaderContext {
+            cache: Arc::new(Cache::open(None, None)),
+            catalog: Weak::new(),
+            guard: Arc::new(MountGuard::new(&mounts, false)),
+        };
+        let list_files = |state: &CatalogState, change_files: &dyn Fn()| {
+            let observer = FileObserver::new(&patterns, state, &context.guard, &context.cache);
+            let observation = observer.observe_sources(&mounts);
+            change_files();
+            reconcile_observation(state, observation, &context.cache, &context)
+        };
+        let idle_path = directory.path().join("idle.log");
+        fs::write(&idle_path, "starting\n").unwrap();
+        let file = File::open(&idle_path).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        let (state, _) = list_files(&CatalogState::default(), &|| ());
+        let text = "starting\n2027-01-07T10:00:00Z first\n2027-01-07T10:00:01Z second\n";
+        fs::write(directory.path().join("busy.log"), text).unwrap();
+        let (_, listing) = list_files(&state, &|| fs::write(&idle_path, "").unwrap());
+        assert_eq!(listing.streams.len(), 2);
     }
 }

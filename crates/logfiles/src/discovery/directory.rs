@@ -139,8 +139,9 @@ fn remove_added_extensions(entries: &mut [Entry], file_names: &HashSet<OsString>
 /// Sets `numbered_stem`, except on a file that has rotations of its own.
 fn find_numbered_stems(path: &Path, entries: &mut [Entry], file_names: &HashSet<OsString>) {
     let is_rotated = |entry: &&Entry| {
+        let name = names::strip_compression(entry.get_name());
         entry.base_names.len() > 1
-            && names::strip_compression(entry.get_name())
+            && name.strip_suffix(b".br").unwrap_or(name)
                 != entry.get_stream_name().as_encoded_bytes()
     };
     let rotated_streams: HashSet<_> = entries

@@ -226,6 +226,53 @@ fn a_wildcard_does_not_enter_lost_and_found() {
     });
 }
 
+/// As by `mv` to another file system.
+#[test]
+fn a_file_keeps_its_group_if_a_listing_sees_it_beside_its_copy() {
+    for (name, expected_count) in [("kept/a.log.1", 2), ("kept/saved.log", 3)] {
+        let directory = create_logs("p/a.log.1 p/a.log");
+        let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
+        catalog.list();
+        directory.wait_for_settled_stamps();
+        directory.write(name, generate_lines(0..15));
+        assert_eq!(list_ids(&catalog).len(), expected_count);
+        directory.append(name, generate_lines(15..20));
+        directory.remove("p/a.log.1");
+        assert_views(&directory, &catalog, [&format!("{name} p/a.log"), ""]);
+    }
+}
+
+#[test]
+fn a_moved_file_keeps_its_group_if_it_is_edited_but_not_if_it_is_replaced() {
+    for (content, expected) in [
+        (
+            generate_lines(0..20).replace("line=", "x="),
+            ["saved.log", ""],
+        ),
+        (generate_lines(20..40), ["", "saved.log"]),
+    ] {
+        let directory = create_logs("a.log");
+        let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
+        catalog.list();
+        directory.rename("a.log", "saved.log");
+        catalog.list();
+        directory.write("saved.log", content);
+        assert_views(&directory, &catalog, expected);
+    }
+}
+
+#[test]
+fn a_file_that_is_written_with_another_does_not_take_its_group() {
+    let directory = LogDirectory::new();
+    directory.write("all.log", "");
+    directory.write("a.log", generate_lines(0..20));
+    directory.append("all.log", generate_lines(0..20));
+    let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
+    catalog.list();
+    directory.remove("a.log");
+    assert_views(&directory, &catalog, ["", "all.log"]);
+}
+
 #[test]
 fn no_stream_has_files_of_different_groups() {
     let directory = create_logs("t.1.log t.2.log t.3.log");

@@ -334,3 +334,43 @@ fn log_is_read_under_a_temporary_name_with_a_random_number() {
         assert_eq!(list_ids(&catalog), ids);
     }
 }
+
+#[test]
+fn rotation_with_only_a_banner_does_not_take_the_id_of_the_next() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", "");
+    logs.write("a.log-20270107", "starting\n");
+    logs.append("a.log", "starting\n".to_owned() + &generate_lines(0..20));
+    let catalog = logs.open_catalog();
+    let id = list_settled_ids(&logs, &catalog).pop();
+    logs.copy("a.log", "a.log-20270108");
+    logs.write("a.log", "");
+    assert_eq!(list_ids(&catalog).pop(), id);
+}
+
+#[test]
+fn dated_lines_after_a_long_banner_prove_a_copy() {
+    for (line_count, expected_count) in [(0, 2), (50, 1)] {
+        let logs = LogDirectory::new();
+        logs.write(
+            "app.log",
+            "option = default value\n".repeat(80) + &generate_lines(0..line_count),
+        );
+        let catalog = logs.open_catalog();
+        catalog.list();
+        std::thread::sleep(COPY_DELAY);
+        logs.copy("app.log", "incident.log");
+        for _ in 0..2 {
+            assert_eq!(list_ids(&catalog).len(), expected_count);
+        }
+    }
+}
+
+#[test]
+fn brotli_archive_with_a_number_in_its_stem_is_a_problem() {
+    let logs = LogDirectory::new();
+    logs.write("api-out.log", generate_lines(0..5));
+    logs.write("api-out-1.log.br", [0x1b, 0x03, 0x00, 0xf8, 0x25, 0x01]);
+    let problems = logs.open_glob_catalog(&["api-out.log"]).list().problems;
+    assert_eq!(problems.len(), 1);
+}

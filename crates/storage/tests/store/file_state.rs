@@ -66,3 +66,30 @@ fn undated_lines_keep_their_times_and_ids_across_a_restart() {
         assert_eq!(list_keys(&open_store())[1..], keys, "{trigger}");
     }
 }
+
+#[test]
+fn state_that_is_saved_at_the_exit_has_the_last_write_times() {
+    let node = Node::new(0);
+    let open_store = || {
+        let directories = AgentDirectories {
+            file_state: Some(node.logs.with_file_name("state")),
+            ..AgentDirectories::default()
+        };
+        Store::open(create_config(&node.logs, None), directories).unwrap()
+    };
+    let mut file = File::create(node.logs.join("app.log")).unwrap();
+    let mut append_line = |second: u64| {
+        writeln!(file, "level=info msg=step{second}").unwrap();
+        let time = UNIX_EPOCH + Duration::from_secs(1_700_000_040 + second);
+        file.set_modified(time).unwrap();
+    };
+    // An agent exits without dropping it.
+    let store = open_store();
+    append_line(0);
+    list_keys(&store);
+    append_line(20);
+    let keys = list_keys(&store);
+    store.save_state();
+    append_line(40);
+    assert_eq!(list_keys(&open_store())[1..], keys);
+}
