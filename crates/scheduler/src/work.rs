@@ -47,6 +47,8 @@ pub struct Work {
     /// The part of `log_bytes_read` that filters and projections needed despite the index, by a description of the
     /// cause. The query takes the entries when it reports them.
     pub log_read_causes: Mutex<BTreeMap<String, u64>>,
+    /// An earlier call of the query has computed a huge aggregate, so the next one probably does too.
+    pub has_huge_aggregate: AtomicBool,
     pub(crate) user: String,
     /// See [`Work::limit_urgency`].
     urgency_end: Option<Instant>,

@@ -41,10 +41,14 @@ pub(crate) struct Budgets {
     pub reply_memory: Arc<Budget>,
     /// For the frames that a relay has yet to forward, and for those beyond an owner's plan. Nothing waits for it.
     pub frame_memory: Arc<Budget>,
-    /// For small selections of tuples, which can be read again instead.
+    /// For small selections of tuples and for large replies that have been sent, which can be read again instead.
     pub cache_memory: Arc<Budget>,
     /// For the replies that a coordinator keeps for a later revision, which can be requested again instead.
     pub revision_memory: Arc<Budget>,
+    /// For a node's own aggregate, until it has been sent.
+    pub scan_memory: Arc<Budget>,
+    /// For a coordinator's merged aggregate and its rows.
+    pub merge_memory: Arc<Budget>,
 }
 
 /// A weighted semaphore whose waiters are served in the order of their rank.
@@ -97,12 +101,14 @@ impl Budgets {
             frame_memory: create_memory_budget(5),
             revision_memory: create_memory_budget(2),
             cache_memory: create_memory_budget(1),
+            scan_memory: create_memory_budget(2),
+            merge_memory: create_memory_budget(3),
         }
     }
 
     /// Returns once another query waits for memory that the query `query_id` holds.
     pub async fn wait_until_blocking(&self, query_id: u64) {
-        let budgets = [&self.working_memory, &self.link_memory];
+        let budgets = [&self.working_memory, &self.link_memory, &self.merge_memory];
         while !budgets.iter().any(|budget| budget.is_blocking(query_id)) {
             tokio::time::sleep(MAX_POLL_PERIOD).await;
         }
@@ -120,6 +126,8 @@ impl Budgets {
             frame_memory,
             cache_memory,
             revision_memory,
+            scan_memory,
+            merge_memory,
         } = other;
         self.scans.resize_like(&scans);
         self.partition_scans.resize_like(&partition_scans);
@@ -130,6 +138,8 @@ impl Budgets {
         self.frame_memory.resize_like(&frame_memory);
         self.cache_memory.resize_like(&cache_memory);
         self.revision_memory.resize_like(&revision_memory);
+        self.scan_memory.resize_like(&scan_memory);
+        self.merge_memory.resize_like(&merge_memory);
     }
 }
 
@@ -244,6 +254,10 @@ impl Budget {
 }
 
 impl Reservation {
+    pub fn get_amount(&self) -> u64 {
+        self.amount
+    }
+
     /// See [`Budgets::wait_until_blocking`].
     pub fn assign_holder(mut self, query_id: u64) -> Reservation {
         *self

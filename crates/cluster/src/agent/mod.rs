@@ -2,6 +2,7 @@
 
 mod access;
 pub(crate) mod admission;
+pub(crate) mod aggregate_memory;
 mod callee;
 mod cancelled_queries;
 mod clock_history;

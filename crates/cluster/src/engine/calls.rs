@@ -5,6 +5,7 @@
 use super::cut::{NodeWait, PendingNodes};
 use super::usage::QueryUsage;
 use crate::agent::admission::Reservation;
+use crate::agent::aggregate_memory::FREE_AGGREGATE_BYTES;
 use crate::agent::session::Session;
 use crate::fanout::{Tree, Updates};
 use crate::liveness::Contact;
@@ -74,6 +75,8 @@ struct NodeRequests {
     is_slow: bool,
     /// It has stopped being slow once, after a prompt reply.
     has_had_retry: bool,
+    /// Its large replies to the first round that this node has not kept.
+    discarded_reply_count: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -321,14 +324,26 @@ impl Calls {
             .as_ref()
             .filter(|_| (self.keeps_blocks || self.has_early_calls) && open.is_reusable())
             && !open.is_expired
-            && let Some(reservation) = budget.try_reserve(block.get_size_bytes() as u64)
         {
-            open.blocks.push((block.clone(), reservation));
+            if let Some(reservation) = budget.try_reserve(block.get_size_bytes() as u64) {
+                open.blocks.push((block.clone(), reservation));
+            } else if open.call.mode == CallMode::First
+                && block.output.len() as u64 > FREE_AGGREGATE_BYTES / 2
+            {
+                for &node in &block.nodes {
+                    self.nodes[node as usize].discarded_reply_count += 1;
+                }
+            }
         }
         if open.outstanding_count == 0 && open.blocks.is_empty() {
             self.calls.remove(&number);
         }
         Some((number, update.block?))
+    }
+
+    /// Whether each pass may make some node scan again. Passes that do not wait would then never cover all nodes at once.
+    pub fn has_repeated_scans(&self) -> bool {
+        (self.nodes.iter()).any(|state| state.discarded_reply_count > 1)
     }
 
     pub fn get_loss(&self, node: NodeIndex) -> Option<GapReason> {

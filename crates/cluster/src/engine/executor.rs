@@ -16,8 +16,8 @@ use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use crate::operators::encode_task;
 use crate::operators::probe::Probe;
 use crate::protocol::{BASE_LEVEL, NodeIndex, ToClient};
-use crate::runtime::run_with;
-use insitu_model::coverage::Round;
+use crate::runtime::{run_until, run_with};
+use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
 use std::sync::Arc;
@@ -65,6 +65,9 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         calls.keeps_blocks = rule != CutRule::Complete;
         let mut pass = Pass::new(context, calls, rule);
         run_stage(&mut pass, &plan.stage).await;
+        while pass.aggregate_memory.is_exhausted() {
+            pass = repeat_pass(pass).await;
+        }
         if context.session.query.resume.is_some() {
             // That also tells the client that this coordinator has checked the resumption.
             pass.announce_losses().await;
@@ -85,7 +88,41 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
             is_narrowed,
         };
         rule = wait_for_next_pass(context, calls, &last).await;
+        if calls.has_repeated_scans() {
+            rule = CutRule::Complete;
+        }
     }
+}
+
+/// Waits for the memory that the `exhausted` pass has lacked, and runs a final pass with it. At the deadline, the returned
+/// pass covers no node.
+async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
+    let Pass {
+        context,
+        calls,
+        aggregate_memory: mut memory,
+        ..
+    } = exhausted;
+    // A node holds the memory of a reply until it has been received.
+    let receive_updates = async {
+        loop {
+            calls.receive_update().await;
+        }
+    };
+    let wait = run_with(memory.wait_for_memory(), receive_updates);
+    let result = run_until(wait, context.wait_until_due()).await;
+    calls.keeps_blocks = false;
+    let mut pass = Pass::new(context, calls, CutRule::Complete);
+    if result == Some(Ok(())) {
+        pass.aggregate_memory = memory;
+        run_stage(&mut pass, &context.plan.stage).await;
+    } else {
+        for node in pass.manifest.list_live_nodes() {
+            pass.manifest.remove_node(node, GapReason::Deadline);
+        }
+        pass.truncate("the query ended while it waited for an agent's memory budget");
+    }
+    pass
 }
 
 struct LastRevision {

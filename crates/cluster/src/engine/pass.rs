@@ -7,6 +7,7 @@ use super::manifest::Manifest;
 use super::output::Output;
 use super::plan::{Decision, Plan};
 use crate::agent::admission::Reservation;
+use crate::agent::aggregate_memory::AggregateMemory;
 use crate::agent::session::Session;
 use crate::liveness::Contact;
 use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
@@ -29,6 +30,8 @@ const MAX_NAMED_PENDING_NODES: usize = 5;
 /// Records leave in messages of at most this many, so that the client decodes one while the next is encoded.
 const RECORDS_PER_MESSAGE: usize = 500;
 const QUERIES_WITH_FULL_PAGES: usize = 3;
+/// Besides a merged aggregate, a pass holds the next reply or the ranking of the groups.
+const COPIES_PER_AGGREGATE: usize = 3;
 
 /// What all passes of a query share.
 pub(super) struct Context<'a> {
@@ -62,6 +65,7 @@ pub(super) struct Pass<'a> {
     pub copy_free_nodes: Vec<NodeIndex>,
     /// The link set of the join if owners have made it, and the nodes that hold it, in increasing order.
     pub held_links: Option<(u64, Vec<NodeIndex>)>,
+    pub aggregate_memory: AggregateMemory,
     /// Those that the client knows of.
     announced_losses: Option<Losses>,
 }
@@ -192,6 +196,10 @@ impl<'a> Pass<'a> {
             has_first_round: false,
             copy_free_nodes: Vec::new(),
             held_links: None,
+            aggregate_memory: AggregateMemory::new(
+                &session.agent.budgets.merge_memory,
+                session.get_rank(),
+            ),
             announced_losses: None,
         };
         pass.set_total(0);
@@ -210,6 +218,19 @@ impl<'a> Pass<'a> {
                 .await
                 .unwrap_or(Err(GapReason::Deadline))
         }
+    }
+
+    /// Reserves memory for an aggregate of `aggregate_bytes`, and for `row_bytes`. Without it all nodes leave the pass,
+    /// whose stage must return before it emits a record. The executor then repeats the pass.
+    pub fn reserve_aggregate(&mut self, aggregate_bytes: usize, row_bytes: usize) -> bool {
+        let is_reserved =
+            (self.aggregate_memory).try_grow(COPIES_PER_AGGREGATE * aggregate_bytes + row_bytes);
+        if !is_reserved {
+            for node in self.manifest.list_live_nodes() {
+                self.manifest.remove_node(node, GapReason::Budget);
+            }
+        }
+        is_reserved
     }
 
     /// A query's usual page sizes are divided by this, which bounds the pages of all queries on this node. It is the

@@ -46,6 +46,9 @@ impl Pass<'_> {
         let targets = Vec::from_iter(self.manifest.list_live_nodes().into_iter().map(Target::new));
         let target_count = targets.len();
         let unanswered = self.collect_replies(&request, targets, &mut merger).await;
+        if self.aggregate_memory.is_exhausted() {
+            return Reply::default();
+        }
         let is_last = self.rule == CutRule::Complete;
         // A few slow nodes would also delay the later rounds of an early revision.
         let has_previews = self.rule != CutRule::Prompt || unanswered.len() * 2 > target_count;
@@ -66,6 +69,9 @@ impl Pass<'_> {
         };
         let targets = previewed.into_iter().map(Target::new).collect();
         unanswered.extend(self.collect_replies(&request, targets, &mut merger).await);
+        if self.aggregate_memory.is_exhausted() {
+            return Reply::default();
+        }
         for node in unanswered {
             self.manifest.remove_node(node, self.get_gap_reason(node));
         }
@@ -215,11 +221,11 @@ impl Pass<'_> {
     }
 
     /// Adds the replies of `targets` to `merger`, until the cut. Returns the nodes that gave none.
-    async fn collect_replies(
+    async fn collect_replies<O: Operator>(
         &mut self,
         request: &RoundRequest,
         targets: Vec<Target>,
-        merger: &mut dyn Merger,
+        merger: &mut ReplyMerger<O>,
     ) -> Vec<NodeIndex> {
         if targets.is_empty() {
             return Vec::new();
@@ -234,6 +240,9 @@ impl Pass<'_> {
             .take_answered(request.mode, &request.task, &mut unanswered)
         {
             self.accept_block(request, block, merger);
+        }
+        if self.aggregate_memory.is_exhausted() {
+            return Vec::new();
         }
         // The call that each node's reply is expected from.
         let mut expected = BTreeMap::new();
@@ -262,7 +271,7 @@ impl Pass<'_> {
         });
         let mut last_probe = started;
         let mut last_node = None;
-        loop {
+        while !self.aggregate_memory.is_exhausted() {
             let round_wait = get_round_wait(self, unanswered.len());
             if self.rule == CutRule::Complete && expected.len() < unanswered.len() {
                 // A node that had stalled when the round started may have recovered.
@@ -391,12 +400,24 @@ impl Pass<'_> {
         }
     }
 
-    fn accept_block(&mut self, request: &RoundRequest, block: Block, merger: &mut dyn Merger) {
+    fn accept_block<O: Operator>(
+        &mut self,
+        request: &RoundRequest,
+        block: Block,
+        merger: &mut ReplyMerger<O>,
+    ) {
+        if self.aggregate_memory.is_exhausted() {
+            return;
+        }
         self.context.output.offer_lines(&block.frames);
         if merger.add_reply(&block.output, block.frames).is_err() {
             for node in block.nodes {
                 self.manifest.remove_node(node, GapReason::Version);
             }
+            return;
+        }
+        if !self.reserve_aggregate(O::measure_output(&merger.reply.output), 0) {
+            merger.reply = Reply::default();
             return;
         }
         for (node, mut report) in block.reports {

@@ -98,10 +98,14 @@ impl NodeCall {
         let reservation = budget
             .reserve_at_most(self.session.get_rank(), byte_count)
             .await?;
+        self.hold_until_sent(reservation);
+        Ok(())
+    }
+
+    pub(super) fn hold_until_sent(&self, reservation: Reservation) {
         self.notifications
             .send(Notification::Reservation(reservation))
             .ok();
-        Ok(())
     }
 
     /// See [`Update::advanced`].

@@ -2,7 +2,8 @@
 
 use super::slicer::{IndexUse, Slicer, Slicing, lacks_index};
 use super::{Leaf, NodeCall};
-use crate::agent::admission::Rank;
+use crate::agent::admission::{Rank, Reservation};
+use crate::agent::aggregate_memory::AggregateMemory;
 use crate::operators::{Operator, Reply, ReplyMerger};
 use crate::protocol::{Block, CallMode};
 use crate::runtime::{run_with, to_duration};
@@ -18,6 +19,8 @@ use tokio::time::{Instant, sleep};
 
 /// A scan returns its permit after this long, so that long scans cannot keep short ones waiting.
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
+/// A reply is copied into its message.
+const COPIES_PER_REPLY: usize = 2;
 
 /// Reads the events in a range.
 type Read<O> = fn(&O, &Leaf, Window) -> Result<Reply<<O as Operator>::Output>, GapReason>;
@@ -31,9 +34,14 @@ pub(super) struct FirstRound {
 
 #[derive(Default)]
 struct ScanState {
-    /// The reply for the finished range, or the error that ended the scan.
+    /// The reply for the finished range, or the error that ended the scan. A scan that is done has none if a call has
+    /// taken its reply, and the node had no memory to keep it.
     latest: Option<Result<Block, GapReason>>,
     is_done: bool,
+    /// Of a large final reply that no call has taken yet.
+    reply_reservation: Option<Reservation>,
+    /// Of such a reply afterwards.
+    cache_reservation: Option<Reservation>,
 }
 
 struct Scan<O: Operator> {
@@ -46,6 +54,26 @@ struct Scan<O: Operator> {
     /// All slices are read, but they have skipped archives by their dates.
     has_assumptions: bool,
     deadline: Option<Instant>,
+    memory: AggregateMemory,
+    /// The leaf has scanned before, and later rounds may rely on its snapshot to skip no archive.
+    is_repeated: bool,
+}
+
+impl ScanState {
+    /// The result of a scan that is done, with the memory for sending it.
+    fn take_reply(&mut self, call: &NodeCall) -> Option<Result<Block, GapReason>> {
+        let Some(reservation) = self.reply_reservation.take() else {
+            return self.latest.clone();
+        };
+        call.hold_until_sent(reservation);
+        let byte_count = self.latest.iter().flatten().map(Block::get_size_bytes);
+        let budget = &call.session.agent.budgets.cache_memory;
+        self.cache_reservation = budget.try_reserve(byte_count.sum::<usize>() as u64);
+        match self.cache_reservation {
+            Some(_) => self.latest.clone(),
+            None => self.latest.take(),
+        }
+    }
 }
 
 impl IndexUse {
@@ -68,7 +96,11 @@ impl NodeCall {
     ) -> Result<Block, GapReason> {
         let first_round = match self.mode {
             CallMode::Later => return self.read_store(operator, read).await,
-            CallMode::First => self.join_first_round(operator, slicing, read),
+            CallMode::First => self.session.leaf.first_round.get_or_init(|| {
+                let first_round = Arc::default();
+                self.start_scan(&first_round, operator.clone(), slicing, read, false);
+                first_round
+            }),
             CallMode::Preview | CallMode::LastPreview => {
                 let first_round = self
                     .session
@@ -92,48 +124,53 @@ impl NodeCall {
         };
         let mut receiver = first_round.state.subscribe();
         loop {
-            match &*receiver.borrow_and_update() {
-                ScanState { latest: None, .. } => {}
-                ScanState {
-                    latest: Some(result),
-                    is_done: true,
-                } => return result.clone(),
-                ScanState { .. } => self.announce_advance(),
+            let (mut reply, mut must_repeat) = (None, false);
+            first_round.state.send_if_modified(|state| {
+                if state.is_done {
+                    reply = state.take_reply(self);
+                    must_repeat = reply.is_none();
+                    state.is_done = !must_repeat;
+                } else if state.latest.is_some() {
+                    self.announce_advance();
+                }
+                false
+            });
+            if let Some(reply) = reply {
+                return reply;
+            }
+            if must_repeat {
+                self.start_scan(first_round, operator.clone(), slicing, read, true);
             }
             receiver.changed().await.map_err(|_| GapReason::Failed)?;
         }
     }
 
-    fn join_first_round<O: Operator>(
+    fn start_scan<O: Operator>(
         &self,
+        first_round: &Arc<FirstRound>,
         operator: O,
         slicing: Slicing,
         read: Read<O>,
-    ) -> Arc<FirstRound> {
+        is_repeated: bool,
+    ) {
         let session = &self.session;
-        let start_scan = || {
-            let options = &session.get_request().options;
-            let scan = Scan {
-                merger: ReplyMerger::new(operator.clone(), session.inventory.clone()),
-                operator,
-                read,
-                slicing,
-                slicer: None,
-                has_assumptions: false,
-                deadline: options
-                    .limit
-                    .map(|_| Instant::now() + to_duration(options.timeout)),
-            };
-            let first_round = Arc::<FirstRound>::default();
-            session.agent.spawn(run_scan(
-                scan,
-                session.leaf.clone(),
-                session.get_rank(),
-                first_round.clone(),
-            ));
-            first_round
+        let options = &session.get_request().options;
+        let rank = session.get_rank();
+        let scan = Scan {
+            merger: ReplyMerger::new(operator.clone(), session.inventory.clone()),
+            operator,
+            read,
+            slicing,
+            slicer: None,
+            has_assumptions: false,
+            deadline: options
+                .limit
+                .map(|_| Instant::now() + to_duration(options.timeout)),
+            memory: AggregateMemory::new(&session.agent.budgets.scan_memory, rank),
+            is_repeated,
         };
-        session.leaf.first_round.get_or_init(start_scan).clone()
+        let leaf = session.leaf.clone();
+        (session.agent).spawn(run_scan(scan, leaf, rank, first_round.clone()));
     }
 }
 
@@ -151,28 +188,38 @@ async fn run_scan<O: Operator>(
         };
         run_with(scan.read_slices(&leaf, &first_round), release_permit).await
     };
-    if let Some(result) = scan_all.await.transpose() {
-        first_round.state.send_replace(ScanState {
-            latest: Some(result),
-            is_done: true,
-        });
-    }
+    let (result, reservation) = match scan_all.await {
+        Ok(None) => return,
+        Ok(Some((block, reservation))) => (Ok(block), Some(reservation)),
+        Err(reason) => (Err(reason), None),
+    };
+    first_round.state.send_replace(ScanState {
+        latest: Some(result),
+        is_done: true,
+        reply_reservation: reservation.filter(|it| it.get_amount() > 0),
+        cache_reservation: None,
+    });
 }
 
 impl<O: Operator> Scan<O> {
-    /// The block of the whole range, or `None` if the scan is stopped before.
+    /// The block of the whole range with its memory, or `None` if the scan is stopped before.
     async fn read_slices(
         mut self,
         leaf: &Arc<Leaf>,
         first_round: &FirstRound,
-    ) -> Result<Option<Block>, GapReason> {
+    ) -> Result<Option<(Block, Reservation)>, GapReason> {
         while !first_round.is_stopped.load(Relaxed) {
             leaf.check_cancellation()?;
             let started = Instant::now();
             let block;
             (self, block) = leaf
-                .call_store(move |leaf| self.read_slice(leaf).map(|block| (self, block)))
+                .call_store(move |leaf| self.read_reserved_slice(leaf).map(|block| (self, block)))
                 .await?;
+            let Some(block) = block else {
+                first_round.state.send_modify(|state| state.latest = None);
+                self.memory.wait_for_memory().await?;
+                continue;
+            };
             if self.has_assumptions {
                 first_round
                     .state
@@ -184,7 +231,8 @@ impl<O: Operator> Scan<O> {
                 .as_mut()
                 .filter(|slicer| slicer.get_frontier().is_some())
             else {
-                return Ok(Some(block));
+                let byte_count = COPIES_PER_REPLY * block.output.len();
+                return Ok(Some((block, self.memory.into_reservation(byte_count))));
             };
             let time_left = self.deadline.map(|deadline| deadline - Instant::now());
             let is_long = slicer.advance(started.elapsed(), time_left);
@@ -196,6 +244,31 @@ impl<O: Operator> Scan<O> {
         Ok(None)
     }
 
+    /// Like [`Self::read_slice`]. Without memory for the result, it resets the scan to its start and returns `None`.
+    fn read_reserved_slice(&mut self, leaf: &Leaf) -> Result<Option<Block>, GapReason> {
+        let block = self.read_slice(leaf)?;
+        let mut output_bytes = O::measure_output(&self.merger.reply.output);
+        if output_bytes == 0 {
+            return Ok(Some(block));
+        }
+        if !self.has_assumptions
+            && self
+                .slicer
+                .as_ref()
+                .and_then(Slicer::get_frontier)
+                .is_none()
+        {
+            self.merger.reply = Reply::default();
+            output_bytes = 0;
+        }
+        if (self.memory).try_grow(output_bytes + COPIES_PER_REPLY * block.output.len()) {
+            return Ok(Some(block));
+        }
+        self.merger.reply = Reply::default();
+        (self.slicer, self.has_assumptions, self.is_repeated) = (None, false, true);
+        Ok(None)
+    }
+
     /// Returns the block of all slices so far.
     fn read_slice(&mut self, leaf: &Leaf) -> Result<Block, GapReason> {
         let window = self.operator.get_window(leaf);
@@ -203,7 +276,9 @@ impl<O: Operator> Scan<O> {
             return self.finish_scan(leaf, window);
         }
         let slicer = self.slicer.get_or_insert_with(|| {
-            leaf.get_snapshot().allow_assumptions();
+            if !self.is_repeated {
+                leaf.get_snapshot().allow_assumptions();
+            }
             let extents = leaf.get_snapshot().list_extents(window);
             if !leaf.statement.has_regex() && lacks_index(&extents) {
                 leaf.work.mark_unindexed();

@@ -53,6 +53,10 @@ impl Operator for AggregateLines {
         reply.output.counts.merge(other.counts);
         reply.output.aggregate.merge(other.aggregate);
     }
+
+    fn measure_output(output: &Groups) -> usize {
+        output.aggregate.get_size_bytes()
+    }
 }
 
 fn aggregate_lines(

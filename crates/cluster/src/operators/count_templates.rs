@@ -42,6 +42,10 @@ impl Operator for CountTemplates {
         reply.output.counts.merge(other.counts);
         reply.output.templates.merge(other.templates);
     }
+
+    fn measure_output(output: &CountedTemplates) -> usize {
+        output.templates.measure_size()
+    }
 }
 
 fn count_templates(

@@ -77,6 +77,11 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
     /// Adds the output of other nodes to `reply`, which already has their frames. The order must not matter.
     fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, nodes: &[Node]);
 
+    /// The memory of an `output` whose size the coordinator cannot plan, or else 0. See [`crate::agent::aggregate_memory`].
+    fn measure_output(_output: &Self::Output) -> usize {
+        0
+    }
+
     /// Lets a relay shrink a merged `reply` before it sends it.
     fn reduce(&self, _reply: &mut Reply<Self::Output>) {}
 

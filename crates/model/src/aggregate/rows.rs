@@ -137,7 +137,7 @@ impl Aggregate {
             format!("over {MAX_EMPTY_ROWS} empty rows are partial: a bucket up to {last_bucket} that has no row may not be empty")
         });
         let empty_cell = Cell::default();
-        let mut rows = Vec::new();
+        let mut rows = Vec::with_capacity(groups.iter().map(|group| group.cells.len()).sum());
         for Group { key, mut cells, .. } in groups {
             cells.extend(gap_buckets.iter().map(|bucket| (*bucket, &empty_cell)));
             if cells.is_empty() && spec.step.is_none() {

@@ -41,6 +41,9 @@ impl Histogram {
         match (self.buckets).binary_search_by_key(&number, |(number, _)| *number) {
             Ok(index) => self.buckets[index].1 += count,
             Err(index) => {
+                // Most templates have one bucket, and a vector would start with room for four.
+                self.buckets
+                    .reserve_exact(usize::from(self.buckets.is_empty()));
                 self.buckets.insert(index, (number, count));
                 let [first, last] =
                     [0, self.buckets.len() - 1].map(|index| self.buckets[index].0 << self.exponent);

@@ -93,6 +93,7 @@ impl TemplateStats {
 
     fn add_service(&mut self, service: CompactString) {
         if let Err(index) = self.services.binary_search(&service) {
+            self.services.reserve_exact(1);
             self.services.insert(index, service);
             self.services.truncate(MAX_SERVICES);
         }
@@ -185,8 +186,20 @@ impl Templates {
         if let Some(index) = counts.len().checked_sub(MAX_TEMPLATES / 4 * 3 + 1) {
             let max_evicted_count = *counts.select_nth_unstable(index).1;
             (self.entries).retain(|_, stats| stats.count > max_evicted_count);
+            self.entries.shrink_to_fit();
             self.count_error += max_evicted_count;
         }
+    }
+
+    /// An estimate of the memory that the templates hold, in bytes.
+    pub fn measure_size(&self) -> usize {
+        let measure_entry = |(template, stats): (&String, &TemplateStats)| {
+            template.capacity()
+                + stats.services.capacity() * size_of::<CompactString>()
+                + stats.histogram.buckets.capacity() * size_of::<(i64, u64)>()
+        };
+        self.entries.capacity() * size_of::<(String, TemplateStats)>()
+            + self.entries.iter().map(measure_entry).sum::<usize>()
     }
 
     /// The final templates, the most frequent first.

@@ -52,13 +52,24 @@ impl NodeSnapshot {
         spec: &AggregateSpec,
     ) -> Aggregate {
         let permit = LargeAggregatePermit::default();
-        let acquire_permit = || permit.acquire(&self.work);
+        permit.run_with_retry(&self.work, || {
+            self.compute_aggregate(filter, window, spec, &permit)
+        })
+    }
+
+    fn compute_aggregate(
+        &self,
+        filter: &Filter,
+        window: Window,
+        spec: &AggregateSpec,
+        permit: &LargeAggregatePermit,
+    ) -> Aggregate {
         let aggregate_with = |value_counts: Option<&ValueCounts>| {
             let projection = Projection {
                 value_counts,
                 ..Projection::from_aggregate(spec, &self.get_fields().extracts)
             };
-            let sink = AggregateSink::new(spec, projection.clone(), &acquire_permit);
+            let sink = AggregateSink::new(spec, projection.clone(), permit);
             self.select_matches(&Selection::from_filter(filter, window, projection), &sink);
             sink.into_aggregate()
         };
@@ -76,6 +87,9 @@ impl NodeSnapshot {
             values,
             stored_bytes: 0,
         });
+        if permit.is_refused() {
+            return Aggregate::default();
+        }
         count.values.finish_counting(&self.shared.pool);
         let is_capped = count.values.is_capped() || count.others.is_capped();
         // The selected groups need exact counts, for which the others must not take memory.

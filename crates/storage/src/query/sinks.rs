@@ -1,5 +1,6 @@
 //! What each kind of query does with its matches.
 
+use super::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use super::search::FoundEvent;
 use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
 use super::value_counts::ValueCounts;
@@ -15,6 +16,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 const MAX_THREAD_AGGREGATE_BYTES: usize = 512 << 10;
+const MIN_HUGE_AGGREGATE_BYTES: usize = 2 << 20;
 /// Each run costs a header in every hash partition, and the owners decode long runs faster.
 const RUN_TUPLES: usize = 24 << 10;
 /// Tuples are costly if at least this many log bytes were read for each.
@@ -312,28 +314,28 @@ pub struct AggregateSink<'a> {
     /// Takes a thread's aggregate once that is large, which bounds their memory and the time of the last
     /// merge.
     total: Mutex<Aggregate>,
-    /// Called before the aggregate or the value counts grow large. It may block.
-    acquire_permit: &'a (dyn Fn() + Sync),
+    /// Needed before the aggregate or the value counts grow large.
+    permit: &'a LargeAggregatePermit,
 }
 
 impl<'a> AggregateSink<'a> {
     pub fn new(
         spec: &'a AggregateSpec,
         projection: Projection<'a>,
-        acquire_permit: &'a (dyn Fn() + Sync),
+        permit: &'a LargeAggregatePermit,
     ) -> AggregateSink<'a> {
         AggregateSink {
             spec,
             projection,
             idle_aggregates: Mutex::default(),
             total: Mutex::default(),
-            acquire_permit,
+            permit,
         }
     }
 
     fn limit_value_counts(&self) {
-        if (self.projection.value_counts).is_some_and(ValueCounts::is_large) {
-            (self.acquire_permit)();
+        if let Some(size) = (self.projection.value_counts).and_then(ValueCounts::classify_size) {
+            self.permit.try_acquire(size);
         }
     }
 
@@ -350,6 +352,9 @@ impl<'a> AggregateSink<'a> {
 impl Sink for AggregateSink<'_> {
     fn accept(&self, _file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
         self.limit_value_counts();
+        if self.permit.is_refused() {
+            return ControlFlow::Break(());
+        }
         let mut aggregate = self.idle_aggregates.lock().pop().unwrap_or_default();
         aggregate.value_kinds.merge(batch.value_kinds);
         let width = self.projection.get_width();
@@ -387,8 +392,17 @@ impl Sink for AggregateSink<'_> {
             value_counts.add_texts(&counted_texts, counted_time);
         }
         if aggregate.get_size_bytes() > MAX_THREAD_AGGREGATE_BYTES {
-            (self.acquire_permit)();
-            self.total.lock().merge(aggregate);
+            let mut total = self.total.lock();
+            let size = match total.get_size_bytes().max(aggregate.get_size_bytes())
+                > MIN_HUGE_AGGREGATE_BYTES
+            {
+                true => AggregateSize::Huge,
+                false => AggregateSize::Large,
+            };
+            if !self.permit.try_acquire(size) {
+                return ControlFlow::Break(());
+            }
+            total.merge(aggregate);
         } else {
             self.idle_aggregates.lock().push(aggregate);
         }
@@ -398,6 +412,9 @@ impl Sink for AggregateSink<'_> {
     fn get_demand(&self, window: Window) -> Demand {
         // Numbers reach the value counts without a batch.
         self.limit_value_counts();
+        if self.permit.is_refused() {
+            return Demand::Nothing;
+        }
         let is_one_bucket = self.spec.get_bucket(window.since)
             == self.spec.get_bucket(window.until.saturating_sub(1));
         if is_one_bucket {

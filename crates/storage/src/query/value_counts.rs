@@ -1,6 +1,7 @@
 //! Counts the values of one field for its most frequent ones. It keeps numbers and addresses as integers, and creates
 //! groups only for the values that may be among the first.
 
+use super::aggregates::permit::AggregateSize;
 use crate::index::decimal::{Decimal, DecimalText};
 use crate::pool::{Cost, Pool};
 use foldhash::fast::RandomState;
@@ -171,11 +172,17 @@ impl ValueCounts {
         })
     }
 
-    /// Whether the counts take over about a megabyte, as estimated from one shard.
-    pub fn is_large(&self) -> bool {
+    /// `None` while the counts take under about a megabyte, as estimated from one shard.
+    pub fn classify_size(&self) -> Option<AggregateSize> {
         let shard = self.shards[0].lock();
         let entry_count = shard.numbers.len() + shard.pending_numbers.len() + shard.texts.len();
-        SHARD_COUNT * (entry_count * size_of::<TextEntry>() + shard.text_bytes.len()) > 1 << 20
+        let byte_count =
+            SHARD_COUNT * (entry_count * size_of::<TextEntry>() + shard.text_bytes.len());
+        match byte_count >> 20 {
+            0 => None,
+            1..8 => Some(AggregateSize::Large),
+            _ => Some(AggregateSize::Huge),
+        }
     }
 
     /// False for the elements of an array, and for a value that its group would cut.

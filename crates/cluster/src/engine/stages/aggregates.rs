@@ -5,8 +5,11 @@ use super::top_groups::find_top_groups;
 use crate::engine::pass::Pass;
 use crate::operators::aggregate::AggregateLines;
 use crate::runtime::{JobKind, run_blocking};
-use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, Row};
 use insitu_model::record::Record;
+
+/// A row and the allocations of its group.
+const ROW_BYTES: usize = size_of::<Row>() + 128;
 
 pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     let groups = pass
@@ -16,6 +19,9 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
         })
         .await
         .output;
+    if pass.aggregate_memory.is_exhausted() {
+        return;
+    }
     accept_line_counts(pass, &groups.counts);
     pass.summary.first_seen = groups.aggregate.get_first_time();
     let mut aggregate = groups.aggregate;
@@ -37,7 +43,13 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     {
         aggregate = top_groups;
     }
-    emit_rows(pass, aggregate, spec).await;
+    let row_count = match (spec.top, spec.step) {
+        (Some(top), None) => aggregate.cells.len().min(top as usize),
+        _ => aggregate.cells.len(),
+    };
+    if pass.reserve_aggregate(aggregate.get_size_bytes(), row_count * ROW_BYTES) {
+        emit_rows(pass, aggregate, spec).await;
+    }
 }
 
 pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &AggregateSpec) {
@@ -49,14 +61,11 @@ pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &
     }
     let spec = spec.clone();
     let coverage = pass.manifest.build_coverage();
-    let build_rows = move || {
-        let (rows, notice) = aggregate.list_rows(&spec, &coverage);
-        (Vec::from_iter(rows.into_iter().map(Record::Row)), notice)
-    };
+    let build_rows = move || aggregate.list_rows(&spec, &coverage);
     match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, build_rows).await {
         Ok((rows, notice)) => {
             pass.summary.notices.extend(notice);
-            pass.emit(rows).await
+            pass.emit(rows.into_iter().map(Record::Row)).await
         }
         Err(reason) => pass.truncate_for(reason),
     }

@@ -27,6 +27,9 @@ pub(super) async fn list_templates(
     includes_possible: bool,
 ) {
     let output = pass.scan(CountTemplates).await.output;
+    if pass.aggregate_memory.is_exhausted() {
+        return;
+    }
     accept_line_counts(pass, &output.counts);
     let count_error = output.templates.count_error;
     let rank = move || output.templates.into_ranked();

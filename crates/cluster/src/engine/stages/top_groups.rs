@@ -137,6 +137,7 @@ async fn aggregate_in_parts(pass: &mut Pass<'_>, spec: &AggregateSpec) -> Option
         if (is_too_slow && first_hash > u64::MAX / 32)
             || fraction < FIRST_FRACTION
             || result.get_size_bytes() > MAX_RESULT_BYTES
+            || !pass.reserve_aggregate(result.get_size_bytes(), 0)
         {
             break;
         }

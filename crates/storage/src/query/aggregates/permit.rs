@@ -1,13 +1,14 @@
-//! Limits how many queries of the process hold a large aggregate, or many templates, at a time. One takes up to 60 MB, and queries share
+//! Limits how many queries of the process compute a large aggregate, or many templates, at a time. One takes up to 80 MB, and queries share
 //! the threads in slices, so without a limit all of them would grow at once.
 
 use insitu_model::store::Work;
 use insitu_scheduler::start_wait;
 use parking_lot::{Condvar, Mutex};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+/// Only the first of them may be [`AggregateSize::Huge`].
 const PERMIT_COUNT: usize = 2;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -16,36 +17,77 @@ static NEXT_TICKET: AtomicU64 = AtomicU64::new(0);
 static QUEUE: Mutex<Vec<u64>> = Mutex::new(Vec::new());
 static RELEASED: Condvar = Condvar::new();
 
-/// One aggregate's position in the queue, from its first [`Self::acquire`] until it is dropped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AggregateSize {
+    /// Thousands of groups.
+    Large,
+    /// Over about 25,000.
+    Huge,
+}
+
+/// One aggregate's position in the queue, from its first [`Self::try_acquire`] until it is dropped.
 #[derive(Default)]
 pub struct LargeAggregatePermit {
     ticket: OnceLock<u64>,
+    is_huge: AtomicBool,
+    is_refused: AtomicBool,
 }
 
 impl LargeAggregatePermit {
-    /// Returns once the aggregate has its permit, or `work` is cancelled. Any of its threads may call it at any time.
-    pub fn acquire(&self, work: &Work) {
+    /// Runs `compute`, which may stop early once [`Self::try_acquire`] has failed. Its result is then discarded, and it runs
+    /// again with the permit. So a waiting query holds no buffers and only one thread.
+    pub fn run_with_retry<T: Default>(&self, work: &Work, compute: impl Fn() -> T) -> T {
+        if work.has_huge_aggregate.load(Relaxed) {
+            self.try_acquire(AggregateSize::Huge);
+        }
+        loop {
+            if !self.is_refused() {
+                let result = compute();
+                (work.has_huge_aggregate).store(self.is_huge.load(Relaxed), Relaxed);
+                if !self.is_refused() {
+                    return result;
+                }
+            }
+            let _wait = start_wait();
+            while !self.is_granted() {
+                if work.is_cancelled.load(Relaxed) {
+                    return T::default();
+                }
+                RELEASED.wait_for(&mut QUEUE.lock(), PROGRESS_INTERVAL);
+                work.report_progress();
+            }
+            self.is_refused.store(false, Relaxed);
+        }
+    }
+
+    /// Returns whether the aggregate may have `size`. Any of its threads may call it at any time.
+    pub fn try_acquire(&self, size: AggregateSize) -> bool {
+        self.is_huge.fetch_or(size == AggregateSize::Huge, Relaxed);
+        if !self.is_granted() {
+            self.is_refused.store(true, Relaxed);
+        }
+        !self.is_refused()
+    }
+
+    /// Whether the current result will be discarded.
+    pub fn is_refused(&self) -> bool {
+        self.is_refused.load(Relaxed)
+    }
+
+    /// The first call joins the queue.
+    fn is_granted(&self) -> bool {
         let mut queue = QUEUE.lock();
         let ticket = self.ticket.get_or_init(|| {
             let ticket = NEXT_TICKET.fetch_add(1, Relaxed);
             queue.push(ticket);
             ticket
         });
-        let is_granted = |queue: &[u64]| queue.iter().take(PERMIT_COUNT).any(|held| held == ticket);
-        if is_granted(&queue) {
-            return;
-        }
-        drop(queue);
-        let _wait = start_wait();
-        while !work.is_cancelled.load(Relaxed) {
-            let mut queue = QUEUE.lock();
-            if is_granted(&queue) {
-                return;
-            }
-            RELEASED.wait_for(&mut queue, PROGRESS_INTERVAL);
-            drop(queue);
-            work.report_progress();
-        }
+        let permit_count = if self.is_huge.load(Relaxed) {
+            1
+        } else {
+            PERMIT_COUNT
+        };
+        queue.iter().take(permit_count).any(|held| held == ticket)
     }
 }
 
@@ -66,19 +108,25 @@ mod tests {
     fn a_third_aggregate_waits_for_a_release_or_its_cancellation() {
         let [first, second, third, cancelled] = [(); 4].map(|()| LargeAggregatePermit::default());
         let work = Work::default();
-        first.acquire(&work);
-        second.acquire(&work);
+        assert!(first.try_acquire(AggregateSize::Huge));
+        assert!(
+            second.try_acquire(AggregateSize::Large) && !second.try_acquire(AggregateSize::Huge)
+        );
         let cancelled_work = Work::default();
         cancelled_work.is_cancelled.store(true, Relaxed);
-        cancelled.acquire(&cancelled_work);
+        assert!(!cancelled.run_with_retry(&cancelled_work, || {
+            cancelled.try_acquire(AggregateSize::Large)
+        }));
         drop(cancelled);
         std::thread::scope(|scope| {
-            let waiter = scope.spawn(|| third.acquire(&work));
+            let waiter = scope
+                .spawn(|| third.run_with_retry(&work, || third.try_acquire(AggregateSize::Large)));
             while work.progress.load(Relaxed) < 2 {
                 assert!(!waiter.is_finished());
                 std::thread::sleep(PROGRESS_INTERVAL);
             }
             drop(first);
+            assert!(waiter.join().unwrap());
         });
     }
 }

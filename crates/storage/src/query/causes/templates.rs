@@ -5,22 +5,21 @@ use crate::content::LocatedEvent;
 use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Shape};
 use crate::layout::LogFile;
 use crate::query::NodeSnapshot;
-use crate::query::aggregates::permit::LargeAggregatePermit;
+use crate::query::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use crate::query::blocks::{BlockView, RowMatch};
-use crate::query::select::{Projection, Selection};
-use crate::query::sinks::DiscardingSink;
+use crate::query::select::{Batch, Demand, Projection, Selection, Sink};
 use foldhash::HashMap;
 use insitu_model::causes::masking::{
     write_message_template, write_template, write_template_of_masked,
 };
 use insitu_model::causes::templates::{TemplateStats, Templates};
 use insitu_model::record::EventId;
-use insitu_model::store::Work;
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use insitu_query::{Level, Micros};
 use parking_lot::Mutex;
 use std::cell::RefCell;
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use thread_local::ThreadLocal;
 
@@ -28,6 +27,7 @@ use thread_local::ThreadLocal;
 const MAX_UNMERGED_TEMPLATES: usize = 50_000;
 /// More templates need a [`LargeAggregatePermit`].
 const MAX_TEMPLATES_WITHOUT_PERMIT: usize = 4_000;
+const MIN_HUGE_TEMPLATE_COUNT: usize = 25_000;
 /// A thread with fewer templates keeps them.
 const MIN_MERGED_TEMPLATES: usize = 1_000;
 /// In place of a shape's class: its events must be parsed, or the shape has not occurred yet.
@@ -58,8 +58,7 @@ struct ThreadCounts {
 }
 
 struct TemplateCounter<'a> {
-    work: &'a Work,
-    permit: LargeAggregatePermit,
+    permit: &'a LargeAggregatePermit,
     /// The oldest time of each stream.
     log_starts: HashMap<u32, Micros>,
     threads: ThreadLocal<RefCell<ThreadCounts>>,
@@ -77,14 +76,21 @@ impl NodeSnapshot {
         };
         loop {
             let damaged_count = count_damaged();
-            let templates = self.read_templates(filter, window);
+            let permit = LargeAggregatePermit::default();
+            let templates =
+                permit.run_with_retry(&self.work, || self.read_templates(filter, window, &permit));
             if count_damaged() == damaged_count {
                 return templates;
             }
         }
     }
 
-    fn read_templates(&self, filter: &Filter, window: Window) -> Templates {
+    fn read_templates(
+        &self,
+        filter: &Filter,
+        window: Window,
+        permit: &LargeAggregatePermit,
+    ) -> Templates {
         let mut log_starts: HashMap<u32, Micros> = HashMap::default();
         for file in &self.files {
             let since = file.get_known_window(&self.shared.scan_cache).since;
@@ -92,8 +98,7 @@ impl NodeSnapshot {
             *start = since.min(*start);
         }
         let counter = TemplateCounter {
-            work: &self.work,
-            permit: LargeAggregatePermit::default(),
+            permit,
             log_starts,
             threads: ThreadLocal::new(),
             unmerged_count: AtomicUsize::new(0),
@@ -105,7 +110,7 @@ impl NodeSnapshot {
             needs_locators: true,
             ..Selection::from_filter(filter, window, Projection::default())
         };
-        self.select_matches(&selection, &DiscardingSink);
+        self.select_matches(&selection, &counter);
         let mut total = counter.total.into_inner();
         for counts in counter.threads {
             let mut counts = counts.into_inner();
@@ -116,8 +121,25 @@ impl NodeSnapshot {
     }
 }
 
+/// Its batches are empty, since the selection's visitors take all matches.
+impl Sink for TemplateCounter<'_> {
+    fn accept(&self, _file: &LogFile, _batch: &mut Batch) -> ControlFlow<()> {
+        ControlFlow::Continue(())
+    }
+
+    fn get_demand(&self, _window: Window) -> Demand {
+        match self.permit.is_refused() {
+            true => Demand::Nothing,
+            false => Demand::Matches,
+        }
+    }
+}
+
 impl TemplateCounter<'_> {
     fn add_event(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) {
+        if self.permit.is_refused() {
+            return;
+        }
         let counts = &mut *self.threads.get_or_default().borrow_mut();
         let parsed = build_parsed_event(file, located);
         write_template(parsed.event, &mut counts.buffer);
@@ -166,8 +188,10 @@ impl TemplateCounter<'_> {
         let added_count = template_count - counts.reported_count;
         counts.reported_count = template_count;
         let unmerged_count = self.unmerged_count.fetch_add(added_count, Relaxed);
-        if unmerged_count > MAX_TEMPLATES_WITHOUT_PERMIT {
-            self.permit.acquire(self.work);
+        if unmerged_count > MIN_HUGE_TEMPLATE_COUNT {
+            self.permit.try_acquire(AggregateSize::Huge);
+        } else if unmerged_count > MAX_TEMPLATES_WITHOUT_PERMIT {
+            self.permit.try_acquire(AggregateSize::Large);
         }
         if unmerged_count > MAX_UNMERGED_TEMPLATES {
             (self.total.lock()).merge(std::mem::take(&mut counts.templates));

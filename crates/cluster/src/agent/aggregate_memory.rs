@@ -1,0 +1,72 @@
+//! Reserves the memory of an aggregate, whose size is not known before it has been computed.
+//!
+//! A holder that cannot grow discards its aggregate, waits without a reservation, and computes the aggregate again. So no
+//! two holders wait for each other.
+
+use super::admission::{Budget, Rank, Reservation};
+use insitu_model::coverage::GapReason;
+use std::sync::Arc;
+
+/// This much needs no reservation, so a query with a few thousand groups never waits.
+pub(crate) const FREE_AGGREGATE_BYTES: u64 = 1 << 20;
+
+pub(crate) struct AggregateMemory {
+    budget: Arc<Budget>,
+    rank: Rank,
+    reservation: Reservation,
+    /// The amount that [`Self::try_grow`] has failed to reserve.
+    refused_bytes: Option<u64>,
+    has_waited: bool,
+}
+
+impl AggregateMemory {
+    pub fn new(budget: &Arc<Budget>, rank: Rank) -> AggregateMemory {
+        AggregateMemory {
+            budget: budget.clone(),
+            rank,
+            reservation: budget.create_empty_reservation(),
+            refused_bytes: None,
+            has_waited: false,
+        }
+    }
+
+    /// Returns whether `byte_count` may be held. If not, the holder must free its data and call [`Self::wait_for_memory`].
+    pub fn try_grow(&mut self, byte_count: usize) -> bool {
+        let amount = self.limit_amount((byte_count as u64).saturating_sub(FREE_AGGREGATE_BYTES));
+        let previous_amount = self.reservation.get_amount();
+        if amount > previous_amount && !self.is_exhausted() {
+            if !self.reservation.try_resize(amount) {
+                self.refused_bytes = Some(amount);
+            } else if previous_amount == 0 {
+                let reservation = self.reservation.split_off(amount);
+                self.reservation = reservation.assign_holder(self.rank.query_id);
+            }
+        }
+        !self.is_exhausted()
+    }
+
+    /// Whether [`Self::try_grow`] has failed since the last wait.
+    pub fn is_exhausted(&self) -> bool {
+        self.refused_bytes.is_some()
+    }
+
+    /// Returns the reservation, and waits for the refused amount. Each further wait doubles that, so retries are few.
+    pub async fn wait_for_memory(&mut self) -> Result<(), GapReason> {
+        let factor = 1 + u64::from(std::mem::replace(&mut self.has_waited, true));
+        let amount = self.limit_amount(factor * self.refused_bytes.unwrap_or(0));
+        self.reservation = self.budget.create_empty_reservation();
+        self.reservation = self.budget.reserve_at_most(self.rank, amount).await?;
+        self.refused_bytes = None;
+        Ok(())
+    }
+
+    /// The part of the reservation that `byte_count` needs.
+    pub fn into_reservation(mut self, byte_count: usize) -> Reservation {
+        (self.reservation).split_off((byte_count as u64).saturating_sub(FREE_AGGREGATE_BYTES))
+    }
+
+    /// An aggregate has its own size limit, and must fit if it is alone. A quarter stays for smaller ones.
+    fn limit_amount(&self, amount: u64) -> u64 {
+        amount.min(self.budget.get_capacity() / 4 * 3)
+    }
+}
