@@ -120,10 +120,12 @@ impl TrustStore {
             self.get_credential(),
             Credential::load(&self.paths.credential, Role::Node)?,
         );
-        if new.identity.name != old.identity.name || new.authority_key != old.authority_key {
+        if new.identity.name != old.identity.name
+            || new.authority_certificate != old.authority_certificate
+        {
             let path = self.paths.credential.display();
             return Err(TrustError(format!(
-                "{path} now belongs to another node or cluster; that needs a restart"
+                "{path} is damaged, or now belongs to another node or cluster; that needs a restart"
             )));
         }
         if new.identity.expiry < old.identity.expiry {

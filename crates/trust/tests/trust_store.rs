@@ -288,3 +288,15 @@ fn newer_inventory_that_undoes_a_change_is_refused_also_after_a_restart() {
         assert_eq!(restarted.get_inventory().serial, 2);
     }
 }
+
+#[test]
+fn reload_refuses_a_credential_whose_authority_certificate_is_damaged() {
+    let fixture = Fixture::new();
+    let renewed = (fixture.authority.issue_node_credential("a", NOW + 9 * HOUR)).unwrap();
+    for index in 0..renewed.authority_certificate.len() {
+        let mut damaged = renewed.clone();
+        damaged.authority_certificate[index] ^= 1;
+        write_file(&fixture.paths.credential, damaged.to_pem());
+        assert!(fixture.store.reload_credential().is_err(), "byte {index}");
+    }
+}
