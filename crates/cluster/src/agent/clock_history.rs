@@ -82,6 +82,14 @@ impl ClockHistory {
         }
     }
 
+    /// The width of the latest interval of the offset to `peer`, or the maximum if there is none.
+    pub fn get_uncertainty(&self, peer: &str) -> Micros {
+        let segment = self.0.get(peer).and_then(|segments| segments.last());
+        segment.map_or(Micros::MAX, |segment| {
+            segment.high.saturating_sub(segment.low)
+        })
+    }
+
     /// Turns the peer's offset to some reference clock into this node's. The result holds wherever both the
     /// given offset and this history do.
     pub fn compose(&self, peer: &str, peer_offset: &ClockOffset) -> Option<ClockOffset> {

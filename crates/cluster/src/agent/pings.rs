@@ -9,6 +9,7 @@ use crate::runtime::{JobKind, run_blocking, run_until, run_with};
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use insitu_model::coverage::GapReason;
+use insitu_query::Micros;
 use insitu_trust::Inventory;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,10 @@ use tokio::time::{Instant, sleep, timeout};
 const PING_PERIOD: Duration = Duration::from_secs(15);
 /// The first pings follow each other quickly, since a busy start makes round trips long.
 const FIRST_PING_PERIOD: Duration = Duration::from_millis(500);
+/// A wait for a core on either host widens a ping's interval of offsets. While that is wider than this, up to
+/// [`MAX_EXTRA_PINGS`] follow at once, of which some meet no such wait.
+const MAX_OFFSET_UNCERTAINTY: Micros = 4_000;
+const MAX_EXTRA_PINGS: u32 = 24;
 /// A peer that is silent for this long becomes a suspect.
 const PONG_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a pong the channel is opened again.
@@ -169,6 +174,7 @@ pub(super) async fn save_history(agent: &Agent) {
 async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
     let mut channel = None;
     let mut period = FIRST_PING_PERIOD;
+    let (mut last_uncertainty, mut extra_ping_count) = (Micros::MAX, 0);
     while agent.peers.is_current(peer, &wakeup) {
         let started = Instant::now();
         let inventory = agent.verifier.get_inventory();
@@ -193,12 +199,25 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
                 wakeup.notified().now_or_never();
             }
         }
+        let name = &inventory.nodes[peer as usize].name;
         if result.is_err() {
-            let name = &inventory.nodes[peer as usize].name;
             agent.membership.confirm_peer(name, inventory.serial, true);
         }
         if let Ok(Some(delay)) = result {
             sleep(delay).await;
+            continue;
+        }
+        let uncertainty = agent.clock_history.lock().get_uncertainty(name);
+        if uncertainty > std::mem::replace(&mut last_uncertainty, uncertainty) {
+            extra_ping_count = 0;
+        }
+        if result.is_ok()
+            && uncertainty > MAX_OFFSET_UNCERTAINTY
+            && extra_ping_count < MAX_EXTRA_PINGS
+        {
+            extra_ping_count += 1;
+            // Only a regular ping starts another series.
+            last_uncertainty = Micros::MAX;
             continue;
         }
         // The next ping narrows the wide interval of offsets that a slow one leaves.

@@ -355,3 +355,23 @@ fn measured_offsets_make_matches_certain_and_name_a_wrong_clock() {
         }
     });
 }
+
+#[test]
+fn offsets_are_precise_soon_after_a_start_on_busy_hosts() {
+    simulate(async {
+        let fleet = Fleet::new(1, generate_events(1, 9, 10), Default::default());
+        fleet.switch.state.lock().latency_ms = 1..25;
+        let fleet = fleet.start_agents().await;
+        tokio::time::sleep(std::time::Duration::from_millis(1_500)).await;
+        let request = build_request(Operation::Status, None);
+        for coordinator in 0..9 {
+            for record in fleet.run_query(coordinator, &request).await.records {
+                let Record::Node(report) = record else {
+                    panic!("{record:?} is not a node")
+                };
+                let offset = report.health.unwrap().clock_offset.unwrap();
+                assert!(offset.abs() <= 3 * MILLISECOND, "{offset}");
+            }
+        }
+    });
+}
