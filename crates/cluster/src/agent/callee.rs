@@ -21,6 +21,7 @@ use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
 use insitu_model::coverage::GapReason;
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -152,12 +153,20 @@ async fn serve_session(
         has_replied: false,
         is_owner: false,
     };
-    run_until(callee.serve_calls(open.call), session.ended.cancelled()).await;
+    let mut end = pin!(run_until(
+        session.ended.cancelled(),
+        session.wait_until_abandoned()
+    ));
+    let is_link_closed = run_until(callee.serve_calls(open.call), &mut end)
+        .await
+        .is_some();
     let has_replied = callee.has_replied;
     drop((callee, attachment));
     if has_replied && !session.ended.is_cancelled() {
         session.agent.sessions.mark_used(&session);
-        run_until(session.ended.cancelled(), sleep(LINGER_DURATION)).await;
+        if is_link_closed {
+            run_until(end, sleep(LINGER_DURATION)).await;
+        }
     }
 }
 
@@ -197,7 +206,7 @@ impl Callee<'_> {
             match message {
                 ToCallee::Call(call) => events = self.start_call(call).await?,
                 ToCallee::Poll => {
-                    self.contact.renew();
+                    self.record_contact();
                     // After the call's last update, the heartbeat would be taken for a part of the next call.
                     if !events.is_done() {
                         self.wire.writer.send(&ToCaller::Heartbeat).await.ok();
@@ -210,6 +219,11 @@ impl Callee<'_> {
                 ToCallee::Inventory(_) => {}
             }
         }
+    }
+
+    fn record_contact(&self) {
+        self.contact.renew();
+        self.session.contact_count.fetch_add(1, Relaxed);
     }
 
     fn check_access(&mut self, call: &Call) -> Result<(), GapReason> {
@@ -249,7 +263,7 @@ impl Callee<'_> {
             self.wire.writer.send(&ToCaller::Refusal(reason)).await.ok();
             return None;
         }
-        self.contact.renew();
+        self.record_contact();
         self.is_owner = (call.delegation.as_ref()).is_some_and(|it| !it.pull_tokens.is_empty());
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {

@@ -166,3 +166,59 @@ fn node_that_computes_as_a_coordinator_or_relay_answers_other_queries() {
         });
     }
 }
+
+#[test]
+fn query_is_freed_10_s_after_its_coordinator_falls_silent() {
+    for fault in [Fault::PowerLoss, Fault::CutOutbound] {
+        simulate(async {
+            let fleet = Fleet::start(1, 70, 100).await;
+            fleet.slow_down_scans(20, Duration::from_secs(50));
+            let request = build_search_request("error", Some(5));
+            let _response = fleet.create_client("alice", [0]).run(request);
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(fleet.get_metrics(30).active_query_count.load(Relaxed), 1);
+            fleet.set_fault(0, fault, true);
+            sleep(Duration::from_millis(10_100)).await;
+            for node in 1..70 {
+                assert_eq!(fleet.get_metrics(node).active_query_count.load(Relaxed), 0);
+            }
+        });
+    }
+}
+
+#[test]
+fn export_loses_no_node_when_any_agent_pauses_for_longer_than_a_session_lasts() {
+    // Node 0 is the coordinator, node 3 a relay, and node 30 a leaf.
+    for node in [0, 3, 30] {
+        simulate(async {
+            let fleet = Fleet::start(1, 70, 12_000).await;
+            let request = build_search_request("*", None);
+            let response = fleet.create_client("alice", [0]).run(request.clone());
+            sleep(Duration::from_secs(1)).await;
+            fleet.set_fault(node, Fault::Pause, true);
+            sleep(Duration::from_secs(20)).await;
+            fleet.set_fault(node, Fault::Pause, false);
+            let answer = read_answer(response).await.unwrap();
+            check_answer(&fleet, &request, &answer);
+            assert_eq!(answer.list_losses(), []);
+        });
+    }
+}
+
+#[test]
+fn node_that_is_cut_off_within_the_stall_timeout_keeps_its_session() {
+    simulate(async {
+        let fleet = Fleet::start(1, 4, 300).await;
+        let mut request = build_search_request("*", Some(2_000));
+        request.options.stall_timeout = Some(30 * SECOND);
+        fleet.slow_down_scans(2, Duration::from_secs(3));
+        let cut_node = async {
+            sleep(Duration::from_secs(1)).await;
+            fleet.set_fault(1, Fault::CutInbound, true);
+            sleep(Duration::from_secs(29)).await;
+            fleet.set_fault(1, Fault::CutInbound, false);
+        };
+        let (answer, ()) = join(fleet.run_query(0, &request), cut_node).await;
+        assert_eq!(answer.summary.status, Status::Complete);
+    });
+}
