@@ -22,7 +22,9 @@ pub use authority::Authority;
 pub use credential::{Credential, Identity, NODE_DNS_NAME, Role};
 pub use files::{Visibility, write_atomically};
 pub use inventory::{Inventory, Node, Revocations, SignedInventory};
-pub use query_secret::{PermitKey, QuerySecret, Token, derive_pull_token, verify_permit};
+pub use query_secret::{
+    PermitKey, QuerySecret, Token, derive_pull_token, verify_gateway_certificate, verify_permit,
+};
 pub use request::UserSigner;
 pub use store::{TrustPaths, TrustStore};
 

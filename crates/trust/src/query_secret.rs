@@ -55,13 +55,41 @@ impl PermitKey {
     pub fn sign_permit(&self, node: u32) -> [u8; 64] {
         self.0.sign(&node.to_le_bytes()).to_bytes()
     }
+
+    /// A key whose permits hold only in the region of the node `gateway`, and the certificate that must accompany them.
+    pub fn derive_gateway_key(&self, gateway: u32) -> (PermitKey, Vec<u8>) {
+        let gateway = gateway.to_le_bytes();
+        let key = PermitKey::from_bytes(&hash_parts(&[
+            b"insitu gateway key\0",
+            &self.to_bytes(),
+            &gateway,
+        ]));
+        // It is longer than what a permit signs, so neither signature passes for the other.
+        let content = [&gateway[..], &key.get_public_key()].concat();
+        let certificate = [&content[..], &self.0.sign(&content).to_bytes()].concat();
+        (key, certificate)
+    }
+}
+
+/// The gateway and its public key, if the owner of `public_key` has signed `certificate`.
+pub fn verify_gateway_certificate<'a>(
+    public_key: &[u8],
+    certificate: &'a [u8],
+) -> Option<(u32, &'a [u8])> {
+    let (content, signature) = certificate.split_first_chunk::<36>()?;
+    let (gateway, key) = content.split_first_chunk()?;
+    verify_message(public_key, content, signature).then_some((u32::from_le_bytes(*gateway), key))
 }
 
 /// Whether the owner of `public_key` has signed `permit` for `node`.
 pub fn verify_permit(public_key: &[u8], node: u32, permit: &[u8]) -> bool {
+    verify_message(public_key, &node.to_le_bytes(), permit)
+}
+
+fn verify_message(public_key: &[u8], message: &[u8], signature: &[u8]) -> bool {
     let verify = || {
-        let signature = Signature::from_slice(permit)?;
-        VerifyingKey::try_from(public_key)?.verify(&node.to_le_bytes(), &signature)
+        let signature = Signature::from_slice(signature)?;
+        VerifyingKey::try_from(public_key)?.verify(message, &signature)
     };
     verify().is_ok()
 }

@@ -2,7 +2,7 @@
 //!
 //! | A call that | Needs |
 //! | --- | --- |
-//! | Is the query's first | A caller above this node in the usual tree, or else a permit of the query's key |
+//! | Is the query's first | A caller above this node in the usual tree, or else a permit of the query's key, or of the key of a gateway in this node's region |
 //! | Has this node as a target | The token that the first call gave it, or for a pull the token derived from that |
 //!
 //! The coordinator derives each node's token from the query's secret. A token travels in its node's [`Target`], so a
@@ -15,7 +15,9 @@ use crate::leaf::is_pulled;
 use crate::protocol::{Call, Delegation, NodeIndex, Query, Target};
 use bytes::Bytes;
 use insitu_model::coverage::GapReason;
-use insitu_trust::{PermitKey, QuerySecret, Token, derive_pull_token, verify_permit};
+use insitu_trust::{
+    PermitKey, QuerySecret, Token, derive_pull_token, verify_gateway_certificate, verify_permit,
+};
 use std::sync::OnceLock;
 
 /// What one node knows of a query's tokens.
@@ -66,10 +68,22 @@ pub(super) fn check_first_call(
         let mut ancestors = topology
             .list_ancestors(coordinator, own_node, is_flat)
             .into_iter();
-        let mut permits = call.delegation.iter().flat_map(|it| &it.permits);
+        let has_valid_permit = || {
+            let delegation = call.delegation.as_ref()?;
+            let (_, permit) = delegation
+                .permits
+                .iter()
+                .find(|permit| permit.0 == own_node)?;
+            if delegation.gateway_certificate.is_empty() {
+                return Some(verify_permit(&query.permit_key, own_node, permit));
+            }
+            let (gateway, key) =
+                verify_gateway_certificate(&query.permit_key, &delegation.gateway_certificate)?;
+            get_name(gateway)?;
+            Some(topology.share_region(gateway, own_node) && verify_permit(key, own_node, permit))
+        };
         caller.is_some() && ancestors.any(|node| get_name(node) == caller)
-            || (permits.find(|permit| permit.0 == own_node))
-                .is_some_and(|permit| verify_permit(&query.permit_key, own_node, &permit.1))
+            || has_valid_permit() == Some(true)
     });
     let cause = "the caller is not above this node in the query's tree, and has no permit";
     is_allowed
@@ -165,15 +179,22 @@ impl Session {
                     .get_or_init(|| PermitKey::from_bytes(bytes))
             }),
         };
-        let mut delegation = Delegation::default();
+        let mut delegation = Delegation {
+            gateway_certificate: received.gateway_certificate.clone(),
+            ..Delegation::default()
+        };
         let mut nodes = Vec::from_iter(call.targets.iter().map(|target| target.node));
         nodes.retain(|&node| node != route.node);
+        let mut gateway_key = None;
         if call.is_regional && topology.has_relays(route.node, is_flat) {
             // The gateway chooses and hedges its relays itself.
-            delegation.permit_key = find_key()
-                .into_iter()
-                .flat_map(PermitKey::to_bytes)
-                .collect();
+            if let Some((key, certificate)) =
+                find_key().map(|key| key.derive_gateway_key(route.node))
+            {
+                delegation.permit_key = Bytes::copy_from_slice(&key.to_bytes());
+                delegation.gateway_certificate = certificate.into();
+                gateway_key = Some(key);
+            }
             nodes.clear();
         }
         // The targets of one call share a subtree, and so their ancestors.
@@ -186,7 +207,7 @@ impl Session {
         if route.forwarder.is_some() || !is_ancestor(self.own_node, route.node) {
             nodes.push(route.node);
         }
-        let find_permit = |node| match find_key() {
+        let find_permit = |node| match gateway_key.as_ref().or_else(find_key) {
             Some(key) => Some((node, Bytes::copy_from_slice(&key.sign_permit(node)))),
             None => received
                 .permits

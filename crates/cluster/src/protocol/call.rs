@@ -37,15 +37,18 @@ tag_struct!(Call {
 pub(crate) struct Delegation {
     /// For the nodes whose first call comes on another path than the usual one.
     pub permits: Vec<(NodeIndex, Bytes)>,
-    /// For a gateway that has relays: the key that signs permits.
+    /// For a gateway that has relays: the key that signs permits for its region.
     pub permit_key: Bytes,
     /// For an owner: each node's pull token, in the inventory's order.
     pub pull_tokens: Bytes,
+    /// Of a gateway's key, if that is `permit_key` or has signed `permits`.
+    pub gateway_certificate: Bytes,
 }
 tag_struct!(Delegation {
     1: permits,
     2: permit_key,
-    3: pull_tokens
+    3: pull_tokens,
+    4: gateway_certificate
 });
 
 /// An encoded operator.
