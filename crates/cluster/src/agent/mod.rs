@@ -12,6 +12,7 @@ pub(crate) mod overload;
 mod pacer;
 mod pings;
 mod route_checks;
+mod served_queries;
 mod services;
 pub(crate) mod session;
 pub(crate) mod sessions;
@@ -37,6 +38,7 @@ use insitu_model::store::{LogStore, Scheduler};
 use insitu_transport::{Incoming, MAX_USER_MESSAGE_BYTES, Network, Peer, TransportError};
 use insitu_trust::{Inventory, Verifier};
 use parking_lot::Mutex;
+use served_queries::{QueryFile, ServedQueries, write_served_queries};
 use sessions::Sessions;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -65,6 +67,7 @@ pub(crate) struct Agent {
     pub store_calls: Arc<StoreCalls>,
     pub file_lists: FileLists,
     pub cancelled_queries: cancelled_queries::CancelledQueries,
+    served_queries: ServedQueries,
     clock_history: Mutex<ClockHistory>,
     shutdown: CancellationToken,
 }
@@ -117,6 +120,7 @@ pub async fn run_agent_on(
         store_calls: Arc::default(),
         file_lists: FileLists::default(),
         cancelled_queries: cancelled_queries::CancelledQueries::default(),
+        served_queries: ServedQueries::new(config.state_directory.is_some()),
         clock_history: Mutex::new(
             config
                 .state_directory
@@ -131,8 +135,10 @@ pub async fn run_agent_on(
         verifier,
         network,
     });
-    let used_queries = used_queries::UsedQueries::load(agent.config.state_directory.as_deref());
-    agent.sessions.restore_used_queries(used_queries);
+    let query_file = agent.config.state_directory.as_deref().map(QueryFile::load);
+    if let Some(file) = &query_file {
+        agent.sessions.restore_used_queries(file.queries.clone());
+    }
     let _shutdown_guard = agent.shutdown.clone().drop_guard();
     let accept_channels = async {
         while let Some(incoming) = incoming.recv().await {
@@ -145,7 +151,7 @@ pub async fn run_agent_on(
             apply_limit_changes(&agent),
             pings::join_fleet(&agent),
             pings::save_history_periodically(&agent),
-            used_queries::save_used_queries(&agent),
+            write_served_queries(&agent, query_file),
         ),
     )
     .await;

@@ -47,6 +47,8 @@ pub(crate) struct Session {
     pub(super) sent_bytes: AtomicU64,
     /// Of the calls and polls on all links.
     pub(super) contact_count: AtomicU64,
+    /// See [`Session::wait_until_recorded`].
+    record_number: OnceLock<u64>,
 }
 
 /// Why a node does not take part in a query.
@@ -138,6 +140,7 @@ impl Session {
             end: OnceLock::new(),
             sent_bytes: AtomicU64::new(0),
             contact_count: AtomicU64::new(0),
+            record_number: OnceLock::new(),
             relay_tree: Mutex::default(),
             user,
             query,
@@ -172,6 +175,15 @@ impl Session {
             is_coordinator = self.interrupt.is_some(),
             "query"
         );
+    }
+
+    /// Records the query as served, which must precede this node's first reply.
+    pub async fn wait_until_recorded(&self) {
+        let served = &self.agent.served_queries;
+        let enqueue = || served.enqueue_query(&self.user, (self.expiry, self.query.id));
+        served
+            .wait_until_written(*self.record_number.get_or_init(enqueue))
+            .await;
     }
 
     pub fn get_request(&self) -> &Request {

@@ -11,7 +11,6 @@ use super::used_queries::UsedQueries;
 use crate::config::{Limits, Metrics};
 use crate::liveness::timeouts::SLOW_DISK_WAIT;
 use crate::protocol::NodeIndex;
-use crate::state_file::encode_state_file;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
 use parking_lot::Mutex;
@@ -41,7 +40,6 @@ pub(crate) struct Sessions {
     queue_slots: Semaphore,
     last_refusal: Mutex<Option<Instant>>,
     load_decreased: Notify,
-    query_used: Notify,
 }
 
 #[derive(Default)]
@@ -85,7 +83,6 @@ impl Sessions {
             queue_slots,
             last_refusal: Mutex::default(),
             load_decreased: Notify::new(),
-            query_used: Notify::new(),
         }
     }
 
@@ -222,7 +219,8 @@ impl Sessions {
             .used_queries
             .contains(&session.user, (session.expiry, session.query.id))
         {
-            return Err(GapReason::Failed);
+            // A running query meets this on a node that has restarted, or that it has not reached for long.
+            return Err(GapReason::Unreachable);
         }
         let session_limit = self
             .limits
@@ -287,17 +285,10 @@ impl Sessions {
             .lock()
             .used_queries
             .insert(&session.user, key, now);
-        self.query_used.notify_one();
     }
 
     pub(super) fn restore_used_queries(&self, used_queries: UsedQueries) {
         self.table.lock().used_queries = used_queries;
-    }
-
-    /// The used queries, once they have changed since the last call.
-    pub async fn encode_next_used_queries(&self) -> Vec<u8> {
-        self.query_used.notified().await;
-        encode_state_file(&self.table.lock().used_queries)
     }
 
     /// Call when a session of `query_id` ends or is dropped.

@@ -3,67 +3,28 @@
 //! Every node receives the user's signed query. Without this record, any of them could send it to the others
 //! until it expires, and read the answers.
 
-use super::Agent;
-use crate::runtime::{JobKind, run_blocking};
-use crate::state_file::decode_state_file;
 use insitu_query::Micros;
-use insitu_trust::{Visibility, write_atomically};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
-
-const FILE_NAME: &str = "used-queries";
-/// The least time between two writes of the file. A restart forgets the queries that have ended since the last one.
-const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// About 2 MB. A user must send over 100 queries a second to reach it before they expire.
 const MAX_QUERIES_PER_USER: usize = 1 << 16;
 
 /// The expiry of a signed query, and its ID.
-type QueryKey = (Micros, u64);
+pub(super) type QueryKey = (Micros, u64);
 
 /// By user, because expiries are on the user's clock, and one user's load must not affect another.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct UsedQueries(BTreeMap<String, UserQueries>);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct UserQueries {
     keys: BTreeSet<QueryKey>,
     /// The last key that was evicted at the limit. It and all lower keys count as used.
     evicted_key: Option<QueryKey>,
 }
 
-/// Keeps the record in the state directory, so that a restart serves no query again.
-pub(super) async fn save_used_queries(agent: &Agent) {
-    let Some(directory) = &agent.config.state_directory else {
-        return;
-    };
-    loop {
-        let (path, bytes) = (
-            directory.join(FILE_NAME),
-            agent.sessions.encode_next_used_queries().await,
-        );
-        let write = move || write_atomically(&path, &bytes, Visibility::Private, false);
-        if let Ok(Err(error)) =
-            run_blocking(&*agent.runtime, JobKind::Store(Arc::default()), write).await
-        {
-            tracing::debug!(%error, "cannot save the queries that were served");
-        }
-        tokio::time::sleep(SAVE_INTERVAL).await;
-    }
-}
-
 impl UsedQueries {
-    pub fn load(state_directory: Option<&Path>) -> UsedQueries {
-        let bytes =
-            state_directory.and_then(|directory| std::fs::read(directory.join(FILE_NAME)).ok());
-        bytes
-            .and_then(|bytes| decode_state_file(&bytes))
-            .unwrap_or_default()
-    }
-
     pub fn contains(&self, user: &str, key: QueryKey) -> bool {
         self.0
             .get(user)

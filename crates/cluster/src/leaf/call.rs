@@ -12,7 +12,7 @@ use crate::liveness::{Contact, Detector, Ticker};
 use crate::operators::{Operator, Reply, decode_task};
 use crate::protocol::{Block, Call, CallMode, FeatureLevel, Frame, Liveness, Update, Value};
 use crate::statement::is_administrative;
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, join, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use insitu_model::coverage::GapReason;
@@ -179,7 +179,7 @@ fn start_call(
         }
         let target = call.targets.pop().ok_or(GapReason::Failed)?;
         let node_call = NodeCall {
-            session: call_session,
+            session: call_session.clone(),
             number: call.number,
             feature_level: call.task.feature_level,
             mode: call.mode,
@@ -191,7 +191,8 @@ fn start_call(
             notifications: sender,
         };
         let operator = decode_task(&call.task, node_call.session.agent.config.feature_level)?;
-        operator.start(node_call, target.argument).await
+        let run = operator.start(node_call, target.argument);
+        join(run, call_session.wait_until_recorded()).await.0
     };
     let running = RunningCall {
         result: Some(result.boxed()),

@@ -396,12 +396,16 @@ async fn a_restarted_node_does_not_serve_an_ended_query_again() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a restarted node serves a query again")]
-async fn known_issue_418_query_that_ran_at_a_restart_is_not_served_again() {
+async fn query_that_ran_at_a_restart_is_not_served_again() {
     let mut installation = Installation::start(&["a", "b", "c"]);
-    let search = RunningSearch::start(&mut installation, "*").await;
-    installation.expect_audit_line("c", "queries", "search *");
+    let search = RunningSearch::start(&mut installation, "node:b").await;
     let message = search.redirect_call(0);
+    // The open channel keeps the query running on "c".
+    let (network, _) = open_node_network(&installation, "a");
+    let address = installation.read_setting("c", "address");
+    let mut channel = network.open("c", &address).await.unwrap();
+    channel.sender.send(message.clone().into()).await.unwrap();
+    while channel.receiver.receive().await.unwrap().unwrap().len() <= MAX_REFUSAL_BYTES {}
     installation.stop_agent("c");
     drop(search);
     installation.start_agent("c");
@@ -410,6 +414,62 @@ async fn known_issue_418_query_that_ran_at_a_restart_is_not_served_again() {
         reply.len() <= MAX_REFUSAL_BYTES,
         "a restarted node serves a query again"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_of_a_large_region_can_permit_calls_only_within_it() {
+    let fillers = Vec::from_iter((4..69).map(|index| format!("n{index}")));
+    let names = Vec::from_iter(
+        ["a", "b", "c", "d"]
+            .into_iter()
+            .chain(fillers.iter().map(String::as_str)),
+    );
+    let mut installation = Installation::create(&names);
+    // The other region has 65 nodes, with the gateway "b".
+    let path = installation.get_path("inventory.toml");
+    let mut inventory = std::fs::read_to_string(&path).unwrap();
+    for name in ["a", "c", "n4", "n5"] {
+        let line = format!("name = '{name}'\n");
+        inventory = inventory.replace(&line, &format!("{line}labels.region = 'near'\n"));
+    }
+    std::fs::write(path, inventory).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory 2");
+    names[..4]
+        .iter()
+        .for_each(|name| installation.deploy_node(name));
+    let search = RunningSearch::start(&mut installation, "node:b").await;
+    let message = &search.message;
+    // In CBOR, the call ends with its target under tag 4, and with its delegation under tag 6. That is a map whose tag 2
+    // is the key.
+    let targets = message
+        .windows(5)
+        .rposition(|window| matches!(window, [4, 0x81, 0xa0..=0xaf, 1, 1]))
+        .unwrap();
+    let delegation = (message.windows(5))
+        .rposition(|window| matches!(window, [6, 0xa1..=0xa2, 2, 0x58, 32]))
+        .unwrap();
+    let (key, other_entries) = message[delegation + 5..].split_first_chunk().unwrap();
+    let build_call = |node: u8| {
+        let target = [4, 0x81, 0xa2, 1, node, 4, 0x48, 1, 1, 1, 1, 1, 1, 1, 1];
+        let permits = [6, message[delegation + 1], 1, 0x81, 0x82, node, 0x58, 64];
+        let permit = insitu_trust::PermitKey::from_bytes(key).sign_permit(node.into());
+        [
+            &message[..targets],
+            &target,
+            &permits,
+            &permit,
+            other_entries,
+        ]
+        .concat()
+    };
+    let reply = send_as_node(&installation, "c", "d", build_call(3)).await;
+    assert!(reply.len() > MAX_REFUSAL_BYTES, "{reply:?}");
+    let reply = send_as_node(&installation, "b", "c", build_call(2)).await;
+    assert!(
+        reply.len() <= MAX_REFUSAL_BYTES,
+        "the gateway has asked another region"
+    );
+    installation.expect_audit_line("c", "refusals", "not above this node");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
