@@ -15,9 +15,10 @@ use crate::protocol::{
     Block, Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError,
     WireWriter,
 };
-use crate::runtime::{run_until, to_duration};
+use crate::runtime::{run_until, run_with, to_duration};
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::maybe_done;
 use futures::stream::{BoxStream, Fuse};
 use insitu_model::coverage::GapReason;
 use std::collections::BTreeSet;
@@ -153,11 +154,12 @@ async fn serve_session(
         has_replied: false,
         is_owner: false,
     };
-    let mut end = pin!(run_until(
+    let mut calls_end = pin!(maybe_done(session.wait_until_silent(&session.call_count)));
+    let end = run_until(
         session.ended.cancelled(),
-        session.wait_until_abandoned()
-    ));
-    let is_link_closed = run_until(callee.serve_calls(open.call), &mut end)
+        session.wait_until_silent(&session.contact_count),
+    );
+    let is_link_closed = run_until(run_with(callee.serve_calls(open.call), &mut calls_end), end)
         .await
         .is_some();
     let has_replied = callee.has_replied;
@@ -165,7 +167,11 @@ async fn serve_session(
     if has_replied && !session.ended.is_cancelled() {
         session.agent.sessions.mark_used(&session);
         if is_link_closed {
-            run_until(end, sleep(LINGER_DURATION)).await;
+            run_until(
+                session.ended.cancelled(),
+                timeout(LINGER_DURATION, calls_end),
+            )
+            .await;
         }
     }
 }
@@ -264,6 +270,7 @@ impl Callee<'_> {
             return None;
         }
         self.record_contact();
+        session.call_count.fetch_add(1, Relaxed);
         self.is_owner = (call.delegation.as_ref()).is_some_and(|it| !it.pull_tokens.is_empty());
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {

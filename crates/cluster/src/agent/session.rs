@@ -47,6 +47,8 @@ pub(crate) struct Session {
     pub(super) sent_bytes: AtomicU64,
     /// Of the calls and polls on all links.
     pub(super) contact_count: AtomicU64,
+    /// Of the calls alone. A relay also polls while its own caller is gone.
+    pub(super) call_count: AtomicU64,
     /// See [`Session::wait_until_recorded`].
     record_number: OnceLock<u64>,
 }
@@ -140,6 +142,7 @@ impl Session {
             end: OnceLock::new(),
             sent_bytes: AtomicU64::new(0),
             contact_count: AtomicU64::new(0),
+            call_count: AtomicU64::new(0),
             record_number: OnceLock::new(),
             relay_tree: Mutex::default(),
             user,
@@ -236,8 +239,8 @@ impl Session {
         tree
     }
 
-    /// Returns once all callers have been silent for the session's timeout. A partition or a power loss closes no link.
-    pub(super) async fn wait_until_abandoned(&self) {
+    /// Returns once `counter` has stood still for the session's timeout. A partition or a power loss closes no link.
+    pub(super) async fn wait_until_silent(&self, counter: &AtomicU64) {
         let Some(timeout) = self.start.parameters.session_timeout else {
             return std::future::pending().await;
         };
@@ -245,7 +248,7 @@ impl Session {
         let (mut last_count, mut silence) = (0, Duration::ZERO);
         while silence + SESSION_CHECK_PERIOD < to_duration(timeout) {
             let elapsed = ticker.tick().await;
-            let count = self.contact_count.load(Relaxed);
+            let count = counter.load(Relaxed);
             if std::mem::replace(&mut last_count, count) != count {
                 silence = Duration::ZERO;
             }

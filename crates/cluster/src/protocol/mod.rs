@@ -328,8 +328,8 @@ tag_struct!(Parameters {
     5: user_share,
     6: stall_timeout,
     7: client_elapsed,
-    8: session_timeout,
     8: first_started,
+    9: session_timeout,
 });
 
 impl Parameters {

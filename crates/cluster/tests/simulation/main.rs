@@ -4,6 +4,7 @@
 //! `checker` is the oracle. `INSITU_SIMULATION_SEEDS=0..100000` chooses the seeds of `random_faults`
 //! and `random_membership`.
 
+mod aggregates;
 mod blocked_queries;
 mod broad;
 mod checker;

@@ -1,7 +1,7 @@
 //! A log store in memory, with one stream whose lines hold one word each.
 
 use crate::runtime::START_TIME;
-use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::causes::templates::Templates;
 use insitu_model::links::*;
 use insitu_model::record::{ContentFields, EventId, Line, LineKey};
@@ -268,9 +268,12 @@ impl Snapshot for StoreSnapshot {
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
         let mut aggregate = Aggregate::default();
-        self.logs
-            .list_keys(filter, window)
-            .for_each(|key| aggregate.add(spec, key.time, &[], 1, None));
+        for key in self.logs.list_keys(filter, window) {
+            // Any field has the event's offset as a long value.
+            let value = (spec.by != GroupBy::Nothing).then(|| format!("{:01000}", key.id.offset));
+            let group = Vec::from_iter(value.iter().map(|value| Some(value.as_bytes())));
+            aggregate.add(spec, key.time, &group, 1, None);
+        }
         aggregate
     }
 

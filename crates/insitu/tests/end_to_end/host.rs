@@ -1,8 +1,10 @@
 //! An agent on a host in trouble.
 
 use crate::support::{share_machine, start_cluster};
+use insitu_testkit::answer::Status;
+use insitu_testkit::{Client, LocalCluster};
 use std::fs;
-use std::process::Stdio;
+use std::path::Path;
 
 #[test]
 fn agent_starts_and_answers_without_a_writable_state_directory() {
@@ -80,47 +82,62 @@ fn scans_and_indexing_of_long_lines_stay_within_the_memory_limit() {
     assert!(peak_bytes < 256 << 20, "the peak is {peak_bytes} bytes");
 }
 
-/// Each query keeps its aggregate, which no budget counts, while it waits for the paused node.
-#[test]
-#[should_panic(expected = "waiting aggregates exceed the memory bound")]
-fn known_issue_516_many_large_aggregates_exceed_the_memory_bound() {
-    const MAX_BYTES: u64 = 256 << 20;
-    const MAX_QUERY_COUNT: usize = 200;
-    let _machine = share_machine();
-    let logs = tempfile::tempdir().unwrap();
-    for (node, line_count) in [("alpha", 90_000), ("beta", 1)] {
+const GROUP_COUNT: usize = 90_000;
+
+/// Each line of "alpha" is a group of its own. No query is refused.
+fn start_cluster_with_many_groups(logs: &Path) -> LocalCluster {
+    for (node, line_count) in [("alpha", GROUP_COUNT), ("beta", 1)] {
         let format_line = |index| format!("2026-05-01T10:00:01Z INFO login user=name-{index}\n");
         let text: String = (0..line_count).map(format_line).collect();
-        fs::create_dir(logs.path().join(node)).unwrap();
-        fs::write(logs.path().join(node).join("app.log"), text).unwrap();
+        fs::create_dir(logs.join(node)).unwrap();
+        fs::write(logs.join(node).join("app.log"), text).unwrap();
+        fs::write(
+            logs.join(node).join("insitu.toml"),
+            "limits.queue_timeout = '10m'",
+        )
+        .unwrap();
     }
-    let cluster = start_cluster(logs.path());
+    let cluster = start_cluster(logs);
     cluster.client.wait_until_indexed().unwrap();
+    cluster
+}
+
+/// Each query needs its aggregate for as long as it waits for the paused node.
+#[test]
+fn many_large_aggregates_wait_within_the_memory_bound() {
+    const QUERY_COUNT: usize = 20;
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let cluster = start_cluster_with_many_groups(logs.path());
     cluster.pause_agent("beta").unwrap();
-    let arguments = [
-        "stats",
-        "--by=user,level",
-        "--since=all",
-        "--coordinator=alpha",
-        "--stall-timeout=10m",
-        "--timeout=10m",
-    ];
-    let read_peak = || cluster.read_peak_memory("alpha").unwrap();
-    let mut queries = Vec::new();
-    while read_peak() < MAX_BYTES && queries.len() < MAX_QUERY_COUNT {
-        let mut command = cluster.client.build_command(&arguments);
-        command.stdout(Stdio::null()).stderr(Stdio::null());
-        queries.push(command.spawn().unwrap());
-        std::thread::sleep(std::time::Duration::from_millis(300));
-    }
-    let (peak_bytes, query_count) = (read_peak(), queries.len());
-    for mut query in queries {
-        query.kill().unwrap();
-        query.wait().unwrap();
-    }
-    cluster.resume_agent("beta").unwrap();
-    assert!(
-        peak_bytes < MAX_BYTES,
-        "waiting aggregates exceed the memory bound: {peak_bytes} bytes with {query_count} queries"
-    );
+    let client = &Client {
+        stall_timeout: Some("10m"),
+        ..cluster.client.clone()
+    };
+    let run_stats = || {
+        let arguments = [
+            "stats",
+            "--by=user,level",
+            "--timeout=10m",
+            "--since=all",
+            "--coordinator=alpha",
+        ];
+        client.run_ndjson(&arguments).unwrap().summary
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..QUERY_COUNT {
+            scope.spawn(|| {
+                let summary = run_stats();
+                let expected = (Status::Complete, GROUP_COUNT as u64 + 1, GROUP_COUNT as u64);
+                assert_eq!(
+                    (summary.status, summary.count.total, summary.returned),
+                    expected
+                );
+            });
+            std::thread::sleep(std::time::Duration::from_millis(300));
+        }
+        cluster.resume_agent("beta").unwrap();
+    });
+    let peak_bytes = cluster.read_peak_memory("alpha").unwrap();
+    assert!(peak_bytes < 256 << 20, "the peak is {peak_bytes} bytes");
 }

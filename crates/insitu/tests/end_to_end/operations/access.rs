@@ -439,7 +439,7 @@ async fn gateway_of_a_large_region_can_permit_calls_only_within_it() {
         .for_each(|name| installation.deploy_node(name));
     let search = RunningSearch::start(&mut installation, "node:b").await;
     let message = &search.message;
-    // In CBOR, the call ends with its target under tag 4, and with its delegation under tag 6. That is a map whose tag 2
+    // In CBOR, the call ends with its target under tag 4, a flag under tag 5, and its delegation under tag 6. That is a map whose tag 2
     // is the key.
     let targets = message
         .windows(5)
@@ -451,7 +451,18 @@ async fn gateway_of_a_large_region_can_permit_calls_only_within_it() {
     let (key, other_entries) = message[delegation + 5..].split_first_chunk().unwrap();
     let build_call = |node: u8| {
         let target = [4, 0x81, 0xa2, 1, node, 4, 0x48, 1, 1, 1, 1, 1, 1, 1, 1];
-        let permits = [6, message[delegation + 1], 1, 0x81, 0x82, node, 0x58, 64];
+        let permits = [
+            5,
+            0xf4,
+            6,
+            message[delegation + 1],
+            1,
+            0x81,
+            0x82,
+            node,
+            0x58,
+            64,
+        ];
         let permit = insitu_trust::PermitKey::from_bytes(key).sign_permit(node.into());
         [
             &message[..targets],

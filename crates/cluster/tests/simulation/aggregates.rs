@@ -1,0 +1,129 @@
+//! Large aggregates wait for each other's memory.
+
+use crate::fleet::*;
+use crate::revisions::with_revisions;
+use futures::future::{join, join_all};
+use insitu_cluster::{Limits, Response};
+use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::record::{Record, Status};
+use insitu_model::request::{Operation, Request};
+use insitu_query::time::SECOND;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// A node's aggregate takes about 2 MB. An agent has memory for one, and can keep no reply.
+async fn start_fleet() -> Fleet {
+    let limits = Limits {
+        query_memory_bytes: 4_000_000,
+        ..Limits::default()
+    };
+    let fleet = Fleet::new(1, generate_events(1, 4, 1_800), limits);
+    fleet.start_agents().await
+}
+
+fn build_stats_request(by: GroupBy) -> Request {
+    let operation = Operation::Stats {
+        filter: "*".into(),
+        aggregate: AggregateSpec {
+            by,
+            ..AggregateSpec::default()
+        },
+    };
+    build_request(operation, Some(100))
+}
+
+fn build_large_request() -> Request {
+    build_stats_request(GroupBy::Fields(vec!["offset".into()]))
+}
+
+async fn read_final_revision(mut response: Response) -> Answer {
+    let (started, mut records) = (Instant::now(), Vec::new());
+    loop {
+        match response.next_record().await.unwrap().unwrap() {
+            Record::Summary(summary) if summary.is_final => {
+                return Answer {
+                    records,
+                    summary: *summary,
+                    elapsed: started.elapsed(),
+                };
+            }
+            Record::Summary(_) => records.clear(),
+            record => records.push(record),
+        }
+    }
+}
+
+#[track_caller]
+fn check_rows(fleet: &Fleet, answer: &Answer) {
+    let event_counts = fleet.nodes.iter().map(|node| node.logs.events.len() as u64);
+    let counts = Vec::from_iter(answer.records.iter().filter_map(|record| match record {
+        Record::Row(row) => Some(row.count),
+        _ => None,
+    }));
+    assert_eq!(answer.summary.status, Status::Complete);
+    assert_eq!(Some(counts.len() as u64), event_counts.clone().max());
+    assert_eq!(counts.iter().sum::<u64>(), event_counts.sum::<u64>());
+}
+
+#[test]
+fn aggregates_that_do_not_fit_together_are_all_exact() {
+    for (has_revisions, has_slices) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        simulate(async {
+            let fleet = start_fleet().await;
+            for node in 0..4 {
+                let duration = Duration::from_millis(350 + 100 * node as u64);
+                fleet.remove_index(node, usize::from(has_slices) * 40_000_000, duration);
+            }
+            let mut request = build_large_request();
+            request.options.plan.flat_fan_out = Some(has_slices);
+            if has_revisions {
+                request = with_revisions(request);
+            }
+            let run_query = |index: usize| {
+                read_final_revision(
+                    fleet
+                        .create_client("alice", [index % 2])
+                        .run(request.clone()),
+                )
+            };
+            for query_count in [1, 6] {
+                for answer in join_all((0..query_count).map(run_query)).await {
+                    check_rows(&fleet, &answer);
+                }
+            }
+            sleep(Duration::from_secs(11)).await;
+            fleet.assert_idle();
+        });
+    }
+}
+
+#[test]
+fn only_a_large_aggregate_waits_for_memory_and_is_truncated_at_its_timeout() {
+    simulate(async {
+        let fleet = start_fleet().await;
+        fleet.set_fault(3, Fault::Pause, true);
+        let mut holder = build_large_request();
+        holder.options.stall_timeout = Some(30 * SECOND);
+        let run_others = async {
+            sleep(Duration::from_secs(1)).await;
+            let small = fleet
+                .run_query(0, &build_stats_request(GroupBy::Nothing))
+                .await;
+            assert!(
+                small.summary.status == Status::Partial && small.elapsed < Duration::from_secs(1)
+            );
+            let mut request = build_large_request();
+            request.options.timeout = 5 * SECOND;
+            let large = fleet.run_query(0, &request).await;
+            assert_eq!(
+                (large.summary.status, large.summary.count.exact),
+                (Status::Truncated, false)
+            );
+            assert!(large.summary.reason.unwrap().contains("memory budget"));
+            fleet.set_fault(3, Fault::Pause, false);
+        };
+        let (answer, ()) = join(fleet.run_query(0, &holder), run_others).await;
+        check_rows(&fleet, &answer);
+    });
+}
