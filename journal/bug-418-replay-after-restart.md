@@ -1,7 +1,10 @@
-# Bug 418: a replay after a restart (partly open)
+# Bug 418: a replay after a restart, and a gateway's key
 
 - **Found by** the independent review of the project's records, run by a model.
-- **Symptom.** A restarted agent served a signed query again. A large region's gateway can ask nodes outside its part of the tree.
-- **Cause.** The record of served queries was only in memory. Such a gateway gets the query's key, since it hedges its relays itself.
-- **Fix.** The record is written to the state directory at most once a second. A query that was running at the stop, or ended in the second before it, is still forgotten. Refusing all queries signed before the start was rejected, since it would lose healthy nodes to a client's clock. The gateway's key is unchanged: limiting it needs a new kind of permit, which was not attempted.
-- **Test.** `a_restarted_node_does_not_serve_an_ended_query_again` in crates/insitu/tests/end_to_end/operations/access.rs. `known_issue_418_query_that_ran_at_a_restart_is_not_served_again` is expected to fail. The gateway has no test.
+- **Symptom.** A restarted agent served a signed query again. A large region's gateway could ask nodes outside its part of the tree.
+- **Cause.** The record of served queries was only in memory. Such a gateway got the query's key, since it hedges its relays itself.
+- **Fix.** An agent appends each query to a file while its first scan runs, and the reply waits for that. A gateway gets a key of its own, with a certificate of the query's key that names the gateway. A node accepts that key's permits only in the gateway's region.
+- **Failed attempts.** Writing the ended queries once a second forgot those that were running. Refusing all queries signed before the start would lose healthy nodes to a client's clock. A permit for each node of the region would cost a signature per node in every query.
+- **Left.** The write has no `fsync`, and a reply waits for it for at most 1 s: a full or hung state disk must not stop queries. So a power loss or such a disk can still lose the record.
+- **Cost.** One append per query and node. A node that restarts in a first round is `unreachable` for that query. In a large region with agents of f0cb4ee, those refuse a hedged relay's permit, and the coordinator then calls them on another route.
+- **Tests.** `query_that_ran_at_a_restart_is_not_served_again` and `gateway_of_a_large_region_can_permit_calls_only_within_it` in crates/insitu/tests/end_to_end/operations/access.rs.

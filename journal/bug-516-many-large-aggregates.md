@@ -1,16 +1,21 @@
-# Bug 516: many large aggregates at once take an agent past 256 MB (open)
+# Bug 516: many large aggregates at once took an agent past 256 MB
 
 - **Found by** the review of the project's own records, run by a model.
-- **Symptom.** Two agents with 500,000 lines each, nearly all in groups of their own. One query peaks at about 160 MB. With 32 at once:
+- **Symptom.** Two agents with 500,000 lines each, nearly all in groups of their own. One query peaks at about 160 MB, and 32 at once at up to 617 MB.
+- **Causes.**
+  1. No budget counted the aggregate between slices, the reply that a node keeps for hedges, or the coordinator's merged aggregate and its rows.
+  2. A scan waited for its permit in the middle of a task. That freed its slot, so each waiting query started all its helper threads, and each of those held a batch and a partial aggregate. This was the larger part, and hid the gain of an earlier attempt at the first cause.
+- **Fix.** One rule for all three waits: a holder that cannot grow discards what it has, waits with nothing, and computes again. So no two queries can wait for each other, on one node or across nodes, and answers stay exact.
+  A node reserves its aggregate and its reply until that is sent, and keeps the reply only if the cache has room. A coordinator reserves its merged aggregate and rows, and receives and drops replies while it waits.
+  Only one scan at a time may have over about 25,000 groups. Rows are no longer copied into a second vector, and a template's vectors start with one element.
 
-| Peak of each agent, MB | `stats --by ip,plan` | `stats --by ip` | `patterns` |
-| --- | --- | --- | --- |
-| Two runs without the attempt | 581, 474; 479, 550 | 425, 419; 434, 422 | 520, 569; 476, 546 |
-| With it | 614, 564 | 420, 415 | 491, 451 |
+| Highest agent with 32 queries, MB (dev build) | `stats --by ip,plan` | `stats --by ip` | `… --top 10` | `patterns` |
+| --- | --- | --- | --- | --- |
+| Reservations only | 605 | 460 | 617 | 426 |
+| And a scan that lacks its permit is discarded | 339 | 270 | 334 | 382 |
+| And one huge scan at a time, smaller rows and templates | 273 | 219 | 317 | 240 |
+| And later calls of a huge query wait before they start | 263, 249 | | 239 | |
 
-- **Cause.** Only the scan of a slice needs a permit. No budget counts the aggregate between slices, the encoded reply that a node keeps for hedges, the replies in transit, or the coordinator's merged aggregate.
-- **Failed attempt.** A scan kept its permit until its slice was encoded, and beyond unless it could reserve its aggregate. A coordinator merged one large aggregate at a time.
-  That gained nothing, and was removed. Probably the encoded replies, a few MB each on the node and again on the coordinator, then wait in its place. No heap profile was taken.
-- **Not built.** A node that waits for memory until its reply is no longer needed can deadlock with another node. Dropping the kept reply makes each hedge and revision scan again.
-  Evicting groups under pressure truncates answers that are exact today. Admitting large aggregates fleet-wide needs their size in advance.
-- **Test.** `known_issue_516_many_large_aggregates_exceed_the_memory_bound` in crates/insitu/tests/end_to_end/host.rs is expected to fail.
+- **Rejected.** A coordinator that stops reading while it waits: its nodes would hold their replies, and block the query whose memory it waits for. One permit for all large scans: one slow scan would block every query with a few thousand groups.
+- **Cost.** A query that has waited scans again, and has no further early revisions. 32 such queries at once take two to several times as long in all. A reply that neither side can keep ends the early revisions, which would otherwise never cover all nodes at once.
+- **Tests.** `host::many_large_aggregates_wait_within_the_memory_bound`, and `aggregates` in the simulation.
