@@ -1,45 +1,66 @@
 //! Finds the events that may be copies of one record, which a logger has written to several files.
 
 use crate::clocks::TraceEvent;
+use crate::small_search::MAX_EVENTS;
 use insitu_query::pattern::Sequence;
+use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
+
+/// Splits `items` into the runs with one key whose timestamps' intervals overlap, directly or through others.
+/// `describe` gives an item's key and timestamp, by which `items` are sorted.
+pub fn split_overlapping<T, Key: PartialEq>(
+    items: &[T],
+    describe: impl Fn(&T) -> (Key, Micros, Resolution),
+) -> impl Iterator<Item = &[T]> {
+    let mut end = Micros::MIN;
+    items.chunk_by(move |left, right| {
+        let ((key, time, resolution), (next_key, next_time, _)) = (describe(left), describe(right));
+        end = end.max(time.saturating_add(resolution.as_micros() - 1));
+        let is_overlapping = key == next_key && next_time <= end;
+        if !is_overlapping {
+            end = Micros::MIN;
+        }
+        is_overlapping
+    })
+}
 
 /// `events` without the repeated steps of `sequence` in those that may be copies, or `None` if there is no such event.
 ///
-/// The events of one step with the same node and time count only in the stream that has the most, or in the first of those.
+/// The events of one step and node with overlapping times count only in the stream that has the most. Among such streams,
+/// that is the one with the finest timestamp, and then the first.
 pub(crate) fn remove_copies(
     sequence: &Sequence,
     events: &[TraceEvent],
     copy_free_nodes: &[u32],
 ) -> Option<Vec<TraceEvent>> {
     let mut result: Option<Vec<TraceEvent>> = None;
+    let may_be_copy = |event: &TraceEvent| copy_free_nodes.binary_search(&event.node).is_err();
     let is_tied = |left: &TraceEvent, right: &TraceEvent| {
-        (left.time, left.node) == (right.time, right.node)
+        left.node == right.node
             && left.stream != right.stream
-            && copy_free_nodes.binary_search(&left.node).is_err()
+            && (left.time..=left.get_end()).contains(&right.time)
+            && may_be_copy(left)
     };
-    let has_tie = match events.is_sorted() {
-        true => events
-            .array_windows()
-            .any(|[left, right]| is_tied(left, right)),
-        false => (events.iter()).any(|left| events.iter().any(|right| is_tied(left, right))),
-    };
-    for group in (sequence.groups.iter()).filter(|group| has_tie && group.count > 1) {
-        let mut own = Vec::from_iter(events.iter().zip(0..).filter(|entry| {
-            entry.0.has_step(group.step) && copy_free_nodes.binary_search(&entry.0.node).is_err()
-        }));
-        own.sort_unstable();
-        for tied in
-            own.chunk_by(|left, right| (left.0.time, left.0.node) == (right.0.time, right.0.node))
-        {
-            let streams = tied.chunk_by(|left, right| left.0.stream == right.0.stream);
-            let kept = streams.min_by_key(|entries| Reverse(entries.len()))?[0]
-                .0
-                .stream;
+    let may_have_tie = events.len() > MAX_EVENTS
+        || (events.iter()).any(|left| events.iter().any(|right| is_tied(left, right)));
+    for group in (sequence.groups.iter()).filter(|group| may_have_tie && group.count > 1) {
+        let is_own =
+            |(event, _): &(&TraceEvent, usize)| event.has_step(group.step) && may_be_copy(event);
+        let mut own = Vec::from_iter(events.iter().zip(0..).filter(is_own));
+        own.sort_unstable_by_key(|(event, _)| (event.node, event.time));
+        let ties = split_overlapping(&own, |(event, _)| {
+            (event.node, event.time, event.resolution)
+        });
+        for tied in ties.filter(|tied| tied.len() > 1) {
+            let mut streams = Vec::from_iter(
+                tied.iter()
+                    .map(|(event, _)| (event.stream, event.resolution)),
+            );
+            streams.sort_unstable();
+            let (kept, _) = (streams.chunk_by(|left, right| left.0 == right.0))
+                .min_by_key(|entries| (Reverse(entries.len()), entries[0].1))?[0];
             for &(_, index) in tied.iter().filter(|entry| entry.0.stream != kept) {
-                let copy: &mut TraceEvent =
-                    &mut result.get_or_insert_with(|| events.to_vec())[index];
-                copy.steps &= !(1 << group.step);
+                result.get_or_insert_with(|| events.to_vec())[index].steps &= !(1 << group.step);
             }
         }
     }

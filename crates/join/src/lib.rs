@@ -37,6 +37,7 @@ mod trace_table;
 pub use batch_writer::{BatchWriter, MAX_PARTITIONS, filter_run, measure_groups};
 pub use clocks::{ClockOffset, Clocks, OffsetPeriod, TraceEvent};
 pub use collector::{JoinResult, Winner};
+pub use copies::split_overlapping;
 pub use evaluator::{
     Match, MatchContext, UNPAIRED_REASON, Verdict, find_match, find_match_with_any_duration,
     find_match_with_duration,

@@ -16,4 +16,6 @@ pub mod syntax;
 pub mod time;
 pub mod words;
 
-pub use insitu_formats::{Level, Micros, Resolution, fingerprint_trace_id, normalize_trace_id};
+pub use insitu_formats::{
+    Level, Micros, RecordSummary, Resolution, fingerprint_trace_id, normalize_trace_id,
+};

@@ -40,6 +40,8 @@ pub(super) struct Manifest {
     has_hidden_tuples: bool,
     /// See [`Manifest::mark_unlinked_events`].
     has_unlinked_tuples: bool,
+    /// While another plan could avoid the links of a constant: whether this plan has needed them.
+    pub deferred_constant: Option<bool>,
     /// The lowest of the nodes that have answered the first round.
     min_feature_level: Option<FeatureLevel>,
 }
@@ -113,6 +115,7 @@ impl Manifest {
                     may_have_tuples: true,
                 }),
             has_unlinked_tuples: false,
+            deferred_constant: None,
             min_feature_level: None,
         }
     }

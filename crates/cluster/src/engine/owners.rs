@@ -143,7 +143,7 @@ impl Pass<'_> {
             self.manifest.add_later_report(node, report, O::ROUND);
         }
         if output.has_constant {
-            self.report_constant();
+            self.report_or_defer_constant();
         }
         output.result.ok_or(GapReason::Failed)
     }

@@ -37,7 +37,7 @@ const MAX_OWNERS: u64 = 256;
 const MAX_OWNER_TUPLES: u64 = 1_500_000;
 const MAX_SENDER_TUPLES: u64 = 3_000_000;
 /// The coordinator builds the filter, so it must receive the source steps' tuples.
-const MAX_SOURCE_TUPLES: u64 = 250_000;
+pub(super) const MAX_SOURCE_TUPLES: u64 = 250_000;
 /// Fewer tuples cross a network in less time than an extra call for the source's takes.
 const MIN_TUPLES_FOR_SOURCE_CALL: u64 = 40_000;
 /// The IDs that one owner links at a time.

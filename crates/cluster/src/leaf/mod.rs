@@ -13,6 +13,7 @@
 //! | `store_calls` | The blocking calls of all queries |
 
 mod call;
+mod copies;
 mod encoding;
 mod file_lists;
 mod first_round;

@@ -7,7 +7,7 @@ use crate::agent::admission::Reservation;
 use crate::operators::select_tuples::SemiJoinFilter;
 use crate::protocol::tag_struct;
 use crate::statement::Statement;
-use insitu_join::{IdFilter, filter_run, get_counted_steps, measure_groups};
+use insitu_join::{IdFilter, filter_run, measure_groups};
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
 use insitu_model::sample::TraceSample;
@@ -15,13 +15,11 @@ use insitu_model::store::{StepCounts, StepScan, Tuple, TupleRun};
 use insitu_query::Micros;
 use insitu_query::extract::build_predicate;
 use insitu_query::filter::{Filter, Test};
-use insitu_query::ids::LoggedId;
 use insitu_query::ids::{IdFields, KEY_RANK, RankMask};
 use insitu_query::pattern::{MAX_STEPS, StepMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
@@ -35,9 +33,6 @@ const MAX_COSTLY_TUPLES: u64 = 1 << 19;
 const MAX_HELD_GROUP_BYTES: usize = 8 << 20;
 /// The size of a selection's group values is estimated from about this many tuples.
 const SAMPLED_GROUP_COUNT: u64 = 1 << 12;
-/// The limits of [`Leaf::is_copy_free`].
-const MAX_COMPARED_TUPLES: u64 = 1 << 18;
-const MAX_COMPARED_TIES: usize = 1 << 12;
 /// The durations of more events are read only after the semi-join, which usually leaves few of them.
 const MAX_UNFILTERED_DURATIONS: u64 = 1 << 12;
 /// The selections that a node keeps, with a filter and without. The coordinator uses only those of its last two passes,
@@ -82,7 +77,7 @@ impl SelectionKey {
 pub(crate) struct Selection {
     pub(super) key: SelectionKey,
     range: Window,
-    scans: Vec<StepScan>,
+    pub(super) scans: Vec<StepScan>,
     graph: Option<Arc<HeldGraph>>,
     filter: Option<(StepMask, IdFilter)>,
     pub(super) keyless: OnceLock<HeldIds>,
@@ -289,58 +284,6 @@ impl Leaf {
         }
         let (tuple_count, sizes) = sample.into_inner();
         (tuple_count, sizes.into_values().sum())
-    }
-
-    /// Whether the pattern has a `times`, and no two files hold the same record of its step. `selection` has no filter
-    /// and no links. False if its tuples or their equal times are too many to compare.
-    pub fn is_copy_free(&self, selection: &Selection) -> bool {
-        let steps =
-            (self.statement.get_pattern()).map_or(0, |pattern| get_counted_steps(&pattern.root));
-        let counts = (0..)
-            .zip(&selection.step_counts)
-            .filter(|(step, _)| steps >> step & 1 == 1);
-        if steps == 0 || counts.map(|(_, count)| count).sum::<u64>() > MAX_COMPARED_TUPLES {
-            return false;
-        }
-        let keys = Mutex::new(Vec::new());
-        self.visit_runs(selection, steps, &|_| true, &FactSpec::default(), &|run| {
-            let tuples = run.tuples.iter().filter(|tuple| tuple.steps & steps != 0);
-            (keys.lock()).extend(tuples.map(|tuple| (tuple.time, tuple.get_id(), run.stream)));
-        });
-        let mut keys = keys.into_inner();
-        keys.sort_unstable();
-        let ties = keys.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1));
-        let ties = Vec::from_iter(
-            ties.filter(|tie| tie[0].2 != tie[tie.len() - 1].2)
-                .map(|tie| (tie[0].0, tie[0].1)),
-        );
-        let (Some(first), Some(last), ..=MAX_COMPARED_TIES) =
-            (ties.first(), ties.last(), ties.len())
-        else {
-            return ties.is_empty();
-        };
-        let window = Window::at(first.0).unite(Window::at(last.0));
-        let ids = Vec::from_iter(BTreeSet::from_iter(ties.iter().map(|tie| tie.1)));
-        let hasher = foldhash::quality::FixedState::default();
-        // By the hash of a record, the first stream that has it.
-        let state = Mutex::new((foldhash::HashMap::<u64, u32>::default(), true));
-        (self.get_snapshot()).visit_events(&ids, window, &selection.scans, &|event| {
-            let is_tied =
-                |logged: &LoggedId<'_>| ties.binary_search(&(event.time, logged.id)).is_ok();
-            if event.ids.iter().any(is_tied)
-                && let line = (event.create_line)()
-                && line.steps & steps != 0
-            {
-                let hash = hasher.hash_one((event.time, line.content.get_text()));
-                let (streams, is_copy_free) = &mut *state.lock();
-                if *streams.entry(hash).or_insert(line.stream) != line.stream {
-                    *is_copy_free = false;
-                    return ControlFlow::Break(());
-                }
-            }
-            ControlFlow::Continue(())
-        });
-        state.into_inner().1
     }
 
     /// What the tuples of `key` carry. A sample is only counted, so it needs no groups.

@@ -262,6 +262,52 @@ fn timeline_of_over_a_million_events_has_its_match() {
 }
 
 #[test]
+fn one_record_in_two_formats_is_no_certain_repetition() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let json = r#"{"time":"TIME.123456Z","level":"warn","msg":"retrying","try":1,"trace_id":"ID"}"#;
+    // Two lines, and whether they may be one record.
+    let cases = [
+        (json, &*json.replace("123456", "123"), true),
+        (json, "TIMEZ WARNING shop.pay: retrying trace_id=ID", true),
+        (
+            "TIME.123Z WARN root retrying trace_id=ID",
+            "TIME.123Z WARN pay.py:7 retrying trace_id=ID",
+            true,
+        ),
+        (json, &json.replace("123456", "124"), false),
+        (json, "TIMEZ WARN retrying try=2 trace_id=ID", false),
+        (json, "TIMEZ ERROR retrying trace_id=ID", false),
+        (json, "TIMEZ WARN retrying the upload trace_id=ID", false),
+        (
+            "TIMEZ WARN [worker-1] retrying trace_id=ID",
+            "TIMEZ WARN [worker-2] retrying trace_id=ID",
+            false,
+        ),
+    ];
+    for (index, (first, second, _)) in cases.iter().enumerate() {
+        let directory = logs.path().join(format!("node-{index}"));
+        std::fs::create_dir(&directory).unwrap();
+        for (name, line) in [("app.log", first), ("error.log", second)] {
+            let line = line
+                .replace("TIME", &format!("2024-03-05T10:00:0{index}"))
+                .replace("ID", &format!("{index}bf92f3577b34da6a3ce929d0e0e4736"));
+            std::fs::write(directory.join(name), line + "\n").unwrap();
+        }
+    }
+    let cluster = start_cluster(logs.path());
+    for plan in ["--plan-owner-count=1", "--plan-owner-count=2"] {
+        let query = Query::traces("{retrying} times 2", ALL_TIME).with_arguments(&[plan]);
+        let traces = cluster.client.run_query(&query).unwrap().traces;
+        let are_possible = traces
+            .iter()
+            .rev()
+            .map(|trace| trace.certainty == Certainty::Possible);
+        assert_eq!(Vec::from_iter(are_possible), cases.map(|case| case.2));
+    }
+}
+
+#[test]
 fn only_equal_records_in_two_files_are_no_certain_repetition() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();

@@ -656,6 +656,32 @@ fn a_constant_is_flagged_if_the_result_needs_its_links() {
 }
 
 #[test]
+fn a_zero_value_of_many_traces_is_no_batch() {
+    for value in ["0", "00000000-0000-0000-0000-000000000000", "Unknown"] {
+        let fleet = start_batch_fleet(&format!("job_id={value}"), 101, 2);
+        let answer = fleet.run_once(&["traces", "{enqueued} and {failed}", "--link=job_id"]);
+        assert_eq!(answer.get_counts(), (0, 0), "{value}");
+        assert_eq!(answer.summary["status"], "complete");
+    }
+}
+
+#[test]
+fn a_constant_of_traces_that_cannot_match_is_not_flagged() {
+    let format_line = |index| format!("INFO polled trace_id={index:08x}{} R", &T[8..]);
+    let lines = Vec::from_iter((1..=150).map(format_line));
+    let mut events = Vec::from_iter(lines.iter().map(|line| ("api", 0, &line[..])));
+    events.extend([("proxy", 0, "INFO served R"), ("api", 0, "INFO checkout U")]);
+    let fleet = Fleet::start(&events);
+    for plan in PLANS {
+        for pattern in ["{checkout} and duration<1s", "{checkout} and not {served}"] {
+            let answer = fleet.run_once(&[&["traces", pattern], plan].concat());
+            assert_eq!(answer.summary["status"], "complete", "{pattern} {plan:?}");
+            assert_eq!(answer.get_counts(), (1, 1));
+        }
+    }
+}
+
+#[test]
 fn a_constant_without_lines_of_its_own_is_not_flagged() {
     let lines = Vec::from_iter(
         (1..=150).map(|index| format!("INFO started trace_id={index:08x}{} R", &T[8..])),

@@ -11,6 +11,11 @@ use insitu_query::time::{HOUR, Window};
 pub const MAX_PARENT_COUNT: usize = 10_000;
 /// The same for an ID that links without `--link`. A client that reuses its request ID looks like a batch.
 const MAX_REQUEST_PARENT_COUNT: usize = 100;
+/// Beside runs of zeros, what programs log for an ID that is not set. Each is an ID all the same if it has at most
+/// [`MAX_REQUEST_PARENT_COUNT`] parents.
+const ZERO_VALUES: &str = "00000000-0000-0000-0000-000000000000 -1 0.0 0x0 ? -- [] {} unknown <unknown> <none> (none) na nan \
+                           false unset not_set notset missing empty default anonymous guest system [filtered] [redacted] \
+                           redacted ***";
 /// For a pair that counts only towards a constant.
 const NO_TIMES: Window = Window {
     since: Micros::MAX,
@@ -24,7 +29,7 @@ const MAX_COLLECTED_LINKS: usize = 1 << 18;
 pub(super) struct CollectedLinks {
     /// Ordered by child.
     pub links: Vec<Link>,
-    /// The children that are a constant in some hour, in any order.
+    /// The children that are a constant in some hour, and may be a batch. In any order.
     pub constants: Vec<Id>,
     /// The `first_child` of the rest, if the links did not all fit.
     pub next_child: Option<Id>,
@@ -103,23 +108,53 @@ impl<'a> LinkCollector<'a> {
         if self.next_child == Some(self.first_child) {
             return Err(TooManyLinks);
         }
+        let constants = self.constants.iter().map(|constant| constant.0);
+        let constants = Vec::from_iter(constants.filter(|&child| !self.is_zero_value(child)));
         let links = self.links.into_iter().map(|(_, link)| link);
         let links = links.filter(|link| link.times != NO_TIMES);
         Ok(CollectedLinks {
             links: links.collect(),
-            constants: self.constants.iter().map(|constant| constant.0).collect(),
+            constants: constants,
             next_child: self.next_child,
         })
     }
 
     /// `group` has the links of one child in one hour, ordered by parent.
     fn is_constant(&self, group: &[(Micros, Link)]) -> bool {
-        let max_count = match self.context.fields.get_request_ranks() >> group[0].1.child.rank & 1 {
-            1 => MAX_REQUEST_PARENT_COUNT,
-            _ => MAX_PARENT_COUNT,
-        };
+        let child = group[0].1.child;
         let parents = group.chunk_by(|left, right| left.1.parent == right.1.parent);
-        self.drops_constants && parents.count() > max_count
+        let parent_count = parents.count();
+        self.drops_constants
+            && parent_count > MAX_REQUEST_PARENT_COUNT
+            && (parent_count > MAX_PARENT_COUNT
+                || self.is_request_id(child)
+                || self.is_zero_value(child))
+    }
+
+    fn is_request_id(&self, child: Id) -> bool {
+        self.context.fields.get_request_ranks() >> child.rank & 1 == 1
+    }
+
+    /// Whether `child` is one of [`ZERO_VALUES`] in a `--link` field.
+    fn is_zero_value(&self, child: Id) -> bool {
+        let LinkContext {
+            fields,
+            fingerprint_seed,
+            ..
+        } = self.context;
+        let list_spellings = |text: &str| {
+            [
+                text.to_owned(),
+                text.to_uppercase(),
+                text[..1].to_uppercase() + &text[1..],
+            ]
+        };
+        let mut values = (ZERO_VALUES.split(' ').flat_map(list_spellings))
+            .chain((1..=32).map(|length| "0".repeat(length)));
+        !self.is_request_id(child)
+            && values.any(|text| {
+                fields.parse_id(fingerprint_seed, child.rank, text.as_bytes()) == Some(child)
+            })
     }
 
     fn compact_links(&mut self) {

@@ -109,25 +109,34 @@ fn has_match(
     })
 }
 
-/// Of the events of a repeated step with one node and time, only those of one stream certainly differ.
+/// Of the events of a repeated step with one node and overlapping times, only those of one stream certainly differ.
 fn remove_copies(sequence: &Sequence, events: &[TraceEvent]) -> Vec<TraceEvent> {
+    let is_tied = |left: &TraceEvent, right: &TraceEvent| {
+        left.node == right.node
+            && left.time < right.time + right.resolution.as_micros()
+            && right.time < left.time + left.resolution.as_micros()
+    };
     let mut distinct = events.to_vec();
     for group in sequence.groups.iter().filter(|group| group.count > 1) {
-        for event in &mut distinct {
-            let count_tied = |stream| {
-                let key = (event.node, event.time, stream, 1);
-                let get_key = |other: &TraceEvent| {
-                    (
-                        other.node,
-                        other.time,
-                        other.stream,
-                        other.steps >> group.step & 1,
-                    )
-                };
-                events.iter().filter(|other| get_key(other) == key).count()
+        for (event, result) in events.iter().zip(&mut distinct) {
+            let mut tied = vec![event];
+            while let Some(next) = events.iter().find(|other| {
+                other.steps >> group.step & 1 == 1
+                    && !tied.contains(other)
+                    && tied.iter().any(|member| is_tied(member, other))
+            }) {
+                tied.push(next);
+            }
+            let rank_stream = |stream| {
+                let own = tied.iter().filter(|other| other.stream == stream);
+                let resolutions = own.map(|other| other.resolution);
+                (
+                    resolutions.clone().count(),
+                    std::cmp::Reverse(resolutions.min()),
+                )
             };
-            if event.stream != u32::from(count_tied(1) > count_tied(0)) {
-                event.steps &= !(1 << group.step);
+            if event.stream != u32::from(rank_stream(1) > rank_stream(0)) {
+                result.steps &= !(1 << group.step);
             }
         }
     }
@@ -387,8 +396,7 @@ fn an_impossible_chain_is_no_match_in_a_large_trace() {
 }
 
 #[test]
-#[should_panic(expected = "a copy is a certain repetition")]
-fn known_issue_987_copy_with_a_coarser_timestamp_is_a_repetition() {
+fn a_copy_with_a_coarser_timestamp_is_no_certain_repetition() {
     let copy = TraceEvent {
         stream: 1,
         resolution: Resolution::Millisecond,

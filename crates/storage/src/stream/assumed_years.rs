@@ -170,7 +170,8 @@ fn measure_step(from: Micros, to: Micros, max_step_back: Micros) -> Micros {
 }
 
 /// Whether the jumps back in `times` are pauses of over half a year. They may also be a clock that is stale after a
-/// boot, but that soon jumps forward again, in a file that otherwise has no jumps.
+/// boot, but that soon jumps forward again, in a file that otherwise has no jumps. If it is over half a year stale, the
+/// two jumps seem to have the opposite directions.
 fn has_long_pauses(times: &[Micros]) -> bool {
     let measure = |from: Micros, to: Micros| measure_step(from, to, YEAR / 2);
     let runs =
@@ -184,14 +185,10 @@ fn has_long_pauses(times: &[Micros]) -> bool {
         return false;
     };
     let is_sparse = runs.len() > 3 && runs.iter().all(|run| measure_run(run) < HOUR);
+    let has_return = (jumps.array_windows()).any(|[out, back]| (out + back).abs() <= TOLERANCE);
     match jumps[first_back..].iter().any(|&jump| jump > 0) {
-        true => {
-            is_sparse
-                && first_back > 0
-                && jumps
-                    .array_windows()
-                    .all(|[out, back]| (out + back).abs() > TOLERANCE)
-        }
+        _ if has_return => false,
+        true => is_sparse && first_back > 0,
         false => is_sparse || measure_run(runs[runs.len() - 1]) > DAY,
     }
 }

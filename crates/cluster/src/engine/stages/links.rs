@@ -8,7 +8,7 @@ use super::selections::{Selections, build_operator};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, Shuffle};
-use crate::engine::planner::{plan_link_shuffle, should_link_from_source};
+use crate::engine::planner::{MAX_SOURCE_TUPLES, plan_link_shuffle, should_link_from_source};
 use crate::leaf::{IdPartition, MAX_COORDINATOR_IDS, SelectionKey};
 use crate::operators::Operator;
 use crate::operators::add_links::AddLinks;
@@ -46,6 +46,16 @@ pub(super) struct Links {
     pub is_from_source: bool,
     /// The largest ratio of a node's IDs to its limit, if that is above 1. No tuple is linked then.
     pub excess_factor: Option<f64>,
+}
+
+impl Pass<'_> {
+    /// Like [`Pass::report_constant`], unless [`link_tuples`] can still try a plan that needs fewer links.
+    pub fn report_or_defer_constant(&mut self) {
+        match &mut self.manifest.deferred_constant {
+            Some(is_needed) => *is_needed = true,
+            None => self.report_constant(),
+        }
+    }
 }
 
 /// Whether a pair may link one of the tuples of `selections`.
@@ -101,9 +111,22 @@ pub(super) async fn link_tuples(
             node_count: nodes.len(),
             shuffle,
         });
-        match shuffle {
+        let can_link_from_source =
+            source_count <= MAX_SOURCE_TUPLES && selections.can_read_steps(source_steps);
+        let unlinked = can_link_from_source.then(|| selections.clone());
+        pass.manifest.deferred_constant = can_link_from_source.then_some(false);
+        let result = match shuffle {
             None => link_on_coordinator(pass, selections, lists).await,
             Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
+        };
+        match (pass.manifest.deferred_constant.take(), unlinked) {
+            // Only this plan shows whether a trace that can match has the constant.
+            (Some(true), Some(unlinked)) if result.is_ok() => {
+                (*selections, pass.held_links) = (unlinked, None);
+                selections.retain_counted(&pass.manifest);
+                link_from_source(pass, selections, &nodes, source_steps).await
+            }
+            _ => result,
         }
     };
     if let Err(reason) = result {
@@ -298,7 +321,7 @@ pub(super) async fn find_links<const IS_FOR_FETCH: bool>(
         _ => reply.constants.iter().any(|&id| request.has_child(id)),
     };
     if is_constant_needed {
-        pass.report_constant();
+        pass.report_or_defer_constant();
     }
     Ok((reply, sources))
 }
@@ -427,7 +450,8 @@ async fn run_owners(
         }
     }
     // Only the owners' replies say that an ID is a constant.
-    pass.calls.last_link_round =
-        (!pass.manifest.has_unlinked_tuples()).then_some((request, template.link_set));
+    pass.calls.last_link_round = (!pass.manifest.has_unlinked_tuples()
+        && pass.manifest.deferred_constant != Some(true))
+    .then_some((request, template.link_set));
     Ok(Ok((template.link_set, sources)))
 }
