@@ -32,6 +32,7 @@ use crate::{LineFormat, Micros, Role};
 use free_text::FreeText;
 use header::{Header, HeaderRules};
 use inner_record::{InnerRecord, MAX_DELAY, ZONE_STEP};
+use tokens::IdColumn;
 
 /// Adds the fields of `text`, whose first line has `line_length` bytes.
 pub fn add_fields<'a>(
@@ -442,21 +443,23 @@ fn add_header_values<'a>(record: &mut Record<'a>, header: &Header<'a>, header_pr
         }
     }
     if let (Some(ids), None) = (header.ids, header.doubtful_id_start) {
-        let id_priority = ids
-            .span_id
-            .map_or(priority::LAST_RESORT, |_| priority::NESTED);
-        let role = get_column_role(ids.trace_id);
-        record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority));
-        if let Some(span_id) = ids.span_id {
-            record.add(b"", span_id, true, Meaning::new(Role::SpanId, id_priority));
-        }
+        add_id_column(record, ids);
     }
 }
 
-fn get_column_role(id: &[u8]) -> Role {
-    match is_uuid(id) {
-        true => Role::RequestId,
-        false => Role::TraceId,
+fn add_id_column<'a>(record: &mut Record<'a>, ids: IdColumn<'a>) {
+    let role = if is_uuid(ids.trace_id) {
+        Role::RequestId
+    } else {
+        Role::TraceId
+    };
+    let id_priority = ids
+        .span_id
+        .filter(|_| record.origin > Origin::Message)
+        .map_or(priority::LAST_RESORT, |_| priority::NESTED);
+    record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority));
+    if let Some(span_id) = ids.span_id {
+        record.add(b"", span_id, true, Meaning::new(Role::SpanId, id_priority));
     }
 }
 
@@ -472,10 +475,7 @@ fn add_doubtful_id<'a>(record: &mut Record<'a>, header: &Header<'a>, line: &[u8]
         IdStyle::Unknown => record.has_labelled_id(),
     };
     if !is_labelled && !ids::has_id_label(record, &line[..start]) {
-        let meaning = Meaning::new(get_column_role(ids.trace_id), priority::LAST_RESORT);
-        record.with_origin(Origin::Message, |record| {
-            record.add(b"", ids.trace_id, true, meaning)
-        });
+        record.with_origin(Origin::Message, |record| add_id_column(record, ids));
     }
 }
 

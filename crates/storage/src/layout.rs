@@ -223,7 +223,14 @@ impl Layout {
                         parts = split_content(&content, &segments, work);
                     }
                 }
-                choose_pass(&mut content, &mut head, stream, &segments, work);
+                choose_pass(
+                    &mut content,
+                    &mut head,
+                    stream,
+                    &segments,
+                    &shared.scan_cache,
+                    work,
+                );
                 if content.starts_in_second_pass {
                     parts = split_content(&content, &segments, work);
                 }

@@ -151,6 +151,8 @@ struct Entry {
     format: Option<Arc<Format>>,
     assumed_start: Option<Micros>,
     year_check: Option<YearCheck>,
+    /// See [`crate::stream::repeated_hour`].
+    starts_in_second_pass: Option<bool>,
     end_time: EndTime,
     /// The ID and length of a generation whose last frame does not continue in this one.
     unrelated_predecessor: Option<(u64, Option<u64>)>,
@@ -189,6 +191,7 @@ impl ScanCache {
             format: None,
             assumed_start: None,
             year_check: None,
+            starts_in_second_pass: None,
             end_time: EndTime::default(),
             unrelated_predecessor: None,
             chunks: BTreeMap::new(),
@@ -283,6 +286,16 @@ impl ScanCache {
 
     pub fn set_assumed_start(&self, generation: &Arc<Generation>, time: Micros) {
         self.access(generation, |entry| entry.assumed_start = Some(time));
+    }
+
+    pub fn get_pass_choice(&self, generation: &Arc<Generation>) -> Option<bool> {
+        self.access(generation, |entry| entry.starts_in_second_pass)
+    }
+
+    pub fn set_pass_choice(&self, generation: &Arc<Generation>, is_second: bool) {
+        self.access(generation, |entry| {
+            entry.starts_in_second_pass = Some(is_second)
+        });
     }
 
     pub fn get_year_check(&self, generation: &Arc<Generation>) -> Option<YearCheck> {

@@ -55,7 +55,7 @@ pub struct Header<'a> {
     pub syslog: Option<SyslogHeader<'a>>,
     pub service: Option<&'a [u8]>,
     pub ids: Option<IdColumn<'a>>,
-    /// The offset of `ids`, if that is a single ID at the start of the message, which could also name an order or a file.
+    /// The offset of `ids`, if they are at the start of the message, where they could also name orders or files.
     pub doubtful_id_start: Option<usize>,
     pub message_start: usize,
     /// The level depends on whether a timestamp other than `time` is valid.
@@ -363,7 +363,7 @@ impl<'a> Header<'a> {
                     .find_ids()
                     .filter(|ids| ids.span_id.is_some() || precedes_message && !needs_span_id);
             }
-            self.doubtful_id_start = self.ids.filter(|ids| ids.span_id.is_none()).map(|_| start);
+            self.doubtful_id_start = self.ids.map(|_| start);
             if !column.is_bracketed {
                 return;
             }

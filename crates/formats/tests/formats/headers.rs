@@ -266,6 +266,10 @@ fn a_value_at_the_start_of_the_message_is_no_id_if_the_logger_labels_its_ids() {
             &["[trace_id=TRACE_ID] INFO c.e.A - [UUID] paid"],
             [TRACE, "-"],
         ),
+        (
+            &["ERROR Merging [SPAN_ID, SPAN_ID] failed trace_id=TRACE_ID"],
+            [TRACE, "-"],
+        ),
         (&["[trace_id=] INFO c.e.A - [UUID] paid"], ["-", "-"]),
         (
             &["INFO c.e.A - [UUID] paid trace_id=TRACE_ID"],

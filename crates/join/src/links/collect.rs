@@ -114,7 +114,7 @@ impl<'a> LinkCollector<'a> {
         let links = links.filter(|link| link.times != NO_TIMES);
         Ok(CollectedLinks {
             links: links.collect(),
-            constants: constants,
+            constants,
             next_child: self.next_child,
         })
     }

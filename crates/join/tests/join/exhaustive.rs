@@ -408,3 +408,17 @@ fn a_copy_with_a_coarser_timestamp_is_no_certain_repetition() {
         "a copy is a certain repetition"
     );
 }
+
+#[test]
+#[should_panic(expected = "a copy is a certain repetition")]
+fn known_issue_987_copy_with_a_later_timestamp_is_a_repetition() {
+    let copy = TraceEvent {
+        stream: 1,
+        ..create_event(0, 0, 124_000, 1)
+    };
+    let found = evaluate("{a} times 2", &[create_event(0, 0, 123_000, 1), copy]);
+    assert!(
+        found.is_none_or(|found| found.verdict != Verdict::Certain),
+        "a copy is a certain repetition"
+    );
+}

@@ -1,15 +1,16 @@
 //! Dates a file that starts in the hour that daylight saving repeats.
 //!
 //! The parser takes the first pass, and learns of the second from a step back. A file that a rotation starts in the
-//! second pass has no such step, so the modification time of the previous file decides.
+//! second pass has no such step, so the modification time of the previous file decides. A compression or a late
+//! writer can give it such a time too, so the lines of both files must agree.
 
-use crate::content::Content;
+use crate::content::{Content, LocatedEvent, parse_events};
 use crate::index::SegmentSet;
-use crate::scan_cache::Head;
-use insitu_formats::Micros;
-use insitu_logfiles::Stream;
+use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
+use insitu_formats::{Micros, ReadState, TimeSource};
+use insitu_logfiles::{Generation, ReadError, Stream};
 use insitu_model::store::Work;
-use insitu_query::time::SECOND;
+use insitu_query::time::{MINUTE, SECOND};
 use std::sync::Arc;
 
 /// Sets `starts_in_second_pass` of `content`, a file of `stream`, and reads `head` again if it does.
@@ -18,6 +19,7 @@ pub fn choose_pass(
     head: &mut Head,
     stream: &Stream,
     segments: &SegmentSet,
+    scan_cache: &ScanCache,
     work: &Arc<Work>,
 ) {
     let Some(first) = head.first_time.filter(|_| !head.is_date_assumed) else {
@@ -27,16 +29,46 @@ pub fn choose_pass(
         return;
     };
     let generation = &content.generation;
+    let is_near = |time: Micros| time.abs_diff(second) < (second - first) as u64 / 2;
     // A compressor may set the modification time a little after the rotation.
-    let is_rotation = |modified: Micros| {
-        modified <= generation.modified && modified.abs_diff(second) < (second - first) as u64 / 2
+    let is_rotation = |other: &&Arc<Generation>| {
+        other.id != generation.id
+            && other.modified <= generation.modified
+            && is_near(other.modified)
     };
-    let follows_rotation = generation.write_history.get_write_time(0) >= second - SECOND
-        && (stream.generations.iter())
-            .any(|other| other.id != generation.id && is_rotation(other.modified));
+    let check_lines = || {
+        if !fits_second_pass(content, second - first, work)? {
+            return Ok(false);
+        }
+        for other in stream.generations.iter().filter(is_rotation) {
+            if !other.is_compressed {
+                return Ok(true);
+            }
+            let mut previous = Content::new(other.clone(), content.source.clone(), second);
+            previous.format = scan_cache.get_format(&previous, segments, work);
+            if let Some(last) = find_last_time(&previous, |_| false, work)?
+                && (is_near(last) || content.format.find_second_pass(last).is_some_and(is_near))
+            {
+                return Ok(true);
+            }
+        }
+        Ok::<_, ReadError>(false)
+    };
+    // A read error becomes a gap when the file is scanned.
+    let make_choice = || {
+        let is_second = check_lines().ok()?;
+        scan_cache.set_pass_choice(generation, is_second);
+        Some(is_second)
+    };
+    let follows_rotation = || {
+        generation.write_history.get_write_time(0) >= second - SECOND
+            && stream.generations.iter().any(|other| is_rotation(&other))
+            && scan_cache.get_pass_choice(generation).or_else(make_choice) == Some(true)
+    };
     // The index remembers the choice after the previous file is deleted.
     let mut extents = segments.get_extents(generation.id).iter();
-    if !follows_rotation && !extents.any(|extent| extent.chunk.start.state.starts_in_second_pass) {
+    if !extents.any(|extent| extent.chunk.start.state.starts_in_second_pass) && !follows_rotation()
+    {
         return;
     }
     content.starts_in_second_pass = true;
@@ -44,5 +76,47 @@ pub fn choose_pass(
     match Head::read(content, work) {
         Ok(moved) if moved.first_time == Some(second) => *head = moved,
         _ => content.starts_in_second_pass = false,
+    }
+}
+
+/// Whether `content`, which starts in the repeated hour, can start `shift` later: it has no step back into that hour,
+/// and would not end after its modification time.
+fn fits_second_pass(content: &Content, shift: Micros, work: &Arc<Work>) -> Result<bool, ReadError> {
+    let is_in_first_pass = |time| content.format.find_second_pass(time).is_some();
+    let last = find_last_time(content, |time| !is_in_first_pass(time), work)?;
+    Ok(last.is_some_and(|time| match is_in_first_pass(time) {
+        true => time + shift <= content.generation.modified + MINUTE,
+        false => !is_in_first_pass(time - shift),
+    }))
+}
+
+/// The first timestamp of `content` that `is_final` accepts, or else its last.
+fn find_last_time(
+    content: &Content,
+    is_final: impl Fn(Micros) -> bool,
+    work: &Arc<Work>,
+) -> Result<Option<Micros>, ReadError> {
+    let mut reader = content.open_reader(work);
+    let mut parser = content.create_parser(ReadState::default());
+    let (mut offset, mut last, mut buffer) = (content.generation.start, None, Vec::new());
+    loop {
+        let bytes = reader.read_prefix(offset, HEAD_BYTES)?;
+        offset += bytes.len() as u64;
+        buffer.extend(&bytes);
+        let length = parse_events(
+            &mut parser,
+            &buffer,
+            0,
+            bytes.is_empty(),
+            |LocatedEvent { event, .. }| {
+                if event.time_source == TimeSource::Own && !last.is_some_and(&is_final) {
+                    last = Some(event.time);
+                }
+            },
+        );
+        buffer.drain(..length);
+        if bytes.is_empty() || last.is_some_and(&is_final) {
+            return Ok(last);
+        }
     }
 }

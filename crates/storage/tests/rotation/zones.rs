@@ -1,6 +1,6 @@
 //! Local times that have two readings, or whose zone contradicts the time of writing.
 
-use crate::support::{Node, append, search_lines, set_modified};
+use crate::support::{Node, append, compress_gzip, search_lines, set_modified};
 use insitu_query::Micros;
 use insitu_query::time::{MINUTE, Window, get_current_time};
 use jiff::Timestamp;
@@ -49,6 +49,52 @@ fn a_file_may_start_in_either_pass_of_the_repeated_hour() {
             node.wait_until_indexed();
             node.close_store();
         }
+    }
+}
+
+#[test]
+fn a_compression_or_an_overlapping_rotation_moves_no_file_to_the_second_pass() {
+    // Each file's name, and the minutes of its lines and of its modification.
+    let streams: [&[(&str, &[Micros], Micros)]; 4] = [
+        &[
+            ("a.log.1.gz", &[-60, -1], 1),
+            ("a.log", &[60], 60),
+            ("a.log.2", &[-90], 0),
+        ],
+        &[
+            ("a.log.2.gz", &[-120, -61], 0),
+            ("a.log.1.gz", &[-60, -1], 60),
+            ("a.log", &[60], 60),
+        ],
+        &[
+            ("a.log.1", &[-150, -10], -10),
+            ("a.log", &[-60, -1, 0, 150], 150),
+        ],
+        &[("a.log.1.gz", &[-60, -1], 0), ("a.log", &[0, 59], 59)],
+    ];
+    let to_time = |minute: &Micros| TRANSITION + minute * MINUTE;
+    for files in streams {
+        let mut node = Node::new(false);
+        node.timezone = "Europe/Berlin";
+        for (name, minutes, modified) in files {
+            let format_line =
+                |time| format!("{} INFO at {time}\n", format_time(time, node.timezone));
+            let mut log =
+                String::from_iter(minutes.iter().map(to_time).map(format_line)).into_bytes();
+            if name.ends_with(".gz") {
+                log = compress_gzip(&log);
+            }
+            append(&node.get_log_path(name), &log);
+            set_modified(&node.get_log_path(name), to_time(modified));
+        }
+        let mut expected = Vec::from_iter(files.iter().flat_map(|file| file.1).map(to_time));
+        expected.sort_unstable();
+        let (_, lines) = search_lines(&*node.open_snapshot(), "*", Window::ALL);
+        assert_eq!(
+            Vec::from_iter(lines.iter().map(|line| line.key.time)),
+            expected,
+            "{files:?}"
+        );
     }
 }
 
