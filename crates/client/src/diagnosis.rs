@@ -6,6 +6,7 @@ mod hints;
 use crate::runner::Runner;
 use futures::future::join_all;
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::facts::FIRST_ERROR_PREFIX;
 use insitu_model::record::{NodeReport, Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_model::store::StoreStatus;
@@ -69,9 +70,13 @@ impl SeenFields {
             .map(|(_, name)| name)
             .chain(spec.value.iter().filter(|_| !self.has_value))
             .chain(spec.distinct.iter().filter(|_| !self.has_distinct_value));
-        let get_logged_name = |name: &String| match Target::from_name(name) {
-            Target::Named(name) => Some(name),
-            _ => None,
+        let is_pattern = matches!(operation, Operation::Traces { .. });
+        let get_logged_name = |name: &String| {
+            let error_field = name.strip_prefix(FIRST_ERROR_PREFIX).filter(|_| is_pattern);
+            match Target::from_name(error_field.unwrap_or(name)) {
+                Target::Named(name) => Some(name),
+                _ => None,
+            }
         };
         names.filter_map(get_logged_name).collect()
     }

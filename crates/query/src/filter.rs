@@ -4,13 +4,14 @@ mod display;
 mod elements;
 mod line;
 mod literals;
+mod pairing;
 mod range;
 mod target;
 mod text;
 
-pub use elements::{ElementPaths, ElementPosition};
 pub use line::{Spanning, has_closed_values};
 pub use literals::Alternatives;
+pub use pairing::list_paired_elements;
 pub(crate) use range::Interval;
 pub use range::{Compare, Subnet};
 pub use target::{CANONICAL_FIELDS, REQUEST_ID_NAME, SourceFields, Target};

@@ -236,3 +236,94 @@ fn a_logged_field_is_not_summed_beside_its_extracted_value() {
         )],
     );
 }
+
+#[test]
+fn repeated_pairs_are_paired_whatever_their_names() {
+    let messages = [
+        "undotted sku=a price=1 sku=b price=20 total=5",
+        "listed Order(id=9, items=[Item(sku=a, id=1, price=1), Item(sku=b, id=2, price=20)])",
+        "nested item.sku=a item.price.net=1 item.sku=b item.price.net=20",
+        "tagged item.sku=a item.tag=x item.tag=y item.price=1 item.sku=b item.price=20",
+        "gaps sku=c sku=a price=1 sku=d sku=b price=20",
+        "leading i.id=1 i.sku=c i.id=2 i.price=1 i.sku=a i.id=3 i.price=20 i.sku=b",
+        "separate sku=a size=1 sku=b size=2 price=1 method=x price=20 method=y",
+    ];
+    let paired: &[&str] = &["a 1 1 0", "b 1 20 0"];
+    check_events(
+        &messages.map(|message| json!({"message": message})),
+        &[
+            (&["undotted", "--by=sku", "--value=price"], paired),
+            (
+                &["undotted", "--by=sku", "--value=total"],
+                &["a 1 5 0", "b 1 5 0"],
+            ),
+            (
+                &["undotted", "--by=sku,price"],
+                &["1/a 1 - 0", "20/b 1 - 0"],
+            ),
+            (&["listed", "--by=sku", "--value=price"], paired),
+            (
+                &["nested", "--by=item.sku", "--value=item.price.net"],
+                paired,
+            ),
+            (&["tagged", "--by=item.sku", "--value=item.price"], paired),
+            (
+                &["gaps", "--by=sku", "--value=price"],
+                &["a 1 1 0", "b 1 20 0", "c 1 - 0", "d 1 - 0"],
+            ),
+            (
+                &["leading", "--by=i.sku", "--value=i.price"],
+                &["a 1 1 0", "b 1 20 0", "c 1 - 0"],
+            ),
+            (
+                &["separate", "--by=sku", "--value=price"],
+                &["a 1 21 0", "b 1 21 0"],
+            ),
+        ],
+    );
+}
+
+#[test]
+fn summed_array_is_paired_with_a_sibling_of_its_length() {
+    let event = json!({
+        "item": {"sku": ["a", "b"], "price": [1, 20], "fees": [1, 2, 3]},
+        "tags": ["a", "b"],
+    });
+    check_events(
+        &[event],
+        &[
+            (
+                &["--by=item.sku", "--value=item.price"],
+                &["a 1 1 0", "b 1 20 0"],
+            ),
+            (
+                &["--by=item.sku", "--value=item.fees"],
+                &["a 1 6 0", "b 1 6 0"],
+            ),
+            (
+                &["--by=tags", "--value=item.price"],
+                &["a 1 21 0", "b 1 21 0"],
+            ),
+        ],
+    );
+}
+
+#[test]
+fn first_error_prefix_is_no_part_of_an_unknown_field() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let event =
+        json!({"message": "paid", "tenant": "a", "trace_id": "4bf92f3577b34da6a3ce929d0e0e4736"});
+    write_log(logs.path(), "node", "shop", [(0, event)].into_iter());
+    let cluster = start_cluster(logs.path());
+    for (field, expected) in [
+        ("service", None),
+        ("tenant", None),
+        ("tennant", Some("no searched event has the field `tennant`")),
+    ] {
+        let group = format!("--by=first_error.{field}");
+        let (_, summary) = run_command(&cluster.client, &["traces", "{paid}", &group]);
+        let notice = summary["notices"][0].as_str();
+        assert_eq!(notice.and_then(|notice| notice.split(';').next()), expected);
+    }
+}

@@ -30,7 +30,7 @@ pub fn pack_elements<'a>(elements: impl Iterator<Item = &'a [u8]>) -> Option<Arc
     pack_nested_elements(elements.map(|element| (Vec::new(), element)), false)
 }
 
-/// Like [`pack_elements`], with each element's path from [`insitu_query::filter::ElementPaths`]. A value that
+/// Like [`pack_elements`], with each element's path from [`insitu_query::filter::list_paired_elements`]. A value that
 /// `is_summed` may be a long list of numbers, so it is not shortened to the length of a group.
 pub fn pack_nested_elements<'a>(
     elements: impl Iterator<Item = (Vec<u32>, &'a [u8])>,

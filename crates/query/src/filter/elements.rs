@@ -3,11 +3,10 @@
 use super::{SourceFields, Target};
 use crate::names::is_same_name;
 use insitu_formats::Event;
-use std::collections::{BTreeMap, BTreeSet};
 
 /// Where in an event a value is from.
 #[derive(Clone, Copy, Debug)]
-pub enum ElementPosition {
+pub(super) enum ElementPosition {
     /// A canonical field or a label.
     Event,
     /// An index of [`Event::fields`].
@@ -31,7 +30,7 @@ impl Target {
     }
 
     /// Like [`Self::list_elements`], with the position of each.
-    pub fn list_positioned_elements<'a>(
+    pub(super) fn list_positioned_elements<'a>(
         &self,
         event: &Event<'a>,
         source: &'a SourceFields,
@@ -66,85 +65,4 @@ impl Target {
             .chain(elements.map(move |index| (ElementPosition::Field(index), fields[index].value)))
             .chain(other_value.map(|value| (ElementPosition::Event, value)))
     }
-}
-
-/// Gives each value a path, with two components for each array that it is in: one identifies the array, and one the
-/// element. The matches of a regex count as the elements of an array, and so do the repetitions of
-/// `item.sku=a item.price=1 item.sku=b item.price=2`.
-pub struct ElementPaths<'e, 'a> {
-    event: &'e Event<'a>,
-    next_index: usize,
-    /// Of the last field in an array before `next_index`. A component is the index of the first field that has it.
-    path: Vec<u32>,
-    /// By field index, the paths of the members of repeated pairs. Computed for the first field outside of arrays.
-    repetitions: Option<BTreeMap<usize, [u32; 2]>>,
-}
-
-impl<'e, 'a> ElementPaths<'e, 'a> {
-    pub fn new(event: &'e Event<'a>) -> ElementPaths<'e, 'a> {
-        ElementPaths {
-            event,
-            next_index: 0,
-            path: Vec::new(),
-            repetitions: None,
-        }
-    }
-
-    /// The fields must be passed in ascending order.
-    pub fn get_path(&mut self, position: ElementPosition) -> Vec<u32> {
-        match position {
-            ElementPosition::Field(last_index)
-                if self.event.fields[last_index].nesting.depth > 0 =>
-            {
-                for index in std::mem::replace(&mut self.next_index, last_index + 1)..=last_index {
-                    let nesting = self.event.fields[index].nesting;
-                    if nesting.depth > 0 {
-                        self.path.truncate(nesting.shared_depth.into());
-                        self.path.resize(nesting.depth.into(), index as u32);
-                    }
-                }
-                self.path.clone()
-            }
-            ElementPosition::Match { regex_id, index } => vec![u32::MAX - regex_id, index],
-            ElementPosition::Field(index) => {
-                let repetitions =
-                    (self.repetitions).get_or_insert_with(|| find_repetitions(self.event, index));
-                repetitions
-                    .get(&index)
-                    .map_or(Vec::new(), |path| path.to_vec())
-            }
-            ElementPosition::Event => Vec::new(),
-        }
-    }
-}
-
-/// The path of each value of the dotted name at `first_index`, if they alternate with others of the same parent. The
-/// values of a scalar array are adjacent instead.
-fn find_repetitions(event: &Event<'_>, first_index: usize) -> BTreeMap<usize, [u32; 2]> {
-    let name = event.fields[first_index].name;
-    let Some(parent_length) = name.iter().rposition(|&byte| byte == b'.') else {
-        return BTreeMap::new();
-    };
-    let members = (event.fields.iter().enumerate()).filter(|(_, field)| {
-        field.nesting.depth == 0 && field.name.starts_with(&name[..=parent_length])
-    });
-    let (mut array, mut element, mut names, mut paths) =
-        (None, 0, BTreeSet::new(), BTreeMap::new());
-    for (index, field) in members {
-        let array = *array.get_or_insert(index as u32);
-        if !names.insert(field.name) {
-            (element, names) = (element + 1, [field.name].into());
-        }
-        if field.name == name {
-            paths.insert(index, [array, element]);
-        }
-    }
-    let span = paths
-        .keys()
-        .next_back()
-        .map_or(0, |last_index| last_index + 1 - first_index);
-    if span <= paths.len() {
-        paths.clear();
-    }
-    paths
 }

@@ -24,7 +24,7 @@ use insitu_model::links::TupleOrigin;
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
-use insitu_query::filter::{ElementPaths, Filter, SourceFields, Target};
+use insitu_query::filter::{Filter, SourceFields, Target, list_paired_elements};
 use insitu_query::ids::{IdFields, IdKinds, KEY_RANK, RankMask};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -298,16 +298,16 @@ impl<'a> Projection<'a> {
     }
 
     pub fn add_values(&self, event: &Event<'_>, source: &SourceFields, values: &mut Vec<Value>) {
-        values.extend(self.targets.iter().enumerate().map(|(index, target)| {
-            let is_summed = index == 0 && self.aggregate.is_some_and(|spec| spec.value.is_some());
-            if !is_summed && !self.pairs_elements() {
-                return pack_elements(target.list_elements(event, source));
-            }
-            let mut paths = ElementPaths::new(event);
-            let elements = target.list_positioned_elements(event, source);
-            let elements = elements.map(|(position, value)| (paths.get_path(position), value));
-            pack_nested_elements(elements, is_summed)
-        }));
+        let is_first_summed = self.aggregate.is_some_and(|spec| spec.value.is_some());
+        if is_first_summed || self.pairs_elements() {
+            let columns = list_paired_elements(&self.targets, is_first_summed, event, source);
+            values.extend(columns.into_iter().enumerate().map(|(index, elements)| {
+                pack_nested_elements(elements.into_iter(), index == 0 && is_first_summed)
+            }));
+        } else {
+            let pack = |target: &Target| pack_elements(target.list_elements(event, source));
+            values.extend(self.targets.iter().map(pack));
+        }
         if self.has_field_names() {
             let own_names = event.fields().map(|field| field.name);
             let has_value = |target: &Target| target.get_value(event, source).is_some();

@@ -1,0 +1,174 @@
+//! Decides which values of an aggregate's fields belong to the same element of an array.
+
+use super::elements::ElementPosition;
+use super::{SourceFields, Target};
+use insitu_formats::Event;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// By field index, the array and the element of a value whose position the parser does not record.
+type InferredPaths = BTreeMap<usize, [u32; 2]>;
+
+/// For each of `targets`, its [`Target::list_elements`] with their paths. A path has two components for each array that
+/// the value is in: one identifies the array, and one the element. The matches of a regex count as the elements of an
+/// array, and so do the repetitions of `sku=a price=1 sku=b price=2`.
+pub fn list_paired_elements<'a>(
+    targets: &[Target],
+    is_first_summed: bool,
+    event: &Event<'a>,
+    source: &'a SourceFields,
+) -> Vec<Vec<(Vec<u32>, &'a [u8])>> {
+    let list_values =
+        |target: &Target| Vec::from_iter(target.list_positioned_elements(event, source));
+    let values = Vec::from_iter(targets.iter().map(list_values));
+    let mut inferred = InferredPaths::new();
+    if values.iter().filter(|values| values.len() > 1).count() > 1 {
+        let get_index = |&(position, _): &(ElementPosition, _)| match position {
+            ElementPosition::Field(index) if event.fields[index].nesting.depth == 0 => Some(index),
+            _ => None,
+        };
+        let columns = Vec::from_iter(
+            values
+                .iter()
+                .map(|values| Vec::from_iter(values.iter().filter_map(get_index))),
+        );
+        if is_first_summed {
+            pair_parallel_arrays(event, &columns[0], &columns[1..], &mut inferred);
+        }
+        for group in group_overlapping_columns(&columns) {
+            pair_repetitions(event, &group, &mut inferred);
+        }
+    }
+    Vec::from_iter(
+        values
+            .into_iter()
+            .map(|values| add_paths(event, values, &inferred)),
+    )
+}
+
+/// The fields of `values` are in ascending order.
+fn add_paths<'a>(
+    event: &Event<'_>,
+    values: Vec<(ElementPosition, &'a [u8])>,
+    inferred: &InferredPaths,
+) -> Vec<(Vec<u32>, &'a [u8])> {
+    let mut next_index = 0;
+    // Of the last field in an array before `next_index`. A component is the index of the first field that has it.
+    let mut path = Vec::new();
+    let mut get_path = |position| match position {
+        ElementPosition::Field(last_index) if event.fields[last_index].nesting.depth > 0 => {
+            for index in std::mem::replace(&mut next_index, last_index + 1)..=last_index {
+                let nesting = event.fields[index].nesting;
+                if nesting.depth > 0 {
+                    path.truncate(nesting.shared_depth.into());
+                    path.resize(nesting.depth.into(), index as u32);
+                }
+            }
+            path.clone()
+        }
+        ElementPosition::Match { regex_id, index } => vec![u32::MAX - regex_id, index],
+        ElementPosition::Field(index) => inferred.get(&index).map_or(Vec::new(), Vec::from),
+        ElementPosition::Event => Vec::new(),
+    };
+    Vec::from_iter(
+        values
+            .into_iter()
+            .map(|(position, value)| (get_path(position), value)),
+    )
+}
+
+/// A *column* is the ascending field indexes of one target's values. Those of a scalar array are adjacent.
+fn is_scalar_array(column: &[usize]) -> bool {
+    matches!(column, [first, .., last] if last - first < column.len())
+}
+
+/// `name` up to its last dot, inclusive.
+fn get_parent(name: &[u8]) -> Option<&[u8]> {
+    Some(&name[..=name.iter().rposition(|&byte| byte == b'.')?])
+}
+
+/// Pairs `summed` by index with the scalar arrays among `others` that have its parent and its length.
+fn pair_parallel_arrays(
+    event: &Event<'_>,
+    summed: &[usize],
+    others: &[Vec<usize>],
+    paths: &mut InferredPaths,
+) {
+    let get_shape = |column: &[usize]| {
+        is_scalar_array(column).then_some(())?;
+        Some((get_parent(event.fields[column[0]].name)?, column.len()))
+    };
+    let Some(shape) = get_shape(summed) else {
+        return;
+    };
+    for other in others
+        .iter()
+        .filter(|other| *other != summed && get_shape(other) == Some(shape))
+    {
+        for (&index, element) in summed.iter().zip(0..).chain(other.iter().zip(0..)) {
+            paths.insert(index, [summed[0] as u32, element]);
+        }
+    }
+}
+
+/// The columns with several values, in groups whose ranges of fields overlap.
+fn group_overlapping_columns(columns: &[Vec<usize>]) -> Vec<Vec<&[usize]>> {
+    let mut groups: Vec<Vec<&[usize]>> = Vec::new();
+    for column in BTreeSet::from_iter(columns.iter().filter(|column| column.len() > 1)) {
+        match groups.last_mut() {
+            Some(group) if group.iter().any(|other| other.last() > column.first()) => {
+                group.push(column)
+            }
+            _ => groups.push(vec![column]),
+        }
+    }
+    groups
+}
+
+/// The repeated fields that delimit the elements of `group`: all of its names' common parent, or else its own.
+fn list_members(event: &Event<'_>, group: &[&[usize]]) -> BTreeSet<usize> {
+    let get_name = |column: &&[usize]| event.fields[column[0]].name;
+    let mut parents = std::iter::successors(get_parent(get_name(&group[0])), |parent| {
+        get_parent(&parent[..parent.len() - 1])
+    });
+    let is_common = |parent: &&[u8]| {
+        group
+            .iter()
+            .all(|column| get_name(column).starts_with(parent))
+    };
+    let Some(parent) = parents.find(is_common) else {
+        return BTreeSet::from_iter(group.concat());
+    };
+    let mut indexes: BTreeMap<&[u8], Vec<usize>> = BTreeMap::new();
+    for (index, field) in event.fields.iter().enumerate() {
+        if field.nesting.depth == 0 && field.name.starts_with(parent) {
+            indexes.entry(field.name).or_default().push(index);
+        }
+    }
+    BTreeSet::from_iter(
+        indexes
+            .into_values()
+            .filter(|indexes| indexes.len() > 1)
+            .flatten(),
+    )
+}
+
+/// A name that repeats starts an element, unless it continues a scalar array after the element's first member.
+fn pair_repetitions(event: &Event<'_>, group: &[&[usize]], paths: &mut InferredPaths) {
+    if is_scalar_array(group[0]) {
+        return;
+    }
+    let (mut element, mut names, mut previous_name) = (0, BTreeSet::new(), None);
+    for index in list_members(event, group) {
+        let name = event.fields[index].name;
+        let continues_array = previous_name.replace(name) == Some(name) && names.len() > 1;
+        if !continues_array && !names.insert(name) {
+            (element, names) = (element + 1, [name].into());
+        }
+        if group
+            .iter()
+            .any(|column| column.binary_search(&index).is_ok())
+        {
+            paths.insert(index, [group[0][0] as u32, element]);
+        }
+    }
+}
