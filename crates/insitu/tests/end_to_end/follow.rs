@@ -439,8 +439,7 @@ fn a_deletion_of_printed_lines_cancels_no_late_line_of_their_node() {
 }
 
 #[test]
-#[should_panic(expected = "the late line is missing")]
-fn known_issue_214_deletion_cancels_late_line_of_its_node() {
+fn a_deletion_cancels_no_late_line_of_its_node_and_second() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let [path, replacement] = ["alpha/pod.log", "replacement"].map(|path| logs.path().join(path));
@@ -455,11 +454,8 @@ fn known_issue_214_deletion_cancels_late_line_of_its_node() {
     let follower = Follower::start_with_format(&cluster, "ndjson", &["*", "--limit=1"]);
     follower.wait_for_text("newest");
     fs::rename(replacement, path).unwrap();
-    assert_eq!(
-        follower.read_summary()["returned"],
-        2,
-        "the late line is missing"
-    );
+    follower.wait_for_text("ERROR late");
+    assert_eq!(follower.read_summary()["returned"], 2);
 }
 
 #[test]
@@ -497,4 +493,69 @@ fn lines_that_are_written_during_the_first_search_are_not_left_out() {
         .each_ref()
         .map(|follower| follower.wait_for_text("during\n").lines().count());
     assert_eq!(line_counts, [1, 2]);
+}
+
+#[test]
+fn a_deletion_of_one_printed_line_cancels_no_late_line_of_its_node() {
+    check_late_line_at_deletion("--limit=100", 1, "beta/app.log");
+}
+
+#[test]
+fn lines_of_a_shared_file_are_printed_once_whichever_reader_is_down() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta, gamma] = ["alpha", "beta", "gamma"].map(|node| logs.path().join(node).join("app.log"));
+    append_text(&alpha, &format_line(600, "shared").repeat(5));
+    append_text(&gamma, &format_line(300, "newest"));
+    fs::create_dir(beta.parent().unwrap()).unwrap();
+    fs::hard_link(&alpha, beta).unwrap();
+    let mut cluster = start_cluster(logs.path());
+    let followers = ["--limit=100", "--limit=1"]
+        .map(|limit| Follower::start(&cluster, &["*", "--coordinator=gamma", limit]));
+    // Only a sweep finds such a line, after the older ones.
+    let write_late_line = |message: &str| {
+        append_text(&alpha, &format_line(400, message));
+        (followers.each_ref()).map(|follower| follower.wait_for_text(message).lines().count())
+    };
+    (followers.iter()).for_each(|follower| _ = follower.wait_for_text("newest"));
+    cluster.kill_agent("alpha").unwrap();
+    assert_eq!(write_late_line("without alpha"), [7, 2]);
+    cluster.restart_agent("alpha").unwrap();
+    cluster.kill_agent("beta").unwrap();
+    assert_eq!(write_late_line("without beta"), [8, 3]);
+}
+
+#[test]
+fn follower_survives_a_restart_of_its_only_coordinator() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+    append_text(&alpha, &format_line(60, "before"));
+    append_text(&beta, &format_line(60, "before"));
+    let mut cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["*", "--coordinator=alpha"]);
+    follower.wait_for_text("before");
+    cluster.kill_agent("alpha").unwrap();
+    append_text(&alpha, &format_line(0, "during"));
+    // Several polls fail.
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.restart_agent("alpha").unwrap();
+    assert_eq!(follower.wait_for_text("during\n").lines().count(), 3);
+}
+
+#[test]
+fn a_dead_node_with_a_printed_line_is_partial() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+    append_text(&alpha, &format_line(600, "old"));
+    append_text(&beta, &format_line(60, "printed"));
+    let mut cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["*", "--coordinator=alpha"]);
+    follower.wait_for_text("printed");
+    cluster.kill_agent("beta").unwrap();
+    append_text(&alpha, &format_line(400, "swept"));
+    follower.wait_for_text("swept");
+    let summary = follower.read_summary();
+    assert_eq!(summary["coverage"]["nodes"][1]["status"], "partial", "{summary}");
 }
