@@ -41,9 +41,9 @@ export async function startCluster(source, serverEnvironment = {}) {
   const directory = mkdtempSync(join(tmpdir(), "insitu-ui-"));
   const logs = typeof source === "string" ? source : join(directory, "logs");
   const state = join(directory, "state");
-  const appendBytes = (node, bytes) => {
+  const appendBytes = (node, bytes, name = `${node}.log`) => {
     mkdirSync(join(logs, node), { recursive: true });
-    appendFileSync(join(logs, node, `${node}.log`), bytes);
+    appendFileSync(join(logs, node, name), bytes);
   };
   const appendEvents = (node, events) =>
     appendBytes(node, events.map((event) => `${JSON.stringify(event)}\n`).join(""));

@@ -65,6 +65,7 @@ form.onsubmit = (event) => {
   event.preventDefault();
   const values = readForm();
   const previous = readUrl();
+  if (values.since !== (previous.since ?? "")) previous.lookback = "";
   if (values.query === previous.query) return navigate({ ...previous, ...NO_SELECTION, ...values });
   // The window of the previous query would hide an older trace.
   const hasOldWindow = ["since", "until"].every((name) => values[name] === (previous[name] ?? ""));

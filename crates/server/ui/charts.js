@@ -21,6 +21,7 @@ const CAUSE_LIMITS = { limit: String(MAX_CAUSE_COUNT), timeout: "10s" };
 const LINK_TIMEOUT_MILLISECONDS = 30_000;
 /** A message is new if it is absent from this share of the window, at its start. */
 const BASELINE_SHARE = 0.1;
+const DEFAULT_LOOKBACK_MILLISECONDS = 60_000;
 
 /** The charts of one revision of the page's result. */
 export class Charts {
@@ -50,11 +51,12 @@ export class Charts {
   async show(axis) {
     const countCommand = this.#command === "search" ? "stats" : "traces";
     const step = chooseStep(axis);
-    /** @type {(window: TimeWindow, count?: number) => void} */
-    const zoom = (window, count) => this.#openWindow(window, count).catch(showError);
+    /** @type {(window: TimeWindow, count: number, isOneBar: boolean) => void} */
+    const zoom = (window, count, isOneBar) =>
+      this.#openWindow(axis, window, count, isOneBar).catch(showError);
     const { by } = readUrl();
     await Promise.all([
-      this.#showChart("histogram", "", countCommand, { ...axis, step: `${step}ms` }, (result) =>
+      this.#showChart("histogram", "", countCommand, { since: axis.since, step: `${step}ms` }, (result) =>
         createHistogram(result, axis, step, zoom),
       ),
       by && this.#showGroups("groups", `By ${by}`, countCommand, by, MAX_GROUP_COUNT),
@@ -79,16 +81,28 @@ export class Charts {
   /**
    * A bar counts the traces whose last match is in it, but its window also has those that match again later. No query
    * leaves those out, so such a bar offers its window as another result, with that one's count.
+   * A later start also needs a longer lookback if it cuts off the earlier steps of a match.
+   * @param {TimeWindow} axis
    * @param {TimeWindow} window
-   * @param {number} [barCount]
+   * @param {number} barCount
+   * @param {boolean} isOneBar
    */
-  async #openWindow(window, barCount) {
+  async #openWindow(axis, window, barCount, isOneBar) {
+    /** @type {Parameters} */
     const target = { ...readUrl(), ...NO_SELECTION, ...window };
-    if (this.#command === "search" || barCount === undefined) return navigate(target);
-    const { summary } = await this.#runQuery("traces", { ...window, limit: "0" }, this.#signal);
-    if (summary.count.total === barCount) return navigate(target);
+    if (this.#command === "search") return navigate(target);
+    const countTraces = () =>
+      this.#runQuery("traces", { ...window, lookback: target.lookback, limit: "0" }, this.#signal);
+    let { summary } = await countTraces();
+    if (summary.count.total < barCount) {
+      const previous = Number(/^(\d+)ms$/.exec(target.lookback ?? "")?.[1] ?? DEFAULT_LOOKBACK_MILLISECONDS);
+      target.lookback = `${previous + Date.parse(window.since) - Date.parse(axis.since)}ms`;
+      ({ summary } = await countTraces());
+    }
+    const { total } = summary.count;
+    if (total === barCount || (total > barCount && !isOneBar)) return navigate(target);
     getElement("link-note").replaceChildren(
-      `This bar counts the ${formatQuantity(barCount, "trace")} whose last match is in it, and no query lists only those. `,
+      `This ${isOneBar ? "bar" : "range"} counts the ${formatQuantity(barCount, "trace")} whose last match is in it, and no query lists only those. `,
       createLink(`Open the ${formatQuantity(summary.count.total, "trace")} of a search in its time`, target),
       createCoverageNote(summary, this.#summary.notices),
     );

@@ -23,7 +23,7 @@ export function chooseStep({ since, until }) {
  * @param {Result} result
  * @param {TimeWindow} window
  * @param {number} step In milliseconds.
- * @param {(window: TimeWindow, count?: number) => void} zoom Gets the selected range, and its count if it is one bar.
+ * @param {(window: TimeWindow, count: number, isOneBar: boolean) => void} zoom Gets the selected range.
  */
 export function createHistogram({ row: rows = [] }, window, step, zoom) {
   const origin = Date.parse(rows[0]?.time ?? window.since);
@@ -50,8 +50,9 @@ export function createHistogram({ row: rows = [] }, window, step, zoom) {
   });
   const chart = createElement("div", "buckets", ...buckets);
   addRangeSelection(chart, buckets, (first, end) => {
-    const count = end === first + 1 ? (rowsByIndex.get(first)?.count ?? 0) : undefined;
-    zoom({ since: getTime(first), until: getTime(end) }, count);
+    let count = 0;
+    for (let index = first; index < end; index++) count += rowsByIndex.get(index)?.count ?? 0;
+    zoom({ since: getTime(first), until: getTime(end) }, count, end === first + 1);
   });
   const hint = `peak ${formatCount(maxCount)} per ${step / 1000} s · drag to zoom`;
   const labels = [formatTime(window.since), hint, `${formatTime(window.until)} UTC`];

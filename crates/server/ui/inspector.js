@@ -101,7 +101,27 @@ function createFieldRow({ name, value }, term) {
  */
 function sortByPosition(lines) {
   const files = Map.groupBy(lines.toReversed(), ({ id }) => id.slice(0, id.lastIndexOf(",")));
-  return [...files.values()].flatMap((file) => file.sort((left, right) => (left.id < right.id ? -1 : 1)));
+  return [...files.values()]
+    .sort(compareFiles)
+    .flatMap((file) => file.sort((left, right) => (left.id < right.id ? -1 : 1)));
+}
+
+/**
+ * If their times tie, the context enters the later file at its first line. If it has both whole, the live file's name
+ * is the shorter one.
+ * @param {Line[]} left Oldest first.
+ * @param {Line[]} right
+ */
+function compareFiles(left, right) {
+  const [leftKey, rightKey] = [left, right].map((file) => [
+    file[0].time,
+    file[file.length - 1].time,
+    file.some(({ id }) => /,0+$/.test(id)),
+    -file[0].path.length,
+  ]);
+  const index = leftKey.findIndex((value, position) => value !== rightKey[position]);
+  if (index < 0) return 0;
+  return leftKey[index] < rightKey[index] ? -1 : 1;
 }
 
 /**

@@ -17,6 +17,8 @@ import { createLink, formatUrl, NO_SELECTION, navigate, readUrl, updateUrl } fro
 /** @import { Parameters } from "./url.js" */
 
 const PAGE_SIZE = 100;
+/** A log that ends later than this after a snapshot is dated ahead. */
+const MAX_CLOCK_LEAD_MILLISECONDS = 60_000;
 
 /** One query's part of the page. `signal` ends it. */
 export class ResultPage {
@@ -31,15 +33,17 @@ export class ResultPage {
   #charts = new AbortController();
   /** The time of the oldest event, if the window has no lower bound and every node has told it. @type {string | undefined} */
   #logStart;
+  /** Some events are dated ahead, so that an end would take them out of their traces. */
+  #needsOpenEnd = false;
 
   /**
    * @param {Parameters} parameters
    * @param {AbortSignal} signal
    */
-  constructor({ command, query, since, until, limit, margin }, signal) {
+  constructor({ command, query, since, until, limit, margin, lookback }, signal) {
     const detected = command ? { command, query } : detectCommand(query);
     this.#command = detected.command;
-    this.#query = { query: detected.query, since, until, limit, margin };
+    this.#query = { query: detected.query, since, until, limit, margin, lookback };
     this.#signal = signal;
     const highlighter = createHighlighter(query);
     this.#view =
@@ -94,13 +98,19 @@ export class ResultPage {
     if (this.#command !== "trace") this.#updateCharts(summary, window).catch(showError);
     getElement("summary")
       .querySelector(".muted")
-      ?.after(createPermalink(this.#command === "trace" ? {} : window));
+      ?.after(createPermalink(() => (this.#command === "trace" ? {} : this.#getQueryWindow(window))));
     if (!summary.final) return;
     // A node that is not covered may have matches after the newest that is known.
-    const hasNewest = summary.status === "complete" && summary.returned > 0;
+    // An end would also limit the timelines and absences of a pattern.
+    const hasNewest = this.#command === "search" && summary.status === "complete" && summary.returned > 0;
     const until = hasNewest ? window.until : (summary.query.until ?? "");
     getElement("actions").replaceChildren(...this.#createActions(summary, { since: window.since, until }));
     if (summary.count.total === 0) await this.#suggestQuery(summary);
+  }
+
+  /** @param {TimeWindow} window The result of `fixWindow`. */
+  #getQueryWindow(window) {
+    return this.#needsOpenEnd ? { ...window, until: "" } : window;
   }
 
   #getNoun() {
@@ -128,9 +138,13 @@ export class ResultPage {
     this.#charts = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#charts.signal]);
     let { since } = window;
+    const isOpenPattern = this.#command === "traces" && !summary.query.until;
+    const range =
+      since === "all" || isOpenPattern ? await findLogRange(signal, status === "complete") : undefined;
+    signal.throwIfAborted();
+    if (isOpenPattern && range)
+      this.#needsOpenEnd = range.until > addMilliseconds(window.until, MAX_CLOCK_LEAD_MILLISECONDS);
     if (since === "all") {
-      const range = await findLogRange(signal, status === "complete");
-      signal.throwIfAborted();
       [since] = [range?.since, first_seen].flatMap((time) => time ?? []).sort();
       if (!(since < window.until)) since = coverage.since;
       else if (final && range?.isComplete) {
@@ -138,7 +152,7 @@ export class ResultPage {
         this.#showCoverage(summary);
       }
     }
-    const query = { ...this.#query, ...window, limit: "" };
+    const query = { ...this.#query, ...this.#getQueryWindow(window), limit: "" };
     await new Charts(this.#command, query, summary, signal).show({ ...window, since });
   }
 
@@ -215,14 +229,15 @@ function showProgress({ finished_node_count, node_count, waiting_for }) {
 
 /**
  * A link that takes the selection from the page's URL at the moment when it is used.
- * @param {Parameters | TimeWindow} window
+ * @param {() => Parameters | TimeWindow} getWindow
  */
-function createPermalink(window) {
+function createPermalink(getWindow) {
   const link = Object.assign(createElement("a", "", "permalink"), { id: "permalink" });
   const updateLink = () => {
-    link.href = formatUrl({ ...readUrl(), ...window });
+    link.href = formatUrl({ ...readUrl(), ...getWindow() });
   };
   updateLink();
+  link.onpointerenter = link.onfocus = updateLink;
   getElement("main").onclick = getElement("main").onkeydown = updateLink;
   return link;
 }
