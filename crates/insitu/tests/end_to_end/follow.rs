@@ -504,7 +504,8 @@ fn a_deletion_of_one_printed_line_cancels_no_late_line_of_its_node() {
 fn lines_of_a_shared_file_are_printed_once_whichever_reader_is_down() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
-    let [alpha, beta, gamma] = ["alpha", "beta", "gamma"].map(|node| logs.path().join(node).join("app.log"));
+    let [alpha, beta, gamma] =
+        ["alpha", "beta", "gamma"].map(|node| logs.path().join(node).join("app.log"));
     append_text(&alpha, &format_line(600, "shared").repeat(5));
     append_text(&gamma, &format_line(300, "newest"));
     fs::create_dir(beta.parent().unwrap()).unwrap();
@@ -557,5 +558,8 @@ fn a_dead_node_with_a_printed_line_is_partial() {
     append_text(&alpha, &format_line(400, "swept"));
     follower.wait_for_text("swept");
     let summary = follower.read_summary();
-    assert_eq!(summary["coverage"]["nodes"][1]["status"], "partial", "{summary}");
+    assert_eq!(
+        summary["coverage"]["nodes"][1]["status"], "partial",
+        "{summary}"
+    );
 }
