@@ -20,6 +20,7 @@ use insitu_query::Micros;
 use insitu_query::time::format_utc;
 use reports::{JsonNode, JsonRow, JsonRunningQuery};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use shared_events::restore_shared_text;
 use std::io::{self, BufRead, Write};
 use summary::JsonSummary;
 
@@ -35,6 +36,8 @@ enum JsonRecord {
     Query(JsonRunningQuery),
     Progress(Progress),
     Summary(Box<JsonSummary>),
+    /// Ends a body of the HTTP API in place of the summary.
+    Error {},
 }
 
 /// A time in RFC 3339.
@@ -110,7 +113,7 @@ pub struct ResultReader<R> {
 }
 
 pub struct SavedResult {
-    /// `None` if the input ends before the summary.
+    /// If the input ends before the summary, it is `None`, or has only the group names of the rows.
     pub request: Option<Request>,
     /// Without what the format leaves out: the streams, positions and resolutions of lines.
     pub records: Vec<Record>,
@@ -160,12 +163,17 @@ impl<R: BufRead> ResultReader<R> {
                 JsonRecord::Node(node) => records.push(Record::Node(node.into())),
                 JsonRecord::Query(query) => records.push(Record::Query(query.into())),
                 JsonRecord::Progress(_) => {}
+                JsonRecord::Error {} => {
+                    is_cut = true;
+                    break;
+                }
                 JsonRecord::Summary(summary) => {
                     let (request, summary) = summary.into_parts();
                     records.extend(
                         rows.into_iter()
                             .map(|row| Record::Row(row.into_row(&request))),
                     );
+                    restore_shared_text(&mut records);
                     records.push(Record::Summary(Box::new(summary)));
                     return Ok(Some(SavedResult {
                         request: Some(request),
@@ -174,11 +182,14 @@ impl<R: BufRead> ResultReader<R> {
                 }
             }
         }
-        Ok(
-            (is_cut || !records.is_empty() || !rows.is_empty()).then_some(SavedResult {
-                request: None,
-                records,
-            }),
-        )
+        restore_shared_text(&mut records);
+        let request = rows.first().map(JsonRow::infer_request);
+        if let Some(request) = &request {
+            records.extend(
+                rows.into_iter()
+                    .map(|row| Record::Row(row.into_row(request))),
+            );
+        }
+        Ok((is_cut || !records.is_empty()).then_some(SavedResult { request, records }))
     }
 }

@@ -70,3 +70,27 @@ test("context is in file order across a rotation within one second", async () =>
     );
   }
 });
+
+test("with since `all`, the bars have the lines that the status does not know yet", async (context) => {
+  await ui.page.route(/api\/v1\/status/, async (route) => {
+    const response = await route.fetch();
+    const oldest = `"oldest_time":"${new Date(START).toISOString()}"`;
+    await route.fulfill({
+      response,
+      body: (await response.text()).replace(/"oldest_time":"[^"]*"/g, oldest),
+    });
+  });
+  context.after(() => ui.page.unrouteAll({ behavior: "ignoreErrors" }));
+  await ui.openQuery("enqueued or started", { since: "all", until: "" });
+  assert.equal(
+    (await listBars()).reduce((sum, { count }) => sum + count, 0),
+    12,
+  );
+});
+
+test("Follow states its limit if a node was not counted", async (context) => {
+  ui.cluster.killAgent("jobs", "SIGSTOP");
+  context.after(() => ui.cluster.killAgent("jobs", "SIGCONT"));
+  await ui.openQuery("started", { since: "", until: "", follow: "true" });
+  await ui.waitForText("#summary", "newest 100");
+});

@@ -1,6 +1,6 @@
 // Shows a search's new lines as they are written, newest first.
 
-import { streamRecords, streamRevisions } from "./api.js";
+import { runQuery, streamRecords } from "./api.js";
 import { createButton, createElement, getElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { createCoverage } from "./summary.js";
@@ -51,15 +51,13 @@ async function showNewLines(list, query, signal) {
   getElement("summary").replaceChildren(skippedNote, droppedNote);
   getElement("progress").textContent = "Following";
   const limit = Number(query.limit ?? DEFAULT_LIMIT);
-  const countQuery = { ...query, limit: "0", revisions: "true" };
-  for await (const { summary } of streamRevisions("search", countQuery, signal)) {
-    const { total, exact } = summary.count;
-    const lines = `${exact ? "" : "at least "}${formatQuantity(total, "line")}`;
-    if (total > limit)
-      skippedNote.append(`The list starts with the newest ${formatCount(limit)} of ${lines}.`);
-    skippedNote.after(...summary.notices.map((notice) => createElement("div", "notice", notice)));
-    break;
-  }
+  const { summary } = await runQuery("search", { ...query, limit: "0", "stall-timeout": "" }, signal);
+  const { total, exact } = summary.count;
+  const lines = `${exact ? "" : "at least "}${formatQuantity(total, "line")}`;
+  if (total > limit) skippedNote.append(`The list starts with the newest ${formatCount(limit)} of ${lines}.`);
+  else if (!exact)
+    skippedNote.append(`The list starts with at most the newest ${formatQuantity(limit, "line")}.`);
+  skippedNote.after(...summary.notices.map((notice) => createElement("div", "notice", notice)));
   let droppedCount = 0;
   // A follower reports a silent node and catches up with it later, so it need not hold back the other nodes' lines.
   const parameters = { ...query, follow: "true", "stall-timeout": "" };

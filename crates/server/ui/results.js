@@ -145,7 +145,10 @@ export class ResultPage {
     if (isOpenPattern && range)
       this.#needsOpenEnd = range.until > addMilliseconds(window.until, MAX_CLOCK_LEAD_MILLISECONDS);
     if (since === "all") {
-      [since] = [range?.since, first_seen].flatMap((time) => time ?? []).sort();
+      // The status lags behind the lines that are not indexed yet.
+      const gaps = coverage.nodes.flatMap((node) => node.gaps);
+      const logStarts = gaps.flatMap(({ reason, to }) => (reason === "before_oldest_log" ? to : []));
+      [since] = [range?.since, first_seen, logStarts].flatMap((time) => time ?? []).sort();
       if (!(since < window.until)) since = coverage.since;
       else if (final && range?.isComplete) {
         this.#logStart = since;

@@ -56,6 +56,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         renderer.add_query_heading();
         let mut chunk = renderer.render_batch(result.records)?;
         if renderer.get_exit_status().is_none() {
+            chunk.stdout.extend(renderer.format_cut_tables().bytes());
             chunk.stderr +=
                 "TRUNCATED: the file ends before the summary, so its coverage is unknown\n";
         }

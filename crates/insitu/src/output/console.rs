@@ -63,7 +63,13 @@ fn has_lost_reader(output: &impl AsFd) -> io::Result<bool> {
 }
 
 pub fn print_error(error: &impl std::fmt::Display) {
-    eprintln!("error: {}", escape_lines(error.to_string().as_bytes()));
+    // `eprintln!` would panic if the error is that stderr cannot be written.
+    writeln!(
+        io::stderr(),
+        "error: {}",
+        escape_lines(error.to_string().as_bytes())
+    )
+    .ok();
 }
 
 /// The exit status after `written`, where `status` is that of the result if it had ended. A reader that has seen

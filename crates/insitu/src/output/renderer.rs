@@ -141,6 +141,15 @@ impl Renderer {
         Ok(std::mem::replace(&mut self.chunk, next))
     }
 
+    /// The rows that wait for a summary which the result lacks.
+    pub fn format_cut_tables(&self) -> String {
+        match (self.format, self.rows.is_empty()) {
+            (Format::Raw, _) => rows::format_tsv(&self.rows) + &self.cause_rows.format_tsv(),
+            (_, false) => rows::format_cut_rows(&self.terminal, &self.request, &self.rows),
+            (_, true) => self.cause_rows.format_text(&self.terminal),
+        }
+    }
+
     fn render_record(&mut self, record: Record) -> io::Result<()> {
         match record {
             Record::Progress(progress) => self.render_progress(&progress),
@@ -169,6 +178,13 @@ impl Renderer {
             (Format::Raw, _) => output
                 .write_all(line.content.get_text())
                 .and_then(|()| output.write_all(b"\n")),
+            // The lines that an event has gained have no columns, unless they change its row.
+            _ if self.is_following
+                && line.columns.is_empty()
+                && !self.request.options.fields.columns.is_empty() =>
+            {
+                Ok(())
+            }
             (_, Operation::Search { context: 0, .. }) => {
                 self.line_writer
                     .write_line(output, &self.terminal, &line, "")

@@ -41,12 +41,7 @@ pub fn format_rows(
     let Some(spec) = request.operation.get_aggregate() else {
         return String::new();
     };
-    let names: Vec<String> = request
-        .operation
-        .get_group_names()
-        .iter()
-        .map(|name| escape_text(name).into())
-        .collect();
+    let names = list_headings(request);
     let axis = spec
         .step
         .and_then(|step| Axis::new(step, rows, summary, 200));
@@ -93,6 +88,17 @@ pub fn format_rows(
             .map(|line| line + "\n"),
     );
     text
+}
+
+/// The table of `rows` whose summary, and so whose step and total, are unknown.
+pub fn format_cut_rows(terminal: &Terminal, request: &Request, rows: &[Row]) -> String {
+    let step = rows.iter().any(|row| row.time.is_some()).then_some(1);
+    format_table(terminal, &list_headings(request), rows, step, None)
+}
+
+fn list_headings(request: &Request) -> Vec<String> {
+    let names = request.operation.get_group_names();
+    Vec::from_iter(names.iter().map(|name| escape_text(name).into()))
 }
 
 fn fill_buckets(rows: &[Row], axis: Axis, spec: &AggregateSpec) -> Vec<Row> {

@@ -428,3 +428,49 @@ impl Drop for KillOnDrop {
         let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
+
+#[test]
+fn show_renders_shared_errors_and_the_rows_of_a_cut_result() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let events = [
+        format!("msg=attempt trace_id={TRACE_ID}"),
+        format!(
+            "msg=attempt trace_id={}",
+            insitu_testkit::ScriptedLogs::format_trace_id(1)
+        ),
+        "level=error msg=refused".into(),
+    ];
+    let lines = events
+        .map(|event| format!("ts=2026-03-01T10:00:00Z request_id=req-abcdef123450 {event}\n"));
+    fs::create_dir(logs.path().join("web")).unwrap();
+    fs::write(logs.path().join("web/app.log"), lines.concat()).unwrap();
+    let cluster = start_cluster(logs.path());
+    let read_output = |arguments: &[&str]| {
+        String::from_utf8(cluster.client.run(arguments).unwrap().stdout).unwrap()
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let show_result = |saved: &str, flag| {
+        fs::write(&file, saved).unwrap();
+        read_output(&["show", file.path().to_str().unwrap(), flag])
+    };
+    let traces = read_output(&["traces", "{attempt}", "--since=all", "--output=ndjson"]);
+    assert_eq!(show_result(&traces, "--list").matches("refused").count(), 2);
+    let stats = read_output(&["stats", "*", "--by=msg", "--since=all", "--output=ndjson"]);
+    let rows = &stats[..stats.find(r#"{"type":"summary""#).unwrap()];
+    for end in ["", "{\"type\":\"error\",\"error\":\"no coordinator\"}\n"] {
+        for flag in ["--output=raw", "--output=text", "--output=ndjson"] {
+            let output = show_result(&format!("{rows}{end}"), flag);
+            assert!(output.contains("refused"), "{flag} with {end:?}: {output}");
+        }
+    }
+}
+
+#[test]
+fn full_stderr_is_an_ordinary_failure() {
+    let mut command = std::process::Command::new(crate::support::BINARY);
+    command
+        .args(["show", "/dev/null"])
+        .stderr(fs::File::create("/dev/full").unwrap());
+    assert_eq!(command.status().unwrap().code(), Some(1));
+}

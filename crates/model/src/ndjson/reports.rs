@@ -1,10 +1,10 @@
 //! The JSON form of aggregate rows, node reports and running queries.
 
 use super::JsonTime;
-use crate::aggregate::{DistinctCount, Row, ValueSummary};
+use crate::aggregate::{AggregateSpec, DistinctCount, GroupBy, Row, ValueSummary};
 use crate::coverage::GapReason;
 use crate::record::{NodeHealth, NodeReport, RunningQuery};
-use crate::request::Request;
+use crate::request::{Operation, Options, Request};
 use crate::store::StoreStatus;
 use insitu_query::Micros;
 use insitu_query::time::MILLISECOND;
@@ -55,6 +55,22 @@ impl JsonRow {
                 from: JsonTime(window.since),
                 to: JsonTime(window.until),
             }),
+        }
+    }
+
+    /// A request with this row's group names.
+    pub fn infer_request(&self) -> Request {
+        let aggregate = AggregateSpec {
+            by: GroupBy::Fields(self.group.keys().cloned().collect()),
+            ..AggregateSpec::default()
+        };
+        Request {
+            operation: Operation::Stats {
+                filter: String::new(),
+                aggregate,
+            },
+            window: Window::ALL,
+            options: Options::default(),
         }
     }
 

@@ -2,11 +2,12 @@
 
 use super::JsonTime;
 use super::events::{JsonLineId, JsonMillis, build_step_mask, list_steps};
-use crate::record::{ContentFields, Line, LineIds, LineKey, Placement};
+use crate::record::{ContentFields, Line, LineIds, LineKey, Placement, Record};
 use compact_str::CompactString;
 use insitu_query::ids::{Id, Rank};
 use insitu_query::{Level, Resolution};
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct JsonSharedEvent {
@@ -81,6 +82,26 @@ impl JsonSharedEvent {
                 shared_with: Some(self.shared_with),
                 ..LineIds::default()
             })),
+        }
+    }
+}
+
+/// Gives the shared events of `records` the content that their first trace has.
+pub(super) fn restore_shared_text(records: &mut [Record]) {
+    let mut shared_lines: HashMap<LineKey, Vec<&mut Line>> = HashMap::new();
+    for record in records.iter_mut().rev() {
+        let Record::Trace(trace) = record else {
+            continue;
+        };
+        for line in &mut trace.events {
+            if line.get_shared_with().is_some() {
+                shared_lines.entry(line.key.clone()).or_default().push(line);
+            } else {
+                for shared in shared_lines.remove(&line.key).into_iter().flatten() {
+                    shared.content = line.content.clone();
+                    (shared.resolution, shared.duration) = (line.resolution, line.duration);
+                }
+            }
         }
     }
 }

@@ -46,8 +46,10 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
         if index == 0 {
             tags.push(create_tag("insitu.status", summary.status));
             tags.push(create_tag("insitu.coverage", describe_coverage(summary)));
-            warnings
-                .extend((summary.status != Status::Complete).then(|| describe_coverage(summary)));
+            warnings.extend(
+                (summary.status != Status::Complete || summary.groups.is_some())
+                    .then(|| describe_coverage(summary)),
+            );
         }
         spans.push(json!({
             "traceID": trace.trace_id,
@@ -95,6 +97,9 @@ pub(super) fn describe_coverage(summary: &Summary) -> String {
             "; not covered: {}",
             names[..names.len().min(MAX_NAMED_NODES)].join(", ")
         );
+    }
+    if let Some(groups) = &summary.groups {
+        description += &format!("; only the access groups {}", groups.join(", "));
     }
     summary
         .reason
