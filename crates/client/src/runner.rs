@@ -81,7 +81,11 @@ impl Runner<'_> {
                         break Some(Ok(*summary));
                     }
                     Some(Ok(Some(mut record))) => {
-                        shared_lines.mark_record(&mut record);
+                        if let Err(error) = shared_lines.mark_record(&mut record) {
+                            break Some(Err(ClientError(format!(
+                                "cannot read a temporary file: {error}"
+                            ))));
+                        }
                         event_count += record.as_trace().map_or(0, |trace| trace.events.len());
                         batch.extend(map_record(record));
                     }

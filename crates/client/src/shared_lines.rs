@@ -1,45 +1,90 @@
 //! Finds the lines that several traces of one result have, so that the output has each line's text once.
 
+mod spilled_lines;
+
 use foldhash::HashMap;
 use insitu_model::record::{LineKey, Record};
+use spilled_lines::{LinePosition, SpilledLines};
+use std::io;
+
+/// More lines move to temporary files. If that fails, they stay in memory until they have doubled.
+const MAX_BUFFERED_LINES: usize = 50_000;
 
 /// The first trace of each line that may be in several.
 #[derive(Default)]
 pub struct SharedLines {
-    /// By the key of its file, which has no time and no offset, and then by offset, the trace's index in `trace_ids`.
-    by_file: HashMap<LineKey, HashMap<u64, usize>>,
+    /// By a key without a time and an offset.
+    file_numbers: HashMap<LineKey, u64>,
+    /// The trace's index in `trace_ids`.
+    buffered_lines: HashMap<LinePosition, usize>,
     trace_ids: Vec<Box<str>>,
+    spilled_lines: Option<SpilledLines>,
+    /// The length of `buffered_lines` after the last attempt to spill them.
+    unspilled_count: usize,
 }
 
 impl SharedLines {
     /// Marks the lines of `record` that an earlier trace of the same revision has.
-    pub fn mark_record(&mut self, record: &mut Record) {
-        let trace = match record {
-            Record::Trace(trace) => trace,
-            Record::Summary(_) => return *self = SharedLines::default(),
-            _ => return,
+    pub fn mark_record(&mut self, record: &mut Record) -> io::Result<()> {
+        if let Record::Summary(_) = record {
+            *self = SharedLines::default();
+        }
+        let Record::Trace(trace) = record else {
+            return Ok(());
         };
+        if self.buffered_lines.len() > MAX_BUFFERED_LINES.max(2 * self.unspilled_count) {
+            self.spill_lines().ok();
+            self.unspilled_count = self.buffered_lines.len();
+        }
         let trace_index = self.trace_ids.len();
         for line in &mut trace.events {
             let Some(ids) = line.ids.as_mut().filter(|ids| ids.may_be_shared) else {
                 continue;
             };
-            let mut file = LineKey {
-                time: 0,
-                ..line.key.clone()
-            };
-            let offset = std::mem::take(&mut file.id.offset);
-            if let Some(&index) = self.by_file.get(&file).and_then(|lines| lines.get(&offset)) {
-                ids.shared_with = Some(self.trace_ids[index].to_string());
-            } else if ids.may_be_shared {
-                self.by_file
-                    .entry(file)
-                    .or_default()
-                    .insert(offset, trace_index);
+            let position = self.assign_position(&line.key);
+            if let Some(trace_id) = self.find_trace_id(position)? {
+                ids.shared_with = Some(trace_id);
+            } else {
+                self.buffered_lines.insert(position, trace_index);
                 if self.trace_ids.len() == trace_index {
                     self.trace_ids.push(trace.trace_id.as_str().into());
                 }
             }
         }
+        Ok(())
+    }
+
+    fn assign_position(&mut self, key: &LineKey) -> LinePosition {
+        let mut file = LineKey {
+            time: 0,
+            ..key.clone()
+        };
+        let offset = std::mem::take(&mut file.id.offset);
+        let next_number = self.file_numbers.len() as u64;
+        [
+            *self.file_numbers.entry(file).or_insert(next_number),
+            offset,
+        ]
+    }
+
+    fn find_trace_id(&self, position: LinePosition) -> io::Result<Option<String>> {
+        match (self.buffered_lines.get(&position), &self.spilled_lines) {
+            (Some(&index), _) => Ok(Some(self.trace_ids[index].to_string())),
+            (None, Some(spilled_lines)) => spilled_lines.find_trace_id(position),
+            (None, None) => Ok(None),
+        }
+    }
+
+    fn spill_lines(&mut self) -> io::Result<()> {
+        let spilled_lines = self
+            .spilled_lines
+            .take()
+            .map_or_else(SpilledLines::new, Ok)?;
+        self.spilled_lines
+            .insert(spilled_lines)
+            .insert_lines(&self.buffered_lines, &self.trace_ids)?;
+        self.buffered_lines.clear();
+        self.trace_ids.clear();
+        Ok(())
     }
 }

@@ -221,6 +221,10 @@ fn measure_memory_per_line(is_linked: bool) -> u64 {
     });
     records.for_each(drop);
     assert!(export.wait().unwrap().success());
+    eprintln!(
+        "PEAK {first_peak} {last_peak} {}",
+        TRACE_COUNT * LINES_PER_TRACE
+    );
     (last_peak - first_peak) / (TRACE_COUNT * LINES_PER_TRACE * 3 / 4) as u64
 }
 
@@ -236,8 +240,7 @@ fn client_keeps_little_for_each_line_with_a_request_id() {
 }
 
 #[test]
-#[should_panic(expected = "the client's memory grows with the linked lines")]
-fn known_issue_215_client_keeps_an_entry_for_each_linked_line() {
+fn client_memory_does_not_grow_with_linked_lines() {
     let byte_count = measure_memory_per_line(true);
     assert!(
         byte_count < 5,

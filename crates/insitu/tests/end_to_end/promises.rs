@@ -2,6 +2,7 @@
 //!
 //! `INSITU_TEST_SECONDS` and `INSITU_TEST_SEED` select a longer or another run with faults.
 
+mod combined_faults;
 mod planted_faults;
 
 use crate::exports::run_export;

@@ -94,13 +94,13 @@ fn get_running_query(cluster: &LocalCluster) -> serde_json::Value {
     answer.other_records.remove(0)
 }
 
-fn format_line(time_ms: usize, trace: usize, message: &str) -> String {
+pub fn format_line(time_ms: usize, trace: usize, message: &str) -> String {
     let time = format_time(FLEET_START + time_ms as i64 * MILLISECOND);
     let trace_id = ScriptedLogs::format_trace_id(trace);
     format!("ts={time} trace_id={trace_id} session_id=SESSION-17 msg={message:?}\n")
 }
 
-fn append_text(path: &Path, text: &str) {
+pub fn append_text(path: &Path, text: &str) {
     let file = fs::File::options().create(true).append(true).open(path);
     file.unwrap().write_all(text.as_bytes()).unwrap();
 }
