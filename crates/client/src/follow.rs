@@ -6,10 +6,12 @@
 //! the whole window, which finds a line however late it is. A second that has the last event of a file is fetched
 //! again until that file has a later one, because the event can still gain lines.
 
+mod counted_lengths;
 mod deletions;
 mod growing_events;
+mod known_files;
 mod node_counts;
-mod returned_lines;
+pub(crate) mod returned_lines;
 mod run_coverage;
 mod skipped_counts;
 mod skipped_lines;
@@ -22,8 +24,10 @@ use insitu_model::record::{Line, Progress, Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, format_utc, get_current_time};
+use known_files::KnownFiles;
 use node_counts::{CountKey, NodeCounts, is_included};
-use returned_lines::ReturnedLines;
+use returned_lines::{ReturnedLines, get_file_key};
+use run_coverage::LostContent;
 use skipped_lines::{SkippedLines, create_min_key};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -58,6 +62,8 @@ struct Follower<'a> {
     fetched_counts: NodeCounts,
     /// Each time range has the coverage of its last count, less what a fetch has failed to read since.
     coverage: Coverage,
+    lost_content: LostContent,
+    known_files: KnownFiles,
     returned_lines: ReturnedLines,
     growing_events: GrowingEvents,
     /// The number of events of which any line was returned.
@@ -113,6 +119,11 @@ fn list_unread_nodes(summary: &Summary) -> BTreeSet<String> {
     unread.map(|node| node.node.clone()).collect()
 }
 
+/// Below its `limit`, a search lacks counted lines only if it has lost them in the fetch. A later one must return those.
+fn has_left_out_lines(limit: Option<u64>, returned_count: u64, total: u64) -> bool {
+    total > returned_count && limit.is_some_and(|limit| returned_count >= limit)
+}
+
 /// Names the nodes whose lines are delayed.
 fn describe_progress(coverage: &Coverage) -> Progress {
     let failed = coverage.nodes.iter().filter(|node| node.status.is_failed());
@@ -136,6 +147,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     // The newest match tells where the left-out lines end, also if none is to be returned.
     let mut first_request = request.clone();
     first_request.options.limit = request.options.limit.map(|limit| limit.max(1));
+    first_request.options.lists_files = true;
     let (records, mut summary) = runner.collect(first_request).await?;
     let mut lines = select_lines(records);
     let mut first_key = lines.last().map(|line| line.key.clone());
@@ -147,9 +159,22 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         let records = lines.into_iter().map(Record::Line).collect();
         return runner.send(records).await.map(|()| summary);
     }
-    let is_limited = summary.count.total > lines.len() as u64;
+    let is_limited = has_left_out_lines(
+        request.options.limit,
+        lines.len() as u64,
+        summary.count.total,
+    );
     let last_runner = Runner {
         interrupt: &CancellationToken::new(),
+        ..*runner
+    };
+    let outage_progress = Progress {
+        finished_node_count: 0,
+        waiting_for: Vec::from_iter(summary.coverage.nodes.iter().map(|node| node.node.clone())),
+        ..describe_progress(&summary.coverage)
+    };
+    let runner = &Runner {
+        outage_progress: Some(&outage_progress),
         ..*runner
     };
     let mut follower = Follower {
@@ -159,12 +184,17 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         skipped_lines: None,
         fetched_counts: NodeCounts::default(),
         coverage: summary.coverage.clone(),
+        lost_content: LostContent::default(),
+        known_files: KnownFiles::default(),
         returned_lines: ReturnedLines::default(),
         growing_events: GrowingEvents::default(),
         returned_count: 0,
         covered_time: start,
         has_abandoned_gap: false,
     };
+    follower.lost_content.add_gaps(&summary.coverage);
+    follower.known_files.add_listings(&summary);
+    follower.known_files.remove_deleted_files(&summary);
     if is_limited {
         let first_key = first_key.unwrap_or(create_min_key(start));
         follower
@@ -237,7 +267,13 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     }
     follower.runner = &last_runner;
     match follower.run_last_sweep().await? {
-        Some(sweep) => follower.update_summary(&mut summary, &sweep),
+        Some(mut sweep) => {
+            follower.update_summary(&mut summary, &sweep);
+            sweep
+                .notices
+                .retain(|notice| !summary.notices.contains(notice));
+            summary.notices.extend(sweep.notices);
+        }
         None => summary.notices.push(format!(
             "late lines that reached the disk after {} may be missing",
             format_utc(swept_time)
@@ -253,6 +289,7 @@ impl Follower<'_> {
             window,
             options: Options {
                 limit: None,
+                lists_files: true,
                 ..self.request.options.clone()
             },
         }
@@ -307,6 +344,7 @@ impl Follower<'_> {
         let counts =
             Counts::from_iter(counts.0.into_iter().map(|((time, _), count)| (time, count)));
         run_coverage::replace_window(&mut self.coverage, window, summary.coverage.nodes.iter());
+        self.known_files.add_listings(&summary);
         let mut has_deletion = false;
         if summary.status <= Status::Partial {
             // The count of lines that were deleted would hide as many new ones.
@@ -351,6 +389,7 @@ impl Follower<'_> {
         };
         let (counts, _, mut summary) = self.count_matches(window, MINUTE).await?;
         let lost_nodes = list_lost_nodes(&summary.coverage);
+        self.known_files.remove_deleted_files(&summary);
         // A truncated count is lower in every minute, and is no reason to fetch them all again.
         if summary.status > Status::Partial && lost_nodes.is_empty() {
             return Ok(summary);
@@ -371,6 +410,7 @@ impl Follower<'_> {
             }
         }
         summary = self.fetch_reduced_minutes(summary).await?;
+        summary = self.fetch_cancelled_lines(summary).await?;
         if self.runner.interrupt.is_cancelled() {
             return Ok(summary);
         }
@@ -418,6 +458,7 @@ impl Follower<'_> {
     /// Gives `summary` the present coverage, and the status of `worst`, the least complete request since the last sweep.
     fn update_summary(&self, summary: &mut Summary, worst: &Summary) {
         summary.coverage.clone_from(&self.coverage);
+        self.lost_content.amend_coverage(&mut summary.coverage);
         summary.status = worst.status.min(Status::Truncated);
         summary.reason.clone_from(&worst.reason);
         if !summary.coverage.list_failed_nodes().is_empty() {
@@ -477,8 +518,9 @@ impl Follower<'_> {
             .collect(self.build_request(operation, window))
             .await?;
         let mut lines = select_lines(records);
-        let failed_nodes = summary.coverage.list_failed_nodes();
-        run_coverage::replace_window(&mut self.coverage, window, failed_nodes.iter().copied());
+        self.add_failed_nodes(window, &summary);
+        self.lost_content.add_gaps(&summary.coverage);
+        self.known_files.add_listings(&summary);
         let buckets = Window {
             since: start,
             ..window
@@ -491,6 +533,7 @@ impl Follower<'_> {
                 &mut lines,
                 buckets,
                 &list_unread_nodes(&summary),
+                &self.known_files,
                 is_returned,
             );
         }
@@ -503,6 +546,12 @@ impl Follower<'_> {
         Ok(summary)
     }
 
+    /// Records what the search of `window` with `summary` has failed to read.
+    fn add_failed_nodes(&mut self, window: Window, summary: &Summary) {
+        let failed_nodes = summary.coverage.list_failed_nodes();
+        run_coverage::replace_window(&mut self.coverage, window, failed_nodes.iter().copied());
+    }
+
     /// `lines` is newest first. `get_fragment_time` tells since when a line has lacked its newline.
     async fn send_new_lines(
         &mut self,
@@ -511,11 +560,18 @@ impl Follower<'_> {
     ) -> Result<(), Stop> {
         let now = get_current_time();
         let mut records = Vec::new();
+        // One result has each file once, so an alias with lines in it is a clone.
+        let fetched_files = foldhash::HashSet::from_iter(lines.iter().map(get_file_key));
         for line in lines.into_iter().rev() {
+            let aliases = self.known_files.list_aliases(&get_file_key(&line));
+            for alias in aliases.filter(|alias| !fetched_files.contains(*alias)) {
+                self.returned_lines.copy_from_alias(&line, alias);
+            }
             let fragment_time = get_fragment_time(&line);
             if let Some(new_text) = self.returned_lines.take_new_text(line, fragment_time, now) {
                 self.returned_count += u64::from(new_text.is_new_event);
-                records.push(Record::Line(new_text.line));
+                self.returned_count = self.returned_count.saturating_sub(new_text.absorbed_count);
+                records.extend(new_text.lines.into_iter().map(Record::Line));
             }
         }
         self.runner.send(records).await
@@ -533,7 +589,10 @@ impl Follower<'_> {
         let mut total = self.returned_count;
         if let Some(skipped_lines) = &self.skipped_lines {
             total += skipped_lines.line_count;
-            summary.count.exact = skipped_lines.uncounted_nodes.is_empty();
+            summary.count.exact = skipped_lines.uncounted_nodes.is_empty()
+                && !skipped_lines
+                    .counted_lengths
+                    .has_repeated_file(&self.known_files);
             if let Some(cause) = &skipped_lines.failure {
                 summary.status = Status::Truncated;
                 summary.reason = Some(format!(
@@ -554,5 +613,16 @@ impl Follower<'_> {
         }
         summary.count.exact &= summary.status == Status::Complete;
         summary
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lines_that_are_lost_in_the_first_fetch_are_not_left_out() {
+        let results = [None, Some(100), Some(20)].map(|limit| has_left_out_lines(limit, 20, 300));
+        assert_eq!(results, [false, false, true]);
     }
 }

@@ -94,6 +94,7 @@ pub async fn run_query(
         client,
         output: &output,
         interrupt,
+        outage_progress: None,
     };
     let mut request = query.request.clone();
     request.options.revisions &= query.extension.is_none();

@@ -3,8 +3,9 @@
 use crate::shared_lines::SharedLines;
 use futures::FutureExt;
 use insitu_cluster::{Client, ClientError};
-use insitu_model::record::{Record, Summary};
+use insitu_model::record::{Progress, Record, Summary};
 use insitu_model::request::Request;
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -12,6 +13,9 @@ use tokio_util::sync::CancellationToken;
 const BATCH_RECORD_COUNT: usize = 1_024;
 /// It also ends once its traces have this many events, which are enough to render on several threads.
 const BATCH_EVENT_COUNT: usize = 16_384;
+/// How long, and how often, a runner with `outage_progress` repeats a request that finds no coordinator.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(120);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Why a query ends without a summary.
 pub enum Stop {
@@ -23,6 +27,8 @@ pub struct Runner<'a> {
     pub client: &'a Client,
     pub output: &'a mpsc::Sender<Vec<Record>>,
     pub interrupt: &'a CancellationToken,
+    /// If set, [`Runner::fold_records`] repeats a request that finds no coordinator, and sends this meanwhile.
+    pub outage_progress: Option<&'a Progress>,
 }
 
 impl Runner<'_> {
@@ -41,13 +47,41 @@ impl Runner<'_> {
     /// The records of the final revision of `request`, without progress reports.
     pub async fn collect(&self, mut request: Request) -> Result<(Vec<Record>, Summary), Stop> {
         request.options.revisions = false;
-        let mut records = Vec::new();
-        let keep_record = |record| {
+        let keep_record = |records: &mut Vec<Record>, record| {
             records.extend(Some(record).filter(|record| !matches!(record, Record::Progress(_))));
-            None
         };
-        let summary = self.run(request, keep_record).await?;
-        Ok((records, summary))
+        self.fold_records(request, keep_record).await
+    }
+
+    /// The state after `add_record` has seen each record of `request`, and the final summary.
+    pub async fn fold_records<T: Default>(
+        &self,
+        request: Request,
+        add_record: impl Fn(&mut T, Record),
+    ) -> Result<(T, Summary), Stop> {
+        let mut outage_start = None;
+        loop {
+            let mut state = T::default();
+            let consume_record = |record| {
+                add_record(&mut state, record);
+                None
+            };
+            match (
+                self.run(request.clone(), consume_record).await,
+                self.outage_progress,
+            ) {
+                (Err(Stop::Failed(error)), Some(progress))
+                    if error.is_outage()
+                        && !self.interrupt.is_cancelled()
+                        && outage_start.get_or_insert_with(Instant::now).elapsed()
+                            < RECONNECT_TIMEOUT =>
+                {
+                    self.send(vec![Record::Progress(progress.clone())]).await?;
+                    tokio::time::sleep(RECONNECT_INTERVAL).await;
+                }
+                (result, _) => return Ok((state, result?)),
+            }
+        }
     }
 
     /// Sends what `map_record` makes of each record of `request` to the output, except the final summary.

@@ -88,3 +88,42 @@ impl SharedLines {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::follow::returned_lines::tests::create_line;
+    use insitu_model::record::{Certainty, Line, LineIds, Trace};
+
+    #[test]
+    fn lines_leave_memory_and_keep_their_first_trace() {
+        let mut shared_lines = SharedLines::default();
+        let line_count = 3 * MAX_BUFFERED_LINES as u64;
+        for index in 0..2 * line_count {
+            let ids = LineIds {
+                may_be_shared: true,
+                ..LineIds::default()
+            };
+            let mut record = Record::Trace(Trace {
+                trace_id: index.to_string(),
+                events: vec![Line {
+                    ids: Some(Box::new(ids)),
+                    ..create_line(index % line_count, 0, "")
+                }],
+                certainty: Certainty::Certain,
+                reason: None,
+                match_time: 0,
+                is_whole: true,
+                is_truncated: false,
+                spans: Vec::new(),
+            });
+            shared_lines.mark_record(&mut record).unwrap();
+            let expected = index.checked_sub(line_count).map(|first| first.to_string());
+            assert_eq!(
+                record.as_trace().unwrap().events[0].get_shared_with(),
+                expected.as_deref()
+            );
+            assert!(shared_lines.buffered_lines.len() <= MAX_BUFFERED_LINES + 1);
+        }
+    }
+}

@@ -84,7 +84,7 @@ pub struct Line {
     /// Empty unless the event's lines are not adjacent.
     pub parts: Vec<Part>,
     pub is_unterminated: bool,
-    /// No whole line follows the event in its plain file, so it can still gain lines. Set only by a line search.
+    /// The event is so near its plain file's end that it can still gain lines. Set only by a line search.
     pub is_last_in_file: bool,
     /// The steps of the query's pattern that the event matches, each within its own window.
     pub steps: StepMask,
@@ -309,6 +309,23 @@ pub struct Summary {
     pub coverage: Coverage,
     pub stats: Stats,
     pub plan: Option<Plan>,
+    /// By node, if the request has `lists_files`. A node of an earlier release has no entry. No output has them.
+    #[serde(skip)]
+    pub files: Vec<(String, Vec<ListedFile>)>,
+}
+
+/// A generation that has a match, or that another node reads too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListedFile {
+    /// See [`EventId::generation`].
+    pub generation: u64,
+    /// See [`crate::store::FileIdentity::identity`].
+    pub identity: u64,
+    /// See [`crate::store::SnapshotFile::length`].
+    pub length: Option<u64>,
+    /// The times of its events, as far as they are known.
+    pub window: insitu_query::time::Window,
+    pub has_matches: bool,
 }
 
 /// In increasing order of rank.

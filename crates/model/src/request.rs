@@ -90,6 +90,8 @@ pub struct Options {
     /// Overrides of the planner's choices, for tests and benchmarks.
     /// The nodes below this feature level are missing, even if they could answer.
     pub min_feature_level: u32,
+    /// Fills [`crate::record::Summary::files`].
+    pub lists_files: bool,
     pub plan: PlanOverrides,
     /// For a search or a pattern query. `limit` then counts its rows.
     pub analysis: Option<Analysis>,
@@ -112,6 +114,7 @@ impl Default for Options {
             explain: false,
             revisions: false,
             min_feature_level: 0,
+            lists_files: false,
             plan: PlanOverrides::default(),
             analysis: None,
         }

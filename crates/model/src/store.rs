@@ -257,9 +257,13 @@ pub struct SharedFile {
 /// One file of a [`Snapshot`], as other nodes can recognise it.
 #[derive(Clone, Debug)]
 pub struct FileIdentity {
+    /// See [`EventId::generation`].
+    pub generation: u64,
     /// Equal on the nodes that read one file.
     pub identity: u64,
     pub end: FileEnd,
+    /// [`Snapshot::exclude_shared_files`] has found it.
+    pub is_shared: bool,
     /// False if the file's node, service, path or labels rule out every filter.
     pub may_match: bool,
     /// For a file that is known to be shared, and each predicate of the filters: 0 if those fields decide it against a

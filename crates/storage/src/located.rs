@@ -4,7 +4,7 @@ use crate::content::{Content, LocatedEvent, Locator, READ_BYTES, Reader, parse_e
 use insitu_formats::{EventReader, ReadState};
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 /// The reads that share one check of the file take about this many bytes, which stay in the cache until parsed.
@@ -53,20 +53,27 @@ impl LocatedReader {
         }
     }
 
-    /// Whether the generation is plain and has no whole line but blank ones after the frame that ends at `end`.
-    pub fn is_last_frame(&mut self, end: u64) -> bool {
+    /// Whether the generation is plain, and a write can still extend `frame`. That holds if no whole line but blank
+    /// ones follows it, or if the parser needs more lines to end it.
+    pub fn is_last_frame(&mut self, frame: Range<u64>) -> bool {
         let generation = &self.reader.content.generation;
         let length = generation.length.filter(|_| !generation.is_compressed);
-        let rest_length = length.map_or(u64::MAX, |length| length.saturating_sub(end));
-        let lacks_line = |max_length: u64| {
-            let bytes = self
-                .reader
-                .read_prefix(end, max_length.min(rest_length) as usize);
-            bytes.is_ok_and(|bytes| !bytes.trim_ascii_start().contains(&b'\n'))
+        let rest_length = length.map_or(u64::MAX, |length| length.saturating_sub(frame.end));
+        let frame_length = (frame.end - frame.start) as usize;
+        let may_grow = |max_length: u64| {
+            let length = frame_length + max_length.min(rest_length) as usize;
+            self.reader
+                .read_prefix(frame.start, length)
+                .is_ok_and(|bytes| {
+                    let rest = bytes.get(frame_length..).unwrap_or_default();
+                    let mut parser = self.reader.content.create_parser(ReadState::default());
+                    !rest.trim_ascii_start().contains(&b'\n')
+                        || parser.read(&bytes, false, |_| ControlFlow::Break(())) == 0
+                })
         };
         rest_length == 0
             || rest_length <= MAX_FRAGMENT_BYTES
-                && [NEXT_LINE_BYTES, rest_length].into_iter().all(lacks_line)
+                && [NEXT_LINE_BYTES, rest_length].into_iter().all(may_grow)
     }
 
     /// Visits the events of `locators`, which ascend, up to the first that cannot be read.

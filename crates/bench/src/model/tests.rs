@@ -357,6 +357,7 @@ fn revision_over_the_budget_must_count_the_range_that_it_lists() {
             returned: 0,
             notices: Vec::new(),
             step_counts: Vec::new(),
+            files: Vec::new(),
             first_seen: None,
             groups: None,
             coverage: coverage::Coverage {

@@ -176,6 +176,7 @@ impl CommonArguments {
             explain: self.explain,
             revisions: false,
             min_feature_level: self.min_feature_level.unwrap_or(0),
+            lists_files: false,
             analysis: None,
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,

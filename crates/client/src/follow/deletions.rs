@@ -1,14 +1,76 @@
-//! Finds the late lines that a deletion on another node has hidden, by leaving the fleet's count of their minute equal.
+//! Finds the late lines that a deletion has hidden, by leaving the fleet's count of their minute equal.
 
 use super::{Follower, POLL_HORIZON, floor_time, get_bucket_window, list_lost_nodes, select_worse};
 use crate::runner::Stop;
-use insitu_model::record::{Status, Summary};
+use insitu_model::record::{Record, Status, Summary};
+use insitu_model::request::Operation;
 use insitu_query::Micros;
 use insitu_query::syntax::quote_value;
 use insitu_query::time::{MINUTE, SECOND, Window, get_current_time};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Follower<'_> {
+    /// Searches each node that has deleted a file for new lines in that file's times, since it may have gained as many as
+    /// it has lost. Returns the less complete of `summary` and those of its requests.
+    pub(super) async fn fetch_cancelled_lines(
+        &mut self,
+        mut summary: Summary,
+    ) -> Result<Summary, Stop> {
+        let lost_nodes = list_lost_nodes(&summary.coverage);
+        for (node, window) in self.known_files.unchecked_windows.clone() {
+            let window = window.intersect(Window {
+                until: Micros::MAX,
+                ..self.request.window
+            });
+            let mut is_checked =
+                !lost_nodes.contains(&node) && !self.runner.interrupt.is_cancelled();
+            if is_checked && window.since < window.until {
+                let has_node = |summary: &Summary| {
+                    summary.status <= Status::Partial
+                        && !list_lost_nodes(&summary.coverage).contains(&node)
+                };
+                let (minutes, search) = self.find_minutes_with_new_lines(&node, window).await?;
+                is_checked = has_node(&search);
+                self.add_failed_nodes(window, &search);
+                summary = select_worse(summary, search);
+                for minute in minutes {
+                    let update = self
+                        .update_minute(get_bucket_window(minute, MINUTE), true)
+                        .await?;
+                    is_checked &= has_node(&update);
+                    summary = select_worse(summary, update);
+                }
+            }
+            if is_checked {
+                self.known_files.unchecked_windows.remove(&node);
+            }
+        }
+        Ok(summary)
+    }
+
+    async fn find_minutes_with_new_lines(
+        &self,
+        node: &str,
+        window: Window,
+    ) -> Result<(BTreeSet<Micros>, Summary), Stop> {
+        let filter = format!("node:{} ({})", quote_value(node), self.filter);
+        let request = self.build_request(Operation::Search { filter, context: 0 }, window);
+        let add_minute = |minutes: &mut BTreeSet<Micros>, record| {
+            let Record::Line(line) = record else { return };
+            let is_left_out = self.skipped_lines.as_ref().is_some_and(|skipped_lines| {
+                line.key < skipped_lines.first_key
+                    && skipped_lines
+                        .counted_lengths
+                        .is_late(&line, &self.known_files)
+                        != Some(true)
+            });
+            if !is_left_out && !self.returned_lines.is_known(&line) {
+                minutes.insert(floor_time(line.key.time, MINUTE));
+            }
+        };
+        self.runner.fold_records(request, add_minute).await
+    }
+
     /// Fetches the minutes in which a node has fewer matches than it had. Returns the less complete of `summary` and
     /// those of its fetches.
     pub(super) async fn fetch_reduced_minutes(

@@ -5,11 +5,12 @@
 
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
-use insitu_model::record::{ContentFields, Line};
+use insitu_model::record::{ContentFields, Line, Part};
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 /// How long a line without its newline is held back, because a buffered writer may have flushed only a part.
 const FRAGMENT_TIMEOUT: Micros = 5 * SECOND;
@@ -46,6 +47,8 @@ struct ReturnedEvent {
     /// Its leading lines that had their newlines.
     whole_lines: Option<Digest>,
     fragment: Fragment,
+    /// Of [`Line::columns`], once some of its text is returned.
+    columns_hash: Option<u32>,
 }
 
 /// The line after an event's whole lines, which had no newline.
@@ -66,11 +69,13 @@ struct FileEvents {
     swept_offset: u64,
 }
 
-/// A part of an event that was not returned before.
+/// The parts of an event that were not returned before.
 pub struct NewText {
-    pub line: Line,
+    pub lines: Vec<Line>,
     /// Nothing of the event was returned before.
     pub is_new_event: bool,
+    /// The returned events that have turned out to be lines of this one.
+    pub absorbed_count: u64,
 }
 
 /// By node and generation. A line's time is no part of its identity, since it changes if it is the file's.
@@ -91,6 +96,39 @@ impl ReturnedLines {
         file.is_some_and(|file| file.events.contains_key(&line.key.id.offset))
     }
 
+    /// Whether `line` is recorded, alone or as a part of its file's covered range.
+    pub fn is_known(&self, line: &Line) -> bool {
+        self.contains(line)
+            || (self.0.get(&get_file_key(line))).is_some_and(|file| file.covers(line))
+    }
+
+    /// Takes what was returned of `line` as a line of the file `alias` for returned under its own file too.
+    pub fn copy_from_alias(&mut self, line: &Line, alias: &FileKey) {
+        let Some(other) = self.0.get(alias) else {
+            return;
+        };
+        let (offset, text) = (line.key.id.offset, line.content.get_text());
+        let event = match other.covers(line) {
+            true => Some(ReturnedEvent {
+                time: line.key.time,
+                whole_lines: Some(Digest::new(text)),
+                fragment: Fragment::Absent,
+                columns_hash: None,
+            }),
+            false => other.events.get(&offset).copied(),
+        };
+        let measure_returned_text = |event: &ReturnedEvent| {
+            let (start, fragment) = event.find_rest(text)?;
+            Some((start, matches!(fragment, Fragment::Returned(_))))
+        };
+        let events = &mut self.0.entry(get_file_key(line)).or_default().events;
+        if let Some(event) = event
+            && measure_returned_text(&event) > events.get(&offset).and_then(measure_returned_text)
+        {
+            events.insert(offset, event);
+        }
+    }
+
     /// Records `line`, which was fetched at `now`, and returns its lines that are new. A line without its newline
     /// counts as written at `fragment_time`, unless it was fetched before.
     pub fn take_new_text(
@@ -101,23 +139,14 @@ impl ReturnedLines {
     ) -> Option<NewText> {
         let file = self.0.entry(get_file_key(&line)).or_default();
         let offset = line.key.id.offset;
-        if file
-            .covered
-            .is_some_and(|(end, time)| offset < end && line.key.time <= time)
-        {
+        if file.covers(&line) {
             return None;
         }
         let text = line.content.get_text();
-        let find_rest = |known: &ReturnedEvent| {
-            let start = known
-                .whole_lines
-                .map_or(Some(0), |lines| lines.skip_lines(text, 0))?;
-            Some((start, known.fragment))
-        };
         let (mut start, fragment) = file
             .events
             .get(&offset)
-            .and_then(find_rest)
+            .and_then(|known| known.find_rest(text))
             .unwrap_or((0, Fragment::Absent));
         let is_new_event = start == 0 && !matches!(fragment, Fragment::Returned(_));
         let whole_length = match line.is_unterminated && line.is_last_in_file {
@@ -138,15 +167,33 @@ impl ReturnedLines {
             }
             Some(_) => (whole_length.unwrap_or(0), Fragment::HeldSince(held_since)),
         };
+        let (ranges, absorbed_count) = file.list_new_ranges(&line, start..end);
+        let columns_hash = Some(FixedState::default().hash_one(&line.columns) as u32);
+        let previous_hash = (file.events.get(&offset))
+            .and_then(|known| known.columns_hash.filter(|_| !is_new_event));
         let event = ReturnedEvent {
             time: line.key.time,
             whole_lines: whole_length.map(|length| Digest::new(&text[..length])),
             fragment,
+            columns_hash: if ranges.is_empty() {
+                previous_hash
+            } else {
+                columns_hash
+            },
         };
         file.events.insert(offset, event);
-        (start < end).then(|| NewText {
-            line: slice_line(line, start, end),
+        let copies = std::iter::repeat_n(line, ranges.len()).zip(ranges);
+        let mut lines =
+            Vec::from_iter(copies.map(|(line, range)| slice_line(line, range.start, range.end)));
+        // A row of `--fields` is returned again only if it has changed.
+        (lines
+            .iter_mut()
+            .skip(usize::from(columns_hash != previous_hash)))
+        .for_each(|line| line.columns.clear());
+        (start < end).then_some(NewText {
+            lines,
             is_new_event,
+            absorbed_count,
         })
     }
 
@@ -168,7 +215,54 @@ impl ReturnedLines {
     }
 }
 
+impl ReturnedEvent {
+    /// The offset in `text` after the returned whole lines, and the fragment there. `None` if `text` is another event.
+    fn find_rest(&self, text: &[u8]) -> Option<(usize, Fragment)> {
+        let start = (self.whole_lines).map_or(Some(0), |lines| lines.skip_lines(text, 0))?;
+        Some((start, self.fragment))
+    }
+}
+
 impl FileEvents {
+    /// The parts of `range` in the text of `line` that were not returned as events of their own, and the number of those
+    /// events. A later line can join them to the event before.
+    fn list_new_ranges(&self, line: &Line, range: Range<usize>) -> (Vec<Range<usize>>, u64) {
+        let (text, offset) = (line.content.get_text(), line.key.id.offset);
+        let (mut ranges, mut absorbed_count, mut start) = (Vec::new(), 0, range.start);
+        let whole = [Part {
+            path: String::new(),
+            offset,
+            length: text.len() as u64,
+        }];
+        let parts = if line.parts.is_empty() {
+            &whole[..]
+        } else {
+            &line.parts
+        };
+        let mut part_start = 0;
+        for part in parts.iter().filter(|_| !range.is_empty()) {
+            for (&other_offset, other) in self.events.range(part.offset..part.offset + part.length)
+            {
+                let index = (part_start + other_offset - part.offset) as usize;
+                if other_offset != offset
+                    && (start..range.end).contains(&index)
+                    && let Some(next) =
+                        (other.whole_lines).and_then(|lines| lines.skip_lines(text, index))
+                {
+                    ranges.extend((start < index).then(|| start..index - 1));
+                    (start, absorbed_count) = (next, absorbed_count + 1);
+                }
+            }
+            part_start += part.length;
+        }
+        ranges.extend((start < range.end).then_some(start..range.end));
+        (ranges, absorbed_count)
+    }
+
+    fn covers(&self, line: &Line) -> bool {
+        (self.covered).is_some_and(|(end, time)| line.key.id.offset < end && line.key.time <= time)
+    }
+
     fn cover_older_half(&mut self) {
         let Some(&middle) = self.events.keys().nth(self.events.len() / 2) else {
             return;
@@ -204,13 +298,13 @@ fn slice_line(mut line: Line, start: usize, end: usize) -> Line {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use insitu_model::record::{EventId, LineKey};
     use insitu_query::Resolution;
 
     /// The last event of its file, whose bytes are `text`.
-    fn create_line(offset: u64, time: Micros, text: &str) -> Line {
+    pub fn create_line(offset: u64, time: Micros, text: &str) -> Line {
         let fields = ContentFields {
             text: text.trim_end().as_bytes(),
             ..ContentFields::default()
@@ -251,7 +345,7 @@ mod tests {
             let new_text = lines.take_new_text(create_line(0, 0, text), now, now);
             let returned = new_text
                 .as_ref()
-                .map_or(&[][..], |new| new.line.content.get_text());
+                .map_or(&[][..], |new| new.lines[0].content.get_text());
             assert_eq!(
                 str::from_utf8(returned).unwrap(),
                 expected,
@@ -283,6 +377,24 @@ mod tests {
             (5, "requ", "requ"),
             (60, "request\n", "request"),
         ]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the start of the line is returned twice")]
+    fn known_issue_813_line_that_is_completed_late_is_returned_once() {
+        let mut lines = ReturnedLines::default();
+        let fetches = [
+            (0, "requ"),
+            (FRAGMENT_TIMEOUT, "requ"),
+            (2 * FRAGMENT_TIMEOUT, "request\n"),
+        ];
+        let returned = fetches
+            .into_iter()
+            .filter_map(|(now, text)| lines.take_new_text(create_line(0, 0, text), now, now));
+        let starts = returned
+            .flat_map(|new| new.lines)
+            .filter(|line| line.key.id.offset == 0);
+        assert_eq!(starts.count(), 1, "the start of the line is returned twice");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Combines the coverage of a follower's requests into that of its whole window.
 
-use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus};
+use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_query::time::{Window, get_current_time};
 use std::collections::BTreeMap;
 
@@ -34,6 +34,42 @@ pub fn replace_window<'a>(
     }
 }
 
+/// The `gone` gaps of a follower's searches, by node and path. No later request can return their lines.
+#[derive(Default)]
+pub struct LostContent(BTreeMap<(String, Option<String>), Gap>);
+
+impl LostContent {
+    pub fn add_gaps(&mut self, coverage: &Coverage) {
+        for node in &coverage.nodes {
+            for gap in node.gaps.iter().filter(|gap| gap.reason == GapReason::Gone) {
+                let known = self
+                    .0
+                    .entry((node.node.clone(), gap.path.clone()))
+                    .or_insert_with(|| gap.clone());
+                known.window = known.window.unite(gap.window);
+            }
+        }
+    }
+
+    pub fn amend_coverage(&self, coverage: &mut Coverage) {
+        for ((name, path), gap) in &self.0 {
+            let Some(node) = coverage.nodes.iter_mut().find(|node| node.node == *name) else {
+                continue;
+            };
+            let mut gap = gap.clone();
+            for same in node.gaps.extract_if(.., |other| {
+                other.reason == GapReason::Gone && other.path == *path
+            }) {
+                gap.window = gap.window.unite(same.window);
+            }
+            node.gaps.push(gap);
+            if !node.status.is_failed() {
+                (node.status, node.reason) = (NodeStatus::Partial, Some(GapReason::Gone));
+            }
+        }
+    }
+}
+
 /// The parts of `range` before and after `removed`.
 fn subtract_window(range: Window, removed: Window) -> impl Iterator<Item = Window> {
     let before = Window {
@@ -58,6 +94,40 @@ fn merge_windows(next: &mut Window, merged: &mut Window) -> bool {
     is_adjacent
 }
 
+/// `missing` as a loss after the count, since the lines that `node` has returned in `window` stay in the result.
+fn keep_counted_ranges(
+    node: &NodeCoverage,
+    window: Window,
+    missing: &NodeCoverage,
+) -> NodeCoverage {
+    let ranges = node.ranges.iter().filter(|range| range.overlaps(window));
+    let ranges = Vec::from_iter(ranges.map(|range| range.intersect(window)));
+    let mut gaps = Vec::new();
+    for gap in &missing.gaps {
+        let mut rest = vec![gap.window];
+        for &range in ranges.iter().filter(|range| range.overlaps(gap.window)) {
+            gaps.push(Gap {
+                window: gap.window.intersect(range),
+                round: Some(Round::Fetch),
+                ..gap.clone()
+            });
+            rest = Vec::from_iter(
+                rest.into_iter()
+                    .flat_map(|part| subtract_window(part, range)),
+            );
+        }
+        gaps.extend(rest.into_iter().map(|window| Gap {
+            window,
+            ..gap.clone()
+        }));
+    }
+    NodeCoverage {
+        ranges,
+        gaps,
+        ..missing.clone()
+    }
+}
+
 fn update_node(node: &mut NodeCoverage, window: Window, update: &NodeCoverage) {
     // A node that a window's lack of matches excludes keeps the matches of other times.
     let covered_update;
@@ -71,6 +141,9 @@ fn update_node(node: &mut NodeCoverage, window: Window, update: &NodeCoverage) {
             ranges: Vec::from_iter((window.since < until).then_some(Window { until, ..window })),
             ..update.clone()
         };
+        &covered_update
+    } else if update.status == NodeStatus::Missing && !node.ranges.is_empty() {
+        covered_update = keep_counted_ranges(node, window, update);
         &covered_update
     } else {
         update
@@ -113,6 +186,41 @@ fn update_node(node: &mut NodeCoverage, window: Window, update: &NodeCoverage) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gone_gap_of_a_search_outlasts_a_complete_count() {
+        let window = Window {
+            since: 0,
+            until: 50,
+        };
+        let build_coverage = |status, gaps: Vec<Gap>| Coverage {
+            window,
+            timeline_window: None,
+            nodes: vec![NodeCoverage {
+                node: "web".to_owned(),
+                status,
+                reason: gaps.first().map(|gap| gap.reason),
+                ranges: vec![window],
+                gaps,
+                services: Vec::new(),
+                assumed: Vec::new(),
+                last_seen: None,
+            }],
+        };
+        let gap = Gap {
+            window,
+            reason: GapReason::Gone,
+            path: Some("app.log.1".into()),
+            round: None,
+            detail: None,
+        };
+        let search = build_coverage(NodeStatus::Partial, vec![gap]);
+        let mut lost_content = LostContent::default();
+        lost_content.add_gaps(&search);
+        let mut count = build_coverage(NodeStatus::Complete, Vec::new());
+        lost_content.amend_coverage(&mut count);
+        assert_eq!(count, search);
+    }
 
     #[test]
     fn a_poll_after_a_nodes_retirement_keeps_its_earlier_gap() {

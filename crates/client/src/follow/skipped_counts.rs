@@ -1,5 +1,6 @@
 //! Counts the lines that `--limit` left out: at the start, and for a node that was missing then, when it returns.
 
+use super::counted_lengths::CountedLengths;
 use super::node_counts::NodeCounts;
 use super::skipped_lines::{SkippedLines, create_min_key};
 use super::{Follower, floor_time, list_lost_nodes, select_lines};
@@ -75,7 +76,8 @@ impl Follower<'_> {
                 break;
             };
             match result {
-                Ok(mut counts) => {
+                Ok((mut counts, lengths)) => {
+                    skipped_lines.counted_lengths.add_nodes(lengths);
                     let current = Window {
                         since: skipped_lines.start + 1,
                         until: get_current_time() + MAX_CLOCK_LEAD,
@@ -108,7 +110,7 @@ impl Follower<'_> {
         nodes: &BTreeSet<String>,
         coverage: &Coverage,
         end_key: &LineKey,
-    ) -> Result<Result<NodeCounts, Summary>, Stop> {
+    ) -> Result<Result<(NodeCounts, CountedLengths), Summary>, Stop> {
         let mut filter = self.filter.to_owned();
         let other_nodes = coverage
             .nodes
@@ -142,12 +144,14 @@ impl Follower<'_> {
             window.since < window.until && !is_after_start_in_its_second(window.since)
         });
         let mut counts = NodeCounts::default();
+        let mut lengths = CountedLengths::new(nodes.clone());
         while let Some(window) = windows.pop() {
             let step = skipped_lines.get_step(window.since);
             let is_by_node = window.since >= skipped_lines.by_node_start;
             let (part, summary) = self
                 .count_filter(&filter, window, Some(step), is_by_node)
                 .await?;
+            lengths.add_listings(&summary);
             match find_middle_bucket(&part) {
                 _ if is_counted(&summary, nodes) => counts.add_counts(&part),
                 // An aggregate has a limit in bytes.
@@ -168,7 +172,7 @@ impl Follower<'_> {
             }
         }
         if end_key.node.is_empty() || is_after_start_in_its_second(end_key.time) {
-            return Ok(Ok(counts));
+            return Ok(Ok((counts, lengths)));
         }
         // Of the lines that have the time of the first returned line, only those with smaller keys were left out.
         let window = Window {
@@ -189,6 +193,7 @@ impl Follower<'_> {
         {
             counts.add_count(skipped_lines.get_count_key(line), 1);
         }
-        Ok(Ok(counts))
+        lengths.add_listings(&summary);
+        Ok(Ok((counts, lengths)))
     }
 }

@@ -1,9 +1,12 @@
 //! Tells the lines that `--limit` left out from those that were written later with as old a timestamp.
 //!
 //! The left-out lines are counted once, per node and *bucket*: a second within an hour of the first returned line, and a
-//! minute before that. If a bucket gains k lines, the last k of each file in it include them.
+//! minute before that. A line beyond its file's length at that count is late. If a bucket gains k other lines,
+//! the last k of each file in it include them.
 
+use super::counted_lengths::CountedLengths;
 use super::floor_time;
+use super::known_files::KnownFiles;
 use super::node_counts::{CountKey, NodeCounts, is_included};
 use super::returned_lines::{FileKey, get_file_key};
 use foldhash::HashMap;
@@ -32,7 +35,8 @@ pub struct SkippedLines {
     pub failure: Option<String>,
     /// The number of lines that were left out on the counted nodes, and not returned since.
     pub line_count: u64,
-    /// The lines before `first_key` that are not new.
+    pub counted_lengths: CountedLengths,
+    /// The lines before `first_key` that are not new, and that `counted_lengths` does not decide.
     counts: NodeCounts,
     /// For each file, the offset of its last line in the first result. No line before it is new.
     initial_offsets: HashMap<FileKey, u64>,
@@ -82,6 +86,7 @@ impl SkippedLines {
             retry_time: Micros::MIN,
             failure: None,
             line_count: 0,
+            counted_lengths: CountedLengths::default(),
             counts: NodeCounts::default(),
             initial_offsets,
         }
@@ -102,6 +107,13 @@ impl SkippedLines {
             bucket,
             (bucket >= self.by_node_start).then(|| line.key.node.to_string()),
         )
+    }
+
+    /// Whether the bucket of `line`, which has `key`, has left-out lines on a node that reads its file.
+    fn has_count(&self, key: &CountKey, line: &Line, known_files: &KnownFiles) -> bool {
+        let mut aliases = known_files.list_aliases(&get_file_key(line));
+        self.counts.0.contains_key(key)
+            || aliases.any(|(node, _)| self.counts.0.contains_key(&(key.0, Some(node.clone()))))
     }
 
     /// Adds `counts` to the left-out lines.
@@ -131,6 +143,7 @@ impl SkippedLines {
         lines: &mut Vec<Line>,
         window: Window,
         failed_nodes: &BTreeSet<String>,
+        known_files: &KnownFiles,
         is_returned: impl Fn(&Line) -> bool,
     ) {
         let mut buckets: BTreeMap<CountKey, Vec<Line>> = BTreeMap::new();
@@ -139,9 +152,12 @@ impl SkippedLines {
             if self.uncounted_nodes.contains(line.key.node.as_str()) {
                 lines.extend((line.key.time >= self.start).then_some(line));
             } else if line.key.time < self.start
-                || key.0 > self.start && self.counts.0.contains_key(&key)
+                || key.0 > self.start && self.has_count(&key, &line, known_files)
             {
-                buckets.entry(key).or_default().push(line);
+                match self.counted_lengths.is_late(&line, known_files) {
+                    Some(is_late) => lines.extend((is_late || is_returned(&line)).then_some(line)),
+                    None => buckets.entry(key).or_default().push(line),
+                }
             } else {
                 lines.push(line);
             }

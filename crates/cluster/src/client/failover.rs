@@ -285,7 +285,8 @@ impl Failover {
         };
         let remedy = describe_other_versions(&self.incompatible_coordinators);
         Err(ClientError(format!(
-            "no coordinator is available: {cause}{remedy}"
+            "{}: {cause}{remedy}",
+            ClientError::NO_COORDINATOR
         )))
     }
 

@@ -66,6 +66,15 @@ pub struct Response {
 #[error("{0}")]
 pub struct ClientError(pub String);
 
+impl ClientError {
+    const NO_COORDINATOR: &str = "no coordinator is available";
+
+    /// Whether the request may succeed once a coordinator is back.
+    pub fn is_outage(&self) -> bool {
+        self.0.starts_with(ClientError::NO_COORDINATOR)
+    }
+}
+
 impl Client {
     /// `coordinators` holds the name and address of each agent that may be used.
     pub fn new(

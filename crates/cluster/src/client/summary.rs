@@ -221,6 +221,7 @@ mod tests {
             returned: 0,
             notices: Vec::new(),
             step_counts: Vec::new(),
+            files: Vec::new(),
             first_seen: None,
             groups: None,
             coverage: Coverage {

@@ -209,6 +209,7 @@ pub(crate) fn build_refusal(agent: &Agent, request: &Request, refusal: Refusal) 
         returned: 0,
         notices: Vec::new(),
         step_counts: Vec::new(),
+        files: Vec::new(),
         first_seen: None,
         groups: None,
         coverage: build_refused_coverage(

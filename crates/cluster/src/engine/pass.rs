@@ -76,6 +76,7 @@ pub(super) struct SummaryDraft {
     pub count: Count,
     pub returned_count: u64,
     pub step_counts: Vec<u64>,
+    pub files: Vec<(String, Vec<record::ListedFile>)>,
     pub first_seen: Option<Micros>,
     pub notices: Vec<String>,
     /// Why the result is truncated.
@@ -395,6 +396,7 @@ impl<'a> Pass<'a> {
             returned: draft.returned_count,
             notices: [draft.notices, self.manifest.list_notices()].concat(),
             step_counts: draft.step_counts,
+            files: draft.files,
             first_seen: draft.first_seen,
             groups: self.session.leaf.statement.groups.clone(),
             coverage: self.manifest.build_coverage(),

@@ -27,6 +27,11 @@ impl Pass<'_> {
             // The client closes its channel, which drops this future.
             self.context.wait_until_overdue().await;
         }
+        let listings = reports.iter().filter(|(_, report)| report.has_listing);
+        self.summary.files = Vec::from_iter(listings.map(|(node, report)| {
+            let name = self.session.get_nodes()[*node as usize].name.clone();
+            (name, report.listed_files.clone())
+        }));
         let cause = "several nodes read one file, and its matches may be repeated or missing; remove it from all but one node's sources";
         let mut report = LeafReport::default();
         report.store.notices.push(cause.into());

@@ -2,10 +2,11 @@
 
 use super::Leaf;
 use crate::protocol::FileReport;
+use insitu_model::record::ListedFile;
 use insitu_model::request::Operation;
-use insitu_model::store::{SharedFile, Snapshot};
+use insitu_model::store::{FileIdentity, SharedFile, Snapshot, SnapshotFile};
 use insitu_query::time::Window;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 impl Leaf {
@@ -21,6 +22,28 @@ impl Leaf {
         snapshot.exclude_shared_files(&files).unwrap_or(snapshot)
     }
 
+    /// Those of `identified` that have a match or are shared.
+    fn list_result_generations(&self, identified: &[FileIdentity]) -> Vec<ListedFile> {
+        let by_generation =
+            HashMap::<u64, _>::from_iter(identified.iter().map(|file| (file.generation, file)));
+        let describe_file = |file: SnapshotFile| {
+            let identified = by_generation.get(&file.generation)?;
+            (file.has_matches || identified.is_shared).then_some(ListedFile {
+                generation: file.generation,
+                identity: identified.identity,
+                length: file.length,
+                window: file.window,
+                has_matches: file.has_matches,
+            })
+        };
+        Vec::from_iter(
+            self.get_snapshot()
+                .list_files()
+                .into_iter()
+                .filter_map(describe_file),
+        )
+    }
+
     /// Only a store call may use it.
     pub(super) fn build_file_report(&self, window: Window) -> FileReport {
         let owned = HashSet::<u64>::from_iter(self.file_owners.iter().map(|owner| owner.identity));
@@ -32,6 +55,11 @@ impl Leaf {
                 self.request.operation,
                 Operation::Traces { .. } | Operation::Trace { .. }
             );
+        let listed_files = self
+            .request
+            .options
+            .lists_files
+            .then(|| self.list_result_generations(&files));
         files.retain(|file| needs_all_files || file.may_match || owned.contains(&file.identity));
         let pack_identities = |may_match| {
             let files = files.iter().filter(|file| file.may_match == may_match);
@@ -39,6 +67,8 @@ impl Leaf {
         };
         let owned_files = files.iter().filter(|file| owned.contains(&file.identity));
         FileReport {
+            has_listing: listed_files.is_some(),
+            listed_files: listed_files.unwrap_or_default(),
             matching_identities: pack_identities(true),
             other_identities: pack_identities(false),
             verdicts: (owned_files.clone())

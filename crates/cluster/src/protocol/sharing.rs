@@ -2,6 +2,7 @@
 
 use super::{NodeIndex, tag_struct};
 use bytes::Bytes;
+use insitu_model::record::ListedFile;
 use insitu_model::store::FileEnd;
 
 /// What earlier attempts at a query have found.
@@ -40,10 +41,15 @@ pub(crate) struct FileReport {
     pub ends: Vec<(u64, FileEnd)>,
     /// The same for [`insitu_model::store::FileIdentity::verdicts`].
     pub verdicts: Vec<(u64, Bytes)>,
+    /// `listed_files` is the node's entry of [`insitu_model::record::Summary::files`].
+    pub has_listing: bool,
+    pub listed_files: Vec<ListedFile>,
 }
 tag_struct!(FileReport {
     1: matching_identities,
     2: other_identities,
     3: ends,
-    4: verdicts
+    4: verdicts,
+    5: has_listing,
+    6: listed_files
 });

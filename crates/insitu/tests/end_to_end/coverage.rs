@@ -129,33 +129,3 @@ fn unindexed_rotation_with_old_dates_is_read_for_the_final_answer() {
         assert_eq!(answer.summary.status, Status::Complete, "{query}");
     }
 }
-
-/// `--follow` knows a printed line by its node and its ID.
-#[test]
-#[should_panic(expected = "a line of a shared file has changed its node")]
-fn known_issue_998_shared_line_keeps_its_id_while_its_owner_is_down() {
-    let _machine = share_machine();
-    let logs = tempfile::tempdir().unwrap();
-    let get_path = |name| logs.path().join(name);
-    write_log(
-        &get_path("a/app.log"),
-        &format_lines(0..1, FLEET_START, "request"),
-    );
-    fs::create_dir(get_path("b")).unwrap();
-    fs::hard_link(get_path("a/app.log"), get_path("b/app.log")).unwrap();
-    let mut cluster = start_cluster(logs.path());
-    let query = Query::search("request", ALL_TIME);
-    let owner = cluster
-        .client
-        .run_query(&query)
-        .unwrap()
-        .lines
-        .remove(0)
-        .node;
-    cluster.kill_agent(&owner).unwrap();
-    let lines = cluster.client.run_query(&query).unwrap().lines;
-    assert!(
-        lines.iter().all(|line| line.node == owner),
-        "a line of a shared file has changed its node"
-    );
-}

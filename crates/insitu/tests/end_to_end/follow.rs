@@ -563,3 +563,84 @@ fn a_dead_node_with_a_printed_line_is_partial() {
         "{summary}"
     );
 }
+
+/// Follows a log that has the first of `writes`, with a time for each `@`, and then gains the second. Returns the sorted
+/// lines of the follower and of a later search.
+fn follow_two_writes(filter: &str, writes: [&str; 2]) -> [Vec<String>; 2] {
+    let logs = tempfile::tempdir().unwrap();
+    let path = logs.path().join("alpha/app.log");
+    let time = format!("{:.3}", jiff::Timestamp::now());
+    let writes = writes.map(|text| text.replace('@', &time));
+    append_text(&path, &writes[0]);
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &[filter]);
+    follower.wait_for_text("\n");
+    append_text(&path, &writes[1]);
+    let followed = follower.wait_for_text(&format!("{}\n", writes[1].lines().last().unwrap()));
+    let searched = cluster
+        .client
+        .run(&["search", filter, "--output=raw"])
+        .unwrap()
+        .stdout;
+    [followed, String::from_utf8(searched).unwrap()].map(|output| {
+        let mut lines = Vec::from_iter(output.lines().map(String::from));
+        lines.sort();
+        lines
+    })
+}
+
+#[test]
+fn event_that_grows_behind_another_line_is_printed_whole_and_once() {
+    let _machine = share_machine();
+    let interleaved = [
+        "@ ERROR [stderr] (default task-1) java.lang.IllegalStateException: closed\n\
+         @ ERROR [stderr] (default task-1) \tat com.example.Bank.call(Bank.java:1)\n\
+         @ INFO [com.example.Cart] (default task-2) added\n",
+        "@ ERROR [stderr] (default task-1) \tat com.example.Bank.call(Bank.java:2)\n",
+    ];
+    let panic = [
+        "{\"time\":\"@\",\"msg\":\"started\"}\npanic: runtime error: nil pointer dereference\n\
+         [signal SIGSEGV: segmentation violation code=0x1]\n\ngoroutine 1 [running]:\nmain.postEntry(0x0)\n",
+        "\t/app/post.go:12 +0x21\n",
+    ];
+    for (filter, writes) in [("level:error", interleaved), ("panic", panic), ("*", panic)] {
+        let [followed, searched] = follow_two_writes(filter, writes);
+        assert_eq!(followed, searched);
+    }
+}
+
+#[test]
+fn row_of_a_growing_event_is_printed_once() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let path = logs.path().join("alpha/app.log");
+    let line = format_line(0, "failed order=first");
+    append_text(&path, &line);
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "text", &["*", "--fields=order"]);
+    follower.wait_for_text("first");
+    append_text(
+        &path,
+        &format!("\tat a.B.c(B.java:1)\n{}", line.replace("first", "second")),
+    );
+    assert_eq!(follower.wait_for_text("second\n"), "order\nfirst\nsecond\n");
+}
+
+#[test]
+fn the_summary_names_new_lines_that_are_dated_over_a_day_ahead() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let path = logs.path().join("alpha/app.log");
+    append_text(&path, &format_line(60, "old"));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["*"]);
+    follower.wait_for_text("ERROR old");
+    let ahead = jiff::Timestamp::now() + Duration::from_secs(2 * 86_400);
+    append_text(&path, &format!("{ahead:.3} ERROR ahead\n"));
+    let notices = follower.read_summary()["notices"].to_string();
+    // An overloaded machine may not finish the last sweep in its time.
+    assert!(
+        notices.contains("over a day ahead") || notices.contains("late lines that reached"),
+        "{notices}"
+    );
+}

@@ -439,6 +439,7 @@ impl JsonSummary {
             returned: self.returned,
             notices: self.notices,
             step_counts: self.step_counts,
+            files: Vec::new(),
             first_seen: self.first_seen.map(|time| time.0),
             groups: self.groups,
             coverage: self.coverage.into_coverage(),

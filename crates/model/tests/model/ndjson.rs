@@ -75,6 +75,7 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         returned: 1,
         notices: Vec::new(),
         step_counts: vec![3],
+        files: Vec::new(),
         first_seen: Some(SECOND),
         groups: Some(vec!["payments".into()]),
         coverage: Coverage {

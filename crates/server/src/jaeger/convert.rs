@@ -148,3 +148,36 @@ fn convert_event(event: &Line, trace_start: Micros) -> Value {
 fn create_tag(key: &str, value: impl Serialize) -> Value {
     json!({ "key": key, "type": "string", "value": value })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_model::coverage::Coverage;
+    use insitu_query::time::Window;
+
+    #[test]
+    fn coverage_names_the_access_groups_of_a_limited_user() {
+        let summary = Summary {
+            revision: 1,
+            is_final: true,
+            status: Status::Complete,
+            reason: None,
+            retry_after_ms: None,
+            count: Default::default(),
+            returned: 0,
+            notices: Vec::new(),
+            step_counts: Vec::new(),
+            first_seen: None,
+            groups: Some(vec!["web".into()]),
+            coverage: Coverage {
+                window: Window::ALL,
+                timeline_window: None,
+                nodes: Vec::new(),
+            },
+            stats: Default::default(),
+            plan: None,
+            files: Vec::new(),
+        };
+        assert!(describe_coverage(&summary).ends_with("only the access groups web"));
+    }
+}

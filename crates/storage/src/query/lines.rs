@@ -213,7 +213,7 @@ impl NodeSnapshot {
             let (file_index, file) = (group[0].0, &self.files[group[0].0]);
             let locators: Vec<Locator> = group.iter().map(|(_, locator)| locator.clone()).collect();
             let mut reader = LocatedReader::new(&file.content, &self.work);
-            let mut frame_ends = Vec::with_capacity(locators.len());
+            let mut frames = Vec::with_capacity(locators.len());
             self.read_events(file, &mut reader, &locators, |located| {
                 let position = (file_index, located.locator.offset);
                 let is_key = || {
@@ -236,13 +236,16 @@ impl NodeSnapshot {
                         .list_columns(located.event, file.get_fields()),
                     ..create_line(file, &located)
                 });
-                frame_ends.push(located.buffer_offset + located.event.frame.end as u64);
+                let (frame, offset) = (&located.event.frame, located.buffer_offset);
+                frames.push(offset + frame.start as u64..offset + frame.end as u64);
             });
-            for (line, &frame_end) in lines.iter_mut().rev().zip(frame_ends.iter().rev()) {
-                line.is_last_in_file = reader.is_last_frame(frame_end);
-                if !line.is_last_in_file {
+            let mut open_frame = None;
+            for (line, frame) in lines.iter_mut().rev().zip(frames.iter().rev()) {
+                if open_frame.replace(frame) != Some(frame) && !reader.is_last_frame(frame.clone())
+                {
                     break;
                 }
+                line.is_last_in_file = true;
             }
         }
         (positions, lines)

@@ -84,6 +84,8 @@ impl NodeSnapshot {
             }
             is_needed.then(|| FileIdentity {
                 verdicts,
+                generation: generation.id,
+                is_shared: shared_identity.is_some(),
                 identity: shared_identity.unwrap_or_else(|| generation.compute_file_identity()),
                 end: generation.get_end(),
                 may_match: file.has_matches.load(Relaxed)

@@ -49,6 +49,7 @@ tag_struct!(Options {
     13: plan,
     14: nodes,
     15: min_feature_level,
+    16: lists_files,
     20: analysis
 });
 tag_struct!(PlanOverrides {

@@ -4,8 +4,8 @@ use crate::protocol::{tag_enum, tag_struct};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_model::record::{
     Certainty, ClockCorrection, Count, Estimate, EventId, Line, LineContent, LineIds, LineKey,
-    LogReadCause, NodeHealth, NodeReport, Part, Placement, Plan, Progress, Record, RoundStats,
-    RunningQuery, Span, Stats, Status, Summary, Trace,
+    ListedFile, LogReadCause, NodeHealth, NodeReport, Part, Placement, Plan, Progress, Record,
+    RoundStats, RunningQuery, Span, Stats, Status, Summary, Trace,
 };
 use insitu_model::store::{SnapshotReport, StoreStatus};
 use insitu_model::timeline::LoggedDuration;
@@ -133,7 +133,15 @@ tag_struct!(Summary {
     11: coverage,
     12: stats,
     13: plan,
-    14: groups
+    14: groups,
+    15: files
+});
+tag_struct!(ListedFile {
+    1: generation,
+    2: identity,
+    3: length,
+    4: window,
+    5: has_matches
 });
 tag_enum!(Status {
     1: Complete,
