@@ -88,9 +88,8 @@ test("with since `all`, the bars have the lines that the status does not know ye
   );
 });
 
-test("Follow states its limit if a node was not counted", async (context) => {
-  ui.cluster.killAgent("jobs", "SIGSTOP");
-  context.after(() => ui.cluster.killAgent("jobs", "SIGCONT"));
+test("Follow states its limit if a node was not counted", async () => {
+  ui.cluster.killAgent("jobs");
   await ui.openQuery("started", { since: "", until: "", follow: "true" });
   await ui.waitForText("#summary", "newest 100");
 });

@@ -1,0 +1,7 @@
+# Bug 813: `--follow` prints a line again if it is completed after 5 s
+
+- **Found by** the independent test of documented limits, run by a model.
+- **Symptom.** A fragment is printed as `unterminated`, and later the whole line with the same ID.
+- **Cause.** A writer that has died in mid-line and one that has flushed half a line leave the same bytes and the same times, for however long the follower waits. The first must be printed, and output cannot be taken back.
+- **Rejected.** Printing only the rest: a slow writer with a block buffer would then never have that line printed whole, and `grep` behind the follower would miss it. Never printing a fragment loses a crash's last words. A length that is a multiple of 4 KiB says nothing about a file that was opened for appending. A lease would show an open writer, but can block it.
+- **Test.** `known_issue_813_line_that_is_completed_late_is_returned_once`.
