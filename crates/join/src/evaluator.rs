@@ -79,6 +79,8 @@ pub fn find_match_with_duration(
     let mut sorted: Vec<TraceEvent> = order.iter().map(|&index| events[index]).collect();
     let mut evaluator = Evaluator::new(context);
     evaluator.duration = duration;
+    evaluator.has_unpaired_duration =
+        context.pattern.root.has_duration() && events.iter().any(|event| event.is_unpaired);
     let (outcome, match_time) = evaluator.evaluate(&mut sorted)?;
     let mut matched: Vec<usize> = evaluator
         .witness
@@ -228,6 +230,8 @@ pub(crate) struct Evaluator<'a> {
     witness: Vec<u32>,
     /// Of the trace that is evaluated next.
     pub duration: Micros,
+    /// One of the events that `duration` was measured from is [unpaired](TraceEvent::is_unpaired).
+    pub has_unpaired_duration: bool,
 }
 
 impl<'a> Evaluator<'a> {
@@ -245,6 +249,7 @@ impl<'a> Evaluator<'a> {
             small_search: SmallSearch::new(context.clocks.skew),
             witness: Vec::new(),
             duration: 0,
+            has_unpaired_duration: false,
         }
     }
 
@@ -258,7 +263,9 @@ impl<'a> Evaluator<'a> {
         self.witness.clear();
         let is_settled = match_time <= self.context.settled_until;
         let outcome = self.evaluate_expression(&self.context.pattern.root, events, is_settled)?;
-        if outcome == Outcome::Certain && events.iter().any(|event| event.is_unpaired) {
+        if outcome == Outcome::Certain
+            && (self.has_unpaired_duration || events.iter().any(|event| event.is_unpaired))
+        {
             return Some((Outcome::UnpairedRequest, match_time));
         }
         Some((outcome, match_time))

@@ -488,6 +488,14 @@ impl Manifest {
         )
     }
 
+    /// An unbounded range is reported to end with the window, so one that extends past the window needs its own bound.
+    fn get_timeline_range(&self) -> Window {
+        let request = self.session.get_request();
+        let snapshot_times = self.nodes.iter().filter_map(|state| state.snapshot_time);
+        let end = snapshot_times.fold(request.window.until, Micros::max);
+        bound_window(get_timeline_window(request), end)
+    }
+
     pub fn build_coverage(&self) -> Coverage {
         let request = self.session.get_request();
         let has_timelines = matches!(
@@ -497,7 +505,7 @@ impl Manifest {
         let nodes = (0..).zip(self.session.get_nodes());
         Coverage {
             window: request.window,
-            timeline_window: has_timelines.then(|| get_timeline_window(request)),
+            timeline_window: has_timelines.then(|| self.get_timeline_range()),
             nodes: nodes
                 .map(|(index, node)| self.build_node_coverage(index, node))
                 .collect(),

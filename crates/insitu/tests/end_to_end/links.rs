@@ -851,3 +851,38 @@ fn chain_that_no_clock_error_allows_is_no_match() {
     assert_eq!(answer.get_counts(), (1, 0));
     assert_eq!(answer.list_sizes(), [(U, 3, 0)]);
 }
+
+#[test]
+fn duration_of_an_unpaired_request_id_is_possible_while_its_pair_may_be_missing() {
+    let served = format!("INFO served request_id={T}");
+    let pair = format!("INFO retried U request_id={T}");
+    let mut fleet = Fleet::start(&[
+        ("api", 0, "INFO started T"),
+        ("api", 1, &served),
+        ("api", 0, "INFO started U"),
+        ("api", 1, "INFO finished U"),
+        ("backend", 0, &pair),
+    ]);
+    let arguments = ["traces", "{started} and duration>3s", "--coordinator=api"];
+    assert_eq!(fleet.run(&arguments).list_sizes(), [(U, 4, 0)]);
+    fleet.cluster.kill_agent("backend").unwrap();
+    let answer = fleet.run(&arguments);
+    assert_eq!(answer.get_counts(), (2, 1));
+    let possible = &answer.traces[1];
+    assert_eq!([&possible["trace_id"], &possible["match"]], [T, "possible"]);
+    assert!(possible["reason"].as_str().unwrap().contains("request ID"));
+}
+
+#[test]
+fn coverage_of_timelines_contains_their_events_with_an_unbounded_margin() {
+    let fleet = Fleet::start(&[("api", 0, "INFO started T"), ("api", 10, "INFO finished T")]);
+    let until = format!("--until={}", format_time(FLEET_START + MINUTE));
+    for [command, text] in [["trace", T], ["traces", "{started}"]] {
+        let answer = fleet.run_once(&[command, text, &until, "--margin=all"]);
+        let last_time = answer.traces[0]["events"][1]["time"].as_str().unwrap();
+        let end = answer.summary["coverage"]["timelines"]["to"]
+            .as_str()
+            .unwrap();
+        assert!(last_time < end, "{command}: {last_time} is after {end}");
+    }
+}
