@@ -6,6 +6,7 @@
 //! defaults.toml       the settings that `node add` gives a new node
 //! roles.toml          the settings that `node add --role` adds
 //! client.toml         a config for the user "admin"
+//! copy-marker         tells the directory from its copies
 //! restored            exists if `users` may be outdated
 //! user-groups.toml    the groups of each user's last credential, which outlive `users/NAME`
 //! nodes/NAME/         agent.toml, credential.pem, inventory.signed: all that one server needs
@@ -13,6 +14,7 @@
 //! ```
 
 use crate::config::{AgentFile, ConfigText, SharedSettings};
+use crate::copy_marker::{get_marker_path, is_copy, renew_marker};
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::HOUR;
@@ -90,6 +92,8 @@ pub struct Deployment {
     directory: PathBuf,
     authority: Authority,
     published: SignedInventory,
+    /// The directory is a copy that no agent has been compared with.
+    is_unverified_copy: bool,
     _lock: File,
 }
 
@@ -148,6 +152,7 @@ impl Deployment {
             directory: directory.to_owned(),
             authority,
             published,
+            is_unverified_copy: false,
             _lock: lock,
         };
         if deployment.inventory.serial > 0 && !directory.join(USERS_DIRECTORY_NAME).try_exists()? {
@@ -202,6 +207,23 @@ impl Deployment {
         )
     }
 
+    /// Treats a copy of the directory as a restored backup. Unless `is_verified` by an agent, it signs no inventory.
+    pub fn check_for_copy(&mut self, is_verified: bool) -> anyhow::Result<()> {
+        if is_copy(&self.directory) {
+            self.mark_restored()?;
+            self.is_unverified_copy = !is_verified;
+            self.record_change()?;
+        }
+        Ok(())
+    }
+
+    fn record_change(&self) -> anyhow::Result<()> {
+        match self.is_unverified_copy {
+            true => Ok(()),
+            false => renew_marker(&self.directory),
+        }
+    }
+
     pub fn get_node_directory(&self, name: &str) -> PathBuf {
         self.directory.join(NODES_DIRECTORY_NAME).join(name)
     }
@@ -251,6 +273,12 @@ impl Deployment {
         let is_changed = self.inventory != *self.published.inventory
             || self.revocations != self.published.revocations;
         if is_changed {
+            ensure!(
+                !self.is_unverified_copy,
+                "--dir is a copy, such as a backup, and no agent answers to show that it is up to date; start an agent, \
+                 or delete {} if no inventory was signed since the copy was made",
+                get_marker_path(&self.directory).display()
+            );
             self.inventory.serial += 1;
             self.published = self.sign_inventory();
         }
@@ -285,6 +313,7 @@ impl Deployment {
         let path = self.directory.join(INVENTORY_FILE_NAME);
         if std::fs::read(&path)? != self.published.as_bytes() {
             write_atomically(&path, self.published.as_bytes(), Visibility::Public, true)?;
+            self.record_change()?;
         }
         for node in self.inventory.list_active_nodes() {
             self.link_inventory(&self.get_node_directory(&node.name))?;
@@ -420,6 +449,7 @@ impl Deployment {
             &self.directory.join(USER_GROUPS_FILE_NAME),
             &toml::to_string(&records)?,
         )?;
+        self.record_change()?;
         write_credential(&directory, &credential)
     }
 

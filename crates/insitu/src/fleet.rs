@@ -22,7 +22,7 @@ const PULL_REMEDY: &str =
     "--dir is an outdated copy, such as a backup: run `insitu node pull` first";
 
 /// Fails if a running agent has an inventory that the directory's does not include. Call it before any change.
-pub async fn check_directory(deployment: &Deployment) -> anyhow::Result<()> {
+pub async fn check_directory(deployment: &mut Deployment) -> anyhow::Result<()> {
     let own = deployment.get_published_inventory();
     let sample = sample_inventories(
         &deployment.operator,
@@ -32,7 +32,7 @@ pub async fn check_directory(deployment: &Deployment) -> anyhow::Result<()> {
     if let Some(description) = describe_incompatible_nodes(&sample) {
         eprintln!("warning: {description}, so --dir is not compared with it");
     } else if sample.inventories.is_empty() && !own.inventory.nodes.is_empty() {
-        eprintln!("warning: no agent answers, so --dir is taken to be up to date");
+        eprintln!("warning: no agent answers, so --dir cannot be compared with the fleet");
     }
     let sample = sample.inventories;
     let has_majority = 2 * count_included(own, &sample) > sample.len();
@@ -48,7 +48,7 @@ pub async fn check_directory(deployment: &Deployment) -> anyhow::Result<()> {
             "inventory {serial} on node {name:?} has {loss} that the directory lacks; {PULL_REMEDY}"
         );
     }
-    Ok(())
+    deployment.check_for_copy(!sample.is_empty())
 }
 
 fn describe_incompatible_nodes(sample: &InventorySample) -> Option<String> {

@@ -10,6 +10,7 @@ mod agent;
 mod allocator;
 mod commands;
 pub mod config;
+mod copy_marker;
 mod deployment;
 mod exit_status;
 mod fleet;

@@ -15,6 +15,8 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Starts an error message in place of an inventory, whose format versions start at 1.
+const ERROR_PREFIX: &[u8] = &[0];
 
 /// Returns the agent's inventory after it has seen `offered`, which may be empty.
 pub(crate) async fn offer_inventory(
@@ -24,6 +26,11 @@ pub(crate) async fn offer_inventory(
     let exchange = async {
         write_inventory(&mut stream, offered).await?;
         let answer = read_inventory(&mut stream).await?;
+        if let Some(cause) = answer.strip_prefix(ERROR_PREFIX) {
+            return Err(TransportError::Failed(
+                String::from_utf8_lossy(cause).escape_debug().to_string(),
+            ));
+        }
         Ok::<_, TransportError>(if answer.is_empty() { offered } else { &answer }.to_vec())
     };
     run_with_timeout("exchanging inventories", EXCHANGE_TIMEOUT, exchange).await
@@ -61,10 +68,15 @@ pub(crate) async fn answer_offer(
                 trust.confirm_inventory();
             }
             let store_result = tokio::task::spawn_blocking(move || trust.store_inventory()).await;
-            store_result
-                .map_err(std::io::Error::other)?
-                .map_err(std::io::Error::other)?;
-            current.clear();
+            current = match store_result.map_err(std::io::Error::other)? {
+                Ok(()) => Vec::new(),
+                Err(error) => {
+                    let cause = format!(
+                        "the agent has the inventory, but a restart would undo it: {error}"
+                    );
+                    [ERROR_PREFIX, cause.as_bytes()].concat()
+                }
+            };
         }
         write_inventory(&mut stream, &current).await?;
         Ok::<(), TransportError>(stream.shutdown().await?)

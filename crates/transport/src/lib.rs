@@ -107,4 +107,7 @@ pub enum TransportError {
     Unauthorized(String),
     #[error("protocol violation: {0}")]
     Protocol(String),
+    /// The peer reports an error of its own.
+    #[error("{0}")]
+    Failed(String),
 }

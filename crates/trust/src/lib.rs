@@ -51,6 +51,9 @@ pub trait Verifier: Send + Sync {
     /// Records that another node has no newer inventory.
     fn confirm_inventory(&self) {}
 
+    /// The same for a node whose own inventory is unconfirmed, and which may thus be cut off from the fleet too.
+    fn add_unconfirmed_peer(&self) {}
+
     /// The current inventory with its signature, to send to a peer that has an older one.
     fn export_inventory(&self) -> Vec<u8>;
 

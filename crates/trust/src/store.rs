@@ -30,6 +30,9 @@ pub struct TrustStore {
     installed: Arc<Inventory>,
     /// See [`Verifier::is_inventory_confirmed`].
     is_confirmed: AtomicBool,
+    /// Together, these two also confirm the inventory.
+    has_unconfirmed_peer: AtomicBool,
+    trusts_unconfirmed_peers: AtomicBool,
     /// Grants whose signature was checked, which halves the cost of a user's later requests.
     verified_grants: Mutex<HashSet<Vec<u8>>>,
     /// The serial number in the adopted inventory's file.
@@ -82,6 +85,8 @@ impl TrustStore {
         Ok(TrustStore {
             installed: installed.inventory.clone(),
             is_confirmed: is_confirmed.into(),
+            has_unconfirmed_peer: false.into(),
+            trusts_unconfirmed_peers: (installed.inventory.serial <= 1).into(),
             paths,
             credential: RwLock::new(Arc::new(credential)),
             stored_serial: Mutex::new(stored_serial),
@@ -89,6 +94,11 @@ impl TrustStore {
             membership: RwLock::new(Membership::new(newest.unwrap_or(installed))),
             verified_grants: Mutex::default(),
         })
+    }
+
+    /// Call it once this node reaches the network of the fleet, where any node with stored state would have informed it.
+    pub fn trust_unconfirmed_peers(&self) {
+        self.trusts_unconfirmed_peers.store(true, Relaxed);
     }
 
     pub fn get_credential(&self) -> Arc<Credential> {
@@ -222,6 +232,12 @@ impl Verifier for TrustStore {
 
     fn is_inventory_confirmed(&self) -> bool {
         self.is_confirmed.load(Relaxed)
+            || (self.has_unconfirmed_peer.load(Relaxed)
+                && self.trusts_unconfirmed_peers.load(Relaxed))
+    }
+
+    fn add_unconfirmed_peer(&self) {
+        self.has_unconfirmed_peer.store(true, Relaxed);
     }
 
     fn confirm_inventory(&self) {

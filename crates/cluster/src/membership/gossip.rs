@@ -33,6 +33,8 @@ pub(crate) struct Gossip {
     silent_nodes: Vec<(String, Micros)>,
     /// In a pong: the sender's peers have its inventory.
     is_spread: bool,
+    /// See [`insitu_trust::Verifier::is_inventory_confirmed`].
+    is_unconfirmed: bool,
 }
 tag_struct!(Gossip {
     1: instance_id,
@@ -43,6 +45,7 @@ tag_struct!(Gossip {
     6: shared_streams,
     7: silent_nodes,
     8: is_spread,
+    9: is_unconfirmed,
 });
 
 /// One end of a ping channel. The caller uses `build_ping` and `accept_pong`, and the callee `answer_ping`.
@@ -185,6 +188,7 @@ impl<'a> Exchange<'a> {
             instance_id: self.membership.instance_id,
             inventory: version,
             signed_inventory,
+            is_unconfirmed: !self.membership.verifier.is_inventory_confirmed(),
             ..Gossip::default()
         }
     }
@@ -204,7 +208,10 @@ impl<'a> Exchange<'a> {
         self.peer_version = Some(gossip.inventory);
         let (inventory, version) = self.membership.get_inventory();
         if gossip.inventory.serial <= version.serial {
-            self.membership.verifier.confirm_inventory();
+            match gossip.is_unconfirmed {
+                true => self.membership.verifier.add_unconfirmed_peer(),
+                false => self.membership.verifier.confirm_inventory(),
+            }
         }
         let is_conflict = match gossip.inventory.serial.cmp(&version.serial) {
             std::cmp::Ordering::Less => self.sent_version == Some(version),

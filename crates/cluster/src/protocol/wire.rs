@@ -212,7 +212,9 @@ impl From<WireError> for GapReason {
                 GapReason::Version
             }
             WireError::Transport(TransportError::Unauthorized(_)) => GapReason::Unauthorized,
-            WireError::Transport(TransportError::Protocol(_)) => GapReason::Failed,
+            WireError::Transport(TransportError::Protocol(_) | TransportError::Failed(_)) => {
+                GapReason::Failed
+            }
             WireError::TooLarge(_) => GapReason::Budget,
         }
     }

@@ -22,7 +22,8 @@ pub async fn store_confirmed_inventory(trust: Arc<TrustStore>) {
     tokio::task::spawn_blocking(move || trust.store_inventory().ok());
 }
 
-/// Returns unless a running fleet may lack this node: it is not in the first inventory, and reaches no other host.
+/// Returns unless a running fleet may lack this node: it is not in the first inventory, and reaches neither a node with stored state nor the
+/// host of the oldest node, since other hosts may be as new as this one. The oldest node itself needs any other host.
 /// A host that refuses the connection runs no agent, as when a fleet starts for the first time.
 pub async fn wait_for_network(trust: &TrustStore) {
     let own_name = trust.get_credential().identity.name.clone();
@@ -35,19 +36,26 @@ pub async fn wait_for_network(trust: &TrustStore) {
     let mut has_warned = false;
     while !trust.is_inventory_confirmed() {
         let inventory = trust.get_inventory();
+        let is_oldest =
+            (inventory.list_active_nodes().next()).is_some_and(|node| node.name == own_name);
         let others = inventory
             .list_active_nodes()
-            .filter(|node| node.name != own_name);
+            .filter(|node| node.name != own_name)
+            .take(if is_oldest { usize::MAX } else { 1 });
         let probes = stream::iter(others)
             .map(reaches_host)
             .buffer_unordered(MAX_CONCURRENT_CONNECTIONS);
         if inventory.serial <= 1 || probes.any(std::future::ready).await {
-            return tracing::warn!("{UNCONFIRMED_INVENTORY_MESSAGE}");
+            trust.trust_unconfirmed_peers();
+            if !trust.is_inventory_confirmed() {
+                tracing::warn!("{UNCONFIRMED_INVENTORY_MESSAGE}");
+            }
+            return;
         }
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(
-                "the agent is not ready: it reaches no other node's address, so queries do not include it; check the \
-                 network, or run `insitu node publish`"
+                "the agent is not ready: it reaches neither a node that has joined the fleet nor the first node's address, so \
+                 queries do not include it; check the network, or run `insitu node publish`"
             );
         }
         sleep(CONNECT_TIMEOUT).await;

@@ -27,7 +27,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let (shared_settings, mut nodes) = read_inventory_file(&arguments.inventory)?;
     let mut deployment = Deployment::open_or_create(&arguments.dir)?;
-    check_directory(&deployment).await?;
+    check_directory(&mut deployment).await?;
     let listed_names: HashSet<String> = nodes
         .iter()
         .map(|settings| settings.node.name.clone())

@@ -66,7 +66,7 @@ fn parse_label(text: &str) -> Result<(String, String), &'static str> {
 pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
     let mut deployment = Deployment::open(&arguments.dir)?;
     if !matches!(arguments.action, Action::Pull) {
-        check_directory(&deployment).await?;
+        check_directory(&mut deployment).await?;
     }
     match arguments.action {
         Action::Pull => {

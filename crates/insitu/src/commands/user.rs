@@ -44,7 +44,7 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
         name.0 != OPERATOR_USER,
         "the name {OPERATOR_USER:?} is reserved"
     );
-    check_directory(&deployment).await?;
+    check_directory(&mut deployment).await?;
     match arguments.action {
         Action::Add {
             name: Name(name),

@@ -82,6 +82,8 @@ fn change_from_a_restored_directory_while_no_agent_runs_drops_no_node() {
     );
     installation.stop_agent("a");
     restore_backup(&installation);
+    // A restored snapshot of the file system is not recognised either.
+    fs::remove_file(installation.get_path("cluster/copy-marker")).unwrap();
     add_node(&installation, "c");
     add_node(&installation, "d");
 

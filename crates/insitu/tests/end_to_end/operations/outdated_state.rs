@@ -101,35 +101,87 @@ fn restarted_old_machine_does_not_coordinate_for_a_moved_node() {
     assert_ne!(output.exit_code, 0);
 }
 
-#[test]
-fn new_node_that_reaches_no_host_is_not_ready() {
+/// The agents of `new_nodes` are ready only once the host of the fleet's first node answers.
+fn check_readiness_without_first_host(new_nodes: &[&str]) {
     let installation = Installation::create(&["a"]);
-    add_node(&installation, "b");
+    new_nodes
+        .iter()
+        .for_each(|node| add_node(&installation, node));
     installation.copy_directory("cluster/nodes/a", "a");
-    installation.copy_directory("cluster/nodes/b", "b");
     // A full backlog drops connection attempts, as a firewall does.
     let listener = std::net::TcpListener::bind(installation.read_setting("a", "address")).unwrap();
     rustix::net::listen(&listener, 0).unwrap();
     let queued = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let [stdout_path, stderr_path] =
-        ["b/stdout", "b/stderr"].map(|path| installation.get_path(path));
-    let mut agent = (installation
-        .admin
-        .build_command(&["agent", "--config=agent.toml"]))
-    .current_dir(installation.get_path("b"))
-    .stdout(fs::File::create(&stdout_path).unwrap())
-    .stderr(fs::File::create(&stderr_path).unwrap())
-    .spawn()
-    .unwrap();
-    let is_ready = || fs::read_to_string(&stdout_path).unwrap().contains("ready");
-    let warning = wait_until("the agent reports its state", TIMEOUT, || {
-        Ok(is_ready() || fs::read_to_string(&stderr_path)?.contains("not ready"))
-    });
-    let was_ready = is_ready();
+    let spawn_agent = |node: &&str| {
+        installation.copy_directory(&format!("cluster/nodes/{node}"), node);
+        let directory = installation.get_path(node);
+        let mut command = (installation.admin).build_command(&["agent", "--config=agent.toml"]);
+        command
+            .stdout(fs::File::create(directory.join("stdout")).unwrap())
+            .stderr(fs::File::create(directory.join("stderr")).unwrap());
+        command.current_dir(directory).spawn().unwrap()
+    };
+    let agents = Vec::from_iter(new_nodes.iter().map(spawn_agent));
+    let has_output = |node: &str, file, text| {
+        fs::read_to_string(installation.get_path(node).join(file))
+            .unwrap()
+            .contains(text)
+    };
+    let is_ready = |node: &&str| has_output(node, "stdout", "ready");
+    let warning =
+        wait_until("the agents report their state", TIMEOUT, || {
+            Ok((new_nodes.iter())
+                .all(|node| is_ready(node) || has_output(node, "stderr", "not ready")))
+        });
+    let was_ready = new_nodes.iter().any(is_ready);
     drop((queued, listener));
-    let readiness = wait_until("the agent is ready", TIMEOUT, || Ok(is_ready()));
-    agent.kill().and_then(|()| agent.wait()).unwrap();
+    let readiness = wait_until("the agents are ready", TIMEOUT, || {
+        Ok(new_nodes.iter().all(is_ready))
+    });
+    for mut agent in agents {
+        agent.kill().and_then(|()| agent.wait()).unwrap();
+    }
     assert!(warning.is_ok() && !was_ready && readiness.is_ok());
+}
+
+#[test]
+fn new_node_that_reaches_no_host_is_not_ready() {
+    check_readiness_without_first_host(&["b"]);
+}
+
+#[test]
+fn new_nodes_that_reach_only_each_other_are_not_ready() {
+    check_readiness_without_first_host(&["b", "c"]);
+}
+
+#[test]
+fn revocation_names_a_node_that_cannot_store_it() {
+    let installation = Installation::start(&["a"]);
+    installation.add_user("eve", "1d");
+    run_command(&installation, &["node", "publish"]);
+    let path = installation.get_path("a/state/adopted-inventory.signed");
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(path).unwrap();
+    let output = installation.run_operator_command(&["user", "revoke", "eve"]);
+    assert_output(&output, 3, "a restart would undo it: cannot write");
+}
+
+#[test]
+fn backup_is_recognised_in_the_same_files_but_a_moved_directory_is_no_copy() {
+    let installation = Installation::start(&["a"]);
+    installation.copy_directory("cluster", "backup");
+    run_command(&installation, &["user", "add", "bob", "--groups=web"]);
+    for (source, destination) in [("cluster", "moved"), ("moved", "cluster")] {
+        fs::rename(
+            installation.get_path(source),
+            installation.get_path(destination),
+        )
+        .unwrap();
+    }
+    let renew = || installation.run_operator_command(&["user", "add", "bob"]);
+    assert_output(&renew(), 0, "in the groups web");
+    installation.copy_directory("backup", "cluster");
+    assert_output(&renew(), 1, "--groups or --all-groups");
 }
 
 #[test]
@@ -144,6 +196,7 @@ fn revocation_after_a_restore_covers_later_credentials() {
     run_command(&installation, &["user", "revoke", "alice"]);
     let alice = insitu_testkit::Client::new(BINARY, installation.get_path("alice/client.toml"));
     assert_output(&search_all(&alice), 1, "revoked");
+    run_command(&installation, &["user", "add", "alice", "--all-groups"]);
     assert_output(
         &search_all(&installation.add_user("alice", "1d")),
         0,
@@ -357,10 +410,9 @@ fn known_issue_968_first_node_without_state_refuses_a_revoked_user() {
     );
 }
 
-/// The backup's inventory is the fleet's, so nothing shows that the directory is outdated.
+/// The backup's inventory is the fleet's, so no agent shows that the directory is outdated.
 #[test]
-#[should_panic(expected = "a renewal lifts the limit")]
-fn known_issue_969_renewal_after_a_restore_without_a_pull_keeps_the_limit() {
+fn renewal_after_a_restore_without_a_pull_keeps_the_limit() {
     let installation = Installation::start(&["a"]);
     installation.copy_directory("cluster", "backup");
     run_command(&installation, &["user", "add", "bob", "--groups=web"]);

@@ -76,8 +76,7 @@ fn a_retired_node_is_a_gap_for_lines_older_than_the_start_of_its_log() {
 }
 
 #[test]
-#[should_panic(expected = "an outdated directory has signed an inventory")]
-fn known_issue_811_restored_directory_forks_the_inventory_while_no_agent_answers() {
+fn restored_directory_signs_no_inventory_while_no_agent_answers() {
     let mut installation = Installation::start(&["a"]);
     installation.copy_directory("cluster", "backup");
     add_node(&installation, "b");
@@ -92,4 +91,13 @@ fn known_issue_811_restored_directory_forks_the_inventory_while_no_agent_answers
         output.exit_code != 0,
         "an outdated directory has signed an inventory"
     );
+    // Expired credentials may be why no agent answers.
+    assert_output(
+        &installation.run_operator_command(&["node", "renew"]),
+        0,
+        "renewed",
+    );
+    assert_output(&installation.run_operator_command(&add), 1, "copy-marker");
+    std::fs::remove_file(installation.get_path("cluster/copy-marker")).unwrap();
+    assert_output(&installation.run_operator_command(&add), 0, "");
 }
