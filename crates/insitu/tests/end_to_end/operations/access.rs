@@ -265,6 +265,11 @@ impl Drop for RunningSearch {
 impl RunningSearch {
     async fn start(installation: &mut Installation, nodes: &str) -> RunningSearch {
         installation.stop_agent("b");
+        RunningSearch::start_without_agent(installation, nodes).await
+    }
+
+    /// The agent of "b" must not run.
+    async fn start_without_agent(installation: &Installation, nodes: &str) -> RunningSearch {
         let (network, trust) = open_node_network(installation, "b");
         let socket = TcpListener::bind(installation.read_setting("b", "address")).unwrap();
         let mut incoming = insitu_transport::Listener::start(socket, &network, trust).unwrap();
@@ -434,10 +439,12 @@ async fn gateway_of_a_large_region_can_permit_calls_only_within_it() {
     }
     std::fs::write(path, inventory).unwrap();
     assert_output(&installation.run_init(), 0, "inventory 2");
-    names[..4]
-        .iter()
-        .for_each(|name| installation.deploy_node(name));
-    let search = RunningSearch::start(&mut installation, "node:b").await;
+    // No agent of that region runs yet, so no slow pong or hedge can give its role to another node.
+    installation.deploy_node("a");
+    installation.deploy_node("c");
+    installation.copy_directory("cluster/nodes/b", "b");
+    let search = RunningSearch::start_without_agent(&installation, "node:b").await;
+    installation.deploy_node("d");
     let message = &search.message;
     // In CBOR, the call ends with its target under tag 4, a flag under tag 5, and its delegation under tag 6. That is a map whose tag 2
     // is the key.
