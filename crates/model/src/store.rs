@@ -239,6 +239,8 @@ pub struct GenerationBound {
     pub length: Option<u64>,
     /// A last line without a newline is an event.
     pub is_settled: bool,
+    /// A file that has taken the place of a lost generation, as after `sed -i`, is read whole.
+    pub path_hash: u64,
 }
 
 /// The size of a file, and a hash of its last bytes.

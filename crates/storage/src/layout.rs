@@ -11,14 +11,15 @@ use crate::stream::assumed_dates::assume_dates;
 use crate::stream::assumed_years::assume_years;
 use crate::stream::order::{StreamPosition, order_files};
 use crate::stream::repeated_hour::choose_pass;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
-use insitu_logfiles::{Listing, Stream};
+use insitu_logfiles::{Generation, Listing, Stream};
 use insitu_model::store::{SnapshotBounds, Work};
 use insitu_query::filter::SourceFields;
 use insitu_query::time::{Window, get_current_time};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Layout {
     /// Just before the listing.
@@ -208,8 +209,8 @@ impl Layout {
                     shared.sources[stream.source_index].clone(),
                     time,
                 );
-                if let Some(bounds) = bounds {
-                    content.is_settled = bounds[&generation.id].is_settled;
+                if let Some(bound) = bounds.and_then(|bounds| bounds.get(&generation.id)) {
+                    content.is_settled = bound.is_settled;
                 }
                 content.format = shared.scan_cache.get_format(&content, &segments, work);
                 let mut parts = split_content(&content, &segments, work);
@@ -263,13 +264,26 @@ impl Layout {
     }
 }
 
+pub fn hash_path(generation: &Generation) -> u64 {
+    xxh3_64(generation.path.as_os_str().as_encoded_bytes())
+}
+
 fn apply_bounds(listing: &mut Listing, bounds: &SnapshotBounds) {
+    let generations = listing
+        .streams
+        .iter()
+        .flat_map(|stream| &stream.generations);
+    let listed_ids = HashSet::from_iter(generations.map(|generation| generation.id));
+    let lost_bounds = bounds.iter().filter(|(id, _)| !listed_ids.contains(id));
+    let lost_paths = HashSet::from_iter(lost_bounds.map(|(_, bound)| bound.path_hash));
+    let limit_generation = |generation: &Arc<Generation>| match bounds.get(&generation.id) {
+        Some(bound) => Some(generation.limit_length(bound.length)),
+        None => lost_paths
+            .contains(&hash_path(generation))
+            .then(|| generation.clone()),
+    };
     for stream in &mut listing.streams {
-        stream.generations = (stream.generations.iter())
-            .filter_map(|generation| {
-                Some(generation.limit_length(bounds.get(&generation.id)?.length))
-            })
-            .collect();
+        stream.generations = Vec::from_iter(stream.generations.iter().filter_map(limit_generation));
     }
     (listing.streams).retain(|stream| !stream.generations.is_empty());
 }

@@ -49,7 +49,7 @@ mod value_counts;
 mod verdicts;
 mod verify;
 
-use crate::layout::{Layout, LogFile, SegmentUse, group_by_segment};
+use crate::layout::{Layout, LogFile, SegmentUse, group_by_segment, hash_path};
 use crate::store::Shared;
 use aggregates::LastCount;
 use duplicates::DuplicateFinder;
@@ -285,6 +285,7 @@ impl Snapshot for NodeSnapshot {
             let bound = GenerationBound {
                 length: content.generation.length,
                 is_settled: content.is_settled,
+                path_hash: hash_path(&content.generation),
             };
             (content.generation.id, bound)
         }))

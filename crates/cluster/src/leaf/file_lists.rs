@@ -22,6 +22,8 @@ const MAX_LIST_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 /// The lists of queries with a `limit` up to this are not kept, so that they do not evict those of exports.
 const MAX_UNLISTED_LIMIT: u64 = 1_000;
+/// Context is taken to cross a whole file only if that has less than this for each line.
+const MAX_USUAL_EVENT_BYTES: u64 = 16 << 10;
 /// The generations that a node without the list adds up while it looks for the files of a digest.
 const MAX_SEARCH_STEPS: usize = 1 << 22;
 
@@ -147,7 +149,7 @@ impl Leaf {
         let mut files = self.get_snapshot().list_files();
         if let Operation::Search { context, .. } = self.request.operation {
             if context > 0 {
-                extend_windows_to_streams(&mut files);
+                add_context_files(&mut files, context);
             }
             files.retain(|file| file.has_matches);
         }
@@ -155,11 +157,20 @@ impl Leaf {
     }
 }
 
-/// The context of a match can lie in any rotation, so its file is needed until the cursor has passed them all.
-fn extend_windows_to_streams(files: &mut [SnapshotFile]) {
+/// Sets `has_matches` for the rotations that may have `context` lines of a match. A file is then needed until the cursor
+/// has passed its whole stream.
+fn add_context_files(files: &mut [SnapshotFile], context: u32) {
+    let mark_file = |is_reached: bool, (file, has_match): (&mut SnapshotFile, &bool)| {
+        file.has_matches |= is_reached;
+        let is_short = file.length < Some(u64::from(context) * MAX_USUAL_EVENT_BYTES);
+        *has_match || (is_reached && is_short)
+    };
     for stream in files.chunk_by_mut(|left, right| left.stream_index == right.stream_index) {
         let since = (stream.iter()).fold(Micros::MAX, |since, file| since.min(file.window.since));
         (stream.iter_mut()).for_each(|file| file.window.since = since);
+        let has_matches = Vec::from_iter(stream.iter().map(|file| file.has_matches));
+        stream.iter_mut().zip(&has_matches).fold(false, mark_file);
+        stream.iter_mut().zip(&has_matches).rfold(false, mark_file);
     }
 }
 

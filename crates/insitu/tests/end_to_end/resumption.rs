@@ -671,3 +671,49 @@ fn emptied_log_is_a_gap_if_its_context_lies_in_a_rotation() {
     assert_eq!(list_gaps(&answer), [("gone", Some("quiet.log"))]);
     assert_eq!(answer.context_lines.len(), 1);
 }
+
+#[test]
+fn edited_rotation_is_a_gap_and_is_still_read() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..2 * LINE_COUNT, "request");
+    logs.append_lines("quiet.log.1", 3..6, "secret");
+    logs.append_lines("quiet.log", 6..7, "request");
+    let query = build_search().with_arguments(&["-C", "1"]);
+    let answer = logs.resume_query(&query, "first", || {
+        let (path, copy) = (logs.get_path("quiet.log.1"), logs.0.path().join("copy"));
+        fs::write(
+            &copy,
+            fs::read_to_string(&path)
+                .unwrap()
+                .replacen("secret", "x", 1),
+        )
+        .unwrap();
+        fs::rename(copy, path).unwrap();
+    });
+    assert_eq!(
+        (list_gaps(&answer), answer.context_lines.len()),
+        (vec![("gone", Some("quiet.log.1"))], 1)
+    );
+}
+
+#[test]
+fn deleted_log_costs_no_context_outside_its_gap() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let end = 2 * LINE_COUNT;
+    logs.append_lines("app.log", 0..end, "request");
+    logs.append_lines("batch.log", 0..1, "request");
+    let modified = std::time::UNIX_EPOCH + Duration::from_micros(FLEET_START as u64);
+    fs::File::open(logs.get_path("batch.log"))
+        .unwrap()
+        .set_modified(modified)
+        .unwrap();
+    logs.append_lines("quiet.log", 5..6, "request");
+    logs.append_lines("quiet.log", end..end + 1, "other");
+    let query = build_search().with_arguments(&["-C", "1"]);
+    let answer = logs.resume_query(&query, "first", || {
+        fs::remove_file(logs.get_path("batch.log")).unwrap()
+    });
+    assert_eq!(answer.context_lines.len(), 1);
+}

@@ -5,7 +5,7 @@ use crate::protocol::{Loss, Losses, NodeIndex, RESUMPTION_LEVEL};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 /// The signed query carries the gaps to every node. Past this many, each node has one gap that spans all its own.
 const MAX_CARRIED_GAPS: usize = 100;
@@ -56,13 +56,17 @@ impl Manifest {
         self.nodes.iter().any(is_lost)
     }
 
-    /// The names of the nodes that have a `gone` gap.
-    pub fn list_nodes_with_lost_content(&self) -> HashSet<&str> {
-        let is_gone = |gap: &Gap| gap.reason == GapReason::Gone;
-        (self.nodes.iter().zip(self.session.get_nodes()))
-            .filter(|(state, _)| state.gaps.iter().any(is_gone))
-            .map(|(_, node)| node.name.as_str())
-            .collect()
+    /// The node's name and the window of each `gone` gap.
+    pub fn list_lost_windows(&self) -> Vec<(&str, Window)> {
+        let mut windows = Vec::new();
+        for (state, node) in self.nodes.iter().zip(self.session.get_nodes()) {
+            let gaps = state
+                .gaps
+                .iter()
+                .filter(|gap| gap.reason == GapReason::Gone);
+            windows.extend(gaps.map(|gap| (node.name.as_str(), gap.window)));
+        }
+        windows
     }
 
     /// The gaps that make `node` partial, apart from its loss.

@@ -150,8 +150,12 @@ impl<'a> LinePager<'a> {
             lines.retain(|line| line.key < *cursor);
         } else if let Some(cursor) = get_line_cursor(pass).filter(|_| self.merger.context > 0) {
             // The user may have these lines as the context of a match that is gone.
-            let nodes = pass.manifest.list_nodes_with_lost_content();
-            lines.retain(|line| line.key < cursor || !nodes.contains(line.key.node.as_str()));
+            let windows = pass.manifest.list_lost_windows();
+            let is_in_gap = |key: &LineKey| {
+                (windows.iter())
+                    .any(|(node, window)| key.node == *node && window.contains(key.time))
+            };
+            lines.retain(|line| line.key < cursor || !is_in_gap(&line.key));
         }
         let lines = self.merger.order_lines(lines, &min_key.expand(nodes));
         let records = Vec::from_iter(lines.into_iter().map(Record::Line));
