@@ -25,7 +25,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
+pub(super) const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
 const MAX_NAMED_PENDING_NODES: usize = 5;
 /// Records leave in messages of at most this many, so that the client decodes one while the next is encoded.
 const RECORDS_PER_MESSAGE: usize = 500;

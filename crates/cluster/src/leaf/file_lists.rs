@@ -14,7 +14,7 @@ use insitu_query::time::Window;
 use lru::LruCache;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 const MAX_LIST_BYTES: usize = 8 << 20;
@@ -105,12 +105,14 @@ impl Leaf {
         let Some(&digest) = resume.lost.file_digests.get(&self.node) else {
             return Vec::new();
         };
-        let build_gap = |window, path| Gap {
+        let build_gap = |window, path| {
+            Gap {
             window,
             reason: GapReason::Gone,
             path,
             round: None,
-            detail: Some("a log was deleted or replaced before the query was resumed".into()),
+            detail: Some("a log was deleted, replaced or moved from its rotations before the query was resumed".into()),
+        }
         };
         let key = (self.statement.groups.clone(), digest);
         let Some(first_files) = self.agent.file_lists.get_list(&key) else {
@@ -124,6 +126,10 @@ impl Leaf {
         let lengths: HashMap<u64, Option<u64>> = (files.iter())
             .map(|file| (file.generation, file.length))
             .collect();
+        let separated = match self.request.operation {
+            Operation::Search { context: 1.., .. } => list_separated_files(&first_files, &files),
+            _ => HashSet::new(),
+        };
         // The timeline of a match behind the cursor can have newer events.
         let max_needed_time = match &resume.cursor {
             Cursor::Line(key) => key.time,
@@ -132,7 +138,8 @@ impl Leaf {
         let is_lost = |file: &&SnapshotFile| {
             let is_shorter = |length: &Option<u64>| length.is_some() && *length < file.length;
             file.window.since <= max_needed_time
-                && lengths.get(&file.generation).is_none_or(is_shorter)
+                && (lengths.get(&file.generation).is_none_or(is_shorter)
+                    || separated.contains(&file.generation))
         };
         let describe_loss = |file: &SnapshotFile| {
             let window = match file.window.overlaps(window) {
@@ -172,6 +179,23 @@ fn add_context_files(files: &mut [SnapshotFile], context: u32) {
         stream.iter_mut().zip(&has_matches).fold(false, mark_file);
         stream.iter_mut().zip(&has_matches).rfold(false, mark_file);
     }
+}
+
+/// The generations that a rename has taken from the stream of their neighbour in `first_files`, and those neighbours.
+fn list_separated_files(first_files: &[SnapshotFile], files: &[SnapshotFile]) -> HashSet<u64> {
+    let streams: HashMap<u64, u32> = files
+        .iter()
+        .map(|file| (file.generation, file.stream_index))
+        .collect();
+    let is_separated = |[older, newer]: &&[SnapshotFile; 2]| {
+        let indexes = streams
+            .get(&older.generation)
+            .zip(streams.get(&newer.generation));
+        older.stream_index == newer.stream_index
+            && indexes.is_some_and(|(left, right)| left != right)
+    };
+    let pairs = first_files.array_windows().filter(is_separated);
+    pairs.flatten().map(|file| file.generation).collect()
 }
 
 fn compute_digest<'a>(files: impl IntoIterator<Item = &'a SnapshotFile>) -> FileDigest {

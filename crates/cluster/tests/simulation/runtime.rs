@@ -51,6 +51,8 @@ pub struct Process {
     pub killed: CancellationToken,
     /// How long each store call takes.
     pub store_latency: Mutex<Duration>,
+    /// How long each other blocking job takes.
+    pub compute_latency: Mutex<Duration>,
     /// Whether the disk causes `store_latency`, and not the processor.
     pub has_slow_disk: AtomicBool,
     pub host_load: Mutex<u32>,
@@ -74,6 +76,7 @@ impl Process {
             host_load: Mutex::default(),
             computing_since: Mutex::default(),
             store_latency: Mutex::new(Duration::from_millis(2)),
+            compute_latency: Mutex::default(),
             discards_tasks: AtomicBool::new(false),
             epoch,
             clock_offset,
@@ -122,7 +125,11 @@ impl Runtime for Process {
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
         let (disk, mut latency) = (self.disk.clone(), *self.store_latency.lock());
         let has_slow_disk = self.has_slow_disk.load(Relaxed);
+        let compute_latency = *self.compute_latency.lock();
         self.spawn(Box::pin(async move {
+            if matches!(kind, JobKind::Compute) && !compute_latency.is_zero() {
+                sleep(compute_latency).await;
+            }
             while let JobKind::Store(work) = &kind
                 && !latency.is_zero()
                 && !work.is_cancelled.load(Relaxed)

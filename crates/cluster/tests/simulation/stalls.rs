@@ -318,3 +318,14 @@ fn long_stall_timeout_outlasts_the_verdict_of_a_shorter_one() {
         assert_eq!(answer.list_losses(), []);
     });
 }
+
+#[test]
+fn long_join_on_the_coordinator_is_progress_of_an_export() {
+    simulate(async {
+        let (fleet, mut request) = (Fleet::start(5, 4, 50).await, build_traces_request(FLAGSHIP));
+        request.options.limit = None;
+        *fleet.get_process(0).compute_latency.lock() = Duration::from_secs(200);
+        let summary = fleet.run_query(0, &request).await.summary;
+        assert_eq!((summary.status, summary.reason), (Status::Complete, None));
+    });
+}

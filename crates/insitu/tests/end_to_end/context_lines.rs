@@ -136,3 +136,19 @@ fn context_crosses_a_rotation_whose_times_overlap() {
     let answer = search_with_context(&cluster, 3);
     assert_eq!((answer.lines.len(), answer.context_lines.len()), (2, 12));
 }
+
+#[test]
+fn context_of_over_16_mib_truncates_the_result() {
+    let _machine = share_machine();
+    let lines = (0..60).map(|index| format_line(index, &"x".repeat(400_000)));
+    let text = String::from_iter(lines.chain([format_line(60, "crashed")]));
+    let (cluster, _logs) = start_with_logs([("a", "app.log".into(), text)]);
+    let query = Query::search("crashed", ALL_TIME).with_arguments(&["-C", "60"]);
+    let answer = cluster.client.run_query(&query).unwrap();
+    assert_eq!(
+        (answer.lines.len(), answer.summary.status),
+        (1, Status::Truncated)
+    );
+    assert!(answer.summary.reason.unwrap().contains("exceeds 16 MiB"));
+    assert!((1..60).contains(&answer.context_lines.len()));
+}

@@ -637,6 +637,11 @@ fn resumed_export_that_skips_a_recent_match_is_truncated() {
 /// The client forgets returned traces once it has 400,000.
 #[test]
 fn new_event_of_a_forgotten_trace_does_not_truncate_a_resumed_export() {
+    check_new_event_of_forgotten_trace(|_| ());
+    check_new_event_of_forgotten_trace(remove_snapshot_bounds);
+}
+
+fn check_new_event_of_forgotten_trace(change_state: fn(&LocalCluster)) {
     const RETURNED_COUNT: usize = 405_000;
     const TRACE_COUNT: usize = RETURNED_COUNT + 2 * LINE_COUNT;
     let _machine = share_machine();
@@ -644,7 +649,7 @@ fn new_event_of_a_forgotten_trace_does_not_truncate_a_resumed_export() {
     logs.append_lines("app.log", 0..TRACE_COUNT, "request");
     let query = Query::traces("{request}", ALL_TIME).with_limit(None);
     let answer = logs.resume_after_records(RETURNED_COUNT, &query, "first", |cluster| {
-        remove_snapshot_bounds(cluster);
+        change_state(cluster);
         let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
         let time_ms = ((now - FLEET_START) / MILLISECOND) as usize;
         let line = format_line(time_ms, TRACE_COUNT - 1, "request");
@@ -716,4 +721,36 @@ fn deleted_log_costs_no_context_outside_its_gap() {
         fs::remove_file(logs.get_path("batch.log")).unwrap()
     });
     assert_eq!(answer.context_lines.len(), 1);
+}
+
+/// As if the node was killed before it had saved them.
+#[test]
+fn restarted_node_without_bounds_completes_an_export_of_unchanged_logs() {
+    let _machine = share_machine();
+    let traces = Query::traces("{request}", ALL_TIME).with_limit(None);
+    for query in [traces, build_search().with_arguments(&["-C", "1"])] {
+        let logs = Logs::new();
+        logs.append_lines("app.log", 0..LINE_COUNT, "request");
+        let summary = logs
+            .resume_beside_cluster(&query, "data", remove_snapshot_bounds)
+            .summary;
+        assert_eq!(
+            (summary.returned, summary.status),
+            (LINE_COUNT as u64, Status::Complete)
+        );
+    }
+}
+
+#[test]
+fn rename_that_separates_a_match_from_its_context_is_a_gap() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..2 * LINE_COUNT, "request");
+    logs.append_lines("quiet.log.1", 1..2, "request");
+    logs.append_lines("quiet.log.1", 2..6, "other");
+    logs.append_lines("quiet.log", 6..7, "request");
+    let query = build_search().with_arguments(&["-C", "1"]);
+    let rename_log = || fs::rename(logs.get_path("quiet.log"), logs.get_path("saved.log")).unwrap();
+    let answer = logs.resume_query(&query, "first", rename_log);
+    assert!(answer.context_lines.len() == 2 || answer.summary.status == Status::Partial);
 }

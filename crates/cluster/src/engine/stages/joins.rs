@@ -3,7 +3,7 @@
 use super::selections::{Selections, select_again};
 use super::timelines::build_matcher;
 use crate::engine::owners::ManifestChanged;
-use crate::engine::pass::Pass;
+use crate::engine::pass::{PROGRESS_PERIOD, Pass};
 use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::plan_shuffle;
 use crate::engine::presence::{PresenceCase, choose_presence_steps};
@@ -14,13 +14,13 @@ use crate::operators::join_partition::{
 use crate::operators::read_partition::{Presence, ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::NodeTuples;
-use crate::runtime::run_until;
+use crate::runtime::{run_until, run_with};
 use insitu_join::JoinResult;
 use insitu_join::presence::has_exact_times;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_query::Micros;
 use insitu_query::pattern::{Pattern, StepMask};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// The winners that all owners together return from one join. An export joins again for each such page.
 const WINNERS_PER_JOIN: u64 = 200_000;
@@ -251,6 +251,19 @@ async fn join_on_coordinator(
     batches.extend(selections.batches.iter().cloned());
     let started = Instant::now();
     let join = join_batches(pass.session, build_join(pass, selections, bounds), batches);
+    // The client interrupts an export without progress. A join waits for nothing, and its work for each trace has a limit.
+    let report_progress = async {
+        loop {
+            sleep(PROGRESS_PERIOD).await;
+            (pass.context).report_progress(
+                Round::Join,
+                selections.by_node.len(),
+                std::iter::once(pass.session.own_node)
+                    .filter(|&node| (node as usize) < pass.session.get_nodes().len()),
+            );
+        }
+    };
+    let join = run_with(join, report_progress);
     let result = run_until(join, pass.context.wait_until_overdue()).await;
     pass.calls.usage.add_elapsed(Round::Join, started.elapsed());
     result.unwrap_or(Err(GapReason::Deadline))
