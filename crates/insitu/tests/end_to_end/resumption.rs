@@ -743,6 +743,16 @@ fn restarted_node_without_bounds_completes_an_export_of_unchanged_logs() {
 
 #[test]
 fn rename_that_separates_a_match_from_its_context_is_a_gap() {
+    check_context_after_rename("first");
+}
+
+#[test]
+#[should_panic(expected = "a context line is missing without a gap")]
+fn known_issue_1088_restarted_node_misses_a_rename_that_separates_context() {
+    check_context_after_rename("data");
+}
+
+fn check_context_after_rename(coordinator: &str) {
     let _machine = share_machine();
     let logs = Logs::new();
     logs.append_lines("app.log", 0..2 * LINE_COUNT, "request");
@@ -751,6 +761,9 @@ fn rename_that_separates_a_match_from_its_context_is_a_gap() {
     logs.append_lines("quiet.log", 6..7, "request");
     let query = build_search().with_arguments(&["-C", "1"]);
     let rename_log = || fs::rename(logs.get_path("quiet.log"), logs.get_path("saved.log")).unwrap();
-    let answer = logs.resume_query(&query, "first", rename_log);
-    assert!(answer.context_lines.len() == 2 || answer.summary.status == Status::Partial);
+    let answer = logs.resume_query(&query, coordinator, rename_log);
+    assert!(
+        answer.context_lines.len() == 2 || answer.summary.status == Status::Partial,
+        "a context line is missing without a gap"
+    );
 }
