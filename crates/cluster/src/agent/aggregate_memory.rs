@@ -45,6 +45,24 @@ impl AggregateMemory {
         !self.is_exhausted()
     }
 
+    /// Whether another query waits for this one's memory.
+    pub fn is_blocking(&self) -> bool {
+        self.reservation.get_amount() > 0 && self.budget.has_waiters()
+    }
+
+    pub fn has_waited(&self) -> bool {
+        self.has_waited
+    }
+
+    /// Has the same effect as a failure of [`Self::try_grow`].
+    pub fn mark_exhausted(&mut self) {
+        self.refused_bytes = Some(self.reservation.get_amount());
+    }
+
+    pub fn release_reservation(&mut self) {
+        self.reservation = self.budget.create_empty_reservation();
+    }
+
     /// Whether [`Self::try_grow`] has failed since the last wait.
     pub fn is_exhausted(&self) -> bool {
         self.refused_bytes.is_some()
@@ -54,7 +72,7 @@ impl AggregateMemory {
     pub async fn wait_for_memory(&mut self) -> Result<(), GapReason> {
         let factor = 1 + u64::from(std::mem::replace(&mut self.has_waited, true));
         let amount = self.limit_amount(factor * self.refused_bytes.unwrap_or(0));
-        self.reservation = self.budget.create_empty_reservation();
+        self.release_reservation();
         self.reservation = self.budget.reserve_at_most(self.rank, amount).await?;
         self.refused_bytes = None;
         Ok(())

@@ -21,7 +21,11 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
 use std::sync::Arc;
-use tokio::time::{Instant, sleep};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// Aggregates that reach their deadline together merge their results in turn, for this long.
+const LATE_MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Sends the revisions of the query of `session` to `output`. Dropping the future ends the query on every node.
 ///
@@ -101,15 +105,33 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
     }
 }
 
-/// Waits for the memory that the `exhausted` pass has lacked, and runs a final pass with it. At the deadline, the returned
-/// pass covers no node.
+/// Waits for the memory that the `exhausted` pass has lacked, and runs it again. A final pass first waits for its nodes,
+/// so that it holds no memory meanwhile. Without memory soon after the deadline, the returned pass covers no node.
 async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
     let Pass {
         context,
         calls,
+        mut rule,
         aggregate_memory: mut memory,
         ..
     } = exhausted;
+    memory.release_reservation();
+    if calls.has_repeated_scans() {
+        rule = CutRule::Complete;
+    }
+    let nodes = 0..context.plan.scopes.len() as NodeIndex;
+    while rule == CutRule::Complete
+        && !context.is_due()
+        && nodes.clone().any(|node| calls.is_pending(node))
+    {
+        let waiting_for = nodes.clone().filter(|&node| calls.is_pending(node));
+        context.report_progress(Round::Count, nodes.len(), waiting_for);
+        run_until(
+            timeout(MAX_POLL_PERIOD, calls.receive_update()),
+            context.wait_until_due(),
+        )
+        .await;
+    }
     // A node holds the memory of a reply until it has been received.
     let receive_updates = async {
         loop {
@@ -117,9 +139,16 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
         }
     };
     let wait = run_with(memory.wait_for_memory(), receive_updates);
-    let result = run_until(wait, context.wait_until_due()).await;
-    calls.keeps_blocks = false;
-    let mut pass = Pass::new(context, calls, CutRule::Complete);
+    let wait_until_overdue = async {
+        context.wait_until_due().await;
+        sleep(LATE_MEMORY_TIMEOUT).await;
+    };
+    let result = run_until(wait, wait_until_overdue).await;
+    if context.is_due() {
+        rule = CutRule::Complete;
+    }
+    calls.keeps_blocks = rule != CutRule::Complete;
+    let mut pass = Pass::new(context, calls, rule);
     if result == Some(Ok(())) {
         pass.aggregate_memory = memory;
         run_stage(&mut pass, &context.plan.stage).await;

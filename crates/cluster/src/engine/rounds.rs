@@ -3,7 +3,7 @@
 use super::cut::{CutRule, RoundWait};
 use super::pass::Pass;
 use crate::fanout::Merger;
-use crate::liveness::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD};
+use crate::liveness::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use crate::operators::probe::Probe;
 use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
 use crate::protocol::{
@@ -298,6 +298,20 @@ impl Pass<'_> {
             {
                 self.probe_idle_nodes();
                 last_probe = Instant::now();
+            }
+            // A repeated pass awaits only scans that have finished before, and giving those up could go on for ever.
+            if self.rule == CutRule::Complete
+                && started.elapsed() >= ROUND_TIMEOUT
+                && !context.is_due()
+                && self.aggregate_memory.is_blocking()
+                && ((is_first && !self.aggregate_memory.has_waited())
+                    || (self.list_awaited(&expected, round_wait))
+                        .any(|node| self.calls.is_silent(node)))
+            {
+                self.aggregate_memory.mark_exhausted();
+                self.reserve_aggregate(0, 0);
+                merger.reply = Reply::default();
+                break;
             }
             let reply = tokio::select! {
                 biased;

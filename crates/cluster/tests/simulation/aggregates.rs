@@ -2,9 +2,11 @@
 
 use crate::fleet::*;
 use crate::revisions::with_revisions;
+use crate::store::Event;
 use futures::future::{join, join_all};
 use insitu_cluster::{Limits, Response};
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
+use insitu_model::coverage::GapReason;
 use insitu_model::record::{Record, Status};
 use insitu_model::request::{Operation, Request};
 use insitu_query::time::SECOND;
@@ -21,19 +23,15 @@ async fn start_fleet() -> Fleet {
     fleet.start_agents().await
 }
 
-fn build_stats_request(by: GroupBy) -> Request {
+fn build_large_request() -> Request {
     let operation = Operation::Stats {
         filter: "*".into(),
         aggregate: AggregateSpec {
-            by,
+            by: GroupBy::Fields(vec!["offset".into()]),
             ..AggregateSpec::default()
         },
     };
     build_request(operation, Some(100))
-}
-
-fn build_large_request() -> Request {
-    build_stats_request(GroupBy::Fields(vec!["offset".into()]))
 }
 
 async fn read_final_revision(mut response: Response) -> Answer {
@@ -99,31 +97,80 @@ fn aggregates_that_do_not_fit_together_are_all_exact() {
 }
 
 #[test]
-fn only_a_large_aggregate_waits_for_memory_and_is_truncated_at_its_timeout() {
+fn aggregate_that_waits_for_a_node_gives_way_to_another() {
+    for is_paused in [true, false] {
+        simulate(async {
+            let fleet = start_fleet().await;
+            fleet.set_fault(3, Fault::Pause, is_paused);
+            fleet.slow_down_scans(3, Duration::from_secs(10));
+            let mut holder = build_large_request();
+            holder.options.stall_timeout = Some(30 * SECOND);
+            let run_other_query = async {
+                sleep(Duration::from_secs(1)).await;
+                let mut request = build_large_request();
+                request.options.nodes = Some("node:node-1".into());
+                request.options.timeout = 2 * SECOND;
+                assert_eq!(
+                    fleet.run_query(0, &request).await.summary.status,
+                    Status::Complete
+                );
+                fleet.set_fault(3, Fault::Pause, false);
+            };
+            let (answer, ()) = join(fleet.run_query(0, &holder), run_other_query).await;
+            check_rows(&fleet, &answer);
+        });
+    }
+}
+
+#[test]
+fn aggregates_that_cannot_all_finish_in_time_are_truncated() {
     simulate(async {
         let fleet = start_fleet().await;
-        fleet.set_fault(3, Fault::Pause, true);
-        let mut holder = build_large_request();
-        holder.options.stall_timeout = Some(30 * SECOND);
-        let run_others = async {
-            sleep(Duration::from_secs(1)).await;
-            let small = fleet
-                .run_query(0, &build_stats_request(GroupBy::Nothing))
-                .await;
-            assert!(
-                small.summary.status == Status::Partial && small.elapsed < Duration::from_secs(1)
-            );
-            let mut request = build_large_request();
-            request.options.timeout = 5 * SECOND;
-            let large = fleet.run_query(0, &request).await;
-            assert_eq!(
-                (large.summary.status, large.summary.count.exact),
-                (Status::Truncated, false)
-            );
-            assert!(large.summary.reason.unwrap().contains("memory budget"));
-            fleet.set_fault(3, Fault::Pause, false);
-        };
-        let (answer, ()) = join(fleet.run_query(0, &holder), run_others).await;
-        check_rows(&fleet, &answer);
+        (0..4).for_each(|node| fleet.slow_down_scans(node, Duration::from_secs(1)));
+        let mut request = build_large_request();
+        request.options.timeout = 10 * SECOND;
+        let answers = join_all((0..12).map(|_| fleet.run_query(0, &request))).await;
+        let (truncated, others): (Vec<_>, Vec<_>) = answers
+            .iter()
+            .partition(|answer| answer.summary.status == Status::Truncated);
+        assert!(!truncated.is_empty());
+        for answer in truncated {
+            assert!(answer.summary.reason.is_some() && !answer.summary.count.exact);
+            assert!(answer.elapsed < Duration::from_secs(16));
+        }
+        others.iter().for_each(|answer| check_rows(&fleet, answer));
+    });
+}
+
+/// A node can keep all three replies, and the coordinator cannot hold all three results.
+#[test]
+fn aggregates_that_reach_their_timeout_together_keep_the_finished_nodes() {
+    simulate(async {
+        let fleet = Fleet::new(
+            1,
+            vec![
+                vec![
+                    Event {
+                        time: WINDOW.since,
+                        trace: 0,
+                        word: "ok"
+                    };
+                    5_000
+                ];
+                4
+            ],
+            Limits {
+                query_memory_bytes: 156_000_000,
+                ..Limits::default()
+            },
+        )
+        .start_agents()
+        .await;
+        fleet.slow_down_scans(3, Duration::from_secs(30));
+        let mut request = build_large_request();
+        request.options.timeout = 5 * SECOND;
+        for answer in join_all((0..3).map(|_| fleet.run_query(0, &request))).await {
+            assert_eq!(answer.list_losses(), [(3, GapReason::Deadline)]);
+        }
     });
 }
