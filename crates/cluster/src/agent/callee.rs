@@ -15,14 +15,12 @@ use crate::protocol::{
     Block, Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError,
     WireWriter,
 };
-use crate::runtime::{run_until, run_with, to_duration};
+use crate::runtime::{run_until, to_duration};
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::maybe_done;
 use futures::stream::{BoxStream, Fuse};
 use insitu_model::coverage::GapReason;
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -154,25 +152,12 @@ async fn serve_session(
         has_replied: false,
         is_owner: false,
     };
-    let mut calls_end = pin!(maybe_done(session.wait_until_silent(&session.call_count)));
-    let end = run_until(
-        session.ended.cancelled(),
-        session.wait_until_silent(&session.contact_count),
-    );
-    let is_link_closed = run_until(run_with(callee.serve_calls(open.call), &mut calls_end), end)
-        .await
-        .is_some();
+    run_until(callee.serve_calls(open.call), session.ended.cancelled()).await;
     let has_replied = callee.has_replied;
     drop((callee, attachment));
     if has_replied && !session.ended.is_cancelled() {
         session.agent.sessions.mark_used(&session);
-        if is_link_closed {
-            run_until(
-                session.ended.cancelled(),
-                timeout(LINGER_DURATION, calls_end),
-            )
-            .await;
-        }
+        run_until(session.ended.cancelled(), sleep(LINGER_DURATION)).await;
     }
 }
 
@@ -212,7 +197,7 @@ impl Callee<'_> {
             match message {
                 ToCallee::Call(call) => events = self.start_call(call).await?,
                 ToCallee::Poll => {
-                    self.record_contact();
+                    self.contact.renew();
                     // After the call's last update, the heartbeat would be taken for a part of the next call.
                     if !events.is_done() {
                         self.wire.writer.send(&ToCaller::Heartbeat).await.ok();
@@ -225,11 +210,6 @@ impl Callee<'_> {
                 ToCallee::Inventory(_) => {}
             }
         }
-    }
-
-    fn record_contact(&self) {
-        self.contact.renew();
-        self.session.contact_count.fetch_add(1, Relaxed);
     }
 
     fn check_access(&mut self, call: &Call) -> Result<(), GapReason> {
@@ -269,8 +249,7 @@ impl Callee<'_> {
             self.wire.writer.send(&ToCaller::Refusal(reason)).await.ok();
             return None;
         }
-        self.record_contact();
-        session.call_count.fetch_add(1, Relaxed);
+        self.contact.renew();
         self.is_owner = (call.delegation.as_ref()).is_some_and(|it| !it.pull_tokens.is_empty());
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {

@@ -7,7 +7,7 @@ use crate::agent::{Agent, find_node};
 use crate::client::synchronize_inventory;
 use crate::engine::{Output, build_refusal, run_query};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::{BLOCKED_WRITE_TIMEOUT, MAX_STALL_CREDIT, get_session_timeout};
+use crate::liveness::timeouts::{BLOCKED_WRITE_TIMEOUT, MAX_STALL_CREDIT};
 use crate::membership::InventoryVersion;
 use crate::protocol::{
     ClientHedge, Frame, FromClient, NodeIndex, Outgoing, Parameters, Start, ToClient, Wire,
@@ -218,7 +218,6 @@ async fn start_session(
         user_share,
         stall_timeout,
         client_elapsed: elapsed,
-        session_timeout: Some(to_micros(get_session_timeout(to_duration(stall_timeout)))),
         first_started: (verified.query.resume.as_ref())
             .and_then(|resume| resume.lost.first_started),
     };

@@ -6,8 +6,7 @@ use super::sessions::Attachment;
 use super::{Agent, find_node};
 use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
-use crate::liveness::Ticker;
-use crate::liveness::timeouts::{MIN_STALL_TIMEOUT, SESSION_CHECK_PERIOD};
+use crate::liveness::timeouts::MIN_STALL_TIMEOUT;
 use crate::protocol::{End, NodeIndex, Query, Start, decode, describe_outdated_agent};
 use crate::runtime::{JobKind, to_duration};
 use crate::statement::Statement;
@@ -45,10 +44,6 @@ pub(crate) struct Session {
     relay_tree: Mutex<Weak<Tree>>,
     /// Of the replies that count towards the send rate.
     pub(super) sent_bytes: AtomicU64,
-    /// Of the calls and polls on all links.
-    pub(super) contact_count: AtomicU64,
-    /// Of the calls alone. A relay also polls while its own caller is gone.
-    pub(super) call_count: AtomicU64,
     /// See [`Session::wait_until_recorded`].
     record_number: OnceLock<u64>,
 }
@@ -141,8 +136,6 @@ impl Session {
             ended: CancellationToken::new(),
             end: OnceLock::new(),
             sent_bytes: AtomicU64::new(0),
-            contact_count: AtomicU64::new(0),
-            call_count: AtomicU64::new(0),
             record_number: OnceLock::new(),
             relay_tree: Mutex::default(),
             user,
@@ -237,23 +230,6 @@ impl Session {
             .unwrap_or_else(|| Tree::new_relay(self.clone(), is_flat));
         *relay_tree = Arc::downgrade(&tree);
         tree
-    }
-
-    /// Returns once `counter` has stood still for the session's timeout. A partition or a power loss closes no link.
-    pub(super) async fn wait_until_silent(&self, counter: &AtomicU64) {
-        let Some(timeout) = self.start.parameters.session_timeout else {
-            return std::future::pending().await;
-        };
-        let mut ticker = Ticker::new(SESSION_CHECK_PERIOD);
-        let (mut last_count, mut silence) = (0, Duration::ZERO);
-        while silence + SESSION_CHECK_PERIOD < to_duration(timeout) {
-            let elapsed = ticker.tick().await;
-            let count = counter.load(Relaxed);
-            if std::mem::replace(&mut last_count, count) != count {
-                silence = Duration::ZERO;
-            }
-            silence += elapsed;
-        }
     }
 
     /// Stops this node's work. Each link of the session passes `end` on when it is dropped.

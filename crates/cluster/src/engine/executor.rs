@@ -12,7 +12,7 @@ use crate::agent::Agent;
 use crate::agent::session::{Refusal, Session};
 use crate::fanout::keep_sessions_alive;
 use crate::liveness::Contact;
-use crate::liveness::timeouts::{MAX_POLL_PERIOD, get_session_timeout};
+use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use crate::operators::encode_task;
 use crate::operators::probe::Probe;
 use crate::protocol::{BASE_LEVEL, NodeIndex, ToClient};
@@ -52,15 +52,8 @@ pub(crate) async fn run_query(
         calls.tree.add_ineligible_node(node);
     }
     let probe = encode_task(&Probe, BASE_LEVEL);
-    let session_timeout = get_session_timeout(session.stall_timeout);
-    keepalive = Box::pin(keep_sessions_alive(
-        calls.tree.clone(),
-        probe,
-        contact,
-        session_timeout,
-    ));
-    // Without its sessions, the query would lose every node. It ends without a summary, so the client starts or resumes it again.
-    run_until(&mut keepalive, run_passes(&context, &mut calls)).await;
+    keepalive = Box::pin(keep_sessions_alive(calls.tree.clone(), probe, contact));
+    run_with(run_passes(&context, &mut calls), &mut keepalive).await;
     // The summary leaves before the end of the query is sent to the other nodes.
     output.wait_until_empty().await;
 }

@@ -1,6 +1,5 @@
 //! Splits a call's targets into branches: this node, leaves that it calls itself, and subtrees behind relays.
 
-use super::keepalive::KEEPALIVE_CALL_NUMBER;
 use super::leaf::call_leaf;
 use super::link::Link;
 use super::role::{Role, call_role};
@@ -34,7 +33,7 @@ pub(crate) struct Tree {
     idle_links: Mutex<BTreeMap<Route, Link>>,
     /// The nodes that get no further role in this query.
     ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
-    /// Of a root, the nodes that have been called for a first round or have replied, and that no round has lost since.
+    /// Of a root, the nodes that have replied and were not lost since.
     attached_nodes: Mutex<BTreeSet<NodeIndex>>,
     /// The bytes of frames that its links may still receive without a reservation.
     remaining_frame_bytes: AtomicU64,
@@ -97,9 +96,6 @@ impl Tree {
     /// Has each target of `call` run its task. `contact` follows this node's own caller.
     pub fn call(self: &Arc<Self>, mut call: Call, contact: &Arc<Contact>) -> Updates {
         let own_node = self.host.get_own_node();
-        if self.is_root && call.mode == CallMode::First {
-            (self.attached_nodes.lock()).extend(call.targets.iter().map(|target| target.node));
-        }
         let mut subtrees: BTreeMap<Subtree, Vec<Target>> = BTreeMap::new();
         let mut leaves = Vec::new();
         // A relay's inventory may have other labels than its caller's, so the depth is limited here.
@@ -135,11 +131,8 @@ impl Tree {
             });
         }
         branches.push(self.call_directly(call.with_targets(leaves), contact));
-        // A node that has nothing to show in a preview is reported as lost, but keeps its session. So may one that misses a keepalive.
-        if !self.is_root
-            || call.number == KEEPALIVE_CALL_NUMBER
-            || matches!(call.mode, CallMode::Preview | CallMode::LastPreview)
-        {
+        // A node that has nothing to show in a preview is reported as lost, but keeps its session.
+        if !self.is_root || matches!(call.mode, CallMode::Preview | CallMode::LastPreview) {
             return branches.boxed();
         }
         let tree = self.clone();

@@ -78,12 +78,6 @@ pub const PROBE_PERIOD: Duration = from_millis(120);
 pub const LINGER_DURATION: Duration = Duration::from_secs(10);
 /// A coordinator calls its nodes this often, which is twice within [`LINGER_DURATION`].
 pub const KEEPALIVE_PERIOD: Duration = Duration::from_secs(4);
-/// A node's session outlasts a loss of contact that is shorter than the `stall_timeout` of its query.
-pub fn get_session_timeout(stall_timeout: Duration) -> Duration {
-    LINGER_DURATION.max(stall_timeout + 2 * KEEPALIVE_PERIOD)
-}
-/// The precision of a session's timeout.
-pub const SESSION_CHECK_PERIOD: Duration = from_millis(250);
 /// An owner that has had no poll for this long gives its memory to the queries that wait for it.
 pub const ABANDONED_OWNER_TIMEOUT: Duration = Duration::from_secs(2);
 /// So does a coordinator whose client has not taken a message for this long.

@@ -315,8 +315,6 @@ pub(crate) struct Parameters {
     pub stall_timeout: Micros,
     /// See [`ClientHedge::elapsed`].
     pub client_elapsed: Micros,
-    /// A node frees its session after this long without a call or a poll. `None` if the coordinator sends no keepalives.
-    pub session_timeout: Option<Micros>,
     /// Set if the query is resumed and judges absences as of this time, so that nodes may read their first snapshots.
     pub first_started: Option<Micros>,
 }
@@ -329,7 +327,6 @@ tag_struct!(Parameters {
     6: stall_timeout,
     7: client_elapsed,
     8: first_started,
-    9: session_timeout,
 });
 
 impl Parameters {
