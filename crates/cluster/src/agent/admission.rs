@@ -143,6 +143,12 @@ impl Budgets {
     }
 }
 
+impl BudgetState {
+    fn has_waiter_before(&self, rank: Rank) -> bool {
+        (self.waiting.range(..(rank, 0))).any(|(_, (_, sender))| !sender.is_closed())
+    }
+}
+
 impl Budget {
     fn resize_like(self: &Arc<Self>, other: &Budget) {
         let capacity = other.capacity.load(Relaxed);
@@ -180,13 +186,37 @@ impl Budget {
         rank: Rank,
         amount: u64,
     ) -> Result<Reservation, GapReason> {
+        self.wait_for_reservation(rank, amount, true).await
+    }
+
+    /// Like [`Budget::reserve`], but it overtakes no waiter of a lower rank.
+    pub async fn reserve_in_order(
+        self: &Arc<Self>,
+        rank: Rank,
+        amount: u64,
+    ) -> Result<Reservation, GapReason> {
+        self.wait_for_reservation(rank, amount, false).await
+    }
+
+    pub fn has_waiter_before(&self, rank: Rank) -> bool {
+        self.state.lock().has_waiter_before(rank)
+    }
+
+    async fn wait_for_reservation(
+        self: &Arc<Self>,
+        rank: Rank,
+        amount: u64,
+        may_overtake: bool,
+    ) -> Result<Reservation, GapReason> {
         if amount > self.capacity.load(Relaxed) {
             return Err(GapReason::Budget);
         }
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            if let Some(reservation) = self.take(&mut state, amount) {
+            if (may_overtake || !state.has_waiter_before(rank))
+                && let Some(reservation) = self.take(&mut state, amount)
+            {
                 drop(state);
                 return Ok(reservation.assign_holder(rank.query_id));
             }

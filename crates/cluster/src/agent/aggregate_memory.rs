@@ -23,7 +23,11 @@ impl AggregateMemory {
     pub fn new(budget: &Arc<Budget>, rank: Rank) -> AggregateMemory {
         AggregateMemory {
             budget: budget.clone(),
-            rank,
+            // A waiting query is no load, so its user's later queries would have a lower share and overtake it.
+            rank: Rank {
+                user_share: 0,
+                ..rank
+            },
             reservation: budget.create_empty_reservation(),
             refused_bytes: None,
             has_waited: false,
@@ -35,7 +39,10 @@ impl AggregateMemory {
         let amount = self.limit_amount((byte_count as u64).saturating_sub(FREE_AGGREGATE_BYTES));
         let previous_amount = self.reservation.get_amount();
         if amount > previous_amount && !self.is_exhausted() {
-            if !self.reservation.try_resize(amount) {
+            let must_queue = previous_amount == 0
+                && amount > self.budget.get_capacity() / 4
+                && self.budget.has_waiter_before(self.rank);
+            if must_queue || !self.reservation.try_resize(amount) {
                 self.refused_bytes = Some(amount);
             } else if previous_amount == 0 {
                 let reservation = self.reservation.split_off(amount);
@@ -73,7 +80,7 @@ impl AggregateMemory {
         let factor = 1 + u64::from(std::mem::replace(&mut self.has_waited, true));
         let amount = self.limit_amount(factor * self.refused_bytes.unwrap_or(0));
         self.release_reservation();
-        self.reservation = self.budget.reserve_at_most(self.rank, amount).await?;
+        self.reservation = self.budget.reserve_in_order(self.rank, amount).await?;
         self.refused_bytes = None;
         Ok(())
     }

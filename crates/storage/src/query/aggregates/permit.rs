@@ -8,13 +8,15 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-/// Only the first of them may be [`AggregateSize::Huge`].
+/// Only one of them may be [`AggregateSize::Huge`].
 const PERMIT_COUNT: usize = 2;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 static NEXT_TICKET: AtomicU64 = AtomicU64::new(0);
-/// The tickets in the order of their requests. The first [`PERMIT_COUNT`] have their permits.
-static QUEUE: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+/// The tickets in the order of their requests. The first [`PERMIT_COUNT`] have their permits. Each says whether its aggregate is huge.
+static QUEUE: Mutex<Vec<(u64, bool)>> = Mutex::new(Vec::new());
+/// The ticket of the huge aggregate that has its permit. It is locked after [`QUEUE`].
+static HUGE_TICKET: Mutex<Option<u64>> = Mutex::new(None);
 static RELEASED: Condvar = Condvar::new();
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,22 +81,28 @@ impl LargeAggregatePermit {
         let mut queue = QUEUE.lock();
         let ticket = self.ticket.get_or_init(|| {
             let ticket = NEXT_TICKET.fetch_add(1, Relaxed);
-            queue.push(ticket);
+            queue.push((ticket, false));
             ticket
         });
-        let permit_count = if self.is_huge.load(Relaxed) {
-            1
-        } else {
-            PERMIT_COUNT
+        let Some(index) = queue
+            .iter()
+            .take(PERMIT_COUNT)
+            .position(|entry| entry.0 == *ticket)
+        else {
+            return false;
         };
-        queue.iter().take(permit_count).any(|held| held == ticket)
+        queue[index].1 = self.is_huge.load(Relaxed);
+        let mut huge_ticket = HUGE_TICKET.lock();
+        *huge_ticket = huge_ticket.or_else(|| Some(queue.iter().find(|entry| entry.1)?.0));
+        !queue[index].1 || *huge_ticket == Some(*ticket)
     }
 }
 
 impl Drop for LargeAggregatePermit {
     fn drop(&mut self) {
         if let Some(ticket) = self.ticket.get() {
-            QUEUE.lock().retain(|other| other != ticket);
+            QUEUE.lock().retain(|(other, _)| other != ticket);
+            HUGE_TICKET.lock().take_if(|other| other == ticket);
             RELEASED.notify_all();
         }
     }
@@ -128,5 +136,8 @@ mod tests {
             drop(first);
             assert!(waiter.join().unwrap());
         });
+        drop(second);
+        // An earlier aggregate that is only large does not block a huge one.
+        assert!(LargeAggregatePermit::default().try_acquire(AggregateSize::Huge));
     }
 }
