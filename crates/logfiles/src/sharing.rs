@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// Tells a file from an earlier one with the same inode number.
 const HEAD_BYTES: usize = 64;
+/// Tells most logs apart without their inode numbers.
+const CONTENT_KEY_BYTES: usize = 256;
 
 /// The `f_type` of statfs(2) for the file systems that several machines can mount at once.
 const SHARED_FILE_SYSTEMS: [u32; 12] = [
@@ -32,11 +34,21 @@ impl Generation {
     /// file on a local disk is also identified by the running kernel and the device. Files in two clones of a share can
     /// still have one identity, and only [`Generation::has_end`] tells them apart.
     pub fn compute_file_identity(&self) -> u64 {
+        self.hash_head(self.fingerprint.stamp.inode, HEAD_BYTES)
+    }
+
+    /// Like [`Generation::compute_file_identity`], but also equal for the file's archive or copy, and for any other
+    /// file with the same start.
+    pub fn compute_content_key(&self) -> u64 {
+        self.hash_head(0, CONTENT_KEY_BYTES)
+    }
+
+    fn hash_head(&self, inode: u64, max_length: usize) -> u64 {
         static BOOT_ID: LazyLock<Vec<u8>> =
             LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
         let (stamp, head) = (self.fingerprint.stamp, &self.fingerprint.head);
         let mut hasher = Xxh3::new();
-        (stamp.inode, &head[..head.len().min(HEAD_BYTES)]).hash(&mut hasher);
+        (inode, &head[..head.len().min(max_length)]).hash(&mut hasher);
         if !self.is_on_shared_file_system() {
             (&BOOT_ID[..], stamp.device).hash(&mut hasher);
         }

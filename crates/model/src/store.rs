@@ -263,6 +263,8 @@ pub struct FileIdentity {
     pub generation: u64,
     /// Equal on the nodes that read one file.
     pub identity: u64,
+    /// Also equal for that file's archive or copy.
+    pub content_key: u64,
     pub end: FileEnd,
     /// [`Snapshot::exclude_shared_files`] has found it.
     pub is_shared: bool,

@@ -39,8 +39,7 @@ impl AggregateMemory {
         let amount = self.limit_amount((byte_count as u64).saturating_sub(FREE_AGGREGATE_BYTES));
         let previous_amount = self.reservation.get_amount();
         if amount > previous_amount && !self.is_exhausted() {
-            let must_queue = previous_amount == 0
-                && amount > self.budget.get_capacity() / 4
+            let must_queue = (previous_amount..amount).contains(&(self.budget.get_capacity() / 4))
                 && self.budget.has_waiter_before(self.rank);
             if must_queue || !self.reservation.try_resize(amount) {
                 self.refused_bytes = Some(amount);

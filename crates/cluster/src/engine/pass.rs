@@ -65,6 +65,8 @@ pub(super) struct Pass<'a> {
     pub copy_free_nodes: Vec<NodeIndex>,
     /// The link set of the join if owners have made it, and the nodes that hold it, in increasing order.
     pub held_links: Option<(u64, Vec<NodeIndex>)>,
+    /// Each node that leaves a shared file out, with that file's owner.
+    pub excluded_readers: Vec<(NodeIndex, NodeIndex)>,
     pub aggregate_memory: AggregateMemory,
     /// Those that the client knows of.
     announced_losses: Option<Losses>,
@@ -197,6 +199,7 @@ impl<'a> Pass<'a> {
             has_first_round: false,
             copy_free_nodes: Vec::new(),
             held_links: None,
+            excluded_readers: Vec::new(),
             aggregate_memory: AggregateMemory::new(
                 &session.agent.budgets.merge_memory,
                 session.get_rank(),
@@ -355,6 +358,7 @@ impl<'a> Pass<'a> {
     }
 
     pub fn into_summary(mut self, revision: u32) -> Summary {
+        self.report_lost_owners();
         if let Some(reason) = self.manifest.find_cut() {
             self.truncate_for(reason);
         }

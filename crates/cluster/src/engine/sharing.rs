@@ -7,7 +7,12 @@ use super::pass::Pass;
 use crate::protocol::{FileOwner, FileReport, LeafReport, NodeIndex, ToClient};
 use insitu_model::coverage::{Gap, GapReason, Round};
 use insitu_model::store::FileEnd;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// More files with one start on different nodes share a banner, and are no forms of one log.
+const MAX_FORM_COUNT: usize = 4;
+/// Bounds the size of the signed owners.
+const MAX_POSSIBLE_COPY_COUNT: usize = 4_096;
 
 /// One node's reading of one file. The least reader of a file becomes its owner.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,7 +37,31 @@ impl Pass<'_> {
             let name = self.session.get_nodes()[*node as usize].name.clone();
             (name, report.listed_files.clone())
         }));
+        let owner_nodes =
+            BTreeMap::from_iter(sharing.owners.iter().map(|it| (it.identity, it.node)));
+        let readers = reports.iter().flat_map(|(node, report)| {
+            (report.ends.iter())
+                .filter_map(|(identity, _)| Some((*node, *owner_nodes.get(identity)?)))
+        });
+        self.excluded_readers = readers.filter(|(node, owner)| node != owner).collect();
         let cause = "several nodes read one file, and its matches may be repeated or missing; remove it from all but one node's sources";
+        self.add_sharing_gaps(nodes, cause, Round::Count);
+    }
+
+    /// Gives a gap to each node that has left a file to an owner which the pass has lost.
+    pub(super) fn report_lost_owners(&mut self) {
+        let cause = "it shares a file with a node that is lost, and that node was to answer for it";
+        for loss in self.manifest.list_losses() {
+            let readers = self
+                .excluded_readers
+                .iter()
+                .filter(|(_, owner)| *owner == loss.node && loss.reason != GapReason::Pending);
+            let nodes = readers.map(|(node, _)| *node).collect();
+            self.add_sharing_gaps(nodes, cause, loss.round.unwrap_or(Round::Count));
+        }
+    }
+
+    fn add_sharing_gaps(&mut self, nodes: Vec<NodeIndex>, cause: &str, round: Round) {
         let mut report = LeafReport::default();
         report.store.notices.push(cause.into());
         report.store.gaps.push(Gap {
@@ -43,7 +72,7 @@ impl Pass<'_> {
             detail: Some(cause.into()),
         });
         for node in nodes {
-            (self.manifest).add_later_report(node, report.clone(), Round::Count);
+            (self.manifest).add_later_report(node, report.clone(), round);
         }
     }
 }
@@ -113,9 +142,47 @@ fn assign_owners(
             changed_nodes.extend(readers.iter().map(|reader| reader.node));
         }
     }
+    // New snapshots see one form of a file that was rotated between two earlier ones. Distinct files keep their nodes.
+    for (identity, node) in list_possible_copies(reports) {
+        owners.entry(identity).or_insert_with(|| {
+            // Without a restart so far, nothing shows that these nodes share any file.
+            changed_nodes.extend((!known.is_empty()).then_some(node));
+            FileOwner {
+                identity,
+                node,
+                end: None,
+            }
+        });
+    }
     changed_nodes.sort_unstable();
     changed_nodes.dedup();
     (owners.into_values().collect(), changed_nodes)
+}
+
+/// The identity and a reader of each file that another node may have read as its source, its archive or its copy.
+fn list_possible_copies(reports: &[(NodeIndex, FileReport)]) -> Vec<(u64, NodeIndex)> {
+    let mut files = Vec::new();
+    for (node, report) in reports {
+        let identities = [&report.matching_identities, &report.other_identities];
+        let identities = identities.into_iter().flat_map(|bytes| bytes.as_chunks().0);
+        let keys = report.content_keys.as_chunks().0.iter();
+        files.extend(keys.zip(identities).map(|(&key, &identity)| {
+            (u64::from_le_bytes(key), u64::from_le_bytes(identity), *node)
+        }));
+    }
+    files.sort_unstable();
+    let groups = files
+        .chunk_by(|a, b| a.0 == b.0)
+        .filter(|group| group.len() > 1);
+    let forms = groups.map(|group| {
+        let node_count = BTreeSet::from_iter(group.iter().map(|file| file.2)).len();
+        let forms = group
+            .chunk_by(|a, b| a.1 == b.1)
+            .filter(|readers| readers.len() < node_count);
+        Vec::from_iter(forms.map(|readers| (readers[0].1, readers[0].2)))
+    });
+    let forms = forms.filter(|forms| (2..=MAX_FORM_COUNT).contains(&forms.len()));
+    forms.flatten().take(MAX_POSSIBLE_COPY_COUNT).collect()
 }
 
 /// The nodes, in ascending order, whose verdicts for one file are nowhere below another node's.

@@ -61,6 +61,7 @@ impl Leaf {
             .lists_files
             .then(|| self.list_result_generations(&files));
         files.retain(|file| needs_all_files || file.may_match || owned.contains(&file.identity));
+        files.sort_by_key(|file| !file.may_match);
         let pack_identities = |may_match| {
             let files = files.iter().filter(|file| file.may_match == may_match);
             files.flat_map(|file| file.identity.to_le_bytes()).collect()
@@ -69,6 +70,10 @@ impl Leaf {
         FileReport {
             has_listing: listed_files.is_some(),
             listed_files: listed_files.unwrap_or_default(),
+            content_keys: files
+                .iter()
+                .flat_map(|file| file.content_key.to_le_bytes())
+                .collect(),
             matching_identities: pack_identities(true),
             other_identities: pack_identities(false),
             verdicts: (owned_files.clone())

@@ -44,6 +44,8 @@ pub(crate) struct FileReport {
     /// `listed_files` is the node's entry of [`insitu_model::record::Summary::files`].
     pub has_listing: bool,
     pub listed_files: Vec<ListedFile>,
+    /// The [`insitu_model::store::FileIdentity::content_key`] of each of `matching_identities`, and then of the others.
+    pub content_keys: Bytes,
 }
 tag_struct!(FileReport {
     1: matching_identities,
@@ -51,5 +53,6 @@ tag_struct!(FileReport {
     3: ends,
     4: verdicts,
     5: has_listing,
-    6: listed_files
+    6: listed_files,
+    7: content_keys
 });

@@ -129,3 +129,79 @@ fn unindexed_rotation_with_old_dates_is_read_for_the_final_answer() {
         assert_eq!(answer.summary.status, Status::Complete, "{query}");
     }
 }
+
+#[test]
+fn shared_file_that_is_copied_between_two_snapshots_is_counted_once() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |name| logs.path().join(name);
+    let text = format_lines(0..10, FLEET_START, "request");
+    write_log(&get_path("a/app.log"), &text);
+    // Equal files that are not shared each count.
+    for name in ["a/own.log", "b/own.log"] {
+        write_log(
+            &get_path(name),
+            &format_lines(10..20, FLEET_START, "request"),
+        );
+    }
+    fs::hard_link(get_path("a/app.log"), get_path("b/app.log")).unwrap();
+    let cluster = start_cluster(logs.path());
+    cluster.pause_agent("b").unwrap();
+    let arguments = [
+        "search",
+        "request",
+        "--since=all",
+        "--limit=1",
+        "--revisions",
+        "--coordinator=a",
+        "--stall-timeout=5m",
+        "--timeout=5m",
+        "-o",
+        "ndjson",
+    ];
+    let mut command = cluster.client.build_command(&arguments);
+    let mut search = command
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut summaries = serde_json::Deserializer::from_reader(search.stdout.take().unwrap())
+        .into_iter::<serde_json::Value>()
+        .map(Result::unwrap)
+        .filter(|record| record["type"] == "summary");
+    summaries
+        .find(|summary| summary["count"]["total"] == 20)
+        .unwrap();
+    write_log(&get_path("a/app.log.1"), &text);
+    fs::hard_link(get_path("a/app.log.1"), get_path("b/app.log.1")).unwrap();
+    for name in ["a/app.log", "b/app.log"] {
+        fs::remove_file(get_path(name)).unwrap();
+    }
+    cluster.resume_agent("b").unwrap();
+    let summary = summaries.last().unwrap();
+    assert_eq!(summary["count"]["total"], 30, "{summary}");
+    assert!(search.wait().unwrap().success(), "{summary}");
+}
+
+#[test]
+fn reader_of_a_shared_file_is_partial_if_its_owner_is_lost() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |name| logs.path().join(name);
+    write_log(
+        &get_path("a/app.log"),
+        &format_lines(0..200_000, FLEET_START, "request"),
+    );
+    for name in ["b/own.log", "c/own.log"] {
+        write_log(&get_path(name), &format_lines(0..1, FLEET_START, name));
+    }
+    fs::hard_link(get_path("a/app.log"), get_path("b/app.log")).unwrap();
+    let mut cluster = start_cluster(logs.path());
+    let client = cluster.client.with_coordinators(&["c".into()]).unwrap();
+    let query = Query {
+        limit: None,
+        ..Query::search("request", ALL_TIME)
+    };
+    let answer = crate::exports::run_export(&client, &query, || cluster.kill_agent("a").unwrap());
+    assert!(answer.lines.len() < 200_000);
+    assert_eq!(answer.get_uncovered_nodes(), ["a", "b"]);
+}

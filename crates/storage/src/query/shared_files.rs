@@ -87,6 +87,7 @@ impl NodeSnapshot {
                 generation: generation.id,
                 is_shared: shared_identity.is_some(),
                 identity: shared_identity.unwrap_or_else(|| generation.compute_file_identity()),
+                content_key: generation.compute_content_key(),
                 end: generation.get_end(),
                 may_match: file.has_matches.load(Relaxed)
                     || filters
