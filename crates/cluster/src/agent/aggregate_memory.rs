@@ -94,3 +94,37 @@ impl AggregateMemory {
         amount.min(self.budget.get_capacity() / 4 * 3)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::agent::admission::Budgets;
+    use futures::FutureExt;
+
+    #[test]
+    fn large_aggregate_overtakes_no_earlier_waiter() {
+        let budget = Budgets::new(&crate::Limits::default(), &Arc::default()).merge_memory;
+        let [mut holder, mut waiter, mut large, mut small] =
+            [(0, 0), (7, 1), (0, 2), (0, 3)].map(|(user_share, started)| {
+                AggregateMemory::new(
+                    &budget,
+                    Rank {
+                        user_share,
+                        started,
+                        query_id: 0,
+                    },
+                )
+            });
+        assert!(holder.try_grow(20 << 20) && !waiter.try_grow(36 << 20));
+        let mut first_wait = waiter.wait_for_memory().boxed();
+        assert!((&mut first_wait).now_or_never().is_none());
+        assert!(small.try_grow(4 << 20) && !large.try_grow(20 << 20));
+        let mut second_wait = large.wait_for_memory().boxed();
+        assert!((&mut second_wait).now_or_never().is_none());
+        drop(holder);
+        assert_eq!(
+            (first_wait.now_or_never(), second_wait.now_or_never()),
+            (Some(Ok(())), None)
+        );
+    }
+}
