@@ -17,5 +17,5 @@
 | And later calls of a huge query wait before they start | 263, 249 | | 239 | |
 
 - **Rejected.** A coordinator that stops reading while it waits: its nodes would hold their replies, and block the query whose memory it waits for. One permit for all large scans: one slow scan would block every query with a few thousand groups.
-- **Cost.** A query that has waited scans again, and has no further early revisions. 32 such queries at once take two to several times as long in all. A reply that neither side can keep ends the early revisions, which would otherwise never cover all nodes at once.
+- **Cost.** A query that has waited may scan again. A long scan with over 25,000 groups delays another such scan on its node by one slice. 32 such queries at once take two to several times as long in all. A reply that neither side can keep ends the early revisions, which would otherwise never cover all nodes at once.
 - **Tests.** `host::many_large_aggregates_wait_within_the_memory_bound`, and `aggregates` in the simulation.

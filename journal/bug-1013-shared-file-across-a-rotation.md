@@ -1,0 +1,9 @@
+# Bug 1013: a shared file repeated after a compression
+
+- **Found by** the independent test of the core, run by a model. With logrotate between two nodes' snapshots, 1,000 lines were 2,000, as `complete`.
+- **Cause.** A file's identity has its inode number, so one node's source and the other's archive looked distinct.
+- **Fix.** Nodes also report a hash of the first 256 bytes. If it is equal for different identities, the query starts again, and both new snapshots have the same form of the file. Files that still differ then are distinct, and each counts.
+- **Rejected.** Identity by content alone would merge equal logs of two agents on one machine or share. A directory's inode number needs a call that can hang, and misses hard links.
+- **Left.** A file of under 256 bytes that both grows and is rotated between the snapshots. Over four such files with one start.
+- **Cost.** 8 more bytes for each file. Two to four distinct files with one start, on one machine or on network file systems, make a query run its first round twice.
+- **Test.** `coverage::shared_file_that_is_copied_between_two_snapshots_is_counted_once`.

@@ -1,0 +1,8 @@
+# Bug 1019: two isolated new nodes were ready
+
+- **Found by** the independent test of operations, run by a model. Two nodes behind a closed firewall printed `ready`, and `complete` results omitted them.
+- **Cause.** Any peer confirmed a node's inventory, also one that had never met the fleet.
+- **Fix.** Gossip says whether its sender is confirmed. An unconfirmed peer counts only for a node of the first inventory, or once the host of the oldest active node accepts or refuses a connection. Nodes are only appended, so any running fleet includes that one.
+- **Left.** A firewall that rejects looks like a host whose agent has not started yet, as in a first rollout.
+- **Cost.** If no running node has state, and the oldest node's host is off, later nodes need `node publish`.
+- **Test.** `operations::outdated_state::new_nodes_that_reach_only_each_other_are_not_ready`.
