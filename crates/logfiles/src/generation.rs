@@ -5,6 +5,7 @@ use crate::cache::Cache;
 use crate::catalog::SharedCatalog;
 use crate::decode::{Checkpoints, Compression, SPACING};
 use crate::error::ReadError;
+use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::mounts::RemoteMount;
@@ -101,9 +102,27 @@ impl Generation {
         self.fingerprint.stamp.changed.div_euclid(1000)
     }
 
+    /// Whether the file is on a network or FUSE mount.
+    pub fn is_remote(&self) -> bool {
+        self.remote_mount.is_some()
+    }
+
     /// The device and the inode of the file.
     pub fn get_file_id(&self) -> (u64, u64) {
         self.fingerprint.stamp.get_file_id()
+    }
+
+    /// The CRC-32 of the whole content, if the file is a gzip file of one member whose length is known.
+    pub fn read_content_checksum(&self) -> Option<u32> {
+        let length =
+            (self.length).filter(|_| self.fingerprint.compression == Some(Compression::Gzip))?;
+        let file = LogFile::open_on_mount(&self.real_path, self.remote_mount.as_ref()).ok()?;
+        let mut trailer = [[0; 4]; 2];
+        file.read_at(self.file_size.checked_sub(8)?, trailer.as_flattened_mut())
+            .ok()?;
+        let [checksum, member_length] = trailer.map(u32::from_le_bytes);
+        (member_length == length as u32 && self.fingerprint.matches(&file).ok()?)
+            .then_some(checksum)
     }
 
     /// Decodes a compressed file to its end, where its damage shows.

@@ -9,10 +9,12 @@ mod control;
 mod disk;
 mod job;
 mod jobs;
+mod purge;
 mod recheck;
 mod upgrade;
 
 pub use control::{Control, Need};
+pub use recheck::CheckedFiles;
 
 use crate::config::{IndexConfig, OpenError};
 use crate::layout::{Layout, SegmentUse, group_by_segment};
@@ -24,6 +26,7 @@ use foldhash::{HashMap, HashSet};
 use insitu_model::store::StoreStatus;
 use jobs::{Jobs, MIN_TAIL_BYTES};
 use parking_lot::Mutex;
+use purge::Purger;
 use recheck::Rechecker;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -63,6 +66,7 @@ impl IndexerHandle {
             control: control.clone(),
             jobs: Jobs::new(&config, scheduler.get_slot_count().min(MAX_THREAD_COUNT)),
             upgrader: Upgrader::default(),
+            purger: Purger::default(),
             rechecker: Rechecker::open(&config.directory),
             disk: Disk::open(shared.clone(), config),
             shared,
@@ -71,6 +75,7 @@ impl IndexerHandle {
             is_backfilling: true,
             has_compacted: false,
         };
+        (indexer.rechecker).publish_versions(&indexer.shared.checked_files);
         let (sender, end) = channel();
         let run_indexer = move || {
             indexer.run();
@@ -126,6 +131,7 @@ struct Indexer {
     disk: Disk,
     jobs: Jobs,
     upgrader: Upgrader,
+    purger: Purger,
     rechecker: Rechecker,
     /// By segment ID.
     unused_since: HashMap<u64, Instant>,
@@ -166,10 +172,13 @@ impl Indexer {
         self.disk.update_cache(&layout.listing);
         let interval =
             (INTERVAL_PER_FILE * layout.files.len() as u32).clamp(INTERVAL, MAX_INTERVAL);
+        self.rechecker
+            .update_files(&layout, &self.shared.index.get_segments());
         let has_recheck_work = demands.is_empty()
             && self
                 .rechecker
                 .run_step(&layout, &self.shared.index, &self.control.work);
+        self.rechecker.publish_versions(&self.shared.checked_files);
         let uses = group_by_segment(&layout.files);
         // The next pass deletes the segments that the recheck has discarded, and builds them again.
         if uses.iter().any(|used| used.segment.is_damaged()) {
@@ -248,10 +257,18 @@ impl Indexer {
         self.control.report.lock().pending_bytes = u64::from(self.is_backfilling) + outline_bytes;
         let is_tail_due =
             std::mem::take(&mut self.has_compacted) && self.jobs.get_live_bytes() >= MIN_TAIL_BYTES;
+        let quota = self.disk.get_merge_quota();
+        let choose_purge = || {
+            // The output also gets its entries of a shared trace directory.
+            let used =
+                self.purger
+                    .choose_segment(layout, &uses, get_unused_timeout(layout), quota / 4)?;
+            Some(Compaction::Merge(vec![used]))
+        };
         if !self.jobs.has_demand()
             && !is_tail_due
             && let Some(compaction) =
-                compaction::choose_compaction(&uses, phase, self.disk.get_merge_quota())
+                compaction::choose_compaction(&uses, phase, quota).or_else(choose_purge)
         {
             self.has_compacted = true;
             self.compact(layout, compaction)?;
@@ -328,7 +345,7 @@ impl Indexer {
             .iter()
             .flat_map(|used| [used.segment.id, used.get_trace_directory().file.id])
             .collect();
-        let timeout = UNUSED_TIMEOUTS[usize::from(!layout.listing.problems.is_empty())];
+        let timeout = get_unused_timeout(layout);
         let (mut unused_since, mut deleted_ids) = (HashMap::default(), Vec::new());
         for segment in self
             .shared
@@ -352,4 +369,8 @@ impl Indexer {
         self.unused_since = unused_since;
         self.disk.replace_segments(&deleted_ids, None);
     }
+}
+
+fn get_unused_timeout(layout: &Layout) -> Duration {
+    UNUSED_TIMEOUTS[usize::from(!layout.listing.problems.is_empty())]
 }

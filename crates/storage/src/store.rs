@@ -6,7 +6,7 @@ use crate::config::{AgentDirectories, OpenError, StoreConfig};
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
 use crate::id_row_cache::IdRowCache;
 use crate::index::Index;
-use crate::indexer::{Control, IndexerHandle};
+use crate::indexer::{CheckedFiles, Control, IndexerHandle};
 use crate::layout::{Layout, LogFile, Part};
 use crate::pool::Pool;
 use crate::query::NodeSnapshot;
@@ -38,6 +38,7 @@ pub struct Shared {
     pub tuple_cache: TupleCache,
     pub id_row_cache: IdRowCache,
     pub index: Index,
+    pub checked_files: CheckedFiles,
     pub pool: Pool,
     /// `None` without an index.
     pub indexer: Option<Arc<Control>>,
@@ -136,6 +137,7 @@ impl Store {
             tuple_cache: TupleCache::new(TUPLE_CACHE_BYTES),
             id_row_cache: IdRowCache::default(),
             index: Index::default(),
+            checked_files: CheckedFiles::default(),
             indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
             pool: Pool {
                 scheduler: config.scheduler,
@@ -159,7 +161,12 @@ impl Store {
         work: Arc<Work>,
         bounds: Option<&SnapshotBounds>,
     ) -> Arc<dyn Snapshot> {
-        let mut layout = Layout::create_within(&self.shared, self.groups.as_deref(), bounds, &work);
+        let create_layout =
+            || Layout::create_within(&self.shared, self.groups.as_deref(), bounds, &work);
+        let mut layout = create_layout();
+        if !(self.shared.checked_files).recheck_files(&layout.files, &self.shared.index, &work) {
+            layout = create_layout();
+        }
         if let Some(indexer) = &self.shared.indexer
             && layout
                 .files

@@ -1,11 +1,12 @@
 //! An index in memory of the newest events of live files, which the indexer has not reached yet. The first query that
 //! parses them adds them, so that later rounds and queries parse only their candidates.
 
-use crate::content::{Content, Cursor, LocatedEvent, Locator, TimeRange};
+use crate::content::{Content, Cursor, LocatedEvent, Locator, READ_BYTES, TimeRange};
 use crate::index::build::has_only_simple_escapes;
 use fixedbitset::FixedBitSet;
 use insitu_formats::{Level, fingerprint_trace_id};
-use insitu_logfiles::{ContentMark, Generation};
+use insitu_logfiles::Generation;
+use insitu_model::store::Work;
 use insitu_query::ids::IdKinds;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use std::time::{Duration, Instant};
 /// The rows of all files together, at 64 bytes each. It holds the tail at which queries wait for the indexer, with lines
 /// of 128 bytes.
 const MAX_ROW_COUNT: usize = 1 << 18;
-/// A piece is parsed again after this time, which bounds how long an edit in place stays unseen.
+/// A piece is freed after this time.
 const MAX_PIECE_AGE: Duration = Duration::from_secs(60);
 /// A piece that the index covers serves the later rounds of queries with older snapshots until it has this age.
 const MAX_INDEXED_PIECE_AGE: Duration = Duration::from_secs(3);
@@ -54,7 +55,10 @@ pub struct TailPiece {
     pub events: TailRows,
     pub start_offset: u64,
     pub end: Cursor,
-    mark: ContentMark,
+    /// The CRC-32 of its bytes.
+    checksum: u32,
+    /// The listing in which the bytes last had `checksum`.
+    checked: Mutex<Weak<Generation>>,
     created: Instant,
     searches: Mutex<Vec<Search>>,
 }
@@ -67,8 +71,6 @@ struct Search {
 }
 
 struct Tail {
-    /// The listing in which the pieces' marks were last found.
-    checked: Weak<Generation>,
     format_digest: u64,
     /// By ascending end. Those of concurrent queries may overlap.
     pieces: Vec<Arc<TailPiece>>,
@@ -118,15 +120,44 @@ impl TailRows {
 }
 
 impl TailPiece {
-    pub fn new(events: TailRows, start_offset: u64, end: Cursor, mark: ContentMark) -> TailPiece {
+    pub fn new(
+        events: TailRows,
+        start_offset: u64,
+        end: Cursor,
+        checksum: u32,
+        generation: &Arc<Generation>,
+    ) -> TailPiece {
         TailPiece {
             events,
             start_offset,
             end,
-            mark,
+            checksum,
+            checked: Mutex::new(Arc::downgrade(generation)),
             created: Instant::now(),
             searches: Mutex::default(),
         }
+    }
+
+    /// Whether `generation` has the bytes that were parsed. An edit in place looks like an append if the file also grows.
+    fn is_unchanged(&self, generation: &Arc<Generation>) -> bool {
+        let listing = Arc::downgrade(generation);
+        if self.checked.lock().ptr_eq(&listing) {
+            return true;
+        }
+        let mut bytes = vec![0; READ_BYTES];
+        let (mut reader, mut hasher) = (generation.open_reader(), crc32fast::Hasher::new());
+        for offset in (self.start_offset..self.end.offset).step_by(READ_BYTES) {
+            bytes.truncate((self.end.offset - offset) as usize);
+            if reader.read_at(offset, &mut bytes) != Ok(bytes.len()) {
+                return false;
+            }
+            hasher.update(&bytes);
+        }
+        let is_unchanged = hasher.finalize() == self.checksum;
+        if is_unchanged {
+            *self.checked.lock() = listing;
+        }
+        is_unchanged
     }
 
     /// The rows with a hit of `pattern`, from an earlier query or else from `find_hits`.
@@ -194,23 +225,17 @@ impl TailCache {
 
     /// Pieces that end inside `content`. The first contains the frame boundary `start`, and each other the end of the
     /// previous one.
-    pub fn get_pieces(&self, content: &Content, start: u64) -> Vec<Arc<TailPiece>> {
+    pub fn get_pieces(&self, content: &Content, start: u64, work: &Work) -> Vec<Arc<TailPiece>> {
         let generation = &content.generation;
-        let listing = Arc::downgrade(generation);
         let mut tails = self.0.lock();
         let tail = tails.by_generation.get(&generation.id);
         let Some(tail) = tail.filter(|tail| tail.format_digest == content.format.get_digest())
         else {
             return Vec::new();
         };
-        let is_checked = tail.checked.ptr_eq(&listing);
         let is_inside = |piece: &&Arc<TailPiece>| Some(piece.end.offset) < generation.length;
         let mut pieces = Vec::from_iter(tail.pieces.iter().take_while(is_inside).cloned());
         drop(tails);
-        if !is_checked && (pieces.last()).is_some_and(|last| !generation.has_mark(&last.mark)) {
-            self.0.lock().remove(generation.id);
-            return Vec::new();
-        }
         let now = Instant::now();
         let mut position = start;
         pieces.retain(|piece| {
@@ -219,6 +244,11 @@ impl TailCache {
             position = if is_next { piece.end.offset } else { position };
             is_next
         });
+        let mut checked_pieces = pieces.iter().inspect(|_| work.report_progress());
+        if !checked_pieces.all(|piece| piece.is_unchanged(generation)) {
+            self.0.lock().remove(generation.id);
+            return Vec::new();
+        }
         pieces
     }
 
@@ -238,7 +268,6 @@ impl TailCache {
         let index = pieces.partition_point(|other| other.end.offset < piece.end.offset);
         pieces.insert(index, piece);
         let tail = Tail {
-            checked: Arc::downgrade(&content.generation),
             format_digest,
             pieces,
         };

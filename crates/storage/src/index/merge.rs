@@ -5,12 +5,17 @@ use super::block::{BlockReader, Column, Rows};
 use super::choices::Choices;
 use super::codec::{IndexError, Result};
 use super::decimal::Decimal;
-use super::dictionary::{Dictionary, DictionaryBuilder};
+use super::dictionary::{Dictionary, DictionaryBuilder, Kind};
 use super::directory_merge::{Member, merge_trace_directories, merge_word_directories};
 use super::segment::{Extent, Segment, SegmentWriter};
 use crate::layout::SegmentUse;
+use foldhash::HashSet;
 use insitu_model::store::Work;
+use std::collections::BTreeSet;
 use std::io::Write;
+
+/// Stands for a shape or a template that only dropped extents have.
+const DROPPED_ID: u32 = u32::MAX;
 
 struct Input<'a> {
     segment: &'a Segment,
@@ -43,6 +48,69 @@ impl Input<'_> {
         rows.shapes
             .iter_mut()
             .for_each(|shape| *shape = self.shape_ids[*shape as usize]);
+    }
+}
+
+/// The part of a segment's dictionary that its extents in use refer to. The rest has the text of deleted logs.
+struct KeptRows {
+    /// By shape. `None` for one that is dropped.
+    row_counts: Vec<Option<u64>>,
+    /// Each is a template and an index in its list. `None` if all are kept.
+    choices: Option<HashSet<(u32, usize)>>,
+}
+
+impl KeptRows {
+    fn read(used: &SegmentUse, dictionary: &Dictionary, work: &Work) -> Result<KeptRows> {
+        let (segment, shapes) = (&used.segment, &dictionary.shapes);
+        if used.extents.len() == segment.header.extents.len() {
+            return Ok(KeptRows {
+                row_counts: shapes.iter().map(|shape| Some(shape.row_count)).collect(),
+                choices: None,
+            });
+        }
+        let (mut row_counts, mut choices) = (vec![None; shapes.len()], HashSet::default());
+        let blocks = segment.read_block_table(work)?.0;
+        let mut reader = BlockReader::default();
+        for index in used
+            .extents
+            .iter()
+            .flat_map(|(_, extent)| extent.blocks.clone())
+        {
+            reader.rows.clear();
+            reader.load_columns(
+                &segment.reader,
+                work,
+                &blocks[index as usize],
+                shapes,
+                &Column::ALL,
+            )?;
+            for &shape in &reader.rows.shapes {
+                *row_counts[shape as usize].get_or_insert(0) += 1;
+            }
+            let templates = reader.rows.list_number_templates(shapes).into_iter();
+            choices.extend(
+                (templates.zip(&reader.rows.numbers))
+                    .filter(|(id, _)| dictionary.templates[*id as usize].kind != Kind::Number)
+                    .map(|(id, number)| (id, number.get_mantissa() as usize)),
+            );
+        }
+        Ok(KeptRows {
+            row_counts,
+            choices: Some(choices),
+        })
+    }
+
+    fn list_templates(&self, dictionary: &Dictionary) -> BTreeSet<usize> {
+        let shapes = dictionary.shapes.iter().zip(&self.row_counts);
+        let mut indexes = BTreeSet::new();
+        for (shape, _) in shapes.filter(|(_, count)| count.is_some()) {
+            indexes.extend(shape.templates.iter().map(|&id| id as usize));
+        }
+        indexes
+    }
+
+    fn has_choice(&self, template: u32, index: usize) -> bool {
+        (self.choices.as_ref()).is_none_or(|choices| choices.contains(&(template, index)))
     }
 }
 
@@ -121,38 +189,44 @@ fn merge_dictionaries<'a>(
 ) -> Result<(Dictionary, Vec<Input<'a>>)> {
     let mut builder = DictionaryBuilder::default();
     let mut inputs = Vec::new();
-    for SegmentUse { segment, .. } in uses {
+    for used in uses {
+        let segment = &used.segment;
         let table = mark_if_damaged(segment, segment.read_shape_table(work))?.0;
         let dictionary = table.dictionary;
-        let template_ids: Vec<u32> = dictionary
-            .templates
-            .iter()
-            .map(|template| builder.add_template(template))
-            .collect();
-        for (&id, &variables) in template_ids.iter().zip(&dictionary.variables) {
-            builder.add_variables(id, variables);
+        let kept = mark_if_damaged(segment, KeptRows::read(used, &dictionary, work))?;
+        let mut template_ids = vec![DROPPED_ID; dictionary.templates.len()];
+        for index in kept.list_templates(&dictionary) {
+            template_ids[index] = builder.add_template(&dictionary.templates[index]);
+            builder.add_variables(template_ids[index], dictionary.variables[index]);
         }
         let mut choice_numbers = vec![Vec::new(); template_ids.len()];
         for list in &table.choice_lists {
-            let choices = Choices::read(&segment.reader, list.section, work);
             let id = template_ids[list.template as usize];
-            choice_numbers[list.template as usize] = (mark_if_damaged(segment, choices)?.iter())
-                .map(|text| builder.add_choice(id, text))
-                .collect();
+            if id == DROPPED_ID {
+                continue;
+            }
+            let choices = Choices::read(&segment.reader, list.section, work);
+            let add_choice = |(index, text)| match kept.has_choice(list.template, index) {
+                true => builder.add_choice(id, text),
+                false => Decimal::from_integer(0),
+            };
+            choice_numbers[list.template as usize] =
+                (mark_if_damaged(segment, choices)?.iter().enumerate())
+                    .map(add_choice)
+                    .collect();
         }
-        let shape_ids = dictionary.shapes.iter().map(|shape| {
-            let templates = shape
-                .templates
-                .iter()
-                .map(|&id| template_ids[id as usize])
-                .collect();
-            builder.add_shape(
-                shape.attributes,
-                templates,
-                shape.row_count,
-                shape.min_length,
-            )
-        });
+        let shape_ids =
+            (dictionary.shapes.iter().zip(kept.row_counts)).map(|(shape, row_count)| {
+                let templates = shape.templates.iter().map(|&id| template_ids[id as usize]);
+                row_count.map_or(DROPPED_ID, |count| {
+                    builder.add_shape(
+                        shape.attributes,
+                        templates.collect(),
+                        count,
+                        shape.min_length,
+                    )
+                })
+            });
         let (shape_ids, block_ids) = (shape_ids.collect(), vec![None; segment.get_block_count()]);
         inputs.push(Input {
             segment,
@@ -165,6 +239,9 @@ fn merge_dictionaries<'a>(
     let (dictionary, final_ids) = builder.finish();
     for input in &mut inputs {
         for (id, shape) in input.shape_ids.iter_mut().zip(&input.dictionary.shapes) {
+            if *id == DROPPED_ID {
+                continue;
+            }
             *id = final_ids[*id as usize];
             if dictionary.shapes[*id as usize].number_templates.len()
                 != shape.number_templates.len()

@@ -4,9 +4,13 @@
 //! checksums differ are discarded. A file that has stopped changing is read at once, from a large budget that
 //! refills slowly. Files that keep growing take turns within a small one. See journal/edits-in-place.md.
 
+mod before_query;
+
+pub use before_query::CheckedFiles;
+
 use crate::content::{Content, READ_BYTES};
 use crate::index::codec::IndexError;
-use crate::index::{Index, SegmentSet};
+use crate::index::{ExtentRef, Index, SegmentSet};
 use crate::layout::Layout;
 use foldhash::HashMap;
 use insitu_formats::Micros;
@@ -88,9 +92,12 @@ struct Recheck {
 }
 
 impl Recheck {
-    fn new(generation: &Generation, segments: &SegmentSet) -> Recheck {
-        let extents = segments.get_extents(generation.id).iter().rev();
+    fn new<'a>(
+        generation: &Generation,
+        extents: impl DoubleEndedIterator<Item = &'a ExtentRef>,
+    ) -> Recheck {
         let ranges = extents
+            .rev()
             .filter(|extent| {
                 generation
                     .length
@@ -229,16 +236,10 @@ impl Rechecker {
         }
     }
 
-    /// Does one step of work, and returns whether the next can follow at once. Call it for each `layout` before
-    /// any of its content is indexed.
+    /// Does one step of work, and returns whether the next can follow at once. It follows [`Self::update_files`].
     pub fn run_step(&mut self, layout: &Layout, index: &Index, work: &Arc<Work>) -> bool {
-        let contents: HashMap<u64, &Content> = layout
-            .files
-            .iter()
-            .map(|file| (file.content.generation.id, &file.content))
-            .collect();
+        let contents = index_contents(layout);
         let segments = index.get_segments();
-        self.update_files(&contents, &segments);
         if Instant::now() < self.resume_time {
             return false;
         }
@@ -267,10 +268,10 @@ impl Rechecker {
             });
             while queue.budget_bytes > min_budget_bytes
                 && get_disk_wait() < MAX_STEP_DISK_WAIT
-                && let Some(mut recheck) = queue
-                    .running
-                    .take()
-                    .or_else(|| Some(Recheck::new(due.pop()?, &segments)))
+                && let Some(mut recheck) = queue.running.take().or_else(|| {
+                    due.pop()
+                        .map(|it| Recheck::new(it, segments.get_extents(it.id).iter()))
+                })
             {
                 let id = recheck.generation_id;
                 let Some((content, state)) = contents.get(&id).zip(self.files.get_mut(&id)) else {
@@ -313,11 +314,22 @@ impl Rechecker {
         }
     }
 
-    fn update_files(&mut self, contents: &HashMap<u64, &Content>, segments: &SegmentSet) {
+    /// Tells queries which files they need not check.
+    pub fn publish_versions(&self, checked_files: &CheckedFiles) {
+        let versions = self
+            .files
+            .iter()
+            .map(|(&id, state)| (id, state.checked_version));
+        checked_files.set_indexer_versions(versions.collect());
+    }
+
+    /// Call it for each `layout` before any of its content is indexed.
+    pub fn update_files(&mut self, layout: &Layout, segments: &SegmentSet) {
+        let contents = index_contents(layout);
         // The files of a volume that is not mounted keep their segments for a while.
         self.files
             .retain(|id, _| contents.contains_key(id) || !segments.get_extents(*id).is_empty());
-        for (&id, content) in contents {
+        for (id, content) in contents {
             let version = Version::new(&content.generation);
             let state = self.files.entry(id).or_default();
             // A compression hides whether the plain file was edited since its last check.
@@ -328,4 +340,12 @@ impl Rechecker {
                 std::mem::replace(&mut state.checked_version, checked_version) != checked_version;
         }
     }
+}
+
+/// By generation ID.
+fn index_contents(layout: &Layout) -> HashMap<u64, &Content> {
+    let contents = layout.files.iter().map(|file| &file.content);
+    contents
+        .map(|content| (content.generation.id, content))
+        .collect()
 }

@@ -50,7 +50,8 @@ impl NodeSnapshot {
             return self.scan(task, visit);
         }
         let file = task.file;
-        let mut pieces = (self.shared.tail_cache).get_pieces(&file.content, task.start.offset);
+        let mut pieces =
+            (self.shared.tail_cache).get_pieces(&file.content, task.start.offset, &self.work);
         self.record_pieces(task, &mut pieces)?;
         let mut reader = None;
         let mut rest = task.clone();
@@ -108,6 +109,7 @@ impl NodeSnapshot {
         }
         let mut stream = EventStream::new(content, &self.work, start.clone(), None);
         let mut events = TailRows::default();
+        stream.start_checksum();
         while stream.get_stage() == Stage::Reading {
             self.report_progress()?;
             let mut is_recorded = true;
@@ -121,11 +123,16 @@ impl NodeSnapshot {
             };
             let end = stream.get_cursor();
             if end.offset - start_offset >= min_length {
-                let Ok(mark) = stream.reader.create_mark(end.offset) else {
-                    break;
-                };
+                let checksum = stream.get_checksum();
+                stream.start_checksum();
                 let piece_start = std::mem::replace(&mut start_offset, end.offset);
-                let piece = TailPiece::new(std::mem::take(&mut events), piece_start, end, mark);
+                let piece = TailPiece::new(
+                    std::mem::take(&mut events),
+                    piece_start,
+                    end,
+                    checksum,
+                    &content.generation,
+                );
                 let piece = Arc::new(piece);
                 (self.shared.tail_cache).add_piece(content, piece.clone(), task.start.offset);
                 pieces.push(piece);

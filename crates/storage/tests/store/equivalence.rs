@@ -101,6 +101,39 @@ fn random_logs_give_one_answer() {
 }
 
 #[test]
+fn segments_that_have_dropped_a_deleted_log_give_one_answer() {
+    let check_seed = |seed| {
+        let root = tempfile::tempdir().unwrap();
+        let (logs, index) = (root.path().join("logs"), root.path().join("index"));
+        fs::create_dir(&logs).unwrap();
+        let files = create_random_files(seed);
+        for (name, content) in &files {
+            write_log(&logs.join(format!("{name}.gz")), content);
+        }
+        let deleted_path = logs.join("deleted.log.gz");
+        write_log(
+            &deleted_path,
+            &LogGenerator::new(!seed).create_log(seed as u32 % 6, 50_000),
+        );
+        let store = open_indexed(&logs, create_index_config(&index));
+        let segments = list_segments(&index);
+        fs::remove_file(deleted_path).unwrap();
+        wait_until(|| segments.iter().any(|path| !path.exists()));
+        let mut generator = QueryGenerator::new(seed, files.iter().map(|(_, content)| content));
+        let scanning = open_scanning(&logs);
+        for query in (0..8).map(|_| generator.create_query()) {
+            let case = format!("seed {seed}, {:?} by {:?}", query.filters, query.field);
+            assert_same_answer(
+                &run_query(&*store, &query),
+                &run_query(&*scanning, &query),
+                &case,
+            );
+        }
+    };
+    (0..get_seed_count(2)).for_each(check_seed);
+}
+
+#[test]
 fn outlines_and_their_upgrades_give_one_answer() {
     let check_seed = |seed| {
         let root = tempfile::tempdir().unwrap();

@@ -313,40 +313,106 @@ fn fetch_from_an_archive_without_checkpoints_reports_progress() {
     );
 }
 
-#[test]
-#[should_panic(expected = "the edit is not seen before its recheck")]
-fn known_issue_808_edit_of_a_growing_file_is_seen_by_the_next_query() {
-    let node = Node::new(30_000);
+/// A store with a whole index and a stopped indexer, so that each query precedes the recheck.
+fn open_without_rechecks(node: &Node) -> Store {
     let config = create_config(&node.logs, Some(node.index.clone()));
     let store = Store::open(config, Default::default()).unwrap();
     wait_until_indexed(&store);
-    // That stops the indexer, so the query certainly precedes the recheck.
-    let _successor = store.reopen(create_config(&node.logs, None), Default::default());
-    redact_and_append(&node.logs.join("app.log"));
-    let (count, _) = count_matches(&store, "retrying");
-    assert_eq!(count, 599, "the edit is not seen before its recheck");
+    drop(store.reopen(create_config(&node.logs, None), Default::default()));
+    store
 }
 
 #[test]
-#[should_panic(expected = "the words of a deleted file stay in a shared segment")]
-fn known_issue_813_deleted_file_leaves_the_index() {
+fn edit_of_a_growing_file_is_seen_by_the_next_query() {
+    let node = Node::new(30_000);
+    let store = open_without_rechecks(&node);
+    redact_and_append(&node.logs.join("app.log"));
+    assert_eq!(count_matches(&store, "retrying").0, 599);
+}
+
+#[test]
+fn edit_in_the_unindexed_tail_is_seen_by_the_next_query() {
+    let node = Node::new(1_000);
+    let store = open_without_rechecks(&node);
+    let path = node.logs.join("app.log");
+    let mut file = File::options().append(true).open(&path).unwrap();
+    file.write_all(&create_content(1_000..10_000)).unwrap();
+    assert_eq!(count_matches(&store, "redacted").0, 0);
+    redact_and_append(&path);
+    assert_eq!(count_matches(&store, "redacted").0, 1);
+}
+
+#[test]
+fn edit_before_a_compression_is_seen_by_the_next_query() {
+    for (name, is_edited) in [
+        ("app.log.1.gz", true),
+        ("app.log.1.zst", true),
+        ("app.log.1.gz", false),
+    ] {
+        let node = Node::new(30_000);
+        let store = open_without_rechecks(&node);
+        let mut content = String::from_utf8(create_content(0..30_000)).unwrap();
+        if is_edited {
+            content = content.replace("o-10105007", "o-XXXXXXXX");
+        }
+        let bytes = match name.ends_with(".zst") {
+            true => zstd::encode_all(content.as_bytes(), 1).unwrap(),
+            false => content.into_bytes(),
+        };
+        write_log(&node.logs.join(name), &bytes);
+        fs::remove_file(node.logs.join("app.log")).unwrap();
+        let (count, read_length) = count_matches(&store, "xxxxxxxx");
+        assert_eq!(
+            (count, read_length > 0),
+            (is_edited.into(), is_edited),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the edit is not seen before its recheck")]
+fn known_issue_808_edit_of_a_large_growing_file_is_seen_by_the_next_query() {
+    let node = Node::new(500_000);
+    let store = open_without_rechecks(&node);
+    redact_and_append(&node.logs.join("app.log"));
+    let (count, _) = count_matches(&store, "retrying");
+    assert_eq!(count, 9_999, "the edit is not seen before its recheck");
+}
+
+/// Whether a segment in `directory` has `text`, as it is or in a zstd frame.
+fn has_indexed_text(directory: &Path, text: &str) -> bool {
+    let has_text = |bytes: &[u8]| memchr::memmem::find(bytes, text.as_bytes()).is_some();
+    list_segments(directory).iter().any(|path| {
+        let bytes = fs::read(path).unwrap_or_default();
+        let decode_frame = |offset: usize| {
+            let mut content = Vec::new();
+            let _ = zstd::stream::copy_decode(&bytes[offset..], &mut content);
+            content
+        };
+        let mut frames = memchr::memmem::find_iter(&bytes, b"\x28\xb5\x2f\xfd").map(decode_frame);
+        has_text(&bytes) || frames.any(|content| has_text(&content))
+    })
+}
+
+#[test]
+fn deleted_file_leaves_a_shared_segment() {
     let node = Node::new(0);
     let get_path = |number: u64| node.logs.join(format!("app.log.{}.gz", 4 - number));
     for number in 0..4 {
-        write_log(
-            &get_path(number),
-            &create_content(number * 5000..(number + 1) * 5000),
-        );
+        let content = create_content(number * 5000..(number + 1) * 5000);
+        let word = if number == 0 { "password" } else { "retrying" };
+        let content = String::from_utf8(content)
+            .unwrap()
+            .replace("retrying", word);
+        write_log(&get_path(number), content.as_bytes());
     }
     let store = node.open();
     wait_until(|| list_segments(&node.index.directory).len() == 1);
     let segments = list_segments(&node.index.directory);
+    assert!(has_indexed_text(&node.index.directory, "password"));
     fs::remove_file(get_path(0)).unwrap();
-    // Longer than an unused segment is kept.
-    std::thread::sleep(Duration::from_secs(4));
-    wait_until_indexed(&*store);
-    assert!(
-        !segments[0].exists(),
-        "the words of a deleted file stay in a shared segment"
-    );
+    wait_until(|| !segments[0].exists());
+    assert!(!has_indexed_text(&node.index.directory, "password"));
+    assert_eq!(count_matches(&*store, "retrying"), (300, 0));
 }

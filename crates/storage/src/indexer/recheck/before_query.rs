@@ -1,0 +1,133 @@
+//! The rechecks that a query does itself, so that it sees an edit before the indexer does: those of new archives, and
+//! of small local plain files. See journal/bug-808-edit-before-compression.md.
+
+use super::{DISK_PAUSE_FACTOR, MAX_DISK_PAUSE, MAX_STEP_DISK_WAIT, Recheck, Version};
+use crate::index::{ExtentRef, Index};
+use crate::layout::{LogFile, Part};
+use foldhash::HashMap;
+use insitu_logfiles::ReadError;
+use insitu_model::store::Work;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Instant;
+
+/// The bytes of plain files that one query compares at most.
+const MAX_PLAIN_BYTES: u64 = 64 << 20;
+
+/// The versions of files that the index is known to agree with. No lock is held during a read.
+#[derive(Default)]
+pub struct CheckedFiles(Mutex<Versions>);
+
+/// Both maps are by generation ID.
+#[derive(Default)]
+struct Versions {
+    by_indexer: HashMap<u64, Option<Version>>,
+    /// With the file's size and the indexed length, since a segment that was being built meanwhile is not checked.
+    by_queries: HashMap<u64, (Version, u64, u64)>,
+    /// The end of the pause after slow reads of plain files.
+    resume_time: Option<Instant>,
+}
+
+impl CheckedFiles {
+    pub(super) fn set_indexer_versions(&self, by_indexer: HashMap<u64, Option<Version>>) {
+        let mut versions = self.0.lock();
+        versions
+            .by_queries
+            .retain(|id, _| by_indexer.contains_key(id));
+        versions.by_indexer = by_indexer;
+    }
+
+    /// Compares the changed ones of `files` with the index, smallest first. Returns whether all their segments are still valid.
+    pub fn recheck_files(&self, files: &[LogFile], index: &Index, work: &Arc<Work>) -> bool {
+        let versions = self.0.lock();
+        let is_changed = |file: &&LogFile| {
+            let generation = &file.content.generation;
+            versions.by_indexer.get(&generation.id) != Some(&Some(Version::new(generation)))
+                && get_indexed_length(file) > 0
+                && versions.by_queries.get(&generation.id) != Some(&get_check_key(file))
+        };
+        let (archives, mut plain_files): (Vec<_>, Vec<_>) = (files.iter().filter(is_changed))
+            .partition(|file| file.content.generation.is_compressed);
+        let is_paused = versions.resume_time > Some(Instant::now());
+        plain_files.retain(|file| !is_paused && !file.content.generation.is_remote());
+        drop(versions);
+        plain_files.sort_by_cached_key(|file| get_indexed_length(file));
+        let earlier_disk_wait = work.get_disk_wait();
+        let mut total_length = 0;
+        for file in plain_files {
+            total_length += get_indexed_length(file);
+            if total_length > MAX_PLAIN_BYTES {
+                break;
+            }
+            self.recheck_file(file, index, work);
+            let disk_wait = work.get_disk_wait() - earlier_disk_wait;
+            if disk_wait >= MAX_STEP_DISK_WAIT {
+                let pause = MAX_DISK_PAUSE.min(disk_wait * DISK_PAUSE_FACTOR);
+                self.0.lock().resume_time = Some(Instant::now() + pause);
+                break;
+            }
+        }
+        for file in archives {
+            self.recheck_file(file, index, work);
+        }
+        files.iter().all(has_valid_segments)
+    }
+
+    /// A read error leaves `file` unchecked. It becomes a gap if the query reads the file.
+    fn recheck_file(&self, file: &LogFile, index: &Index, work: &Arc<Work>) {
+        let generation = &file.content.generation;
+        let mut recheck = Recheck::new(generation, list_extents(file));
+        let mut budget_bytes = f64::INFINITY;
+        let is_compared = has_indexed_checksum(file)
+            || match recheck.advance(&file.content, index, work, &mut budget_bytes, 0.0) {
+                Ok(()) => recheck.ranges.is_empty(),
+                // Another pass would end at the same offset.
+                Err(error) => matches!(error, ReadError::Damaged(_)),
+            };
+        if is_compared && has_valid_segments(file) {
+            self.0
+                .lock()
+                .by_queries
+                .insert(generation.id, get_check_key(file));
+        }
+    }
+}
+
+fn has_valid_segments(file: &LogFile) -> bool {
+    list_extents(file).all(|extent| !extent.segment.is_damaged())
+}
+
+fn list_extents(file: &LogFile) -> impl DoubleEndedIterator<Item = &ExtentRef> {
+    file.parts.iter().filter_map(|part| match part {
+        Part::Indexed(extent) => Some(extent),
+        Part::Unindexed { .. } => None,
+    })
+}
+
+fn get_indexed_length(file: &LogFile) -> u64 {
+    list_extents(file)
+        .map(|extent| extent.chunk.get_length())
+        .sum()
+}
+
+fn get_check_key(file: &LogFile) -> (Version, u64, u64) {
+    let generation = &file.content.generation;
+    (
+        Version::new(generation),
+        generation.file_size,
+        get_indexed_length(file),
+    )
+}
+
+/// Whether `file` is an archive whose own checksum is that of its extents, which saves decoding it.
+fn has_indexed_checksum(file: &LogFile) -> bool {
+    let mut hasher = crc32fast::Hasher::new();
+    for extent in list_extents(file) {
+        let length = extent.chunk.get_length();
+        hasher.combine(&crc32fast::Hasher::new_with_initial_len(
+            extent.checksum,
+            length,
+        ));
+    }
+    file.content.generation.read_content_checksum() == Some(hasher.finalize())
+}
