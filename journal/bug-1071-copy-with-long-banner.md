@@ -1,7 +1,7 @@
 # Bug 1071: a copy with a long banner counts twice
 
 - **Found by** the independent test of the core, run by a model.
-- **Symptom.** A small log with 2 KB of undated text before its dated lines counted twice after `cp`.
-- **Cause.** Only the first KiB was searched for dates.
-- **Fix.** Once a new file is proven to repeat another, its first 64 KiB are searched.
-- **Test.** `dated_lines_after_a_long_banner_prove_a_copy` in crates/logfiles/tests/files/lookalikes.rs.
+- **Symptom.** A log under 64 KiB with 2 KB of undated text before its dated lines counts twice after `cp`.
+- **Cause.** Only the first KiB is searched for dates.
+- **Failed attempt.** Searching the first 64 KiB of a file that repeats another. It caused bugs 1092 and 1097, which lose lines and are worse, so it was undone. A listing does not parse formats, and so cannot tell a timestamp from a date that a job's output mentions.
+- **Test.** `known_issue_1071_dated_lines_after_a_long_banner_prove_a_copy` in crates/logfiles/tests/files/lookalikes.rs.

@@ -11,7 +11,7 @@ use crate::cursor::FileCursor;
 use crate::discovery::Member;
 use crate::error::ReadError;
 use crate::file::LogFile;
-use crate::fingerprint::{Fingerprint, PREFIX_LENGTH, has_date};
+use crate::fingerprint::Fingerprint;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::names::{NameRank, strip_compression};
 use crate::reconcile::StreamState;
@@ -92,9 +92,6 @@ pub(crate) trait ContentComparer {
     /// or removed, their lengths decide.
     fn is_prefix(&self, shorter: ObservedFile<'_>, longer: ObservedFile<'_>) -> bool;
 
-    /// Whether `longer` is known to start with all of `shorter`, and that has several dated lines, also past its head.
-    fn shares_dated_lines(&self, shorter: ObservedFile<'_>, longer: ObservedFile<'_>) -> bool;
-
     /// In nanoseconds since the Unix epoch.
     fn read_birth_time(&self, path: &Path) -> Option<i64>;
 
@@ -117,17 +114,6 @@ impl ContentComparer for Arc<Cache> {
                 error == ReadError::Gone
                     && shorter.fingerprint.get_length() <= longer.fingerprint.get_length()
             })
-    }
-
-    fn shares_dated_lines(&self, shorter: ObservedFile<'_>, longer: ObservedFile<'_>) -> bool {
-        let has_dated_lines = || {
-            let mut prefix = vec![0; PREFIX_LENGTH];
-            let length =
-                (shorter.open_cursor(self)?).read_at(shorter.fingerprint.start, &mut prefix)?;
-            let lines = prefix[..length].split(|&byte| byte == b'\n');
-            Ok::<_, ReadError>(lines.filter(|line| has_date(line)).nth(1).is_some())
-        };
-        longer.starts_with(shorter, self) == Ok(true) && has_dated_lines() == Ok(true)
     }
 
     fn read_birth_time(&self, path: &Path) -> Option<i64> {

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const HEAD_LENGTH: usize = MARK_LENGTH;
 /// Longer than any banner, so that files with the same prefix hash are nearly always copies.
-pub(crate) const PREFIX_LENGTH: usize = 64 << 10;
+const PREFIX_LENGTH: usize = 64 << 10;
 /// Bounds the marks of a live file, which an indexer may mark again at each growth.
 const MAX_MARK_COUNT: usize = 4096;
 /// Set in the offset of an entry of `marks` whose hash covers all the content before it. No file offset has this bit.
@@ -225,7 +225,14 @@ impl Fingerprint {
 
     /// Whether the first line with a time, or a line before it, has a date.
     pub fn has_date(&self) -> bool {
-        has_date(&self.head)
+        static DATE: LazyLock<Regex> = LazyLock::new(|| {
+            let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
+            let pattern = format!(
+                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.\d{{4}}|\d{{8}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
+            );
+            Regex::new(&pattern).expect("the pattern is valid")
+        });
+        find_timed_line_end(&self.head).is_some_and(|end| DATE.is_match(&self.head[..end]))
     }
 
     /// Whether a program may write the same content again: whole lines without a date, such as a banner, or the
@@ -397,18 +404,6 @@ pub(crate) fn find_timed_line_end(head: &[u8]) -> Option<usize> {
         Regex::new(r"(?-u)(?:\d\d:\d\d:\d\d|\d{10})[^\r\n]*\r?\n?").expect("the pattern is valid")
     });
     TIMED_LINE.find(head).map(|line| line.end())
-}
-
-/// See [`Fingerprint::has_date`].
-pub(crate) fn has_date(text: &[u8]) -> bool {
-    static DATE: LazyLock<Regex> = LazyLock::new(|| {
-        let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
-        let pattern = format!(
-            r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.\d{{4}}|\d{{8}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
-        );
-        Regex::new(&pattern).expect("the pattern is valid")
-    });
-    find_timed_line_end(text).is_some_and(|end| DATE.is_match(&text[..end]))
 }
 
 /// The mark at the end of `head`, which only NUL bytes precede.

@@ -145,19 +145,28 @@ impl Identity {
                     && (is_derived_name(new_name, &stream_name) || file.member.is_archived)))
     }
 
-    /// Whether `other` has the dated events of this generation, which is gone, under an ID of its own: as an edit at the
-    /// same path, or as a whole copy that was created after the last write.
-    fn is_preserved_in(&self, other: ObservedFile<'_>, comparer: &impl ContentComparer) -> bool {
+    /// Whether `other` has the events of this generation, which is gone, under an ID of its own: as an edit at the
+    /// same path, or as a whole copy that was created after the last change. A rotation that `has_known_origin` in a
+    /// live file of its own is no copy, since a logger can write each record to two logs.
+    fn is_preserved_in(
+        &self,
+        other: ObservedFile<'_>,
+        has_known_origin: bool,
+        comparer: &impl ContentComparer,
+    ) -> bool {
         let (own, file) = (&self.fingerprint, other.fingerprint);
         if *self.real_path == *other.member.real_path {
             let length = (own.head.iter().zip(&*file.head))
                 .take_while(|(a, b)| a == b)
                 .count();
-            return find_timed_line_end(&own.head[..length]).is_some();
+            return own.is_distinctive() && find_timed_line_end(&own.head[..length]).is_some();
         }
         file.head == own.head
-            && file.get_file_end_mark() == own.get_file_end_mark()
-            && comparer.read_birth_time(&other.member.real_path) > Some(own.stamp.modified)
+            && file.prefix_hash == own.prefix_hash
+            && (file.get_end_mark().zip(own.get_end_mark()))
+                .is_none_or(|(end, own_end)| end == own_end)
+            && (other.member.rank == NameRank::Live || !has_known_origin)
+            && comparer.read_birth_time(&other.member.real_path) > Some(own.stamp.changed)
     }
 
     /// Adds the current fingerprint to the write history. An archive's modification time may be that of the compression.
@@ -263,7 +272,9 @@ pub(crate) fn update_identities(
         stream.identities.entry(file_id).or_insert(identity);
     }
     for orphan in &orphans {
-        if !group_history.is_in_named_group(orphan.id) || !orphan.fingerprint.is_distinctive() {
+        if !group_history.is_in_named_group(orphan.id)
+            || !(orphan.fingerprint.is_distinctive() || orphan.fingerprint.prefix_hash.is_some())
+        {
             continue;
         }
         for StreamObservation {
@@ -272,14 +283,17 @@ pub(crate) fn update_identities(
         {
             for (member_index, fingerprint) in contents {
                 let member = &files.members[*member_index];
-                if orphan.is_preserved_in(
-                    ObservedFile {
-                        member,
-                        fingerprint,
-                    },
-                    comparer,
-                ) && let Some(identity) =
+                let file = ObservedFile {
+                    member,
+                    fingerprint,
+                };
+                if let Some(identity) =
                     find_identity(&streams[files.get_key()].identities, fingerprint)
+                    && orphan.is_preserved_in(
+                        file,
+                        group_history.has_known_origin(identity.id),
+                        comparer,
+                    )
                 {
                     Arc::make_mut(group_history).inherit_groups(identity.id, orphan.id);
                 }

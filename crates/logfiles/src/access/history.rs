@@ -106,6 +106,10 @@ impl GroupHistory {
         (self.generations.get(&id)).is_some_and(|known| !known.named_sets.is_empty())
     }
 
+    pub fn has_known_origin(&self, id: u64) -> bool {
+        (self.generations.get(&id)).is_some_and(|known| known.has_known_origin)
+    }
+
     /// Adds the groups of the generation `source_id` to those of `id`.
     pub fn inherit_groups(&mut self, id: u64, source_id: u64) {
         let source = self

@@ -7,12 +7,13 @@ use crate::access::{GroupSet, PathGroups};
 use crate::discovery::StreamFiles;
 use crate::fingerprint::Fingerprint;
 use crate::identity::{Identity, find_identity};
-use crate::names::{NameRank, is_derived_name, may_name_instance};
+use crate::names::{NameRank, is_derived_name, may_name_instance, suggests_archive};
 use crate::observe::StreamObservation;
 use crate::reconcile::StreamStates;
 use crate::stamp::FileId;
 use foldhash::{HashMap, HashSet};
-use std::cell::LazyCell;
+use std::cell::{LazyCell, OnceCell};
+use std::path::Path;
 use std::sync::Arc;
 
 /// Two programs that start within one second can write equal lines with equal timestamps.
@@ -31,6 +32,8 @@ struct ListedFile<'a> {
     was_copy: bool,
     /// The file has no identity yet, but succeeds a generation of the previous listing: by its stream or by its inode.
     is_successor: bool,
+    /// A new file is compared with each one that starts like it.
+    is_distinctive: OnceCell<bool>,
     /// The named access groups of the file's paths.
     groups: GroupSet,
 }
@@ -142,6 +145,7 @@ fn list_files<'a>(
                 .is_some_and(|state| state.identities.values().any(is_predecessor));
             files.push(ListedFile {
                 was_copy: was_copy || had_identity == Some(false),
+                is_distinctive: OnceCell::new(),
                 is_successor: is_rotated || had_identity == Some(true),
                 key: (stream_index, *member_index),
                 stream,
@@ -188,20 +192,20 @@ fn find_olddir_copies(
     }
     for source in files {
         for copy in archived.get(source.stream.get_name()).into_iter().flatten() {
-            if !copy.may_repeat(source, removed_keys)
+            if (copy.is_known() && source.is_known())
+                || !copy.may_repeat(source, removed_keys)
                 || (source.file.member.rank < NameRank::Renamed && !copy.may_be_rotation_of(source))
             {
                 continue;
             }
-            let is_copy =
-                match copy.file.fingerprint.may_recur() || source.file.fingerprint.may_recur() {
-                    true => {
-                        copy.identity.is_none()
-                            && !copy.is_successor
-                            && copy.file.may_be_copied_from(source.file, comparer)
-                    }
-                    false => true,
-                };
+            let may_recur = |file: &Fingerprint| {
+                file.may_recur()
+                    || (file.is_short_text() && !file.is_distinctive() && !copy.is_near(source))
+            };
+            let is_copy = !(may_recur(copy.file.fingerprint) || may_recur(source.file.fingerprint))
+                || (!copy.is_known()
+                    && copy.is_near(source)
+                    && copy.file.may_be_copied_from(source.file, comparer));
             if is_copy && comparer.is_prefix(copy.file, source.file) {
                 removed_keys.insert(copy.key);
             } else if is_copy && comparer.is_prefix(source.file, copy.file) {
@@ -316,6 +320,23 @@ impl ListedFile<'_> {
         &head[..memchr::memchr(b'\n', head).unwrap_or(head.len())]
     }
 
+    /// Whether the previous listing had this content as a generation of its own.
+    fn is_known(&self) -> bool {
+        self.identity.is_some() || self.is_successor
+    }
+
+    fn is_distinctive(&self) -> bool {
+        *(self.is_distinctive).get_or_init(|| self.file.fingerprint.is_distinctive())
+    }
+
+    /// Whether this file is in the directory of `source`, or in one that is likely its `olddir` and not another instance's.
+    fn is_near(&self, source: &ListedFile<'_>) -> bool {
+        let directory = self.file.member.real_path.parent();
+        directory == source.file.member.real_path.parent()
+            || self.may_be_rotation_of(source)
+            || (directory.and_then(Path::file_name)).is_some_and(suggests_archive)
+    }
+
     fn is_beside_with_derived_name(&self, source: &ListedFile<'_>) -> bool {
         self.file.member.real_path.parent() == source.file.member.real_path.parent()
             && is_derived_name(self.file.member.get_name(), source.stream.get_name())
@@ -325,7 +346,7 @@ impl ListedFile<'_> {
     fn may_be_archived_from(&self, source: &ListedFile<'_>) -> bool {
         self.file.member.rank != NameRank::Live
             && self.stream.get_name() == source.stream.get_name()
-            && self.file.fingerprint.is_distinctive()
+            && self.is_distinctive()
     }
 
     fn may_be_rotation_of(&self, source: &ListedFile<'_>) -> bool {
@@ -347,15 +368,19 @@ impl ListedFile<'_> {
         comparer: &impl ContentComparer,
     ) -> bool {
         let (content, original) = (self.file.fingerprint, source.file.fingerprint);
+        let is_near = self.is_near(source);
+        if !is_near && !self.is_distinctive() && !content.is_fragment() {
+            return false;
+        }
         let name = self.file.member.get_name();
         let is_derived = is_derived_name(name, source.stream.get_name());
         // Two instances of a program can write the same undated output.
-        let is_rotation = is_derived && !may_name_instance(name, source.stream.get_name());
-        let is_unique = content.is_distinctive()
+        let is_rotation =
+            is_near && is_derived && !may_name_instance(name, source.stream.get_name());
+        let is_unique = self.is_distinctive()
             || (content.is_fragment() && (is_rotation || original.is_distinctive()))
             || (is_rotation && (original.prefix_hash.is_some() && !content.is_short_text()))
-            || (is_rotation && content.has_date() && content.head == original.head)
-            || (!content.is_short_text() && comparer.shares_dated_lines(self.file, source.file));
+            || (is_rotation && content.has_date() && content.head == original.head);
         let min_delay =
             match content.compression.is_some() || (is_derived && !original.is_short_text()) {
                 true => 0,

@@ -274,6 +274,37 @@ fn a_file_that_is_written_with_another_does_not_take_its_group() {
 }
 
 #[test]
+fn an_archived_copy_gets_the_group_of_its_deleted_source() {
+    for content in [generate_lines(0..20), "card declined\n".repeat(5000)] {
+        let directory = LogDirectory::new();
+        directory.write("p/a.log.1", &content);
+        let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
+        catalog.list();
+        directory.wait_for_settled_stamps();
+        directory.write("kept/b.log.gz", compress_gzip(content));
+        catalog.list();
+        directory.remove("p/a.log.1");
+        assert_views(&directory, &catalog, ["kept/b.log.gz", ""]);
+    }
+}
+
+#[test]
+fn a_rotation_does_not_take_the_group_of_an_equal_one_that_is_deleted() {
+    let directory = create_logs("a.log");
+    directory.copy("a.log", "all.log");
+    let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
+    for name in ["a.log", "all.log"] {
+        catalog.list();
+        directory.wait_for_settled_stamps();
+        directory.compress(name, &format!("{name}.1.gz"));
+        directory.write(name, "");
+    }
+    catalog.list();
+    directory.remove("a.log.1.gz");
+    assert_views(&directory, &catalog, ["", "all.log.1.gz"]);
+}
+
+#[test]
 fn no_stream_has_files_of_different_groups() {
     let directory = create_logs("t.1.log t.2.log t.3.log");
     let listing = open_catalog(&directory, &["*.log", "t.2.log partner"]).list();

@@ -11,9 +11,6 @@ use insitu_model::store::Work;
 use insitu_streams::continuation::Boundary;
 use std::sync::Arc;
 
-/// A buffered writer's blocks are multiples of this.
-const WRITE_BLOCK_BYTES: u64 = 4096;
-
 impl Layout {
     /// Moves the first lines of each file that continue the last frame of its predecessor to that frame.
     pub fn join_continuations(&mut self, scan_cache: &ScanCache, work: &Arc<Work>) {
@@ -81,10 +78,7 @@ fn join_continuation(
     let is_continued = match line_rest {
         None => boundary.is_continued_by(&bytes),
         Some(LineRest::Certain) => true,
-        Some(LineRest::Possible) => {
-            frame_end.is_multiple_of(WRITE_BLOCK_BYTES)
-                || (older_last_time.is_some() && boundary.is_continued_by(&bytes))
-        }
+        Some(LineRest::Possible) => older_last_time.is_some() && boundary.is_continued_by(&bytes),
     };
     if length == 0 || frame.is_empty() || !is_continued {
         scan_cache.set_unrelated(&owner.content.generation, generation);

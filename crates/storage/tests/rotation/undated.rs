@@ -134,3 +134,14 @@ fn text_after_empty_lines_does_not_continue_an_old_event() {
         }
     }
 }
+
+#[test]
+fn line_that_a_kill_has_cut_at_a_block_joins_no_later_output() {
+    let mut node = Node::new(false);
+    let older = "2020-01-07T10:01:00Z INFO request served\n".repeat(100);
+    append(&node.get_log_path("a.log.1"), &older.as_bytes()[..4096]);
+    set_modified(&node.get_log_path("a.log.1"), 1_578_391_260 * SECOND);
+    append(&node.get_log_path("a.log"), b"no configuration\n");
+    let (_, lines) = search_lines(&*node.open_snapshot(), "configuration", Window::ALL);
+    assert_eq!(lines[0].content.get_text(), b"no configuration");
+}

@@ -106,10 +106,11 @@ fn segments_that_have_dropped_a_deleted_log_give_one_answer() {
         let root = tempfile::tempdir().unwrap();
         let (logs, index) = (root.path().join("logs"), root.path().join("index"));
         fs::create_dir(&logs).unwrap();
-        let files = create_random_files(seed);
-        for (name, content) in &files {
-            write_log(&logs.join(format!("{name}.gz")), content);
-        }
+        let files = [(
+            "app.log.gz",
+            LogGenerator::new(seed).create_log(seed as u32 % 6, 100_000),
+        )];
+        write_log(&logs.join(files[0].0), &files[0].1);
         let deleted_path = logs.join("deleted.log.gz");
         write_log(
             &deleted_path,

@@ -1,0 +1,7 @@
+# Bug 1093: archiving a log leaks it
+
+- **Found by** the independent test of the fixes to rotation, run by a model.
+- **Symptom.** With a listing between `gzip -c` and `rm`, or during the move of an undated log, the archive had the default group for good.
+- **Cause.** The fix of bug 1060 compared the files' own bytes, and only for dated logs.
+- **Fix.** It compares samples of the content, also for undated logs of 64 KiB or more. A smaller one can be another job's equal output.
+- **Test.** `an_archived_copy_gets_the_group_of_its_deleted_source` in crates/logfiles/tests/files/access.rs.
