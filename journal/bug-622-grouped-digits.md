@@ -13,3 +13,7 @@
 **Cost and attempts.** A decimal comma with exactly three digits reads as thousands too, unless the number starts with 0.
 
 **Follow-up,** after the independent test of the fixes, run by a model. The first rule read the list `100,200,400` as one number. Values with only such groups are no numbers again, so `123,456` is still skipped.
+
+**Second follow-up.** Such a value is one number if the field's name is a single quantity, such as `elapsed_ms` or `bytes`. Otherwise it passes a comparison if it does as a number and as a list. If the two readings differ, it fails and the result has a notice. `--value` still skips it without one: its notices come from a type on the wire that earlier releases decode by position.
+
+**Tests.** `grouped_digits_are_a_number_unless_they_may_be_a_list`, `a_comparison_that_skips_a_number_like_a_list_has_a_notice`, and `known_issue_622_grouped_number_like_a_list`.

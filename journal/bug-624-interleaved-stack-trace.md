@@ -11,3 +11,5 @@
 **Test.** `the_lines_of_other_threads_do_not_split_a_stack_trace`, in crates/formats/tests/formats/whole_records.rs.
 
 **Cost and attempts.** A line between an exception and its first frame still splits them, unless another trace is open: finding that would take a lookahead after every line. The first attempt let a trace go on after its own thread's next event, which an older test caught.
+
+**Second attempt, undone.** After a line that contains `Exception`, the framer searched the next 17 lines for a first frame. That joined the traces, and changed no event of the samples. But a reader then withholds every such line and those after it until 17 more are written, so ordinary lines near a file's end were marked as its last, which `--follow` relies on. `a_growing_file_gives_one_answer` and `random_logs_give_one_answer` failed. A fix must first separate "withheld" from "last" in the store. Any limit on the gap leaves a longer one.

@@ -13,3 +13,5 @@
 **Cost and attempts.** The form alone cannot tell all words from IDs. A random ID with such an ending still counts as a word.
 
 **Follow-up,** after the independent test of the fixes, run by a model. The first rule made `cron-backfill` an ID. Now only a short prefix before letters that end in a, i, o, u or v is one, so other pronounceable random IDs still join nothing.
+
+**Second follow-up.** `api_hatumeke` and `job_backfill` have one form, so no rule on the value alone can work. If all request IDs of a file's first lines, and at least three, share a prefix and a length, a value of that form is an ID unless it is a known word. Test: `pronounceable_letters_are_an_id_if_the_other_ids_of_the_file_have_their_form`. Without such lines, the issue is open.

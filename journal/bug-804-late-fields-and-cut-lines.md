@@ -11,3 +11,7 @@
 **Test.** `a_long_array_hides_no_later_field` in crates/formats/tests/formats/limits.rs, and `the_last_part_of_a_cut_line_in_an_archive_has_a_notice` in crates/storage/tests/rotation/framing.rs.
 
 **Cost and attempts.** An event at the limit takes about 10 MB while it is parsed. Values past it still match only bare words. A sequential archive is not decoded twice, so there the last part has no notice.
+
+**Follow-up.** A filter scans a JSON object past the limit again, in constant memory, so it finds every value. The byte before an undated event of a sequential archive is read when the call has released its decoder, which decodes that archive once more. Tests: `a_filter_finds_the_json_values_past_the_field_limit`, and the archive's test with zstd.
+
+**Still open.** Aggregates and `--link` borrow their values from the event, and other formats have no such scan. Lifting the limit would take hundreds of MB for one line. Test: `known_issue_804_pair_past_the_field_limit`.

@@ -6,6 +6,7 @@ use crate::fields::record::Record;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::decode_text;
 use crate::framing::prefixed;
+use crate::id::form::IdForm;
 use crate::structured::delimited::Columns;
 use crate::structured::{json, logfmt};
 use crate::tables::layouts::SERVICE_MARKER;
@@ -19,6 +20,7 @@ use crate::{Role, text};
 use bumpalo::Bump;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// How many bytes at the start of a file decide its [`FileContext`].
 pub const CONTEXT_BYTES: usize = 8 << 10;
@@ -56,6 +58,7 @@ pub(crate) struct FileLayout {
     /// The one of [`crate::tables::times::AMBIGUOUS_ABBREVIATIONS`] that follows every timestamp without being read as its zone, by index.
     pub ignored_abbreviation: Option<usize>,
     pub id_style: IdStyle,
+    pub request_id_form: Option<IdForm>,
 }
 
 /// How the logger of a file's text lines writes trace and request IDs.
@@ -201,6 +204,7 @@ impl FileLayout {
 
         let mut names = NameTable::new(Vec::new());
         let mut name_counts = NameCounts::default();
+        let mut request_ids = BTreeSet::new();
         for line in other_lines {
             let mut record = Record::new(arena, &mut names);
             let is_whole = json::add_object(&mut record, line, false).is_some() && line[0] == b'{'
@@ -210,6 +214,7 @@ impl FileLayout {
                     || headers.iter().all(|(_, header)| header.time.is_none()))
             {
                 name_counts.add_record(&record);
+                request_ids.extend(record.canonical.request_id.map(<[u8]>::to_vec));
             }
         }
         let is_event = |header: &Header<'_>| header.time.is_some() || header.is_level_leading;
@@ -229,6 +234,7 @@ impl FileLayout {
                 record.has_service_in_message = is_event(header);
                 text::add_fields(&mut record, self, line, line.len());
                 name_counts.add_record(&record);
+                request_ids.extend(record.canonical.request_id.map(<[u8]>::to_vec));
                 service_count += usize::from(
                     record
                         .get_field(Role::Service)
@@ -250,6 +256,7 @@ impl FileLayout {
             self.id_style = IdStyle::Labelled;
         }
         self.is_undated = 2 * undated_count > line_count;
+        self.request_id_form = IdForm::find_common(&request_ids);
         self.prevalent_names = name_counts.find_prevalent_names();
     }
 }

@@ -2,6 +2,7 @@
 
 pub mod carrier;
 pub mod classify;
+pub mod form;
 pub mod key;
 
 /// Longer values are not IDs.

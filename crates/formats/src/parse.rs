@@ -26,6 +26,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
     record.has_service_in_message = file.has_service_in_message && !format.has_configured_service;
     record.is_undated = file.is_undated;
     record.id_style = file.id_style;
+    record.request_id_form = file.request_id_form;
     if matches!(syntax, Syntax::Auto) && add_json(record, text).is_some() {
         return;
     }

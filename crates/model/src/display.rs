@@ -240,10 +240,18 @@ pub(crate) fn split_context(message: &str) -> Option<(&str, &str)> {
 
 /// Like [`split_group`] for the fields of the span that `text` starts with, after the names of any spans.
 fn split_span(text: &str) -> Option<(&str, &str)> {
-    let group = text.trim_start_matches(|character: char| {
-        character.is_alphanumeric() || "_:.".contains(character)
-    });
-    split_group(group).filter(|(group, after)| group.starts_with('{') && after.starts_with(':'))
+    let is_in_name = |character: char| character.is_alphanumeric() || "_:.-".contains(character);
+    let group = text.trim_start_matches(|character| is_in_name(character) || character == ' ');
+    let has_space = text[..text.len() - group.len()].contains(' ');
+    let (group, after) = split_group(group).filter(|(group, _)| group.starts_with('{'))?;
+    let rest = after.strip_prefix(':')?;
+    // Several words may be a sentence, unless another span or the path of a module follows.
+    let is_before_module = |rest: &str| {
+        rest.split(' ')
+            .next()
+            .is_some_and(|word| word.contains("::"))
+    };
+    (!has_space || rest.strip_prefix(' ').is_none_or(is_before_module)).then_some((group, after))
 }
 
 /// The group in brackets or braces at the start of `text`, and what follows it on the line.
@@ -277,6 +285,14 @@ mod tests {
             Some("shop::client: declined")
         );
         for text in [
+            "HTTP request{uri=/pay}:db-query{id=7}: done",
+            "db-query{id=7}: done",
+        ] {
+            assert_eq!(get_message(text), Some("done"), "{text}");
+        }
+        for text in [
+            "Cannot save Order{id=7}: timeout",
+            "Invalid Order{id=7}: empty",
             "[auth] denied",
             "{x=1}",
             "Loaded {x=1} twice",

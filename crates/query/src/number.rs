@@ -1,5 +1,6 @@
 //! Numbers in logs and queries.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
 /// Integers compare exactly, also with floats and past 2^53.
@@ -27,21 +28,6 @@ impl Number {
         }
     }
 
-    /// Parses a number whose thousands commas separate, such as `12,250` or `1,204,331.5`.
-    pub fn parse_grouped(text: &[u8]) -> Option<Number> {
-        let digits = text.strip_prefix(b"-").unwrap_or(text);
-        let integer = digits.split(|&byte| byte == b'.').next()?;
-        let mut groups = integer.split(|&byte| byte == b',');
-        let is_grouped = matches!(groups.next()?, first @ [b'1'..=b'9', ..] if first.len() <= 3 && first.len() < integer.len())
-            // Only groups from 100 to 999, as in `100,200,400`, may as well be a list.
-            && (integer.get(3) != Some(&b',') || integer.windows(2).any(|pair| pair == b",0"))
-            && groups.all(|group| group.len() == 3)
-            && !digits[integer.len()..].contains(&b',');
-        is_grouped
-            .then(|| Vec::from_iter(text.iter().copied().filter(|&byte| byte != b',')))
-            .and_then(|plain| Number::parse(&plain))
-    }
-
     pub fn to_f64(self) -> f64 {
         match self {
             Number::Integer(integer) => integer as f64,
@@ -50,14 +36,85 @@ impl Number {
     }
 }
 
-/// Whether a comma between digits groups thousands in the field `name`. In a field of codes, it separates a list.
-pub fn has_grouped_digits(name: &str) -> bool {
-    const CODE_SUFFIXES: [&str; 5] = ["status", "statuses", "code", "id", "port"];
-    let name = name.to_ascii_lowercase();
-    let singular = name.strip_suffix('s').unwrap_or(&name);
-    !CODE_SUFFIXES
-        .iter()
-        .any(|suffix| name.ends_with(suffix) || singular.ends_with(suffix))
+/// What a field's name says about a comma before three digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommaMeaning {
+    /// The field has codes or IDs.
+    List,
+    /// The field has one quantity.
+    Thousands,
+    Unknown,
+}
+
+impl CommaMeaning {
+    pub fn from_name(name: &str) -> CommaMeaning {
+        const CODE_SUFFIXES: [&str; 5] = ["status", "statuses", "code", "id", "port"];
+        const OTHER_WORDS: [&str; 10] = [
+            "paid",
+            "unpaid",
+            "prepaid",
+            "bid",
+            "valid",
+            "invalid",
+            "import",
+            "export",
+            "report",
+            "transport",
+        ];
+        const QUANTITY_WORDS: [&str; 12] = [
+            "elapsed", "duration", "latency", "took", "bytes", "rows", "count", "total", "amount",
+            "balance", "price", "length",
+        ];
+        let is_in_word = |left: &u8, right: &u8| {
+            left.is_ascii_alphabetic()
+                && right.is_ascii_alphabetic()
+                && !(left.is_ascii_lowercase() && right.is_ascii_uppercase())
+        };
+        let words = Vec::from_iter(
+            name.as_bytes()
+                .chunk_by(is_in_word)
+                .filter(|word| word[0].is_ascii_alphanumeric())
+                .map(|word| String::from_utf8_lossy(word).to_ascii_lowercase()),
+        );
+        let last = words.last().map_or("", String::as_str);
+        let singular = last.strip_suffix('s').unwrap_or(last);
+        let has_suffix = |suffix: &&str| last.ends_with(suffix) || singular.ends_with(suffix);
+        let is_quantity = |word: &String| QUANTITY_WORDS.contains(&word.as_str());
+        let unit_count = usize::from(crate::duration::get_field_unit(name).is_some());
+        if CODE_SUFFIXES.iter().any(has_suffix) && !OTHER_WORDS.contains(&singular) {
+            CommaMeaning::List
+        } else if words.iter().nth_back(unit_count).is_some_and(is_quantity) {
+            CommaMeaning::Thousands
+        } else {
+            CommaMeaning::Unknown
+        }
+    }
+
+    /// `text` without its commas, if it is a number or a duration with groups of thousands, and otherwise unchanged.
+    /// `None` if that reading is no more likely than a list or a decimal comma.
+    pub fn remove_grouping(self, text: &[u8]) -> Option<Cow<'_, [u8]>> {
+        let digits = text.strip_prefix(b"-").unwrap_or(text);
+        let length = digits
+            .iter()
+            .take_while(|byte| matches!(byte, b'0'..=b'9' | b','))
+            .count();
+        let (integer, rest) = digits.split_at(length);
+        let mut groups = integer.split(|&byte| byte == b',');
+        let is_grouped = matches!(groups.next(), Some(first @ [b'1'..=b'9', ..]) if first.len() <= 3 && first.len() < length)
+            && groups.clone().all(|group| group.len() == 3)
+            && !rest.contains(&b',');
+        if self == CommaMeaning::List || !is_grouped {
+            return Some(text.into());
+        }
+        // Only groups from 100 to 999, as in `100,200,400`, may as well be a list.
+        let may_be_list = self == CommaMeaning::Unknown
+            && integer[3] == b','
+            && groups.clone().all(|group| group[0] != b'0');
+        // Seconds usually have three decimals.
+        let may_be_fraction = groups.count() == 1 && rest.trim_ascii_start().starts_with(b"s");
+        let plain = text.iter().copied().filter(|&byte| byte != b',');
+        (!may_be_list && !may_be_fraction).then(|| plain.collect())
+    }
 }
 
 /// The elements of a list in one value, as nginx writes `504, 200` or `0.1 : 0.2` after a retry. Each element

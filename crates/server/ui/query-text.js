@@ -12,6 +12,8 @@ const KEYWORDS = /^(and|or|not|then|times|within|in)$/i;
 const HIDING_NAME = /^(time|level|message|service|(trace|request|span|parent_span)_id|node|path|\..*)$/s;
 /** Ends a group whose value is too long. */
 const GROUP_HASH = /…[0-9a-f]{32}$/;
+/** Ends a group with an escaped byte if another group has the text of that escape. */
+const BYTES_MARK = /(?<=\\x[89a-f][0-9a-f].*) \(not UTF-8\)$/s;
 
 /**
  * The API's command and query for what the user typed. In quotes, a trace ID is searched as a word.
@@ -66,12 +68,13 @@ export function formatTerm(field, value) {
  */
 export function formatExactTerm(field, value, isGroup = false) {
   if (value === null) return `${formatName(field)}!~""`;
-  const start = isGroup ? value.replace(GROUP_HASH, "") : value;
+  const name = isGroup ? value.replace(BYTES_MARK, "") : value;
+  const start = isGroup ? name.replace(GROUP_HASH, "") : name;
   const text = escapeRegex(start).replace(/\p{Cc}/gu, (code) => `\\x{${code.charCodeAt(0).toString(16)}}`);
   const regex = isGroup
-    ? text.replace(/\\(\\x[89a-f][0-9a-f])/g, "(?-u:$1)")
+    ? text.replace(/\\(\\x[89a-f][0-9a-f])/g, name === value ? "(?-u:$1|$&)" : "(?-u:$1)")
     : text.replaceAll("\ufffd", "(?-u:[\\x80-\\xff]{1,3})");
-  return `${formatName(field)}~${quoteValue(`^${regex}${start === value ? "$" : ""}`)}`;
+  return `${formatName(field)}~${quoteValue(`^${regex}${start === name ? "$" : ""}`)}`;
 }
 
 /**

@@ -224,6 +224,9 @@ impl Leaf {
         mut store: SnapshotReport,
     ) -> Block {
         let mut report = LeafReport::default();
+        for filter in self.statement.list_filters() {
+            store.notices.extend(filter.describe_skipped_values());
+        }
         if mode == CallMode::Later {
             store
                 .gaps

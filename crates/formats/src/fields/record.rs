@@ -5,6 +5,7 @@ use crate::fields::canonical::Canonical;
 use crate::fields::meaning::Meaning;
 use crate::fields::name_table::NameTable;
 use crate::fields::rank::{Origin, Rank, priority};
+use crate::id::form::IdForm;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::time::timestamp::Timestamp;
 use crate::{EnvelopeFormat, Field, Level, LineFormat, Nesting, Role};
@@ -67,6 +68,7 @@ pub struct Record<'a> {
     /// The file's logger writes no JSON object after its header.
     pub has_plain_messages: bool,
     pub id_style: IdStyle,
+    pub request_id_form: Option<IdForm>,
     /// The text goes on after its JSON object, or after a syntax error in it.
     pub has_text_after_object: bool,
     pub format: LineFormat,
@@ -93,6 +95,7 @@ impl<'a> Record<'a> {
             is_undated: false,
             has_plain_messages: false,
             id_style: IdStyle::Unknown,
+            request_id_form: None,
             has_text_after_object: false,
             format: LineFormat::Json,
             envelope: None,
@@ -218,7 +221,7 @@ impl<'a> Record<'a> {
     }
 
     #[inline(always)]
-    fn add_unnamed(&mut self, value: &'a [u8], role: Role, is_derived: bool) {
+    pub fn add_unnamed(&mut self, value: &'a [u8], role: Role, is_derived: bool) {
         self.fields.push(Field {
             name: b"",
             name_id: 0,

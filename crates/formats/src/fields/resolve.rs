@@ -5,6 +5,7 @@ use crate::fields::canonical::Canonical;
 use crate::fields::meaning::{Encoding, Meaning};
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
+use crate::id::form::IdForm;
 use crate::id::is_uuid;
 use crate::id::key::fingerprint_trace_id;
 use crate::limits::MAX_FIELD_COUNT;
@@ -87,6 +88,17 @@ impl<'a> Record<'a> {
             Role::TraceId => self.offer_trace_ids(value, meaning, rank),
             _ if rank <= self.get_rank(role) => return false,
             _ => {
+                let has_usual_form = role == Role::RequestId
+                    && (self.request_id_form)
+                        .is_some_and(|form| IdForm::from_id(value) == Some(form));
+                // As in a configured field, such a value is no placeholder.
+                let meaning = match has_usual_form {
+                    true => Meaning {
+                        priority: priority::CONFIGURED,
+                        ..meaning
+                    },
+                    false => meaning,
+                };
                 self.canonical.decode(value, meaning, self.arena).is_some()
                     && self.claim_role(role, rank)
             }

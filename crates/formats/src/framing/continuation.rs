@@ -119,6 +119,7 @@ enum HeadKind {
 }
 
 /// What is known about an event whose lines are being collected.
+#[derive(Clone)]
 pub struct MultilineState {
     head: Vec<u8>,
     kind: HeadKind,

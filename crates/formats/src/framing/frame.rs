@@ -230,6 +230,8 @@ impl<'a> Framer<'a> {
         let mut is_tentative = false;
         // The stream whose lines are members only if the other stream's line goes on after them.
         let mut interleaved_stream = None;
+        let (bytes, mut needs_more_bytes) = (self.bytes, false);
+        let is_end = self.is_end || bytes.len() - head.line.start > MAX_FRAME_BYTES;
         let frame = self.extend_frame(head.line, |&line, envelope| {
             let Some(envelope) = *envelope else {
                 return Membership::Unrelated;
@@ -243,7 +245,12 @@ impl<'a> Framer<'a> {
                     Membership::Member if is_tentative && open.last.is_partial => {
                         Membership::Tentative
                     }
-                    Membership::Tentative if is_other_unfinished => Membership::Unrelated,
+                    Membership::Tentative if is_other_unfinished => {
+                        let resolved =
+                            open.resolve_tentative(&line, envelope, (bytes, is_end), classifier);
+                        needs_more_bytes |= resolved.is_none();
+                        resolved.unwrap_or(Membership::Unrelated)
+                    }
                     membership => membership,
                 };
                 if membership != Membership::Unrelated {
@@ -278,11 +285,42 @@ impl<'a> Framer<'a> {
         let end = frame.as_ref().map_or(0, |frame| frame.range.end);
         pieces.truncate(pieces.partition_point(|piece| piece.line.start < end));
         self.pieces = pieces;
-        frame
+        frame.filter(|_| !needs_more_bytes)
     }
 }
 
 impl<'a> OpenEvent<'a> {
+    /// Whether the lines of its stream that directly follow the tentative `line` in `bytes` make it a member. `None` if
+    /// that takes more bytes.
+    fn resolve_tentative(
+        &self,
+        line: &Line<'a>,
+        last: Envelope<'a>,
+        (bytes, is_end): (&'a [u8], bool),
+        classifier: &mut Classifier,
+    ) -> Option<Membership> {
+        let mut trial = OpenEvent {
+            first: self.first,
+            last,
+            multiline: self.multiline.clone(),
+        };
+        let mut position = line.get_next_start();
+        while let Some(line) = Line::find(bytes, position, is_end) {
+            position = line.get_next_start();
+            let envelope = Envelope::parse(trim_line(line.bytes));
+            let Some(next) = envelope.filter(|next| {
+                next.get_stream_index() == last.get_stream_index() && !trial.last.is_partial
+            }) else {
+                return Some(Membership::Unrelated);
+            };
+            match trial.classify_piece(&next, classifier) {
+                Membership::Tentative => trial.last = next,
+                membership => return Some(membership),
+            }
+        }
+        is_end.then_some(Membership::Unrelated)
+    }
+
     fn classify_piece(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> Membership {
         let head = self.first.envelope.content;
         if self.last.is_partial {

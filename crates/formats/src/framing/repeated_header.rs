@@ -37,6 +37,7 @@ pub fn has_marker(line: &[u8]) -> bool {
 }
 
 /// The header that the lines of one stack trace share.
+#[derive(Clone)]
 pub struct RepeatedHeader {
     length: usize,
 }

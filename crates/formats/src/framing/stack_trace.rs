@@ -113,6 +113,7 @@ pub fn may_open_traceback(head: &[u8], line: &[u8]) -> bool {
 }
 
 /// A traceback whose every line repeats the logger's prefix.
+#[derive(Clone)]
 pub struct PrefixedTraceback {
     prefix: Vec<u8>,
     /// The exception line, which is not indented, has been seen.

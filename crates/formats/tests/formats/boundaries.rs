@@ -133,3 +133,21 @@ fn a_python_traceback_may_stall_at_any_of_its_lines() {
         assert_eq!(count_lines(&log), [5, 1], "{log}");
     }
 }
+
+#[test]
+fn a_stack_trace_between_the_pieces_of_the_other_stream_stays_with_its_error() {
+    for (output, expected) in [
+        (
+            "ERROR failed\nError: refused\n    at run (/a.js:1:2)",
+            &[1, 3][..],
+        ),
+        ("ERROR failed\nplain output", &[1, 1, 1]),
+    ] {
+        let log = format_cri("10:00:00.1", "first").replace(" F ", " P ")
+            + &format_cri("10:00:00.1", output).replace("stdout", "stderr")
+            + &format_cri("10:00:00.1", "last");
+        let events = crate::support::read(&log);
+        let line_counts = Vec::from_iter(events.iter().map(|event| event.message.lines().count()));
+        assert_eq!(line_counts, expected);
+    }
+}

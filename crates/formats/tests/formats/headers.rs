@@ -231,6 +231,27 @@ fn pairs_in_the_message_of_a_record_are_fields() {
 }
 
 #[test]
+fn pronounceable_letters_are_an_id_if_the_other_ids_of_the_file_have_their_form() {
+    let format_line = |id| format!("level=info request_id={id} msg=a\n");
+    let head = ["api_xkqzjwtb", "api_7hq2mz0c", "api_pzzkwqrd"]
+        .map(format_line)
+        .concat();
+    for (id, expected) in [
+        ("api_hatumeke", "api_hatumeke"),
+        ("api_internal", "-"),
+        ("api_importer", "-"),
+        ("api_get_user", "-"),
+        ("api_checkouts", "-"),
+        ("job_backfill", "-"),
+    ] {
+        assert_eq!(
+            list_values(&(head.clone() + &format_line(id)), "request")[3],
+            expected
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "the ID counts as words")]
 fn known_issue_625_pronounceable_id() {
     let event = read_one("request_id=api_hatumekel msg=a");

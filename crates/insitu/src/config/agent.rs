@@ -138,11 +138,21 @@ impl AgentFile {
         Ok(())
     }
 
-    /// `log_directory`, if it is set and each glob of each source starts outside it.
+    /// `log_directory`, if it is set and no glob of a source can match a path below it.
     pub fn find_unused_log_directory(&self) -> Option<&Path> {
-        let directory = self.log_directory.as_deref()?;
-        let is_outside =
-            |glob: &String| glob.starts_with('/') && !Path::new(glob).starts_with(directory);
+        let directory =
+            (self.log_directory.as_deref()).filter(|path| path.iter().all(|name| name != ".."))?;
+        let is_outside = |glob: &String| {
+            let mut literal_path = PathBuf::new();
+            for component in directory.join(glob).components() {
+                match component.as_os_str().to_string_lossy() {
+                    name if name.contains(['*', '?', '[', '{', '\\']) => break,
+                    name if name == ".." => _ = literal_path.pop(),
+                    _ => literal_path.push(component),
+                }
+            }
+            !literal_path.starts_with(directory) && !directory.starts_with(&literal_path)
+        };
         let is_external = |source: &SourceTable| {
             (source.paths.as_ref()).is_some_and(|globs| globs.iter().all(is_outside))
         };

@@ -132,3 +132,40 @@ fn a_word_that_may_be_the_zone_of_every_line_has_a_notice() {
         &[(&["search", "served", "--since=all"], notices)],
     );
 }
+
+#[test]
+fn a_comparison_that_skips_a_number_like_a_list_has_a_notice() {
+    let logs = tempfile::tempdir().unwrap();
+    write_log(
+        logs.path(),
+        "a.log",
+        "time=2024-03-05T10:00:00Z msg=a delay=123,456\n",
+    );
+    check_outputs(
+        logs.path(),
+        &[(
+            &["search", "delay>900", "--since=all"],
+            "one number or a list",
+        )],
+    );
+}
+
+#[test]
+fn a_byte_and_the_text_of_its_escape_are_groups_with_different_names() {
+    let logs = tempfile::tempdir().unwrap();
+    let prefix = "time=2024-03-05T10:00:00Z msg=a user=M";
+    write_log(logs.path(), "a.log", &format!("{prefix}\\xfcller\n"));
+    fs::write(
+        logs.path().join("node/b.log"),
+        [prefix.as_bytes(), b"\xfcller\n"].concat(),
+    )
+    .unwrap();
+    let arguments = ["stats", "--by=user", "--since=all"];
+    check_outputs(
+        logs.path(),
+        &[
+            (&arguments, r#""M\\xfcller""#),
+            (&arguments, r#""M\\xfcller (not UTF-8)""#),
+        ],
+    );
+}

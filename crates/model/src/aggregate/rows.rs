@@ -136,6 +136,20 @@ impl Aggregate {
             let last_bucket = format_utc(gap_buckets.remove(max_bucket_count));
             format!("over {MAX_EMPTY_ROWS} empty rows are partial: a bucket up to {last_bucket} that has no row may not be empty")
         });
+        let values = groups
+            .iter()
+            .flat_map(|group| split_values(group.key))
+            .flatten();
+        let texts_with_backslash = std::collections::HashSet::<&[u8]>::from_iter(
+            values.filter(|value| value.contains(&b'\\')),
+        );
+        let format_value = |value: &[u8]| {
+            let name = escape_invalid_bytes(value);
+            match name.len() != value.len() && texts_with_backslash.contains(name.as_bytes()) {
+                true => name + " (not UTF-8)",
+                false => name,
+            }
+        };
         let empty_cell = Cell::default();
         let mut rows = Vec::with_capacity(groups.iter().map(|group| group.cells.len()).sum());
         for Group { key, mut cells, .. } in groups {
@@ -150,7 +164,7 @@ impl Aggregate {
                 Row {
                     time: range.map(|range| range.since),
                     group: split_values(key)
-                        .map(|value| value.map(escape_invalid_bytes))
+                        .map(|value| value.map(format_value))
                         .collect(),
                     count: cell.count,
                     value: cell.sketch.as_ref().map(|sketch| sketch.summarize()),

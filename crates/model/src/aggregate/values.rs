@@ -2,7 +2,7 @@
 
 use super::AggregateSpec;
 use insitu_query::duration::{get_field_unit, parse_nanoseconds};
-use insitu_query::number::{Number, has_grouped_digits, split_list};
+use insitu_query::number::{CommaMeaning, Number, split_list};
 use serde::{Deserialize, Serialize};
 
 /// The length in nanoseconds of the unit for the durations of a field whose name has none: a millisecond.
@@ -37,11 +37,11 @@ impl ValueKinds {
         text: &[u8],
     ) -> impl Iterator<Item = f64> {
         split_list(text).filter_map(move |element| {
-            let parse_grouped = || {
-                Number::parse_grouped(element)
-                    .filter(|_| spec.value.as_deref().is_some_and(has_grouped_digits))
+            let element = &*match spec.value.as_deref().filter(|_| element.contains(&b',')) {
+                Some(name) => CommaMeaning::from_name(name).remove_grouping(element)?,
+                None => element.into(),
             };
-            if let Some(number) = Number::parse(element).or_else(parse_grouped) {
+            if let Some(number) = Number::parse(element) {
                 self.has_numbers = true;
                 return Some(number.to_f64());
             }

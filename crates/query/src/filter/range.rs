@@ -1,22 +1,25 @@
 //! Tests whether a value lies in a range of numbers, durations or IP addresses.
 
 use crate::duration::parse_nanoseconds;
-use crate::number::{Number, parse_numbers};
+use crate::number::{CommaMeaning, Number, parse_numbers};
 use ipnet::IpNet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::{Bound, Range, RangeBounds};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub(crate) type Interval<T> = (Bound<T>, Bound<T>);
 
 /// Passes a number, an element of a list of numbers, or a duration that lies in an interval.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Compare {
     /// For values without a unit. `None` if the bounds are durations and the field's name has no unit.
     pub numbers: Option<Interval<Number>>,
     /// For values with a unit, in nanoseconds. `None` if neither the bounds nor the field's name have a unit.
     pub durations: Option<Interval<f64>>,
-    /// See [`crate::number::has_grouped_digits`].
-    pub has_grouped_digits: bool,
+    pub(crate) comma_meaning: CommaMeaning,
+    /// Set once a value has failed whose commas have several readings. Clones share it.
+    pub(crate) has_skipped_value: Arc<AtomicBool>,
 }
 
 impl Compare {
@@ -25,11 +28,30 @@ impl Compare {
         self.numbers.is_some_and(|numbers| numbers.contains(&value))
     }
 
+    /// Whether this test has rejected a value such as `123,456` that may be one number.
+    pub fn has_skipped_value(&self) -> bool {
+        self.has_skipped_value.load(Relaxed)
+    }
+
     pub fn matches(&self, value: &[u8]) -> bool {
-        let parse_grouped = || Number::parse_grouped(value).filter(|_| self.has_grouped_digits);
-        if let Some(number) = Number::parse(value).or_else(parse_grouped) {
+        if let Some(number) = Number::parse(value) {
             return self.matches_number(number);
         }
+        if let Some(plain) = self.comma_meaning.remove_grouping(value) {
+            return self.matches_ungrouped(&plain);
+        }
+        let mut elements = value.split(|&byte| byte == b',');
+        let passes_as_number = self.matches_ungrouped(&Vec::from_iter(elements.clone()).concat());
+        let passes_otherwise = match value.last().is_some_and(u8::is_ascii_digit) {
+            true => elements.any(|element| self.matches_ungrouped(element)),
+            false => self.matches_ungrouped(&Vec::from_iter(elements).join(&b'.')),
+        };
+        self.has_skipped_value
+            .fetch_or(passes_as_number != passes_otherwise, Relaxed);
+        passes_as_number && passes_otherwise
+    }
+
+    fn matches_ungrouped(&self, value: &[u8]) -> bool {
         let parse_duration = || parse_nanoseconds(str::from_utf8(value).ok()?);
         parse_numbers(value).any(|number| self.matches_number(number))
             || self.durations.is_some_and(|durations| {

@@ -6,7 +6,7 @@ use super::value::{build_filter, build_level_filter};
 use crate::Level;
 use crate::duration::{get_field_unit, parse_nanoseconds};
 use crate::filter::{Compare, Filter, Interval, Target, Test};
-use crate::number::{Number, has_grouped_digits};
+use crate::number::{CommaMeaning, Number};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 
@@ -123,7 +123,8 @@ fn build_compare(name: &str, bounds: Interval<&str>) -> Option<Compare> {
         return Some(Compare {
             numbers: Some(numbers),
             durations,
-            has_grouped_digits: has_grouped_digits(name),
+            comma_meaning: CommaMeaning::from_name(name),
+            has_skipped_value: Default::default(),
         });
     }
     let durations = convert_bounds(bounds, |text| {
@@ -133,7 +134,8 @@ fn build_compare(name: &str, bounds: Interval<&str>) -> Option<Compare> {
     Some(Compare {
         numbers,
         durations: Some(durations),
-        has_grouped_digits: has_grouped_digits(name),
+        comma_meaning: CommaMeaning::from_name(name),
+        has_skipped_value: Default::default(),
     })
 }
 

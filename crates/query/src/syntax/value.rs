@@ -71,6 +71,7 @@ pub(super) fn parse_value(
             [equals]
                 .into_iter()
                 .chain(latin1_spellings)
+                .chain(replace_unicode_spaces(&segments).map(|spaced| Equals::new(&spaced)))
                 .map(Test::Equals)
                 .collect()
         }
@@ -131,18 +132,26 @@ fn list_phrase_tests(segments: &[String]) -> Vec<Test> {
     let is_escaped = unescaped != segments && !unescaped.iter().all(String::is_empty);
     let phrase = Phrase::new(segments);
     let latin1_spellings = phrase.list_latin1_spellings();
-    let is_unicode_space = |character: char| character.is_whitespace() && !character.is_ascii();
-    let spaced = Vec::from_iter(
-        segments
-            .iter()
-            .map(|text| text.replace(is_unicode_space, " ")),
-    );
     let others = latin1_spellings
         .chain(is_escaped.then(|| Phrase::new(&unescaped)))
-        .chain((spaced != segments).then(|| Phrase::new(&spaced)));
+        .chain(replace_unicode_spaces(segments).map(|spaced| Phrase::new(&spaced)));
     [phrase]
         .into_iter()
         .chain(others)
         .map(Test::Phrase)
         .collect()
+}
+
+fn is_unicode_space(character: char) -> bool {
+    character.is_whitespace() && !character.is_ascii()
+}
+
+/// `segments` with the ASCII spaces that the parser gives a text line, if that changes them.
+fn replace_unicode_spaces(segments: &[String]) -> Option<Vec<String>> {
+    let spaced = Vec::from_iter(
+        segments
+            .iter()
+            .map(|text| text.replace(is_unicode_space, " ")),
+    );
+    (spaced != segments).then_some(spaced)
 }

@@ -352,9 +352,39 @@ fn values_without_spaces_parse_in_linear_time() {
 }
 
 #[test]
-#[should_panic(expected = "elapsed_ms>900")]
-fn known_issue_622_grouped_number_like_a_list() {
-    check_line("level=info elapsed_ms=123,456", &["elapsed_ms>900"], &[]);
+fn grouped_digits_are_a_number_unless_they_may_be_a_list() {
+    check_line(
+        "level=info elapsed_ms=123,456 took=12,250ms duration=123,456ms amount_paid=12,250 \
+         orderIds=12,250 userid=12,250 durations_ms=100,200 backoff=100,200 pause=1,250s",
+        &[
+            "elapsed_ms>900",
+            "took>12s",
+            "duration>2m",
+            "amount_paid>900",
+            "backoff>150",
+        ],
+        &[
+            "orderIds>900",
+            "userid>900",
+            "durations_ms>900",
+            "backoff>900",
+            "pause>1m",
+        ],
+    );
+}
+
+#[test]
+fn a_value_with_a_pasted_unicode_space_finds_its_line() {
+    let matching = [
+        "name:\"Ann\u{a0}Lee\"",
+        "name:\"Ann\u{a0}L\"*",
+        "~\"n\u{a0}L\"",
+    ];
+    check_line(
+        "2027-01-07T10:00:00Z INFO name=\"Ann\u{a0}Lee\" booked",
+        &matching,
+        &["name:\"Ann\u{a0}Li\""],
+    );
 }
 
 #[test]
@@ -375,4 +405,10 @@ fn a_version_constraint_among_the_values_of_a_field_is_text() {
         &["constraint:(>=1.2.3 or any)", "python in (>=3.9, any)"],
         &["constraint:(>=1.2.4)"],
     );
+}
+
+#[test]
+#[should_panic(expected = "delay_ms>900")]
+fn known_issue_622_grouped_number_like_a_list() {
+    check_line("level=info delay_ms=123,456", &["delay_ms>900"], &[]);
 }

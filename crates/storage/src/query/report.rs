@@ -17,9 +17,6 @@ use std::sync::atomic::Ordering;
 /// How much later than a file's modification time its timestamps can be: a zone's largest offset from UTC.
 const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 
-/// How much of a gzip file without checkpoints is decoded again to tell whether an event starts a line.
-const MAX_REREAD_BYTES: u64 = 64 << 20;
-
 const CUT_NOTICE: &str = "a line or record over the size limit is split into several events";
 
 /// What a snapshot's calls have met so far.
@@ -31,6 +28,8 @@ pub struct Findings {
     pub has_read_error: bool,
     /// The indexes of the files whose unread content a call has skipped.
     pub assumed_files: BTreeSet<usize>,
+    /// The generation, offset and time of each returned event that is the rest of a cut line unless a newline precedes it.
+    unchecked_starts: BTreeSet<(u64, u64, Micros)>,
 }
 
 impl Findings {
@@ -88,9 +87,23 @@ impl Findings {
         }
     }
 
+    fn add_cut_gap(&mut self, file: &LogFile, time: Micros) {
+        let error = ReadError::Unreadable(CUT_NOTICE.to_owned());
+        self.add_gap(
+            Some(file.get_fields().path.clone()),
+            Window::at(time),
+            &error,
+        );
+        self.add_notice(&format!("in {}, {CUT_NOTICE}", file.get_stream_path()));
+    }
+
     pub fn add_notice(&mut self, text: &str) {
         self.notices.insert(text.to_owned());
     }
+}
+
+fn is_inside_line(byte: u8) -> bool {
+    !matches!(byte, b'\n' | 0)
 }
 
 impl NodeSnapshot {
@@ -99,18 +112,10 @@ impl NodeSnapshot {
         let event = located.event;
         let is_rest = self.is_rest_of_cut_line(file, located);
         if is_rest || event.is_cut() && event.raw.len() >= MIN_CUT_BYTES {
-            let time = located.locator.time;
-            self.findings.lock().add_gap(
-                Some(file.get_fields().path.clone()),
-                Window {
-                    since: time,
-                    until: time.saturating_add(1),
-                },
-                &ReadError::Unreadable(CUT_NOTICE.to_owned()),
-            );
+            self.findings.lock().add_cut_gap(file, located.locator.time);
         }
         let notices = [
-            (is_rest || event.is_cut(), CUT_NOTICE),
+            (event.is_cut(), CUT_NOTICE),
             (
                 event.is_date_ambiguous,
                 "the order of day and month is inferred; set `date_order`",
@@ -129,24 +134,49 @@ impl NodeSnapshot {
     }
 
     /// Only the byte before the event can tell, so it is read only for an event that takes its time from the previous
-    /// one, and not if that would decode a large archive again.
+    /// one. In an archive without seek points, that is left to [`Self::check_line_starts`].
     fn is_rest_of_cut_line(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) -> bool {
         let start = located.buffer_offset + located.event.frame.start as u64;
         let generation = &file.content.generation;
         let read_previous_byte = || match located.event.frame.start.checked_sub(1) {
             Some(index) => Some(located.buffer[index]),
-            None if generation.is_seekable()
-                || start < MAX_REREAD_BYTES && !generation.needs_decoder_memory() =>
-            {
+            None if generation.is_seekable() => {
                 let mut reader = file.content.open_reader(&self.work);
                 reader.read_prefix(start - 1, 1).ok()?.pop()
             }
-            None => None,
+            None => {
+                let entry = (generation.id, start, located.locator.time);
+                self.findings.lock().unchecked_starts.insert(entry);
+                None
+            }
         };
         located.event.time_source != TimeSource::Own
             && file.head.first_time.is_some()
             && start >= MIN_CUT_BYTES as u64
-            && read_previous_byte().is_some_and(|byte| !matches!(byte, b'\n' | 0))
+            && read_previous_byte().is_some_and(is_inside_line)
+    }
+
+    /// Decodes each archive of [`Findings::unchecked_starts`] again, after the call has released its decoder.
+    fn check_line_starts(&self) {
+        let starts = Vec::from_iter(self.findings.lock().unchecked_starts.iter().copied());
+        for starts in starts.chunk_by(|left, right| left.0 == right.0) {
+            let Some(file) =
+                (self.files.iter()).find(|file| file.content.generation.id == starts[0].0)
+            else {
+                continue;
+            };
+            let mut reader = file.content.open_reader(&self.work);
+            for entry @ &(_, offset, time) in starts {
+                let result = reader.read_prefix(offset - 1, 1);
+                let mut findings = self.findings.lock();
+                findings.unchecked_starts.remove(entry);
+                match result.as_deref() {
+                    Ok(&[byte]) if is_inside_line(byte) => findings.add_cut_gap(file, time),
+                    Ok(_) => {}
+                    Err(error) => findings.add_error(file, Window::at(time), error),
+                }
+            }
+        }
     }
 
     /// Also those of reads whose callers go on without their result. Such a read may affect any event of its file.
@@ -161,6 +191,7 @@ impl NodeSnapshot {
     }
 
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
+        self.check_line_starts();
         let mut gaps = self.list_read_gaps();
         let untimed_paths: BTreeSet<&String> = self
             .files

@@ -419,7 +419,6 @@ fn the_last_part_of_a_cut_line_in_an_archive_has_a_notice() {
         "2027-01-07T10:01:00Z INFO {}needle\n",
         "payload ".repeat(17 << 17)
     );
-    let mut node = Node::new(false);
     let log = [
         &b"2027-01-07T10:00:00Z INFO first\n"[..],
         line.as_bytes(),
@@ -427,13 +426,19 @@ fn the_last_part_of_a_cut_line_in_an_archive_has_a_notice() {
         b"{\"msg\":\"whole\"}\n",
     ]
     .concat();
-    append(&node.get_log_path("a.log.1.gz"), &compress_gzip(&log));
-    for (filter, has_notice) in [("needle", true), ("whole", false)] {
-        let snapshot = node.open_snapshot();
-        assert_eq!(search_lines(&*snapshot, filter, Window::ALL).0, 1);
-        let notices = snapshot.get_report(Window::ALL).notices.concat();
-        assert_eq!(notices.contains("size limit"), has_notice, "{filter}");
-        assert_eq!(list_gaps(&*snapshot).len(), usize::from(has_notice));
+    for (name, bytes) in [
+        ("a.log.1.gz", compress_gzip(&log)),
+        ("a.log.1.zst", zstd::encode_all(&log[..], 1).unwrap()),
+    ] {
+        let mut node = Node::new(false);
+        append(&node.get_log_path(name), &bytes);
+        for (filter, has_notice) in [("needle", true), ("whole", false)] {
+            let snapshot = node.open_snapshot();
+            assert_eq!(search_lines(&*snapshot, filter, Window::ALL).0, 1);
+            let notices = snapshot.get_report(Window::ALL).notices.concat();
+            assert_eq!(notices.contains("size limit"), has_notice, "{filter}");
+            assert_eq!(list_gaps(&*snapshot).len(), usize::from(has_notice));
+        }
     }
 }
 

@@ -44,8 +44,15 @@ fn init_names_a_node_whose_log_directory_is_unused() {
         ("[{}, { paths = ['/opt/app/*.log'] }]", false),
         ("[{ paths = ['app/*.log', '/opt/app/*.log'] }]", false),
         ("[]", false),
+        ("[{ paths = ['/var/app*/public.log'] }]", false),
+        ("[{ paths = ['/var/*/public.log'] }]", false),
+        ("[{ paths = ['../app/public.log'] }]", false),
+        ("[{ paths = ['../other/*.log'] }]", true),
+        ("[{ paths = ['/var/app2/*.log'] }]", true),
     ] {
-        let output = create_installation(&format!("source = {sources}")).run_init();
+        let output =
+            create_installation(&format!("log_directory = '/var/app'\nsource = {sources}"))
+                .run_init();
         assert_output(&output, 0, "");
         assert_eq!(output.stderr.contains("log_directory"), is_unused);
     }

@@ -1,0 +1,13 @@
+# Bug 1062: a value that was pasted with U+00A0 did not find its text line
+
+**Found by** the independent test of answers, run by a model.
+
+**Symptom.** `name:"Ann Lee"` with that space gave an exact 0.
+
+**Cause.** The fix of bug 989 covered only phrases.
+
+**Fix.** A field's value, also with wildcards, gets the spelling with ASCII spaces too.
+
+**Test.** `a_value_with_a_pasted_unicode_space_finds_its_line`.
+
+**Cost and attempts.** Widening such a space in a regex was tried and undone: a regex that looks for U+00A0 then matches every space. A regex without a field sees the logged bytes, and `\s` matches both.
