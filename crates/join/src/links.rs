@@ -130,6 +130,25 @@ impl LinkRequest {
         }
     }
 
+    /// Requests with at most `max_count` parents each, whose replies add up to that of this one.
+    pub fn split_parents(self, max_count: usize) -> Vec<LinkRequest> {
+        let LinkRequest::Children {
+            parents,
+            child_ranks,
+        } = self
+        else {
+            return vec![self];
+        };
+        Vec::from_iter(
+            parents
+                .chunks(max_count)
+                .map(|parents| LinkRequest::Children {
+                    parents: parents.to_vec(),
+                    child_ranks,
+                }),
+        )
+    }
+
     /// False if the request lists children, in ascending order, and `id` is none of them.
     pub fn has_child(&self, id: Id) -> bool {
         match self {

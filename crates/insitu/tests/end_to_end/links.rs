@@ -886,3 +886,30 @@ fn coverage_of_timelines_contains_their_events_with_an_unbounded_margin() {
         assert!(last_time < end, "{command}: {last_time} is after {end}");
     }
 }
+
+/// 3,000 traces share the request ID `R`, and `request_count` others log `job_count` job IDs each.
+fn check_unrelated_constant(request_count: u64, job_count: u64) {
+    let format_poll = |index| format!("INFO polled trace_id={}{index:08x} R", &T[..24]);
+    let format_request = |index| {
+        let jobs = String::from_iter((0..job_count).map(|job| format!(" job_id=J{index}-{job}")));
+        format!("INFO checkout trace_id={}{index:08x}{jobs}", &U[..24])
+    };
+    let requests = (1..=request_count).map(format_request);
+    let lines = Vec::from_iter((1..=3_000).map(format_poll).chain(requests));
+    let mut events = Vec::from_iter(lines.iter().map(|line| ("api", 0, &line[..])));
+    events.push(("proxy", 0, "INFO served R"));
+    let pattern = "{checkout} and not {served}";
+    let answer = Fleet::start(&events).run_once(&["traces", pattern, "--link=job_id", "--limit=0"]);
+    assert_eq!(answer.summary["reason"], Value::Null);
+    assert_eq!(answer.get_counts(), (request_count, request_count));
+}
+
+#[test]
+fn false_positive_of_a_link_filter_leads_to_no_constant() {
+    check_unrelated_constant(3_000, 0);
+}
+
+#[test]
+fn search_for_constants_stays_within_the_link_limit_of_a_reply() {
+    check_unrelated_constant(27_000, 10);
+}

@@ -31,6 +31,11 @@ use insitu_query::time::Window;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
+/// For the search for constants. A node's reply then has room for 16 children of each parent.
+const PARENTS_PER_ROUND: usize = 1 << 14;
+/// That search is given up past this many links.
+const MAX_SOURCE_LINKS: usize = 1 << 20;
+
 /// What the link rounds of a pass have found.
 #[derive(Clone, Default)]
 pub(super) struct Links {
@@ -119,15 +124,17 @@ pub(super) async fn link_tuples(
             None => link_on_coordinator(pass, selections, lists).await,
             Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
         };
-        match (pass.manifest.deferred_constant.take(), unlinked) {
-            // Only this plan shows whether a trace that can match has the constant.
-            (Some(true), Some(unlinked)) if result.is_ok() => {
-                (*selections, pass.held_links) = (unlinked, None);
-                selections.retain_counted(&pass.manifest);
-                link_from_source(pass, selections, &nodes, source_steps).await
+        if let (Some(true), Some(mut unlinked), Ok(())) =
+            (pass.manifest.deferred_constant.take(), unlinked, result)
+        {
+            // This search reports only the constants of the traces that can match. The join does not need its links.
+            unlinked.retain_counted(&pass.manifest);
+            let search = find_source_links(pass, &mut unlinked, source_steps, PARENTS_PER_ROUND);
+            if search.await.is_err() {
+                pass.report_constant();
             }
-            _ => result,
         }
+        result
     };
     if let Err(reason) = result {
         nodes
@@ -208,6 +215,21 @@ async fn link_from_source(
     nodes: &[NodeIndex],
     source_steps: StepMask,
 ) -> Result<(), GapReason> {
+    let graph = find_source_links(pass, selections, source_steps, usize::MAX).await?;
+    let encoded = Bytes::from(encode_links(graph.list_links().collect(), &[]));
+    let arguments = nodes.iter().map(|&node| (node, encoded.clone())).collect();
+    selections.links.is_from_source = true;
+    send_links(pass, selections, arguments, graph).await;
+    Ok(())
+}
+
+/// All links of the traces that have one of `source_steps`. One round asks for the children of `max_parent_count` IDs.
+async fn find_source_links(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    source_steps: StepMask,
+    max_parent_count: usize,
+) -> Result<LinkGraph, GapReason> {
     let sources =
         (selections.by_node.values()).filter(|tuples| tuples.count_step_tuples(source_steps) > 0);
     let ranks = (sources.clone()).fold(0, |ranks, tuples| ranks | tuples.keyless_ranks);
@@ -236,17 +258,23 @@ async fn link_from_source(
     let window = pass.session.leaf.get_timeline_window();
     let graph = find_parents(pass, selections, ids.clone(), window).await?;
     let mut search = ChildSearch::new(fields, ids, graph, pass.manifest.get_id_presence());
+    let mut link_count = 0;
     while let Some(request) = search.take_request() {
-        let (reply, sources) = find_links::<false>(pass, request, window).await?;
-        selections.links.sources.extend(sources);
-        search.add_reply(reply);
+        for (index, request) in request
+            .split_parents(max_parent_count)
+            .into_iter()
+            .enumerate()
+        {
+            if index > 0 && (link_count > MAX_SOURCE_LINKS || pass.context.is_due()) {
+                return Err(GapReason::Budget);
+            }
+            let (reply, sources) = find_links::<false>(pass, request, window).await?;
+            selections.links.sources.extend(sources);
+            link_count += reply.links.len();
+            search.add_reply(reply);
+        }
     }
-    let graph = search.into_graph();
-    let encoded = Bytes::from(encode_links(graph.list_links().collect(), &[]));
-    let arguments = nodes.iter().map(|&node| (node, encoded.clone())).collect();
-    selections.links.is_from_source = true;
-    send_links(pass, selections, arguments, graph).await;
-    Ok(())
+    Ok(search.into_graph())
 }
 
 /// The links on all paths from `ids`, for the events in `window`.
@@ -306,7 +334,9 @@ pub(super) async fn find_links<const IS_FOR_FETCH: bool>(
         true => request.clone(),
         false => request.clone().compress(),
     };
-    let (reply, sources) = gather_links::<IS_FOR_FETCH>(pass, sent, window).await?;
+    let (mut reply, sources) = gather_links::<IS_FOR_FETCH>(pass, sent, window).await?;
+    // A false positive of the filter would lead to another trace, and to its constants.
+    reply.links.retain(|link| request.has_child(link.child));
     let is_constant_needed = match request {
         _ if reply.constants.is_empty() => false,
         // Only an event whose primary ID is the constant would have been linked.
