@@ -5,6 +5,7 @@ use crate::small_search::MAX_EVENTS;
 use insitu_query::pattern::Sequence;
 use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 /// Splits `items` into the runs with one key whose timestamps' intervals overlap, directly or through others.
 /// `describe` gives an item's key and timestamp, by which `items` are sorted.
@@ -24,14 +25,25 @@ pub fn split_overlapping<T, Key: PartialEq>(
     })
 }
 
+/// The streams that are worth trying as the `preferred_stream` of [`remove_copies`].
+pub(crate) fn list_repeating_streams(sequence: &Sequence, events: &[TraceEvent]) -> Vec<u32> {
+    const MAX_STREAM_COUNT: usize = 8;
+    let is_repeated = |event: &&TraceEvent| {
+        (sequence.groups.iter()).any(|group| group.count > 1 && event.has_step(group.step))
+    };
+    let streams = BTreeSet::from_iter(events.iter().filter(is_repeated).map(|event| event.stream));
+    Vec::from_iter(streams.into_iter().take(MAX_STREAM_COUNT))
+}
+
 /// `events` without the repeated steps of `sequence` in those that may be copies, or `None` if there is no such event.
 ///
-/// The events of one step and node with overlapping times count only in the stream that has the most. Among such streams,
-/// that is the one with the finest timestamp, and then the first.
+/// The events of one step and node with overlapping times count only in `preferred_stream`, or else in the stream that has
+/// the most. Among such streams, that is the one with the finest timestamp, and then the first.
 pub(crate) fn remove_copies(
     sequence: &Sequence,
     events: &[TraceEvent],
     copy_free_nodes: &[u32],
+    preferred_stream: Option<u32>,
 ) -> Option<Vec<TraceEvent>> {
     let mut result: Option<Vec<TraceEvent>> = None;
     let may_be_copy = |event: &TraceEvent| copy_free_nodes.binary_search(&event.node).is_err();
@@ -57,8 +69,14 @@ pub(crate) fn remove_copies(
                     .map(|(event, _)| (event.stream, event.resolution)),
             );
             streams.sort_unstable();
-            let (kept, _) = (streams.chunk_by(|left, right| left.0 == right.0))
-                .min_by_key(|entries| (Reverse(entries.len()), entries[0].1))?[0];
+            let (kept, _) =
+                (streams.chunk_by(|left, right| left.0 == right.0)).min_by_key(|entries| {
+                    (
+                        Some(entries[0].0) != preferred_stream,
+                        Reverse(entries.len()),
+                        entries[0].1,
+                    )
+                })?[0];
             for &(_, index) in tied.iter().filter(|entry| entry.0.stream != kept) {
                 result.get_or_insert_with(|| events.to_vec())[index].steps &= !(1 << group.step);
             }

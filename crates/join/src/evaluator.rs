@@ -2,7 +2,7 @@
 
 use crate::chains::{Chain, find_chain, is_chain};
 use crate::clocks::{Clocks, TraceEvent};
-use crate::copies::remove_copies;
+use crate::copies::{list_repeating_streams, remove_copies};
 use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
@@ -304,12 +304,24 @@ impl<'a> Evaluator<'a> {
     fn evaluate_sequence(&mut self, sequence: &Sequence, events: &[TraceEvent]) -> Option<Outcome> {
         let start = self.witness.len();
         let outcome = self.search_sequence(sequence, events)?;
+        let copy_free_nodes = self.context.copy_free_nodes;
         if outcome == Outcome::Certain
             && sequence.groups.iter().any(|group| group.count > 1)
-            && let Some(distinct) = remove_copies(sequence, events, self.context.copy_free_nodes)
+            && let Some(distinct) = remove_copies(sequence, events, copy_free_nodes, None)
         {
             let middle = self.witness.len();
-            if self.search_sequence(sequence, &distinct) != Some(Outcome::Certain) {
+            // Any file's copies may stand for the records, and the order of one file may prove the match.
+            let alternatives =
+                (list_repeating_streams(sequence, events).into_iter()).filter_map(|stream| {
+                    remove_copies(sequence, events, copy_free_nodes, Some(stream))
+                });
+            let is_certain = std::iter::once(distinct)
+                .chain(alternatives)
+                .any(|distinct| {
+                    self.witness.truncate(middle);
+                    self.search_sequence(sequence, &distinct) == Some(Outcome::Certain)
+                });
+            if !is_certain {
                 self.witness.truncate(middle);
                 return Some(Outcome::PossibleCopies);
             }

@@ -657,7 +657,12 @@ fn a_constant_is_flagged_if_the_result_needs_its_links() {
 
 #[test]
 fn a_zero_value_of_many_traces_is_no_batch() {
-    for value in ["0", "00000000-0000-0000-0000-000000000000", "Unknown"] {
+    for value in [
+        "0",
+        "00000000-0000-0000-0000-000000000000",
+        "Unknown",
+        "NaN",
+    ] {
         let fleet = start_batch_fleet(&format!("job_id={value}"), 101, 2);
         let answer = fleet.run_once(&["traces", "{enqueued} and {failed}", "--link=job_id"]);
         assert_eq!(answer.get_counts(), (0, 0), "{value}");

@@ -15,7 +15,7 @@ const MAX_REQUEST_PARENT_COUNT: usize = 100;
 /// [`MAX_REQUEST_PARENT_COUNT`] parents.
 const ZERO_VALUES: &str = "00000000-0000-0000-0000-000000000000 -1 0.0 0x0 ? -- [] {} unknown <unknown> <none> (none) na nan \
                            false unset not_set notset missing empty default anonymous guest system [filtered] [redacted] \
-                           redacted ***";
+                           redacted *** NaN NotSet notSet";
 /// For a pair that counts only towards a constant.
 const NO_TIMES: Window = Window {
     since: Micros::MAX,

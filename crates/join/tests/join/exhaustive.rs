@@ -110,7 +110,11 @@ fn has_match(
 }
 
 /// Of the events of a repeated step with one node and overlapping times, only those of one stream certainly differ.
-fn remove_copies(sequence: &Sequence, events: &[TraceEvent]) -> Vec<TraceEvent> {
+fn remove_copies(
+    sequence: &Sequence,
+    events: &[TraceEvent],
+    preferred_stream: Option<u32>,
+) -> Vec<TraceEvent> {
     let is_tied = |left: &TraceEvent, right: &TraceEvent| {
         left.node == right.node
             && left.time < right.time + right.resolution.as_micros()
@@ -131,6 +135,7 @@ fn remove_copies(sequence: &Sequence, events: &[TraceEvent]) -> Vec<TraceEvent> 
                 let own = tied.iter().filter(|other| other.stream == stream);
                 let resolutions = own.map(|other| other.resolution);
                 (
+                    Some(stream) == preferred_stream && resolutions.clone().count() > 0,
                     resolutions.clone().count(),
                     std::cmp::Reverse(resolutions.min()),
                 )
@@ -214,12 +219,19 @@ fn sequences_equal_an_exhaustive_search() {
             skew: *[0, SKEW].choose(random).unwrap(),
         };
 
-        let distinct = remove_copies(sequence, &events);
+        let choices =
+            [None, Some(0), Some(1)].map(|stream| remove_copies(sequence, &events, stream));
         let expected = [(true, Verdict::Certain), (false, Verdict::Possible)]
             .into_iter()
             .find(|&(is_worst, _)| {
-                let events = if is_worst { &distinct } else { &events };
-                has_match(sequence, events, &clocks, is_worst, &[])
+                let choices = if is_worst {
+                    &choices
+                } else {
+                    std::slice::from_ref(&events)
+                };
+                choices
+                    .iter()
+                    .any(|events| has_match(sequence, events, &clocks, is_worst, &[]))
             });
         let actual = find_match(create_context(&pattern, &clocks), &events);
         assert_eq!(
@@ -421,4 +433,27 @@ fn known_issue_987_copy_with_a_later_timestamp_is_a_repetition() {
         found.is_none_or(|found| found.verdict != Verdict::Certain),
         "a copy is a certain repetition"
     );
+}
+
+#[test]
+fn copies_in_another_file_leave_a_match_in_file_order_certain() {
+    for (main_stream, resolution) in [(1, Resolution::Second), (0, Resolution::Millisecond)] {
+        let mut events = Vec::new();
+        for (position, time, steps) in [(0, 0, 1), (1, SECOND, 1), (2, SECOND, 2)] {
+            let event = create_event(0, position, time, steps);
+            events.push(TraceEvent {
+                stream: main_stream,
+                resolution: Resolution::Second,
+                ..event
+            });
+            events.extend((steps == 1).then_some(TraceEvent {
+                stream: 1 - main_stream,
+                resolution,
+                ..event
+            }));
+        }
+        let get_verdict = |pattern| evaluate(pattern, &events).unwrap().verdict;
+        assert_eq!(get_verdict("{a} times 2 then {b}"), Verdict::Certain);
+        assert_eq!(get_verdict("{a} times 3 then {b}"), Verdict::Possible);
+    }
 }
