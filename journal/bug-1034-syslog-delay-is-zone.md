@@ -6,7 +6,7 @@
 
 **Cause.** Any difference to the header's time was rounded to an offset.
 
-**Fix.** A zone west of the header's must be a civil one and agree within 2 s, or UTC within a minute. Otherwise the record is read in the source's zone. No delay explains a zone east of the header's, so that needs less.
+**Fix.** A zone other than the header's must be a civil one and agree within 2 s, or UTC within a minute. Otherwise the record is read in the source's zone. At first, a zone east of the header's needed less (bug 1087).
 
 **Test.** `the_delay_of_a_record_in_syslog_is_no_zone`.
 

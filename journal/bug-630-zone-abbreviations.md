@@ -14,6 +14,6 @@
 
 **Follow-up,** after the independent test of the fixes, run by a model. Eleven of the abbreviations, such as GST and BOT, are more often names of components, and were removed again.
 
-**Second follow-up.** 27 such abbreviations are zones where no name can stand: before the year, before the closing bracket or the end of a time field, and in the header of Postgres. `10:00:00 GST ERROR` stays ambiguous, since a logger writes its zone and its name alike on every line. A result then has a notice, unless the source's zone has that offset or the file's modification time confirms the reading.
+**Second follow-up.** 27 such abbreviations are zones where no name can stand: before the year, at the end of a time field, and in the header of Postgres. `10:00:00 GST ERROR` stays ambiguous, since a logger writes its zone and its name alike on every line. A result then has a notice, unless the source's zone has that offset or the file's modification time confirms the reading.
 
 **Tests.** `an_abbreviation_that_is_also_a_name_is_a_zone_where_no_name_can_be`, and end to end `a_word_that_may_be_the_zone_of_every_line_has_a_notice`.

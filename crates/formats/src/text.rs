@@ -179,11 +179,7 @@ fn find_inner_offset(lead: Micros, outer_offset: Micros) -> Option<Micros> {
     } else {
         MAX_DELAY
     };
-    if offset == outer_offset || is_civil && (lead - offset).abs() <= max_delay {
-        return Some(offset);
-    }
-    // No delay puts a record after its header.
-    (offset > outer_offset && (offset <= 0 || is_civil)).then_some(offset.max(0))
+    (offset == outer_offset || is_civil && (lead - offset).abs() <= max_delay).then_some(offset)
 }
 
 /// Adds what `text` has beyond its time, if it is the message of a record that wraps a whole log line.
@@ -474,7 +470,11 @@ fn add_doubtful_id<'a>(record: &mut Record<'a>, header: &Header<'a>, line: &[u8]
         IdStyle::MessagePrefix => false,
         IdStyle::Unknown => record.has_labelled_id(),
     };
-    if !is_labelled && !ids::has_id_label(record, &line[..start]) {
+    // IDs of 128 and 64 bits are no list of entities.
+    let is_trace_context = ids.trace_id.len() == 32 && ids.span_id.is_some_and(|id| id.len() == 16);
+    if is_trace_context && !record.has(Role::TraceId)
+        || !is_labelled && !ids::has_id_label(record, &line[..start])
+    {
         record.with_origin(Origin::Message, |record| add_id_column(record, ids));
     }
 }

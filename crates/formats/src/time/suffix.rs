@@ -123,7 +123,6 @@ fn parse_enclosed_abbreviation(
 ) -> Option<(Zone, usize, Certainty)> {
     let (zone, rest) = parse_ambiguous_abbreviation(&text[start..])?;
     let is_enclosed = match rest {
-        [b']', ..] => true,
         [b' ', b'2', b'0', b'0'..=b'9', b'0'..=b'9', ..] => {
             matches!(date, Date::WithoutYear { .. })
         }

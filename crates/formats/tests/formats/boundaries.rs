@@ -151,3 +151,11 @@ fn a_stack_trace_between_the_pieces_of_the_other_stream_stays_with_its_error() {
         assert_eq!(line_counts, expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the message has left its error")]
+fn known_issue_1100_database_message_in_a_container() {
+    let output = "2024-03-05 10:00:00 ERROR save failed\nERROR: duplicate key\n  Detail: Key (id)=(1) exists.";
+    let line_counts = count_lines(&format_cri("10:00:00.1", output));
+    assert_eq!(line_counts, [3], "the message has left its error");
+}

@@ -263,7 +263,6 @@ fn an_abbreviation_that_is_also_a_name_is_a_zone_where_no_name_can_be() {
     for line in [
         "2024-03-05 10:00:00 NPT [12] LOG:  checkpoint",
         "Tue Mar 05 10:00:00 NPT 2024 INFO started",
-        "[2024-03-05 10:00:00 NPT] started",
         r#"{"time":"2024-03-05 10:00:00 NPT","msg":"a"}"#,
     ] {
         check_values("time", &[(line, "2024-03-05T04:15:00Z")]);
@@ -388,5 +387,37 @@ fn a_printed_object_is_no_id_and_random_letters_lose_their_brackets() {
             ("level=info requestId=[object Object] msg=a", "-"),
             (r#"{"requestId":"[KxQmZpWvRtYbNcLd]"}"#, "KxQmZpWvRtYbNcLd"),
         ],
+    );
+}
+
+#[test]
+fn a_name_in_the_brackets_of_a_timestamp_is_no_zone() {
+    check_values(
+        "time",
+        &[("[2024-03-05 10:00:00 BOT] done", "2024-03-05T10:00:00Z")],
+    );
+}
+
+#[test]
+fn a_delayed_record_east_of_its_syslog_header_is_in_the_zone_of_the_source() {
+    let line = r#"2024-03-05T01:10:00+00:00 a job[41]: time="2024-03-05 10:00:00" msg=a"#;
+    check_values("time", &[(line, "2024-03-05T10:00:00Z")]);
+}
+
+#[test]
+fn a_trace_and_span_after_the_logger_count_beside_a_labelled_request_id() {
+    let event = read_one("2024-03-05 10:00:01 INFO c.e.A - [TRACE_ID,SPAN_ID] a request_id=k7Qm2x");
+    let ids = ["trace_id", "span_id", "request"].map(|name| get_field(&event, name));
+    assert_eq!(ids, [TRACE, SPAN, "k7Qm2x"]);
+}
+
+#[test]
+#[should_panic(expected = "the trace ID counts as a checksum")]
+fn known_issue_1082_single_id_beside_a_labelled_request_id() {
+    let event = read_one("2024-03-05 10:00:01 INFO c.e.A - [TRACE_ID] a request_id=k7Qm2x");
+    assert_eq!(
+        get_field(&event, "trace_id"),
+        TRACE,
+        "the trace ID counts as a checksum"
     );
 }
