@@ -222,6 +222,7 @@ impl Candidate<'_> {
         (
             is_intact,
             self.fingerprint.compression.is_none(),
+            !self.member.is_archived,
             Reverse(name_length),
             self.member_index,
         )

@@ -412,3 +412,26 @@ fn undated_text_in_another_instances_directory_is_no_copy() {
         assert_eq!(list_ids(&catalog).len(), 2, "{first_name}, {second_name}");
     }
 }
+
+#[test]
+fn short_rotation_keeps_its_id_while_its_backup_is_compressed() {
+    let logs = LogDirectory::new();
+    logs.write("app.log.1", generate_lines(0..1));
+    let catalog = logs.open_catalog();
+    let ids = list_settled_ids(&logs, &catalog);
+    logs.copy("app.log.1", "archive/app.log.1");
+    assert_eq!(list_settled_ids(&logs, &catalog), ids);
+    logs.compress("archive/app.log.1", "archive/app.log.1.gz");
+    assert_eq!(list_ids(&catalog), ids);
+}
+
+#[test]
+fn undated_rotation_that_was_never_listed_is_no_copy_of_another_instances_log() {
+    let (logs, text) = (LogDirectory::new(), "database unavailable\n".repeat(5000));
+    logs.write("us/job.log", &text);
+    let catalog = logs.open_catalog();
+    list_settled_ids(&logs, &catalog);
+    logs.write("eu/job.log.1", &text);
+    logs.write("eu/job.log", "");
+    assert_eq!(list_ids(&catalog).len(), 2);
+}
