@@ -23,12 +23,17 @@ pub struct RecordSummary {
     whole_message: Option<u64>,
     /// The plain words and numbers in the first line of the message, the last first.
     words: Vec<u32>,
+    /// That line's tokens with punctuation after its first word, such as URLs, other than pairs.
+    operands: Vec<u32>,
+    /// The name and the value of the field that states the service.
+    service: Option<(u32, u64)>,
 }
 
 impl RecordSummary {
     pub fn from_event(event: &Event<'_>) -> RecordSummary {
         let (mut layout, mut values) = (Xxh3::new(), Xxh3::new());
         let (mut named_values, mut whole_message) = (Vec::<(u32, u32)>::new(), None);
+        let mut service = None;
         for field in event.fields().filter(|field| field.role != Role::Time) {
             layout.update(field.name);
             for run in
@@ -42,27 +47,38 @@ impl RecordSummary {
                 _ if event.format == LineFormat::Syslog && field.name == b"pid" => {}
                 _ if field.name.is_empty() || equals_any(field.name, &TRANSPORT_NAMES) => {}
                 Role::Message => whole_message = Some(value),
-                Role::Level | Role::Service | Role::TraceId | Role::RequestId => {}
+                Role::Service => service = Some((name, value)),
+                Role::Level | Role::TraceId | Role::RequestId => {}
                 _ if named_values.len() == MAX_FIELD_COUNT
                     || named_values.iter().any(|other| other.0 == name) => {}
                 _ => named_values.push((name, value as u32)),
             }
         }
         let first_line = event.message.split(|&byte| byte == b'\n').next();
-        let words = (first_line
+        let tokens = (first_line
             .unwrap_or_default()
             .rsplit(u8::is_ascii_whitespace))
         .map(|word| match word {
             [word @ .., b'.' | b',' | b'!'] | word => word,
         })
-        .filter(|word| !word.is_empty() && word.iter().all(|&byte| is_word_byte(byte)));
+        .filter(|token| !token.is_empty());
+        let is_word = |token: &&[u8]| token.iter().all(|&byte| is_word_byte(byte));
+        let operands = (tokens.clone().rev().skip_while(|token| !is_word(token)))
+            .filter(|token| !is_word(token) && !token.contains(&b'='));
         RecordSummary {
             layout: (layout.digest(), event.resolution),
             values: values.digest(),
             level: event.level,
             named_values,
             whole_message,
-            words: words
+            operands: Vec::from_iter(
+                operands
+                    .take(MAX_WORD_COUNT)
+                    .map(|token| xxh3_64(token) as u32),
+            ),
+            service,
+            words: tokens
+                .filter(is_word)
                 .take(MAX_WORD_COUNT)
                 .map(|word| xxh3_64(word) as u32)
                 .collect(),
@@ -95,7 +111,13 @@ impl RecordSummary {
                 .zip(&other.words)
                 .all(|(own, other)| own == other),
         };
+        let has_operands_of = |own: &RecordSummary, other: &RecordSummary| {
+            (other.operands.iter()).all(|operand| own.operands.contains(operand))
+        };
         has_same_message
+            && (has_operands_of(self, other) || has_operands_of(other, self))
+            && (self.service.zip(other.service))
+                .is_none_or(|(own, other)| own.0 != other.0 || own == other)
             && self
                 .level
                 .zip(other.level)

@@ -263,8 +263,6 @@ fn timeline_of_over_a_million_events_has_its_match() {
 
 #[test]
 fn one_record_in_two_formats_is_no_certain_repetition() {
-    let _machine = share_machine();
-    let logs = tempfile::tempdir().unwrap();
     let json = r#"{"time":"TIME.123456Z","level":"warn","msg":"retrying","try":1,"trace_id":"ID"}"#;
     // Two lines, and whether they may be one record.
     let cases = [
@@ -278,6 +276,26 @@ fn one_record_in_two_formats_is_no_certain_repetition() {
         (json, &json.replace("123456", "124"), false),
         (json, "TIMEZ WARN retrying try=2 trace_id=ID", false),
         (json, "TIMEZ ERROR retrying trace_id=ID", false),
+        (
+            r#"{"time":"TIMEZ","service":"checkout","msg":"retrying","trace_id":"ID"}"#,
+            r#"{"time":"TIME.123Z","service":"payment","msg":"retrying","trace_id":"ID"}"#,
+            false,
+        ),
+        (
+            "TIMEZ WARN retrying http://bank/charge trace_id=ID",
+            "TIMEZ WARN retrying http://stock:8080/v1/reserve trace_id=ID",
+            false,
+        ),
+        (
+            "TIMEZ WARN shop retrying trace_id=ID",
+            "TIMEZ WARN shop pay.py:7 retrying trace_id=ID",
+            true,
+        ),
+        (
+            "TIMEZ WARN retrying trace_id=ID",
+            "TIMEZ WARN retrying trace_id=ID (pay.py:7)",
+            true,
+        ),
         (json, "TIMEZ WARN retrying the upload trace_id=ID", false),
         (
             "TIMEZ WARN [worker-1] retrying trace_id=ID",
@@ -285,13 +303,36 @@ fn one_record_in_two_formats_is_no_certain_repetition() {
             false,
         ),
     ];
+    check_copies(&cases);
+}
+
+#[test]
+#[should_panic(expected = "the possible matches differ from the copies")]
+fn known_issue_1085_copy_without_the_trace_id_is_a_repetition() {
+    let line = "TIMEZ WARN retrying request_id=c41b9d0e-77a2-4358-a1de-40ab93c7e215";
+    check_copies(&[(line, &format!("{line} trace_id=ID"), true)]);
+}
+
+#[test]
+#[should_panic(expected = "the possible matches differ from the copies")]
+fn known_issue_1085_copy_with_a_numeric_column_is_a_repetition() {
+    check_copies(&[(
+        "TIMEZ WARN shop retrying trace_id=ID",
+        "TIMEZ WARN shop 812 140213 retrying trace_id=ID",
+        true,
+    )]);
+}
+
+fn check_copies(cases: &[(&str, &str, bool)]) {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
     for (index, (first, second, _)) in cases.iter().enumerate() {
         let directory = logs.path().join(format!("node-{index}"));
         std::fs::create_dir(&directory).unwrap();
         for (name, line) in [("app.log", first), ("error.log", second)] {
             let line = line
-                .replace("TIME", &format!("2024-03-05T10:00:0{index}"))
-                .replace("ID", &format!("{index}bf92f3577b34da6a3ce929d0e0e4736"));
+                .replace("TIME", &format!("2024-03-05T10:00:{index:02}"))
+                .replace("ID", &format!("{index:x}bf92f3577b34da6a3ce929d0e0e4736"));
             std::fs::write(directory.join(name), line + "\n").unwrap();
         }
     }
@@ -303,7 +344,11 @@ fn one_record_in_two_formats_is_no_certain_repetition() {
             .iter()
             .rev()
             .map(|trace| trace.certainty == Certainty::Possible);
-        assert_eq!(Vec::from_iter(are_possible), cases.map(|case| case.2));
+        assert_eq!(
+            Vec::from_iter(are_possible),
+            Vec::from_iter(cases.iter().map(|case| case.2)),
+            "the possible matches differ from the copies"
+        );
     }
 }
 
