@@ -81,6 +81,9 @@ impl NodeSettings {
 struct UserRecord {
     /// `None` is all.
     groups: Option<Vec<String>>,
+    /// The record predates a restore, so it counts only once `restored` is deleted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    may_be_outdated: bool,
 }
 
 /// The directory, locked against other commands. Changes to `inventory` and `revocations` take effect in
@@ -185,7 +188,13 @@ impl Deployment {
                 Credential::load(&entry?.path().join(CREDENTIAL_FILE_NAME), Role::User)
             {
                 let groups = credential.get_groups();
-                records.insert(credential.identity.name, UserRecord { groups });
+                records.insert(
+                    credential.identity.name,
+                    UserRecord {
+                        groups,
+                        may_be_outdated: false,
+                    },
+                );
             }
         }
         if self.inventory.list_active_nodes().any(has_group) {
@@ -200,15 +209,33 @@ impl Deployment {
     /// Records that the directory is from a backup, so a user that it lacks need not be new, and one that it has
     /// may have other groups.
     pub fn mark_restored(&self) -> anyhow::Result<()> {
-        write_if_changed(&self.directory.join(USER_GROUPS_FILE_NAME), "")?;
+        // `node pull` must also repair a directory whose records are damaged.
+        let mut records = self.read_user_records().unwrap_or_default();
+        for record in records.values_mut() {
+            record.may_be_outdated = true;
+        }
+        write_if_changed(
+            &self.directory.join(USER_GROUPS_FILE_NAME),
+            &toml::to_string(&records)?,
+        )?;
         write_if_changed(
             &self.directory.join(RESTORED_FILE_NAME),
-            "While this file exists, `insitu user add` asks for the groups of a user that user-groups.toml lacks.\n",
+            "While this file exists, `insitu user add` asks for the groups of a user that user-groups.toml lacks or marks as outdated.\n",
         )
     }
 
     /// Treats a copy of the directory as a restored backup. Unless `is_verified` by an agent, it signs no inventory.
     pub fn check_for_copy(&mut self, is_verified: bool) -> anyhow::Result<()> {
+        let marker_path = get_marker_path(&self.directory);
+        if !marker_path.try_exists()? {
+            // A backup of only the authority and the inventory gets a marker that is never valid.
+            match self.inventory.serial > 0
+                && !self.directory.join(USERS_DIRECTORY_NAME).try_exists()?
+            {
+                true => write_if_changed(&marker_path, "")?,
+                false => renew_marker(&self.directory)?,
+            }
+        }
         if is_copy(&self.directory) {
             self.mark_restored()?;
             self.is_unverified_copy = !is_verified;
@@ -386,8 +413,12 @@ impl Deployment {
         let directory = self.get_user_directory(name);
         let record = self.read_user_records()?.remove(name);
         ensure!(
-            record.is_some() || !self.is_restored()?,
-            "{} is from a backup or an earlier release, and may lack the user's last credential",
+            record
+                .as_ref()
+                .is_some_and(|record| !record.may_be_outdated)
+                || !self.is_restored()?,
+            "{} is from a backup or an earlier release, and may lack the user's last credential; if it was only moved, \
+             delete its files {RESTORED_FILE_NAME} and copy-marker",
             self.directory.display()
         );
         if directory.try_exists()? {
@@ -444,7 +475,13 @@ impl Deployment {
         self.link_inventory(&directory)?;
         let mut records = self.read_user_records()?;
         let groups = groups.map(<[String]>::to_vec);
-        records.insert(name.to_owned(), UserRecord { groups });
+        records.insert(
+            name.to_owned(),
+            UserRecord {
+                groups,
+                may_be_outdated: false,
+            },
+        );
         write_if_changed(
             &self.directory.join(USER_GROUPS_FILE_NAME),
             &toml::to_string(&records)?,
@@ -491,12 +528,15 @@ impl Deployment {
         let is_revoked = self.revocations.contains_key(FIRST_USER);
         let directory = self.get_user_directory(FIRST_USER);
         if !is_revoked && !self.has_valid_credential(&directory, Role::User) {
-            // Without a credential file, this is the operator's own first access to the fleet.
+            // Without a credential file or a record, this is the operator's own first access to the fleet.
             let groups = match directory.join(CREDENTIAL_FILE_NAME).try_exists()? {
                 true => self.read_user_groups(FIRST_USER).with_context(|| {
                     format!("run `insitu user add {FIRST_USER}` with --groups or --all-groups")
                 })?,
-                false => None,
+                false => self
+                    .read_user_records()?
+                    .remove(FIRST_USER)
+                    .and_then(|record| record.groups),
             };
             let expiry = get_current_time().saturating_add(lifetime);
             self.issue_user_credential(FIRST_USER, expiry, groups.as_deref())?;

@@ -445,3 +445,63 @@ fn operator_commands_name_the_release_of_incompatible_agents() {
         assert!(!output.stderr.contains("no agent"), "{}", output.stderr);
     }
 }
+
+#[test]
+fn copy_of_the_directory_keeps_the_groups_of_its_users() {
+    let installation = Installation::start(&["a"]);
+    run_command(&installation, &["user", "add", "bob", "--groups=web"]);
+    fs::remove_dir_all(installation.get_path("cluster/users/bob")).unwrap();
+    installation.copy_directory("cluster", "backup");
+    restore_backup(&installation);
+    let renew = || installation.run_operator_command(&["user", "add", "bob"]);
+    assert_output(&renew(), 1, "--groups or --all-groups");
+    fs::remove_file(installation.get_path("cluster/restored")).unwrap();
+    assert_output(&renew(), 0, "in the groups web");
+}
+
+/// The exit code of `node add` in a backup without the `omitted` entries, while no agent answers.
+fn add_node_in_backup(installation: &Installation, omitted: &[&str]) -> i32 {
+    installation.copy_directory("cluster", "backup");
+    for name in omitted {
+        let path = installation.get_path("backup").join(name);
+        fs::remove_file(&path)
+            .or_else(|_| fs::remove_dir_all(&path))
+            .unwrap();
+    }
+    add_node(installation, "b");
+    restore_backup(installation);
+    let arguments = ["node", "add", "c", "--address", &find_free_address()];
+    installation.run_operator_command(&arguments).exit_code
+}
+
+#[test]
+fn backup_without_users_or_of_an_upgraded_directory_is_a_copy() {
+    assert_eq!(
+        add_node_in_backup(&Installation::create(&["a"]), &["copy-marker", "users"]),
+        1
+    );
+    let upgraded = Installation::create(&["a"]);
+    fs::remove_file(upgraded.get_path("cluster/copy-marker")).unwrap();
+    run_command(&upgraded, &["node", "renew"]);
+    assert_eq!(add_node_in_backup(&upgraded, &[]), 1);
+}
+
+#[test]
+#[should_panic(expected = "an outdated directory has signed an inventory")]
+fn known_issue_811_backup_of_an_earlier_release_forks_the_inventory() {
+    let exit_code = add_node_in_backup(&Installation::create(&["a"]), &["copy-marker"]);
+    assert_eq!(
+        exit_code, 1,
+        "an outdated directory has signed an inventory"
+    );
+}
+
+#[test]
+fn init_keeps_the_limit_of_a_first_user_whose_files_were_removed() {
+    let installation = Installation::create(&["a"]);
+    run_command(&installation, &["user", "add", "admin", "--groups=web"]);
+    fs::remove_dir_all(installation.get_path("cluster/users/admin")).unwrap();
+    assert_output(&installation.run_init(), 0, "");
+    let renewal = installation.run_operator_command(&["user", "add", "admin"]);
+    assert_output(&renewal, 0, "in the groups web");
+}
