@@ -151,6 +151,7 @@ impl Cache {
         let entries = directories.flat_map(fs::read_dir).flatten().flatten();
         for path in entries.map(|entry| entry.path()) {
             if path.extension().is_some_and(|found| found == extension)
+                && has_own_stem(&path)
                 && is_obsolete(&path)
                 && let Err(error) = fs::remove_file(&path)
             {
@@ -158,6 +159,12 @@ impl Cache {
             }
         }
     }
+}
+
+/// Whether `path` is named like a temporary file or a checkpoint file, and not like another program's.
+fn has_own_stem(path: &Path) -> bool {
+    let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
+    stem.starts_with(b".tmp") || (stem.len() == 16 && stem.iter().all(u8::is_ascii_hexdigit))
 }
 
 /// A file that can be renamed to `target`, and is deleted if it is dropped before.

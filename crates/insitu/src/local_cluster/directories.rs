@@ -1,9 +1,13 @@
 //! Finds each node's log directory, and keeps the state out of them.
 
+use super::LOCK_FILE_NAME;
 use crate::deployment::{NODES_DIRECTORY_NAME, USERS_DIRECTORY_NAME};
 use anyhow::{Context, ensure};
 use std::collections::BTreeMap;
 use std::path::{Component, Path, PathBuf};
+
+/// The deepest files of a node's state are in `index/files`.
+const MAX_STATE_DEPTH: usize = 3;
 
 /// The absolute path of each subdirectory by its name, without hidden ones.
 pub fn list_log_directories(logs_directory: &Path) -> anyhow::Result<BTreeMap<String, PathBuf>> {
@@ -83,7 +87,7 @@ pub fn check_state_location(
     log_directories: &BTreeMap<String, PathBuf>,
 ) -> anyhow::Result<()> {
     let nodes_directory = state_directory.join(NODES_DIRECTORY_NAME);
-    let own_directories = (log_directories
+    let mut own_directories = (log_directories
         .keys()
         .map(|name| nodes_directory.join(name)))
     .chain([
@@ -92,6 +96,13 @@ pub fn check_state_location(
     ])
     .map(|directory| resolve_links(&directory))
     .collect::<anyhow::Result<Vec<_>>>()?;
+    let node_directories = log_directories
+        .keys()
+        .map(|name| nodes_directory.join(name));
+    let other_paths = [LOCK_FILE_NAME, USERS_DIRECTORY_NAME].map(|name| state_directory.join(name));
+    for path in node_directories.chain(other_paths) {
+        add_linked_directories(&path, MAX_STATE_DEPTH, &mut own_directories)?;
+    }
     let resolved_state = resolve_links(state_directory)?;
     for log_directory in log_directories
         .values()
@@ -111,6 +122,28 @@ pub fn check_state_location(
                 own.display()
             );
         }
+    }
+    Ok(())
+}
+
+/// Adds the target of each symlink from `path` down to `depth` levels below it. Fails if a target is no directory,
+/// since a write would overwrite or create a file that is not the cluster's.
+fn add_linked_directories(
+    path: &Path,
+    depth: usize,
+    targets: &mut Vec<PathBuf>,
+) -> anyhow::Result<()> {
+    if path.is_symlink() {
+        ensure!(
+            path.is_dir(),
+            "{} is a symlink below --state that leads to no directory, so its target could be overwritten: remove the link",
+            path.display()
+        );
+        targets.push(resolve_links(path)?);
+    }
+    let entries = path.read_dir().into_iter().filter(|_| depth > 0).flatten();
+    for entry in entries {
+        add_linked_directories(&entry?.path(), depth - 1, targets)?;
     }
     Ok(())
 }

@@ -1,8 +1,10 @@
 //! Small logs without dates, whose text can be a copy or the output of another run.
 
+use crate::discovery::run_without_privileges;
 use crate::support::*;
 use insitu_logfiles::Catalog;
-use std::fs::File;
+use std::fs::{File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 const OUTPUT: &str = "job failed\n";
@@ -160,4 +162,30 @@ fn known_issue_1018_new_modification_time_alone_keeps_the_write_times() {
     file.set_modified(std::time::SystemTime::now()).unwrap();
     let ages = describe_ages(&logs, &catalog);
     assert_eq!(ages, "old", "`touch -m` dates the log anew");
+}
+
+#[test]
+#[should_panic(expected = "the copy counts as another run")]
+fn known_issue_1023_copy_that_precedes_the_first_listing_adds_nothing() {
+    let logs = LogDirectory::new();
+    write_old_file(&logs, "job.log.1", OUTPUT);
+    logs.copy("job.log.1", "old/job.log.1");
+    let ages = describe_ages(&logs, &logs.open_catalog());
+    assert_eq!(ages, "old", "the copy counts as another run");
+}
+
+#[test]
+#[should_panic(expected = "the log has lost its ID")]
+fn known_issue_1049_log_that_is_copied_while_unreadable_keeps_its_id() {
+    let (logs, catalog) = list_old_log("job.log");
+    let ids = list_ids(&catalog);
+    let set_mode = |mode| {
+        std::fs::set_permissions(logs.get_path("job.log.1"), Permissions::from_mode(mode)).unwrap()
+    };
+    logs.copy("job.log", "job.log.1");
+    logs.write("job.log", "");
+    set_mode(0o000);
+    run_without_privileges(|| drop(catalog.list()));
+    set_mode(0o600);
+    assert_eq!(list_ids(&catalog), ids, "the log has lost its ID");
 }

@@ -1,7 +1,7 @@
 //! Dates a file that starts in the hour that daylight saving repeats.
 //!
 //! The parser takes the first pass, and learns of the second from a step back. A file that a rotation starts in the
-//! second pass has no such step, so the modification time of the previous file decides. A compression or a late
+//! second pass has no such step, so the last write time of the previous file decides. A compression or a late
 //! writer can give it such a time too, so the lines of both files must agree.
 
 use crate::content::{Content, LocatedEvent, parse_events};
@@ -32,9 +32,11 @@ pub fn choose_pass(
     let is_near = |time: Micros| time.abs_diff(second) < (second - first) as u64 / 2;
     // A compressor may set the modification time a little after the rotation.
     let is_rotation = |other: &&Arc<Generation>| {
+        let times = [other.modified, other.write_history.get_write_time(u64::MAX)];
         other.id != generation.id
-            && other.modified <= generation.modified
-            && is_near(other.modified)
+            && times
+                .iter()
+                .any(|&time| time <= generation.modified && is_near(time))
     };
     let check_lines = || {
         if !fits_second_pass(content, second - first, work)? {

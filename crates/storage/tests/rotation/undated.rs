@@ -145,3 +145,21 @@ fn line_that_a_kill_has_cut_at_a_block_joins_no_later_output() {
     let (_, lines) = search_lines(&*node.open_snapshot(), "configuration", Window::ALL);
     assert_eq!(lines[0].content.get_text(), b"no configuration");
 }
+
+#[test]
+#[should_panic(expected = "the line is two events")]
+fn known_issue_1108_line_that_is_split_inside_its_timestamp_is_one_event() {
+    let mut node = Node::new(false);
+    for (name, text) in [
+        ("a.log.1", "2027-01-07T10:01:00Z INFO started\n2027-01-07T"),
+        ("a.log", "10:01:01Z INFO completed\n"),
+    ] {
+        append(&node.get_log_path(name), text.as_bytes());
+        set_modified(&node.get_log_path(name), 1_799_316_061 * SECOND);
+    }
+    let (_, lines) = search_lines(&*node.open_snapshot(), "completed", Window::ALL);
+    assert!(
+        lines[0].content.get_text().starts_with(b"2027"),
+        "the line is two events"
+    );
+}

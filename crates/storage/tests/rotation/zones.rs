@@ -125,3 +125,49 @@ fn a_number_that_is_read_as_a_zone_has_a_notice_if_the_time_of_writing_contradic
         assert_eq!(notices.concat().contains("time zone"), has_notice, "{zone}");
     }
 }
+
+/// Appends a line to `name` at `minute` after the transition.
+fn append_line(node: &Node, name: &str, minute: Micros) {
+    let (path, time) = (node.get_log_path(name), TRANSITION + minute * MINUTE);
+    let line = format!("{} INFO polling\n", format_time(time, node.timezone));
+    append(&path, line.as_bytes());
+    set_modified(&path, time);
+}
+
+fn list_minutes(node: &mut Node) -> Vec<Micros> {
+    let (_, lines) = search_lines(&*node.open_snapshot(), "*", Window::ALL);
+    Vec::from_iter(
+        lines
+            .iter()
+            .map(|line| (line.key.time - TRANSITION) / MINUTE),
+    )
+}
+
+#[test]
+fn a_late_compression_keeps_the_next_file_in_the_second_pass() {
+    let mut node = Node::new(false);
+    node.timezone = "Europe/Berlin";
+    append_line(&node, "a.log.1", -10);
+    append_line(&node, "a.log.1", 9);
+    append_line(&node, "a.log", 10);
+    assert_eq!(list_minutes(&mut node), [-10, 9, 10]);
+    let path = node.get_log_path("a.log.1");
+    let archive = crate::support::compress_gzip(&std::fs::read(&path).unwrap());
+    append(&node.get_log_path("a.log.1.gz"), &archive);
+    std::fs::remove_file(path).unwrap();
+    assert_eq!(list_minutes(&mut node), [-10, 9, 10]);
+}
+
+#[test]
+#[should_panic(expected = "the log is dated an hour early")]
+fn known_issue_1026_empty_log_may_start_in_the_second_pass() {
+    let mut node = Node::new(false);
+    node.timezone = "Europe/Berlin";
+    append_line(&node, "a.log.1", -180);
+    append_line(&node, "a.log", 10);
+    assert_eq!(
+        list_minutes(&mut node),
+        [-180, 10],
+        "the log is dated an hour early"
+    );
+}

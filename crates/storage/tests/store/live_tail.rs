@@ -49,7 +49,7 @@ fn a_growing_file_gives_one_answer() {
 }
 
 #[test]
-fn a_later_query_reads_only_new_bytes_and_sees_an_edit() {
+fn a_later_query_parses_only_new_bytes_and_sees_an_edit() {
     let logs = tempfile::tempdir().unwrap();
     let directory = tempfile::tempdir().unwrap();
     let path = logs.path().join("app.log");

@@ -259,3 +259,40 @@ fn known_node_behind_a_broken_symlink_is_not_left_out() {
     fs::remove_file(logs.join("b")).unwrap();
     assert_eq!(list_searched_nodes(&start().unwrap()), ["a"]);
 }
+
+#[test]
+fn nothing_is_written_through_a_symlink_in_the_state_directory() {
+    for (name, target) in [
+        ("local.lock", "notes.txt"),
+        ("nodes/a/agent.stderr", "notes.txt"),
+        ("nodes/a/agent.pid", "notes.txt"),
+        ("nodes/a/index/rechecks.state", "notes.txt"),
+        ("nodes/a/agent.stderr", "logs/a/absent.log"),
+        ("nodes/a/index", "logs/a"),
+    ] {
+        let root = tempfile::tempdir().unwrap();
+        let [logs, state, notes] =
+            ["logs", "state", "notes.txt"].map(|name| root.path().join(name));
+        write_log(&logs.join("a"), "a");
+        fs::write(&notes, "kept").unwrap();
+        fs::create_dir_all(state.join(name).parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(root.path().join(target), state.join(name)).unwrap();
+        let result = LocalCluster::start_with(BINARY, &logs, Some(&state), &[]);
+        assert_eq!(fs::read_to_string(&notes).unwrap(), "kept", "{name}");
+        assert!(result.is_err(), "{name}");
+    }
+}
+
+#[test]
+fn index_may_be_a_symlink_to_another_directory() {
+    let root = tempfile::tempdir().unwrap();
+    let [logs, state, disk] = ["logs", "state", "disk"].map(|name| root.path().join(name));
+    write_log(&logs.join("a"), "a");
+    fs::create_dir_all(disk.join("files")).unwrap();
+    fs::write(disk.join("files/download.partial"), "kept").unwrap();
+    fs::create_dir_all(state.join("nodes/a")).unwrap();
+    std::os::unix::fs::symlink(&disk, state.join("nodes/a/index")).unwrap();
+    let cluster = LocalCluster::start_with(BINARY, &logs, Some(&state), &[]).unwrap();
+    assert_eq!(list_searched_nodes(&cluster), ["a"]);
+    assert!(disk.join("files/download.partial").exists());
+}
