@@ -289,7 +289,7 @@ fn find_earlier_copies(
     }
     for copy in files
         .iter()
-        .filter(|file| file.identity.is_none() && !file.is_successor)
+        .filter(|file| !file.is_known() && file.is_distinctive())
     {
         let name = copy.file.member.get_name();
         let read_birth_micros = |file: &ListedFile<'_>| {
@@ -299,7 +299,6 @@ fn find_earlier_copies(
             copy.stream.source_index == source.stream.source_index
                 && copy.may_repeat(source, removed_keys)
                 && is_derived_name(name, source.stream.get_name())
-                && copy.file.fingerprint.is_distinctive()
                 && (read_birth_micros(copy).zip(read_birth_micros(source)))
                     .is_some_and(|(own, other)| own - other > MIN_COPY_DELAY_MICROS)
                 && (comparer.is_prefix(copy.file, source.file)
