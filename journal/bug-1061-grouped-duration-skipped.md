@@ -6,8 +6,8 @@
 
 **Cause.** Only numbers without a unit lost their commas, and `paid` ends with `id`.
 
-**Fix.** Durations lose them too, and ten usual words are exempt from the rule for codes. `1,250s` may have a decimal comma, so it is ambiguous as in [bug 622](bug-622-grouped-digits.md).
+**Fix.** Durations lose them too, and ten usual words are exempt from the rule for codes. `1,250s` and, since bug 1123, `12,250ms` may have a decimal comma, so it is ambiguous as in [bug 622](bug-622-grouped-digits.md).
 
 **Test.** `grouped_digits_are_a_number_unless_they_may_be_a_list`.
 
-**Cost.** `12,250ms` with a decimal comma reads as thousands.
+**Cost.** Such durations are still skipped, with a notice for a comparison.

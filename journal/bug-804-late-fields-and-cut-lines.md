@@ -12,6 +12,6 @@
 
 **Cost and attempts.** An event at the limit takes about 10 MB while it is parsed. Values past it still match only bare words. A sequential archive is not decoded twice, so there the last part has no notice.
 
-**Follow-up.** A filter scans a JSON object past the limit again, in constant memory, so it finds every value. The byte before an undated event of a sequential archive is read when the call has released its decoder, which decodes that archive once more. Tests: `a_filter_finds_the_json_values_past_the_field_limit`, and the archive's test with zstd.
+**Follow-up.** The byte before an undated event of a sequential archive is read when the call has released its decoder, which decodes that archive once more. The archive's test now has zstd too.
 
-**Still open.** Aggregates and `--link` borrow their values from the event, and other formats have no such scan. Lifting the limit would take hundreds of MB for one line. Test: `known_issue_804_pair_past_the_field_limit`.
+**Still open.** Letting a filter scan a JSON object past the limit again was tried, and [undone](bug-1122-index-misses-excess-value.md) because the index did not agree. Lifting the limit would take hundreds of MB for one line. Test: `known_issue_804_element_past_the_field_limit`.

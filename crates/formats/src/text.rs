@@ -470,8 +470,12 @@ fn add_doubtful_id<'a>(record: &mut Record<'a>, header: &Header<'a>, line: &[u8]
         IdStyle::MessagePrefix => false,
         IdStyle::Unknown => record.has_labelled_id(),
     };
-    // IDs of 128 and 64 bits are no list of entities.
-    let is_trace_context = ids.trace_id.len() == 32 && ids.span_id.is_some_and(|id| id.len() == 16);
+    // IDs of 128 and 64 bits are no list of entities, unless a space follows their separator.
+    let is_adjacent = |id: &[u8]| id.as_ptr().addr() == ids.trace_id.as_ptr_range().end.addr() + 1;
+    let is_trace_context = ids.trace_id.len() == 32
+        && ids
+            .span_id
+            .is_some_and(|id| id.len() == 16 && is_adjacent(id));
     if is_trace_context && !record.has(Role::TraceId)
         || !is_labelled && !ids::has_id_label(record, &line[..start])
     {

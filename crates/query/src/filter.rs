@@ -17,7 +17,7 @@ pub use range::{Compare, Subnet};
 pub use target::{CANONICAL_FIELDS, REQUEST_ID_NAME, SourceFields, Target};
 pub use text::{Equals, Phrase, RequiredWord, WordKind};
 
-use crate::names::{is_same_name, is_within_name};
+use crate::names::is_within_name;
 use insitu_formats::{Event, fingerprint_trace_id, normalize_trace_id};
 
 #[derive(Clone, Debug)]
@@ -138,13 +138,6 @@ impl Predicate {
             (Target::Named(name), Test::Present) => {
                 event.fields().any(|field| is_within_name(field.name, name))
                     || self.target.get_source_value(source).is_some()
-                    || event.has_excess_value(|logged, _| is_within_name(logged, name))
-            }
-            (Target::Named(name), test) => {
-                has_passing_value()
-                    || event.has_excess_value(|logged, value| {
-                        is_same_name(logged, name) && test.matches(value)
-                    })
             }
             (_, Test::Phrase(phrase)) if let Some(spanning) = self.get_spanning() => {
                 has_passing_value() || spanning.matches(phrase, event)
@@ -168,7 +161,7 @@ impl Filter {
     pub fn describe_skipped_values(&self) -> impl Iterator<Item = String> {
         self.get_predicates().into_iter().filter_map(|predicate| match (&predicate.target, &predicate.test) {
             (Target::Named(name), Test::Compare(compare)) if compare.has_skipped_value() => Some(format!(
-                "a comparison skipped ambiguous values of `{name}`, such as 123,456, which may be one number or a list; `{name}:*,*` finds them"
+                "a comparison skipped ambiguous values of `{name}`, such as 123,456, which may be one number or a list, or have a decimal comma; `{name}:*,*` finds them"
             )),
             _ => None,
         })

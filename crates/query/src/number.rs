@@ -110,8 +110,8 @@ impl CommaMeaning {
         let may_be_list = self == CommaMeaning::Unknown
             && integer[3] == b','
             && groups.clone().all(|group| group[0] != b'0');
-        // Seconds usually have three decimals.
-        let may_be_fraction = groups.count() == 1 && rest.trim_ascii_start().starts_with(b"s");
+        // Durations often have three decimals.
+        let may_be_fraction = groups.count() == 1 && !matches!(rest, [] | [b'.', ..]);
         let plain = text.iter().copied().filter(|&byte| byte != b',');
         (!may_be_list && !may_be_fraction).then(|| plain.collect())
     }

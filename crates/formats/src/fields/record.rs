@@ -221,7 +221,7 @@ impl<'a> Record<'a> {
     }
 
     #[inline(always)]
-    pub fn add_unnamed(&mut self, value: &'a [u8], role: Role, is_derived: bool) {
+    fn add_unnamed(&mut self, value: &'a [u8], role: Role, is_derived: bool) {
         self.fields.push(Field {
             name: b"",
             name_id: 0,

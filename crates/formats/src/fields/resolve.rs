@@ -5,7 +5,6 @@ use crate::fields::canonical::Canonical;
 use crate::fields::meaning::{Encoding, Meaning};
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
-use crate::id::form::IdForm;
 use crate::id::is_uuid;
 use crate::id::key::fingerprint_trace_id;
 use crate::limits::MAX_FIELD_COUNT;
@@ -89,8 +88,7 @@ impl<'a> Record<'a> {
             _ if rank <= self.get_rank(role) => return false,
             _ => {
                 let has_usual_form = role == Role::RequestId
-                    && (self.request_id_form)
-                        .is_some_and(|form| IdForm::from_id(value) == Some(form));
+                    && (self.request_id_form).is_some_and(|form| form.matches_letters(value));
                 // As in a configured field, such a value is no placeholder.
                 let meaning = match has_usual_form {
                     true => Meaning {

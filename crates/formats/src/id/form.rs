@@ -22,6 +22,11 @@ impl IdForm {
             .then(|| IdForm(xxh3_64_with_seed(prefix, id.len() as u64)))
     }
 
+    /// Whether `id` has this form and no digit, so that only its letters could make it a placeholder.
+    pub fn matches_letters(self, id: &[u8]) -> bool {
+        !id.iter().any(u8::is_ascii_digit) && IdForm::from_id(id) == Some(self)
+    }
+
     /// The form of all `ids`, if they are enough and have letters other than hex digits.
     pub fn find_common(ids: &BTreeSet<Vec<u8>>) -> Option<IdForm> {
         let form = IdForm::from_id(ids.first()?)?;

@@ -1,5 +1,6 @@
 //! Flattens a JSON object into fields without building a tree.
 
+use crate::Nesting;
 use crate::escape::unescape;
 use crate::fields::meaning::Meaning;
 use crate::fields::name_table::{Key, KeySyntax, NameId};
@@ -8,7 +9,6 @@ use crate::fields::record::Record;
 use crate::limits::{MAX_ARRAY_FIELD_COUNT, MAX_JSON_DEPTH, MAX_NAME_BYTES, MIN_ARRAY_LENGTH};
 use crate::scan::{find_any, find_closing_quote};
 use crate::structured::json_scanner::{Scalar, Scanner, find_literal_end};
-use crate::{Event, Nesting, Role};
 use bumpalo::Bump;
 use std::ops::Range;
 
@@ -54,7 +54,6 @@ pub fn add_object<'a>(record: &mut Record<'a>, text: &'a [u8], is_derived: bool)
     }
     if record.fields.len() >= MAX_ARRAY_FIELD_COUNT {
         record.add_column(unescape(&text[..scanner.index], record.arena));
-        record.add_unnamed(&text[..scanner.index], Role::Other, true);
     }
     Some(scanner.index)
 }
@@ -168,58 +167,6 @@ pub fn update_depth(mut depth: usize, line: &[u8]) -> usize {
         index += 1;
     }
     depth
-}
-
-impl Event<'_> {
-    /// Whether `accept` takes the dotted name and the value of a scalar in a JSON object that exceeds the field limits.
-    /// Such an object is an unnamed, derived field too, and is scanned again for each call.
-    #[inline]
-    pub fn has_excess_value(&self, mut accept: impl FnMut(&[u8], &[u8]) -> bool) -> bool {
-        let excess_fields = self.fields.get(MAX_ARRAY_FIELD_COUNT..).unwrap_or_default();
-        let mut objects = excess_fields
-            .iter()
-            .filter(|field| field.name.is_empty() && field.is_derived);
-        objects.any(|object| {
-            let mut is_found = false;
-            let mut visit = |name: &[u8], value: &[u8]| is_found = is_found || accept(name, value);
-            visit_scalars(
-                &mut Scanner::new(object.value),
-                &mut Vec::new(),
-                0,
-                &mut visit,
-            );
-            is_found
-        })
-    }
-}
-
-/// Takes one value, whose dotted name is `name`.
-fn visit_scalars(
-    scanner: &mut Scanner<'_>,
-    name: &mut Vec<u8>,
-    depth: usize,
-    visit: &mut dyn FnMut(&[u8], &[u8]),
-) -> Option<()> {
-    match scanner.peek()? {
-        b'{' | b'[' if depth >= MAX_JSON_DEPTH || name.len() > MAX_NAME_BYTES => {
-            _ = scanner.skip_value()?
-        }
-        b'[' => scanner.take_array(|scanner| visit_scalars(scanner, name, depth + 1, visit))?,
-        b'{' => scanner.take_object(|scanner, key| {
-            let length = name.len();
-            name.extend((length > 0).then_some(b'.'));
-            name.extend(key.decode(&Bump::new()));
-            visit_scalars(scanner, name, depth + 1, visit)?;
-            name.truncate(length);
-            Some(())
-        })?,
-        b'"' => visit(name, scanner.take_string()?.decode(&Bump::new())),
-        _ => match scanner.take_literal()? {
-            b"null" => {}
-            text => visit(name, text),
-        },
-    }
-    Some(())
 }
 
 struct Flattener<'r, 'a> {

@@ -421,3 +421,18 @@ fn known_issue_1082_single_id_beside_a_labelled_request_id() {
         "the trace ID counts as a checksum"
     );
 }
+
+#[test]
+fn a_counter_in_the_form_of_the_other_ids_is_none() {
+    for last in ["00000000", "00000017"] {
+        let lines = ["k7Qm2xAb", "7hq2mz0c", "pzzkwqrd", last]
+            .map(|id| format!("request_id=req-{id} msg=a\n"));
+        assert_eq!(list_values(&lines.concat(), "request")[3], "-");
+    }
+}
+
+#[test]
+fn a_list_of_two_checksums_is_no_trace_context() {
+    let line = "2024-03-05 10:00:01 INFO Verified [TRACE_ID, SPAN_ID] request_id=k7Qm2x";
+    check_values("trace_id", &[(line, "k7Qm2x")]);
+}

@@ -151,9 +151,13 @@ fn a_long_array_hides_no_later_field() {
 }
 
 #[test]
-#[should_panic(expected = "the last pair is no field")]
-fn known_issue_804_pair_past_the_field_limit() {
-    let event = read_between_neighbours(&("a=1 ".repeat(MAX_FIELD_COUNT) + "last=7")).remove(0);
-    let has_pair = event.fields.iter().any(|field| field.name == "last");
-    assert!(has_pair, "the last pair is no field");
+#[should_panic(expected = "the last element is no value of its field")]
+fn known_issue_804_element_past_the_field_limit() {
+    let line = format!(r#"{{"ids":[{}7]}}"#, "1,".repeat(MAX_FIELD_COUNT));
+    let event = read_between_neighbours(&line).remove(0);
+    let has_element = event
+        .fields
+        .iter()
+        .any(|field| field.name == "ids" && field.value == "7");
+    assert!(has_element, "the last element is no value of its field");
 }

@@ -354,11 +354,11 @@ fn values_without_spaces_parse_in_linear_time() {
 #[test]
 fn grouped_digits_are_a_number_unless_they_may_be_a_list() {
     check_line(
-        "level=info elapsed_ms=123,456 took=12,250ms duration=123,456ms amount_paid=12,250 \
+        "level=info elapsed_ms=123,456 took=12,250ms duration=123,456.5ms amount_paid=12,250 \
          orderIds=12,250 userid=12,250 durations_ms=100,200 backoff=100,200 pause=1,250s",
         &[
             "elapsed_ms>900",
-            "took>12s",
+            "took>10ms",
             "duration>2m",
             "amount_paid>900",
             "backoff>150",
@@ -369,6 +369,7 @@ fn grouped_digits_are_a_number_unless_they_may_be_a_list() {
             "durations_ms>900",
             "backoff>900",
             "pause>1m",
+            "took>1s",
         ],
     );
 }

@@ -95,29 +95,3 @@ fn a_comparison_reads_grouped_digits() {
         assert_eq!(count_matches(&*store, "status>=500 or delays_ms>1000").0, 0);
     }
 }
-
-#[test]
-fn a_filter_finds_the_json_values_past_the_field_limit() {
-    let members = String::from_iter((0..100_000).map(|index| format!(r#""k{index}":1,"#)));
-    let elements = format!(r#""ids":[{}7],"#, "1,".repeat(100_000));
-    let time = format_utc(START);
-    let log = [members, elements]
-        .map(|part| format!("{{\"time\":\"{time}\",{part}\"last\":{{\"name\":\"a\\\"b\"}}}}\n"));
-    let node = Node::new(0);
-    write_log(&node.logs.join("app.log"), log.concat().as_bytes());
-    for store in [
-        open_scanning(&node.logs),
-        open_indexed(&node.logs, node.index.clone()),
-    ] {
-        for (filter, expected) in [
-            ("ids:7", 1),
-            ("ids>5", 1),
-            ("not ids:7", 1),
-            ("ids:8", 0),
-            (r#"last.name:"a\"b""#, 2),
-            ("last:*", 2),
-        ] {
-            assert_eq!(count_matches(&*store, filter).0, expected, "{filter}");
-        }
-    }
-}
