@@ -499,3 +499,19 @@ fn print_region_times() {
         });
     }
 }
+
+#[test]
+fn node_that_has_just_returned_is_reached_around_a_refused_link() {
+    simulate(async {
+        let fleet = Fleet::start(1, 9, 100).await;
+        let request = build_search_request("*", Some(5));
+        fleet.set_fault(5, Fault::Crash, true);
+        assert_eq!(fleet.run_query(0, &request).await.list_losses().len(), 1);
+        fleet.set_fault(5, Fault::Crash, false);
+        sleep(Duration::from_secs(1)).await;
+        for node in (0..9).filter(|&node| node != 7) {
+            (fleet.switch).set_link_fault(node, 5, Some(LinkFault::RejectConnections));
+        }
+        assert_eq!(fleet.run_query(0, &request).await.list_losses(), []);
+    });
+}

@@ -141,3 +141,52 @@ fn many_large_aggregates_wait_within_the_memory_bound() {
     let peak_bytes = cluster.read_peak_memory("alpha").unwrap();
     assert!(peak_bytes < 256 << 20, "the peak is {peak_bytes} bytes");
 }
+
+/// Each other node's reply has about 7 MB, and all wait for the coordinator at once.
+#[test]
+#[should_panic(expected = "replies in transit exceed the memory bound")]
+fn known_issue_516_replies_in_transit_exceed_the_memory_bound() {
+    const NODE_COUNT: usize = 48;
+    let _machine = crate::support::reserve_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let padding = "x".repeat(900);
+    let format_line = |index| format!("2026-05-01T10:00:01Z INFO login user=name-{index}\n");
+    let text: String = (0..8_000).map(format_line).collect();
+    let nodes = Vec::from_iter((0..NODE_COUNT).map(|index| format!("node-{index}")));
+    for node in &nodes {
+        let directory = logs.path().join(node);
+        fs::create_dir(&directory).unwrap();
+        fs::write(directory.join("app.log"), &text).unwrap();
+        fs::write(
+            directory.join("insitu.toml"),
+            format!("labels.padding = '{padding}'"),
+        )
+        .unwrap();
+    }
+    let cluster = start_cluster(logs.path());
+    cluster.client.wait_until_indexed().unwrap();
+    let arguments = [
+        "stats",
+        "--by=user,padding",
+        "--since=all",
+        "--coordinator=node-0",
+        "--timeout=5m",
+    ];
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| cluster.client.run(&arguments).unwrap());
+        }
+        // The nodes scan meanwhile, and their replies then arrive together.
+        for _ in 0..8 {
+            std::thread::sleep(std::time::Duration::from_millis(30));
+            cluster.pause_agent("node-0").unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            cluster.resume_agent("node-0").unwrap();
+        }
+    });
+    let peak_bytes = cluster.read_peak_memory("node-0").unwrap();
+    assert!(
+        peak_bytes < 256 << 20,
+        "replies in transit exceed the memory bound: {peak_bytes} bytes"
+    );
+}

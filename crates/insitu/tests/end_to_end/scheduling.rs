@@ -79,7 +79,7 @@ fn short_queries_overtake_scans_which_run_on_one_low_priority_thread() {
     // A Unicode word boundary in text that is not ASCII takes the regex engine's slowest path.
     let arguments = [
         "search",
-        r#"~"\b\w+\b\W+\b\w+\b\W+\b\w{30}\b""#,
+        r#"~"\b\w+\b\W+\b\w+\b\W+\b\w{9}\b""#,
         "--since=all",
     ];
     let start_scan = |_| {
