@@ -162,14 +162,16 @@ impl TrustStore {
         Ok(())
     }
 
-    /// Writes the current inventory unless it is on disk, or is the installed one and unconfirmed.
+    /// Writes the current inventory unless it is on disk, or is unconfirmed and either the installed one or an unconfirmed peer's.
     /// This is apart from [`Verifier::import_inventory`] so
     /// that a hung disk cannot block the network's threads.
     pub fn store_inventory(&self) -> Result<(), TrustError> {
         let mut stored_serial = self.stored_serial.lock();
         let membership = self.membership.read().clone();
         let serial = membership.signed.inventory.serial;
-        let is_state = self.is_inventory_confirmed() || serial > self.installed.serial;
+        // The next start takes a stored inventory for confirmed.
+        let is_state = self.is_inventory_confirmed()
+            || (serial > self.installed.serial && !self.has_unconfirmed_peer.load(Relaxed));
         if is_state && Some(serial) > *stored_serial {
             write_atomically(
                 &self.paths.adopted_inventory,

@@ -300,3 +300,19 @@ fn reload_refuses_a_credential_whose_authority_certificate_is_damaged() {
         assert!(fixture.store.reload_credential().is_err(), "byte {index}");
     }
 }
+
+#[test]
+fn restart_does_not_confirm_the_inventory_of_an_unconfirmed_peer() {
+    let mut fixture = Fixture::new();
+    let installed = (fixture.authority).sign_inventory(build_inventory(2), Revocations::new());
+    write_file(&fixture.paths.installed_inventory, installed.as_bytes());
+    fixture.store = TrustStore::open(fixture.paths.clone()).unwrap();
+    fixture.store.add_unconfirmed_peer();
+    fixture.import(build_inventory(3), Revocations::new());
+    fixture.store.store_inventory().unwrap();
+    assert!(
+        !TrustStore::open(fixture.paths.clone())
+            .unwrap()
+            .is_inventory_confirmed()
+    );
+}

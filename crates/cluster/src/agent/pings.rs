@@ -36,7 +36,7 @@ const FIRST_STREAM_TIMEOUT: Duration = Duration::from_millis(250);
 /// How many other nodes a starting agent gives its inventory to if none of its peers runs.
 const MAX_FALLBACK_NODES: usize = 64;
 const CONFIRMATION_POLL_PERIOD: Duration = Duration::from_millis(20);
-pub const UNCONFIRMED_INVENTORY_MESSAGE: &str = "the agent has no stored inventory and has reached no other node, so it \
+pub const UNCONFIRMED_INVENTORY_MESSAGE: &str = "the agent has no stored inventory and has reached no node that has one, so it \
     cannot know which users are revoked; start another node, or run `insitu node publish`";
 
 struct PingChannel<'a> {
@@ -337,6 +337,7 @@ async fn exchange_ping<'a>(
     wire.writer.send(&ping).await?;
     let pong: Pong = wire.reader.receive().await?;
     let received = agent.runtime.get_time();
+    agent.routes.record_answer(peer);
     agent.services.set_services(peer, pong.services);
     agent
         .peers

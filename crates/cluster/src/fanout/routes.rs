@@ -78,6 +78,11 @@ impl Routes {
         (found.elapsed() < DETOUR_EXPIRY).then_some(detour)
     }
 
+    /// A search that failed before `node` answered says nothing about its routes now.
+    pub fn record_answer(&self, node: NodeIndex) {
+        self.wide_searches.lock().remove(&node);
+    }
+
     pub(super) fn remove_detour(&self, node: NodeIndex) {
         self.detours.lock().remove(&node);
     }
@@ -139,7 +144,7 @@ pub(super) fn search_route(checker: Arc<dyn RouteChecker>, first_routes: Vec<Rou
         let routes = own_checker.get_routes();
         routes.searches.lock().remove(&node);
         if let SearchResult::Found(detour) = result {
-            routes.wide_searches.lock().remove(&node);
+            routes.record_answer(node);
             match detour.route == usual_route {
                 true => routes.remove_detour(node),
                 false => _ = routes.detours.lock().insert(node, (detour, Instant::now())),

@@ -141,7 +141,10 @@ impl Tree {
 
     fn update_attached_nodes(&self, update: &Update) {
         let mut nodes = self.attached_nodes.lock();
-        nodes.extend(update.block.iter().flat_map(|block| &block.nodes));
+        for &node in update.block.iter().flat_map(|block| &block.nodes) {
+            nodes.insert(node);
+            self.host.get_routes().record_answer(node);
+        }
         for (node, _) in &update.lost {
             nodes.remove(node);
         }

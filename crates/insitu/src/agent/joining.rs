@@ -3,6 +3,7 @@
 use futures::{StreamExt, stream};
 use insitu_cluster::UNCONFIRMED_INVENTORY_MESSAGE;
 use insitu_trust::{Node, TrustStore, Verifier};
+use std::future::ready;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +24,7 @@ pub async fn store_confirmed_inventory(trust: Arc<TrustStore>) {
 }
 
 /// Returns unless a running fleet may lack this node: it is not in the first inventory, and reaches neither a node with stored state nor the
-/// host of the oldest node, since other hosts may be as new as this one. The oldest node itself needs any other host.
+/// host of the oldest node nor most hosts, since a few others may be as new as this one. The oldest node itself needs any other host.
 /// A host that refuses the connection runs no agent, as when a fleet starts for the first time.
 pub async fn wait_for_network(trust: &TrustStore) {
     let own_name = trust.get_credential().identity.name.clone();
@@ -36,16 +37,17 @@ pub async fn wait_for_network(trust: &TrustStore) {
     let mut has_warned = false;
     while !trust.is_inventory_confirmed() {
         let inventory = trust.get_inventory();
-        let is_oldest =
-            (inventory.list_active_nodes().next()).is_some_and(|node| node.name == own_name);
-        let others = inventory
-            .list_active_nodes()
-            .filter(|node| node.name != own_name)
-            .take(if is_oldest { usize::MAX } else { 1 });
+        let nodes = Vec::from_iter(inventory.list_active_nodes());
+        let others = (nodes.iter().enumerate()).filter(|(_, node)| node.name != own_name);
         let probes = stream::iter(others)
-            .map(reaches_host)
+            .map(async |(index, node)| reaches_host(node).await.then_some(index))
             .buffer_unordered(MAX_CONCURRENT_CONNECTIONS);
-        if inventory.serial <= 1 || probes.any(std::future::ready).await {
+        let mut host_count = 1;
+        let reaches_fleet = probes.filter_map(ready).any(|index| {
+            host_count += 1;
+            ready(index == 0 || nodes[0].name == own_name || 2 * host_count > nodes.len())
+        });
+        if inventory.serial <= 1 || reaches_fleet.await {
             trust.trust_unconfirmed_peers();
             if !trust.is_inventory_confirmed() {
                 tracing::warn!("{UNCONFIRMED_INVENTORY_MESSAGE}");
@@ -54,7 +56,7 @@ pub async fn wait_for_network(trust: &TrustStore) {
         }
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(
-                "the agent is not ready: it reaches neither a node that has joined the fleet nor the first node's address, so \
+                "the agent is not ready: it reaches no node that has joined the fleet, nor the first node's host, nor most hosts, so \
                  queries do not include it; check the network, or run `insitu node publish`"
             );
         }

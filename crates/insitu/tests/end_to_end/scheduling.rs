@@ -76,10 +76,11 @@ fn short_queries_overtake_scans_which_run_on_one_low_priority_thread() {
     fs::write(logs.path().join("alpha/app.log"), create_lines(0..500_000)).unwrap();
     let cluster = LocalCluster::start(BINARY, logs.path()).unwrap();
     cluster.client.wait_until_indexed().unwrap();
-    // A Unicode word boundary in text that is not ASCII takes the regex engine's slowest path.
+    // A Unicode word boundary in text that is not ASCII takes the regex engine's slowest path, here on every tenth line. A
+    // scan must need many times the 100 ms of the normal priority, or the first to be demoted ends before the others are.
     let arguments = [
         "search",
-        r#"~"\b\w+\b\W+\b\w+\b\W+\b\w{9}\b""#,
+        r#"~"\b\w+\b\W+\b\w+\b\W+\b\w{7}\b\W+n=\d*0\b""#,
         "--since=all",
     ];
     let start_scan = |_| {

@@ -101,17 +101,24 @@ fn restarted_old_machine_does_not_coordinate_for_a_moved_node() {
     assert_ne!(output.exit_code, 0);
 }
 
-/// The agents of `new_nodes` are ready only once the host of the fleet's first node answers.
-fn check_readiness_without_first_host(new_nodes: &[&str]) {
-    let installation = Installation::create(&["a"]);
+/// The agents of `new_nodes` are ready only once the hosts of `old_nodes` answer.
+fn check_isolated_nodes(old_nodes: &[&str], new_nodes: &[&str]) {
+    let installation = Installation::create(old_nodes);
     new_nodes
         .iter()
         .for_each(|node| add_node(&installation, node));
-    installation.copy_directory("cluster/nodes/a", "a");
     // A full backlog drops connection attempts, as a firewall does.
-    let listener = std::net::TcpListener::bind(installation.read_setting("a", "address")).unwrap();
-    rustix::net::listen(&listener, 0).unwrap();
-    let queued = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let block_address = |node: &&str| {
+        installation.copy_directory(&format!("cluster/nodes/{node}"), node);
+        let listener =
+            std::net::TcpListener::bind(installation.read_setting(node, "address")).unwrap();
+        rustix::net::listen(&listener, 0).unwrap();
+        (
+            std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap(),
+            listener,
+        )
+    };
+    let sockets = Vec::from_iter(old_nodes.iter().map(block_address));
     let spawn_agent = |node: &&str| {
         installation.copy_directory(&format!("cluster/nodes/{node}"), node);
         let directory = installation.get_path(node);
@@ -134,24 +141,32 @@ fn check_readiness_without_first_host(new_nodes: &[&str]) {
                 .all(|node| is_ready(node) || has_output(node, "stderr", "not ready")))
         });
     let was_ready = new_nodes.iter().any(is_ready);
-    drop((queued, listener));
+    drop(sockets);
     let readiness = wait_until("the agents are ready", TIMEOUT, || {
         Ok(new_nodes.iter().all(is_ready))
     });
     for mut agent in agents {
         agent.kill().and_then(|()| agent.wait()).unwrap();
     }
-    assert!(warning.is_ok() && !was_ready && readiness.is_ok());
+    assert!(!was_ready, "an isolated node is ready");
+    assert!(warning.is_ok() && readiness.is_ok());
 }
 
 #[test]
 fn new_node_that_reaches_no_host_is_not_ready() {
-    check_readiness_without_first_host(&["b"]);
+    check_isolated_nodes(&["a"], &["b"]);
 }
 
 #[test]
 fn new_nodes_that_reach_only_each_other_are_not_ready() {
-    check_readiness_without_first_host(&["b", "c"]);
+    check_isolated_nodes(&["a", "b"], &["c", "d"]);
+}
+
+/// They cannot tell that from a first start in which one host is down.
+#[test]
+#[should_panic(expected = "an isolated node is ready")]
+fn known_issue_1019_isolated_new_nodes_that_are_a_majority_are_not_ready() {
+    check_isolated_nodes(&["a"], &["b", "c"]);
 }
 
 #[test]
