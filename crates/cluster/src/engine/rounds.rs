@@ -13,10 +13,14 @@ use insitu_model::coverage::{GapReason, Round};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// A node that misses a round before the fetch leaves the count, so a later pass cuts at most one in this many there.
 const NODES_PER_CUT_NODE: usize = 10;
+/// An aggregate gives its memory to others once all its awaited nodes have been silent for this long. A busy host is often
+/// silent for less.
+const MIN_YIELD_SILENCE: Duration = Duration::from_secs(2);
 
 /// What a round asks, apart from its targets.
 struct RoundRequest {
@@ -270,6 +274,7 @@ impl Pass<'_> {
             }
         });
         let mut last_probe = started;
+        let mut last_responsive = started;
         let mut last_node = None;
         while !self.aggregate_memory.is_exhausted() {
             let round_wait = get_round_wait(self, unanswered.len());
@@ -299,14 +304,19 @@ impl Pass<'_> {
                 self.probe_idle_nodes();
                 last_probe = Instant::now();
             }
+            if !self.aggregate_memory.is_blocking()
+                || !(self.list_awaited(&expected, round_wait))
+                    .all(|node| self.calls.is_silent(node))
+            {
+                last_responsive = Instant::now();
+            }
             // A repeated pass awaits only scans that have finished before, and giving those up could go on for ever.
             if self.rule == CutRule::Complete
                 && started.elapsed() >= ROUND_TIMEOUT
                 && !context.is_due()
                 && self.aggregate_memory.is_blocking()
                 && ((is_first && !self.aggregate_memory.has_waited())
-                    || (self.list_awaited(&expected, round_wait))
-                        .any(|node| self.calls.is_silent(node)))
+                    || last_responsive.elapsed() >= MIN_YIELD_SILENCE)
             {
                 self.aggregate_memory.mark_exhausted();
                 self.reserve_aggregate(0, 0);

@@ -174,3 +174,22 @@ fn aggregates_that_reach_their_timeout_together_keep_the_finished_nodes() {
         }
     });
 }
+
+#[test]
+fn brief_silences_do_not_make_aggregates_give_way_for_ever() {
+    simulate(async {
+        let fleet = start_fleet().await;
+        fleet.slow_down_scans(3, Duration::from_secs(2));
+        let request = build_large_request();
+        let pause_repeatedly = async {
+            for is_paused in [true, false].repeat(100) {
+                fleet.set_fault(3, Fault::Pause, is_paused);
+                sleep(Duration::from_millis(350)).await;
+            }
+        };
+        let queries = join_all((0..3).map(|_| fleet.run_query(0, &request)));
+        for answer in join(queries, pause_repeatedly).await.0 {
+            check_rows(&fleet, &answer);
+        }
+    });
+}

@@ -105,7 +105,7 @@ fn start_cluster_with_many_groups(logs: &Path) -> LocalCluster {
 /// Each query needs its aggregate for as long as it waits for the paused node.
 #[test]
 fn many_large_aggregates_wait_within_the_memory_bound() {
-    const QUERY_COUNT: usize = 20;
+    const QUERY_COUNT: usize = 32;
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let cluster = start_cluster_with_many_groups(logs.path());
