@@ -62,6 +62,9 @@ impl Leaf {
             .then(|| self.list_result_generations(&files));
         files.retain(|file| needs_all_files || file.may_match || owned.contains(&file.identity));
         files.sort_by_key(|file| !file.may_match);
+        // Equal starts alone, such as banners, are no sign of a shared file.
+        let shares_files =
+            self.agent.membership.has_shared_streams() || files.iter().any(|file| file.is_shared);
         let pack_identities = |may_match| {
             let files = files.iter().filter(|file| file.may_match == may_match);
             files.flat_map(|file| file.identity.to_le_bytes()).collect()
@@ -72,6 +75,7 @@ impl Leaf {
             listed_files: listed_files.unwrap_or_default(),
             content_keys: files
                 .iter()
+                .filter(|_| shares_files)
                 .flat_map(|file| file.content_key.to_le_bytes())
                 .collect(),
             matching_identities: pack_identities(true),

@@ -45,6 +45,7 @@ pub(crate) struct FileReport {
     pub has_listing: bool,
     pub listed_files: Vec<ListedFile>,
     /// The [`insitu_model::store::FileIdentity::content_key`] of each of `matching_identities`, and then of the others.
+    /// Empty unless the node is known to share a file.
     pub content_keys: Bytes,
 }
 tag_struct!(FileReport {

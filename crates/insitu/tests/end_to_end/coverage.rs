@@ -3,7 +3,7 @@
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::Status;
 use insitu_testkit::time::{HOUR, Micros, SECOND, format_time};
-use insitu_testkit::{Query, ScriptedLogs};
+use insitu_testkit::{Query, ScriptedLogs, wait_until};
 use std::fs;
 use std::io::Write;
 use std::ops::Range;
@@ -146,6 +146,19 @@ fn shared_file_that_is_copied_between_two_snapshots_is_counted_once() {
     }
     fs::hard_link(get_path("a/app.log"), get_path("b/app.log")).unwrap();
     let cluster = start_cluster(logs.path());
+    wait_until(
+        "both nodes know that they share a file",
+        Duration::from_secs(120),
+        || {
+            let answer = cluster
+                .client
+                .run_query(&Query::search("request", ALL_TIME))?;
+            Ok(["a also reads", "b also reads"]
+                .iter()
+                .all(|text| answer.summary.notices.concat().contains(text)))
+        },
+    )
+    .unwrap();
     cluster.pause_agent("b").unwrap();
     let arguments = [
         "search",
@@ -204,4 +217,35 @@ fn reader_of_a_shared_file_is_partial_if_its_owner_is_lost() {
     let answer = crate::exports::run_export(&client, &query, || cluster.kill_agent("a").unwrap());
     assert!(answer.lines.len() < 200_000);
     assert_eq!(answer.get_uncovered_nodes(), ["a", "b"]);
+}
+
+#[test]
+fn equal_files_of_nodes_that_share_none_cause_no_restart() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    for name in ["a/app.log", "b/app.log"] {
+        write_log(
+            &logs.path().join(name),
+            &format_lines(0..10, FLEET_START, "banner"),
+        );
+    }
+    let cluster = start_cluster(logs.path());
+    let client = cluster.client.with_coordinators(&["a".into()]).unwrap();
+    for filter in ["banner", "sentinel"] {
+        client.run_query(&Query::search(filter, ALL_TIME)).unwrap();
+    }
+    let path = cluster.get_node_directory("a").join("audit/queries.ndjson");
+    let count_queries = |filter| {
+        fs::read_to_string(&path)
+            .unwrap_or_default()
+            .matches(filter)
+            .count()
+    };
+    wait_until(
+        "the audit log has both queries",
+        Duration::from_secs(60),
+        || Ok(count_queries("sentinel") > 0),
+    )
+    .unwrap();
+    assert_eq!(count_queries("banner"), 1);
 }
