@@ -130,8 +130,8 @@ fn unindexed_rotation_with_old_dates_is_read_for_the_final_answer() {
     }
 }
 
-#[test]
-fn shared_file_that_is_copied_between_two_snapshots_is_counted_once() {
+/// Unless `is_known`, the file becomes shared only just before the query.
+fn check_copy_between_snapshots(is_known: bool) {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let get_path = |name| logs.path().join(name);
@@ -144,22 +144,30 @@ fn shared_file_that_is_copied_between_two_snapshots_is_counted_once() {
             &format_lines(10..20, FLEET_START, "request"),
         );
     }
-    fs::hard_link(get_path("a/app.log"), get_path("b/app.log")).unwrap();
+    let share_log = || fs::hard_link(get_path("a/app.log"), get_path("b/app.log")).unwrap();
+    if is_known {
+        share_log();
+    }
     let cluster = start_cluster(logs.path());
-    wait_until(
-        "both nodes know that they share a file",
-        Duration::from_secs(120),
-        || {
-            let answer = cluster
-                .client
-                .run_query(&Query::search("request", ALL_TIME))?;
-            Ok(["a also reads", "b also reads"]
-                .iter()
-                .all(|text| answer.summary.notices.concat().contains(text)))
-        },
-    )
-    .unwrap();
+    if is_known {
+        wait_until(
+            "both nodes know that they share a file",
+            Duration::from_secs(120),
+            || {
+                let answer = cluster
+                    .client
+                    .run_query(&Query::search("request", ALL_TIME))?;
+                Ok(["a also reads", "b also reads"]
+                    .iter()
+                    .all(|text| answer.summary.notices.concat().contains(text)))
+            },
+        )
+        .unwrap();
+    }
     cluster.pause_agent("b").unwrap();
+    if !is_known {
+        share_log();
+    }
     let arguments = [
         "search",
         "request",
@@ -191,8 +199,19 @@ fn shared_file_that_is_copied_between_two_snapshots_is_counted_once() {
     }
     cluster.resume_agent("b").unwrap();
     let summary = summaries.last().unwrap();
-    assert_eq!(summary["count"]["total"], 30, "{summary}");
     assert!(search.wait().unwrap().success(), "{summary}");
+    assert_eq!(summary["count"]["total"], 30, "a shared file counts twice");
+}
+
+#[test]
+fn shared_file_that_is_copied_between_two_snapshots_is_counted_once() {
+    check_copy_between_snapshots(true);
+}
+
+#[test]
+#[should_panic(expected = "a shared file counts twice")]
+fn known_issue_1013_file_that_is_not_yet_known_to_be_shared_is_counted_once() {
+    check_copy_between_snapshots(false);
 }
 
 #[test]
