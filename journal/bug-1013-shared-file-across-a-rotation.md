@@ -1,9 +1,9 @@
-# Bug 1013: a shared file repeated after a compression
+# Bug 1013: a shared file repeated after a compression (partly open)
 
 - **Found by** the independent test of the core, run by a model. With logrotate between two nodes' snapshots, 1,000 lines were 2,000, as `complete`.
 - **Cause.** A file's identity has its inode number, so one node's source and the other's archive looked distinct.
-- **Fix.** Nodes also report a hash of the first 256 bytes. If it is equal for different identities, the query starts again, and both new snapshots have the same form of the file. Files that still differ then are distinct, and each counts.
+- **Fix.** Nodes that are known to share a file also report a hash of the first 256 bytes. If it is equal for different identities, the query starts again, and both new snapshots have the same form of the file. Files that still differ then are distinct, and each counts.
 - **Rejected.** Identity by content alone would merge equal logs of two agents on one machine or share. A directory's inode number needs a call that can hang, and misses hard links.
-- **Left.** A file of under 256 bytes that both grows and is rotated between the snapshots. Over four such files with one start.
-- **Cost.** 8 more bytes for each file. Two to four distinct files with one start, on one machine or on network file systems, make a query run its first round twice.
+- **Left.** Nodes that gossip has not yet told of their sharing: `known_issue_1013_file_that_is_not_yet_known_to_be_shared_is_counted_once` is expected to fail. Asking all nodes caused bug 1121. A file of under 256 bytes that both grows and is rotated between the snapshots. Over four such files with one start.
+- **Cost.** On such nodes, 8 more bytes for each file. Two to four distinct files with one start, on one machine or on network file systems, make a query run its first round twice.
 - **Test.** `coverage::shared_file_that_is_copied_between_two_snapshots_is_counted_once`.

@@ -1,4 +1,4 @@
-# Bug 516: many large aggregates at once took an agent past 256 MB
+# Bug 516: many large aggregates at once took an agent past 256 MB (partly open)
 
 - **Found by** the review of the project's own records, run by a model.
 - **Symptom.** Two agents with 500,000 lines each, nearly all in groups of their own. One query peaks at about 160 MB, and 32 at once at up to 617 MB.
@@ -15,7 +15,11 @@
 | And a scan that lacks its permit is discarded | 339 | 270 | 334 | 382 |
 | And one huge scan at a time, smaller rows and templates | 273 | 219 | 317 | 240 |
 | And later calls of a huge query wait before they start | 263, 249 | | 239 | |
+| And the fixes of bugs 1091 to 1106 | 268 | 210 | | 225 |
 
+- **Left.** A caller reads the replies of all its callees at once, and each channel has a window of 1 MiB or more. With 48 nodes of 7 MB each, four queries and short pauses of the coordinator, that reached 900 MB.
+  Reading in turn would leave the windows. A bound needs callees that announce a reply and wait for the caller's reservation, also on relays, which was not built.
+  And 32 scans that start together each fill one batch before they ask for their permit, which causes the peaks over 256 MB in the table. Afterwards the agent stays near 190 MB.
 - **Rejected.** A coordinator that stops reading while it waits: its nodes would hold their replies, and block the query whose memory it waits for. One permit for all large scans: one slow scan would block every query with a few thousand groups.
 - **Cost.** A query that has waited may scan again. A long scan with over 25,000 groups delays another such scan on its node by one slice. 32 such queries at once take two to several times as long in all. A reply that neither side can keep ends the early revisions, which would otherwise never cover all nodes at once.
-- **Tests.** `host::many_large_aggregates_wait_within_the_memory_bound`, and `aggregates` in the simulation.
+- **Tests.** `host::many_large_aggregates_wait_within_the_memory_bound`, and `aggregates` in the simulation. `known_issue_516_replies_in_transit_exceed_the_memory_bound` is expected to fail.
