@@ -11,4 +11,4 @@ The larger query asked for all children in one round, which exceeded the limit o
 
 **Tests.** `false_positive_of_a_link_filter_leads_to_no_constant` and `search_for_constants_stays_within_the_link_limit_of_a_reply`.
 
-**Cost.** Past a million links or 250,000 events of the rarest step, the result is still `truncated`, with its count. Over 16 children for each parent on one node still exceed a reply.
+**Cost.** Past a million links or 250,000 events of the rarest step, the result is still `truncated`, with its count. The fixed size of a round caused bug 1126.

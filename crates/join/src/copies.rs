@@ -38,7 +38,8 @@ pub(crate) fn list_repeating_streams(sequence: &Sequence, events: &[TraceEvent])
 /// `events` without the repeated steps of `sequence` in those that may be copies, or `None` if there is no such event.
 ///
 /// The events of one step and node with overlapping times count only in `preferred_stream`, or else in the stream that has
-/// the most. Among such streams, that is the one with the finest timestamp, and then the first.
+/// the most. Among such streams, that is one with another step of `sequence`, then the one with the finest timestamp,
+/// and then the first.
 pub(crate) fn remove_copies(
     sequence: &Sequence,
     events: &[TraceEvent],
@@ -56,6 +57,16 @@ pub(crate) fn remove_copies(
     let may_have_tie = events.len() > MAX_EVENTS
         || (events.iter()).any(|left| events.iter().any(|right| is_tied(left, right)));
     for group in (sequence.groups.iter()).filter(|group| may_have_tie && group.count > 1) {
+        let has_other_step = |event: &&TraceEvent| {
+            (sequence.groups.iter())
+                .any(|other| other.step != group.step && event.has_step(other.step))
+        };
+        let main_streams = BTreeSet::from_iter(
+            events
+                .iter()
+                .filter(has_other_step)
+                .map(|event| (event.node, event.stream)),
+        );
         let is_own =
             |(event, _): &(&TraceEvent, usize)| event.has_step(group.step) && may_be_copy(event);
         let mut own = Vec::from_iter(events.iter().zip(0..).filter(is_own));
@@ -74,6 +85,7 @@ pub(crate) fn remove_copies(
                     (
                         Some(entries[0].0) != preferred_stream,
                         Reverse(entries.len()),
+                        !main_streams.contains(&(tied[0].0.node, entries[0].0)),
                         entries[0].1,
                     )
                 })?[0];

@@ -130,23 +130,18 @@ impl LinkRequest {
         }
     }
 
-    /// Requests with at most `max_count` parents each, whose replies add up to that of this one.
-    pub fn split_parents(self, max_count: usize) -> Vec<LinkRequest> {
-        let LinkRequest::Children {
-            parents,
-            child_ranks,
-        } = self
-        else {
-            return vec![self];
-        };
-        Vec::from_iter(
-            parents
-                .chunks(max_count)
-                .map(|parents| LinkRequest::Children {
-                    parents: parents.to_vec(),
-                    child_ranks,
-                }),
-        )
+    /// Keeps `max_count` parents, and returns the request for the others if there are any.
+    pub fn split_off_parents(&mut self, max_count: usize) -> Option<LinkRequest> {
+        match self {
+            LinkRequest::Children {
+                parents,
+                child_ranks,
+            } if parents.len() > max_count => Some(LinkRequest::Children {
+                parents: parents.split_off(max_count),
+                child_ranks: *child_ranks,
+            }),
+            _ => None,
+        }
     }
 
     /// False if the request lists children, in ascending order, and `id` is none of them.

@@ -327,3 +327,61 @@ fn first_error_prefix_is_no_part_of_an_unknown_field() {
         assert_eq!(notice.and_then(|notice| notice.split(';').next()), expected);
     }
 }
+
+#[test]
+fn duplicate_keys_and_reordered_members_add_no_element() {
+    let messages = [
+        "mirrored tenant=t user=u user=u tenant=t bytes=5",
+        "uneven tenant=t user=u tenant=t user=u tenant=t bytes=5",
+        "tagged tag=x tag=y user=u tag=x tag=y user=u bytes=5",
+        "reordered i.price=1 i.sku=a i.sku=b i.price=20 i.sku=c i.price=300",
+        "equal sku=a price=1 sku=c sku=b price=1",
+    ];
+    check_events(
+        &messages.map(|message| json!({"message": message})),
+        &[
+            (
+                &["mirrored", "--by=tenant,user", "--value=bytes"],
+                &["t/u 1 5 0"],
+            ),
+            (
+                &["uneven", "--by=tenant,user", "--value=bytes"],
+                &["t/u 1 5 0"],
+            ),
+            (
+                &["equal", "--by=price,sku"],
+                &["-/c 1 - 0", "1/a 1 - 0", "1/b 1 - 0"],
+            ),
+            (&["tagged", "--by=tag,user"], &["x/u 1 - 0", "y/u 1 - 0"]),
+            (
+                &["reordered", "--by=i.sku", "--value=i.price"],
+                &["a 1 1 0", "b 1 20 0", "c 1 300 0"],
+            ),
+            (
+                &["equal", "--by=sku", "--value=price"],
+                &["a 1 1 0", "b 1 1 0", "c 1 - 0"],
+            ),
+        ],
+    );
+}
+
+#[test]
+fn summed_array_is_paired_inside_an_element_and_with_itself() {
+    let event = json!({
+        "orders": [{"sku": ["a", "b"], "price": [1, 20]}, {"sku": ["c"], "price": [3, 4]}],
+        "item": {"price": [1, 20]},
+    });
+    check_events(
+        &[event],
+        &[
+            (
+                &["--by=orders.sku", "--value=orders.price"],
+                &["a 1 1 0", "b 1 20 0", "c 1 7 0"],
+            ),
+            (
+                &["--by=item.price", "--value=item.price"],
+                &["1 1 1 0", "20 1 20 0"],
+            ),
+        ],
+    );
+}

@@ -918,3 +918,8 @@ fn false_positive_of_a_link_filter_leads_to_no_constant() {
 fn search_for_constants_stays_within_the_link_limit_of_a_reply() {
     check_unrelated_constant(27_000, 10);
 }
+
+#[test]
+fn search_for_constants_allows_for_many_children_of_each_trace() {
+    check_unrelated_constant(9_000, 30);
+}

@@ -137,6 +137,12 @@ fn remove_copies(
                 (
                     Some(stream) == preferred_stream && resolutions.clone().count() > 0,
                     resolutions.clone().count(),
+                    events.iter().any(|other| {
+                        (other.node, other.stream) == (event.node, stream)
+                            && (sequence.groups.iter()).any(|own| {
+                                own.step != group.step && other.steps >> own.step & 1 == 1
+                            })
+                    }),
                     std::cmp::Reverse(resolutions.min()),
                 )
             };
@@ -456,4 +462,24 @@ fn copies_in_another_file_leave_a_match_in_file_order_certain() {
         assert_eq!(get_verdict("{a} times 2 then {b}"), Verdict::Certain);
         assert_eq!(get_verdict("{a} times 3 then {b}"), Verdict::Possible);
     }
+}
+
+#[test]
+fn copies_on_two_nodes_leave_a_match_in_file_order_certain() {
+    // The node, stream, position and steps.
+    let events = [
+        (0, 0, 0, 1),
+        (0, 0, 1, 2),
+        (0, 1, 0, 2),
+        (1, 1, 0, 2),
+        (1, 1, 1, 4),
+        (1, 0, 0, 2),
+    ];
+    let events = events.map(|(node, stream, position, steps)| TraceEvent {
+        stream,
+        resolution: Resolution::Second,
+        ..create_event(node, position, i64::from(node) * 5 * SECOND, steps)
+    });
+    let found = evaluate("{a} then {b} times 2 then {c}", &events).unwrap();
+    assert_eq!(found.verdict, Verdict::Certain);
 }

@@ -31,24 +31,25 @@ pub fn list_paired_elements<'a>(
                 .iter()
                 .map(|values| Vec::from_iter(values.iter().filter_map(get_index))),
         );
-        if is_first_summed {
-            pair_parallel_arrays(event, &columns[0], &columns[1..], &mut inferred);
-        }
         for group in group_overlapping_columns(&columns) {
             pair_repetitions(event, &group, &mut inferred);
         }
     }
-    Vec::from_iter(
+    let mut elements = Vec::from_iter(
         values
-            .into_iter()
+            .iter()
             .map(|values| add_paths(event, values, &inferred)),
-    )
+    );
+    if is_first_summed && values.len() > 1 && values[0].len() > 1 {
+        pair_parallel_arrays(event, &values, &mut elements);
+    }
+    elements
 }
 
 /// The fields of `values` are in ascending order.
 fn add_paths<'a>(
     event: &Event<'_>,
-    values: Vec<(ElementPosition, &'a [u8])>,
+    values: &[(ElementPosition, &'a [u8])],
     inferred: &InferredPaths,
 ) -> Vec<(Vec<u32>, &'a [u8])> {
     let mut next_index = 0;
@@ -71,8 +72,8 @@ fn add_paths<'a>(
     };
     Vec::from_iter(
         values
-            .into_iter()
-            .map(|(position, value)| (get_path(position), value)),
+            .iter()
+            .map(|&(position, value)| (get_path(position), value)),
     )
 }
 
@@ -86,26 +87,44 @@ fn get_parent(name: &[u8]) -> Option<&[u8]> {
     Some(&name[..=name.iter().rposition(|&byte| byte == b'.')?])
 }
 
-/// Pairs `summed` by index with the scalar arrays among `others` that have its parent and its length.
+/// Pairs each scalar array of the first target by index with those that have its path, its parent and its length.
 fn pair_parallel_arrays(
     event: &Event<'_>,
-    summed: &[usize],
-    others: &[Vec<usize>],
-    paths: &mut InferredPaths,
+    values: &[Vec<(ElementPosition, &[u8])>],
+    elements: &mut [Vec<(Vec<u32>, &[u8])>],
 ) {
-    let get_shape = |column: &[usize]| {
-        is_scalar_array(column).then_some(())?;
-        Some((get_parent(event.fields[column[0]].name)?, column.len()))
-    };
-    let Some(shape) = get_shape(summed) else {
-        return;
-    };
-    for other in others
-        .iter()
-        .filter(|other| *other != summed && get_shape(other) == Some(shape))
-    {
-        for (&index, element) in summed.iter().zip(0..).chain(other.iter().zip(0..)) {
-            paths.insert(index, [summed[0] as u32, element]);
+    // The target, the index of the first value and that of its field, in the order of the targets.
+    let mut arrays: BTreeMap<_, Vec<(usize, usize, usize)>> = BTreeMap::new();
+    for (target, column) in elements.iter().enumerate() {
+        let mut start = 0;
+        for run in column.chunk_by(|left, right| left.0 == right.0) {
+            if let [
+                (ElementPosition::Field(first), _),
+                ..,
+                (ElementPosition::Field(last), _),
+            ] = values[target][start..start + run.len()]
+                && last - first < run.len()
+                && run[0].0.len() + 2 <= usize::from(u8::MAX)
+                && let Some(parent) = get_parent(event.fields[first].name)
+            {
+                let shape = (run[0].0.clone(), parent, run.len());
+                arrays
+                    .entry(shape)
+                    .or_default()
+                    .push((target, start, first));
+            }
+            start += run.len();
+        }
+    }
+    for siblings in arrays.values() {
+        let [(0, _, array), _, ..] = siblings[..] else {
+            continue;
+        };
+        for &(target, start, _) in siblings {
+            let mut runs = elements[target][start..].chunk_by_mut(|left, right| left.0 == right.0);
+            for ((path, _), index) in runs.next().into_iter().flatten().zip(0..) {
+                path.extend([array as u32, index]);
+            }
         }
     }
 }
@@ -155,6 +174,29 @@ fn list_members(event: &Event<'_>, group: &[&[usize]]) -> BTreeSet<usize> {
 /// A name that repeats starts an element, unless it continues a scalar array after the element's first member.
 fn pair_repetitions(event: &Event<'_>, group: &[&[usize]], paths: &mut InferredPaths) {
     if is_scalar_array(group[0]) {
+        return;
+    }
+    // With one value of each column in every element, the order of the members does not matter.
+    let is_aligned = |left: &[usize], right: &[usize]| {
+        left.len() == right.len()
+            && left
+                .iter()
+                .zip(&right[1..])
+                .all(|(index, next)| index < next)
+    };
+    if (group.iter()).all(|left| group.iter().all(|right| is_aligned(left, right))) {
+        for (&index, element) in group.iter().flat_map(|column| column.iter().zip(0..)) {
+            paths.insert(index, [group[0][0] as u32, element]);
+        }
+        return;
+    }
+    // A logger may write the keys of its context several times, and then no value is unique.
+    let has_unique_value = |column: &&[usize]| {
+        let mut values = Vec::from_iter(column.iter().map(|&index| event.fields[index].value));
+        values.sort_unstable();
+        values.chunk_by(PartialEq::eq).any(|run| run.len() == 1)
+    };
+    if !group.iter().any(has_unique_value) {
         return;
     }
     let (mut element, mut names, mut previous_name) = (0, BTreeSet::new(), None);

@@ -31,8 +31,11 @@ use insitu_query::time::Window;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
-/// For the search for constants. A node's reply then has room for 16 children of each parent.
-const PARENTS_PER_ROUND: usize = 1 << 14;
+/// For the search for constants. A node's reply then has room for 512 children of each parent.
+const FIRST_ROUND_PARENTS: usize = 1 << 9;
+/// Later rounds aim at this many links, which is half the limit of a node's reply.
+const LINKS_PER_ROUND: usize = 1 << 17;
+const MAX_ROUND_GROWTH_FACTOR: usize = 8;
 /// That search is given up past this many links.
 const MAX_SOURCE_LINKS: usize = 1 << 20;
 
@@ -129,7 +132,7 @@ pub(super) async fn link_tuples(
         {
             // This search reports only the constants of the traces that can match. The join does not need its links.
             unlinked.retain_counted(&pass.manifest);
-            let search = find_source_links(pass, &mut unlinked, source_steps, PARENTS_PER_ROUND);
+            let search = find_source_links(pass, &mut unlinked, source_steps, FIRST_ROUND_PARENTS);
             if search.await.is_err() {
                 pass.report_constant();
             }
@@ -223,12 +226,13 @@ async fn link_from_source(
     Ok(())
 }
 
-/// All links of the traces that have one of `source_steps`. One round asks for the children of `max_parent_count` IDs.
+/// All links of the traces that have one of `source_steps`. The first round of each rank asks for the children of at
+/// most `first_parent_count` IDs.
 async fn find_source_links(
     pass: &mut Pass<'_>,
     selections: &mut Selections,
     source_steps: StepMask,
-    max_parent_count: usize,
+    first_parent_count: usize,
 ) -> Result<LinkGraph, GapReason> {
     let sources =
         (selections.by_node.values()).filter(|tuples| tuples.count_step_tuples(source_steps) > 0);
@@ -260,17 +264,20 @@ async fn find_source_links(
     let mut search = ChildSearch::new(fields, ids, graph, pass.manifest.get_id_presence());
     let mut link_count = 0;
     while let Some(request) = search.take_request() {
-        for (index, request) in request
-            .split_parents(max_parent_count)
-            .into_iter()
-            .enumerate()
-        {
-            if index > 0 && (link_count > MAX_SOURCE_LINKS || pass.context.is_due()) {
-                return Err(GapReason::Budget);
-            }
+        let (mut next_request, mut parent_count) = (Some(request), first_parent_count);
+        while let Some(mut request) = next_request {
+            next_request = request.split_off_parents(parent_count);
             let (reply, sources) = find_links::<false>(pass, request, window).await?;
             selections.links.sources.extend(sources);
             link_count += reply.links.len();
+            if next_request.is_some() {
+                if link_count > MAX_SOURCE_LINKS || pass.context.is_due() {
+                    return Err(GapReason::Budget);
+                }
+                // The parents are ordered by hash, so each round is a sample of the rest.
+                parent_count = (parent_count * LINKS_PER_ROUND / reply.links.len().max(1))
+                    .clamp(1, parent_count * MAX_ROUND_GROWTH_FACTOR);
+            }
             search.add_reply(reply);
         }
     }
