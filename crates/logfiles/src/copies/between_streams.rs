@@ -333,7 +333,8 @@ impl ListedFile<'_> {
         let directory = self.file.member.real_path.parent();
         directory == source.file.member.real_path.parent()
             || self.may_be_rotation_of(source)
-            || (directory.and_then(Path::file_name)).is_some_and(suggests_archive)
+            || (!self.stream.has_live_file()
+                && (directory.and_then(Path::file_name)).is_some_and(suggests_archive))
     }
 
     fn is_beside_with_derived_name(&self, source: &ListedFile<'_>) -> bool {

@@ -434,4 +434,7 @@ fn undated_rotation_that_was_never_listed_is_no_copy_of_another_instances_log() 
     logs.write("eu/job.log.1", &text);
     logs.write("eu/job.log", "");
     assert_eq!(list_ids(&catalog).len(), 2);
+    logs.write("asia/archive/job.log.1", &text);
+    logs.write("asia/job.log", "");
+    assert_eq!(list_ids(&catalog).len(), 3);
 }
