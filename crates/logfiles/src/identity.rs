@@ -161,12 +161,17 @@ impl Identity {
                 .count();
             return own.is_distinctive() && find_timed_line_end(&own.head[..length]).is_some();
         }
+        let read_birth_time = || comparer.read_birth_time(&other.member.real_path);
         file.head == own.head
             && file.prefix_hash == own.prefix_hash
             && (file.get_end_mark().zip(own.get_end_mark()))
                 .is_none_or(|(end, own_end)| end == own_end)
-            && (other.member.rank == NameRank::Live || !has_known_origin)
-            && comparer.read_birth_time(&other.member.real_path) > Some(own.stamp.changed)
+            && match other.member.rank {
+                NameRank::Live => {
+                    own.is_distinctive() && read_birth_time() > Some(own.stamp.modified)
+                }
+                _ => !has_known_origin && read_birth_time() > Some(own.stamp.changed),
+            }
     }
 
     /// Adds the current fingerprint to the write history. An archive's modification time may be that of the compression.

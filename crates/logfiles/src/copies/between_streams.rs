@@ -5,7 +5,7 @@
 use super::{ContentComparer, ObservedFile};
 use crate::access::{GroupSet, PathGroups};
 use crate::discovery::StreamFiles;
-use crate::fingerprint::Fingerprint;
+use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::identity::{Identity, find_identity};
 use crate::names::{NameRank, is_derived_name, may_name_instance, suggests_archive};
 use crate::observe::StreamObservation;
@@ -192,7 +192,14 @@ fn find_olddir_copies(
     }
     for source in files {
         for copy in archived.get(source.stream.get_name()).into_iter().flatten() {
-            if (copy.is_known() && source.is_known())
+            let has_times = || find_timed_line_end(&copy.file.fingerprint.head).is_some();
+            let are_long = copy
+                .file
+                .fingerprint
+                .prefix_hash
+                .and(source.file.fingerprint.prefix_hash)
+                .is_some();
+            if (copy.is_known() && source.is_known() && !(are_long && has_times()))
                 || !copy.may_repeat(source, removed_keys)
                 || (source.file.member.rank < NameRank::Renamed && !copy.may_be_rotation_of(source))
             {
@@ -202,13 +209,19 @@ fn find_olddir_copies(
                 file.may_recur()
                     || (file.is_short_text() && !file.is_distinctive() && !copy.is_near(source))
             };
-            let is_copy = !(may_recur(copy.file.fingerprint) || may_recur(source.file.fingerprint))
+            let is_unique =
+                !(may_recur(copy.file.fingerprint) || may_recur(source.file.fingerprint));
+            let is_copy = is_unique
                 || (!copy.is_known()
-                    && copy.is_near(source)
-                    && copy.file.may_be_copied_from(source.file, comparer));
+                    && (copy.is_near(source) || has_times())
+                    && ((copy.was_copy && source.identity.is_some())
+                        || copy.file.may_be_copied_from(source.file, comparer)));
             if is_copy && comparer.is_prefix(copy.file, source.file) {
                 removed_keys.insert(copy.key);
-            } else if is_copy && comparer.is_prefix(source.file, copy.file) {
+            } else if is_copy
+                && (is_unique || copy.is_near(source))
+                && comparer.is_prefix(source.file, copy.file)
+            {
                 removed_keys.insert(source.key);
                 replacements.push([source.key, copy.key]);
             }
@@ -330,11 +343,17 @@ impl ListedFile<'_> {
 
     /// Whether this file is in the directory of `source`, or in one that is likely its `olddir` and not another instance's.
     fn is_near(&self, source: &ListedFile<'_>) -> bool {
-        let directory = self.file.member.real_path.parent();
-        directory == source.file.member.real_path.parent()
+        let [directory, source_directory] =
+            [self, source].map(|it| it.file.member.real_path.parent().unwrap_or(Path::new("")));
+        let own_directories = directory
+            .ancestors()
+            .take_while(|it| !source_directory.starts_with(it));
+        directory == source_directory
             || self.may_be_rotation_of(source)
             || (!self.stream.has_live_file()
-                && (directory.and_then(Path::file_name)).is_some_and(suggests_archive))
+                && own_directories
+                    .filter_map(Path::file_name)
+                    .any(suggests_archive))
     }
 
     fn is_beside_with_derived_name(&self, source: &ListedFile<'_>) -> bool {

@@ -305,6 +305,38 @@ fn a_rotation_does_not_take_the_group_of_an_equal_one_that_is_deleted() {
 }
 
 #[test]
+fn a_file_without_a_rotations_name_inherits_a_group_only_for_dated_events() {
+    for (content, expected) in [
+        (generate_lines(0..20), ["us/job.log", ""]),
+        ("card declined\n".repeat(5000), ["", "us/job.log"]),
+    ] {
+        let directory = LogDirectory::new();
+        directory.write("eu/a.log", &content);
+        let catalog = open_catalog(&directory, &["eu/*.log partner", "us/*.log"]);
+        catalog.list();
+        directory.wait_for_settled_stamps();
+        directory.write("us/job.log", content);
+        directory.rename("eu/a.log", "eu/a.log.1");
+        catalog.list();
+        directory.remove("eu/a.log.1");
+        assert_views(&directory, &catalog, expected);
+    }
+}
+
+#[test]
+fn an_undated_live_log_does_not_take_the_group_of_an_equal_one_that_is_deleted() {
+    let directory = LogDirectory::new();
+    let catalog = open_catalog(&directory, &["eu/*.log partner", "us/*.log"]);
+    for name in ["eu/job.log", "us/job.log"] {
+        directory.write(name, "card declined\n".repeat(5000));
+        directory.wait_for_settled_stamps();
+        catalog.list();
+    }
+    directory.remove("eu/job.log");
+    assert_views(&directory, &catalog, ["", "us/job.log"]);
+}
+
+#[test]
 fn no_stream_has_files_of_different_groups() {
     let directory = create_logs("t.1.log t.2.log t.3.log");
     let listing = open_catalog(&directory, &["*.log", "t.2.log partner"]).list();

@@ -438,3 +438,36 @@ fn undated_rotation_that_was_never_listed_is_no_copy_of_another_instances_log() 
     logs.write("asia/job.log", "");
     assert_eq!(list_ids(&catalog).len(), 3);
 }
+
+#[test]
+fn small_copy_in_an_olddir_elsewhere_adds_nothing() {
+    for (content, name) in [
+        ("10:00:01.123 INFO served\n".repeat(200), "kept/app.log.1"),
+        (generate_lines(0..1), "kept/app.log.1"),
+        ("job failed\n".to_owned(), "archive/app/app.log.1"),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("live/app.log", &content);
+        let catalog = logs.open_catalog();
+        let ids = list_settled_ids(&logs, &catalog);
+        logs.copy("live/app.log", name);
+        assert_eq!(list_ids(&catalog), ids, "{name}");
+        logs.append("live/app.log", "done\n");
+        logs.compress(name, &format!("{name}.gz"));
+        assert_eq!(list_ids(&catalog), ids, "{name}");
+    }
+}
+
+#[test]
+fn large_copy_in_an_olddir_elsewhere_adds_nothing_although_its_start_was_listed() {
+    let content = "starting\n".to_owned() + &generate_lines(0..2000);
+    let logs = LogDirectory::new();
+    logs.write("live/app.log", &content);
+    let catalog = logs.open_catalog();
+    let ids = list_settled_ids(&logs, &catalog);
+    let (banner, lines) = content.split_at("starting\n".len());
+    logs.write("kept/app.log.1", banner);
+    catalog.list();
+    logs.append("kept/app.log.1", lines);
+    assert_eq!(list_ids(&catalog), ids);
+}

@@ -416,3 +416,20 @@ fn deleted_file_leaves_a_shared_segment() {
     assert!(!has_indexed_text(&node.index.directory, "password"));
     assert_eq!(count_matches(&*store, "retrying"), (300, 0));
 }
+
+#[test]
+#[should_panic(expected = "opening a snapshot decodes the archive")]
+fn known_issue_1128_new_archive_is_decoded_only_by_queries_that_need_it() {
+    let node = Node::new(30_000);
+    let store = open_without_rechecks(&node);
+    let archive = zstd::encode_all(&*create_content(0..30_000), 1).unwrap();
+    write_log(&node.logs.join("app.log.1.zst"), &archive);
+    fs::remove_file(node.logs.join("app.log")).unwrap();
+    let work = Arc::new(Work::default());
+    store.open_snapshot(work.clone());
+    let read_length = work.log_bytes_read.load(Relaxed);
+    assert!(
+        read_length < 1 << 20,
+        "opening a snapshot decodes the archive"
+    );
+}
