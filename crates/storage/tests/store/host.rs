@@ -433,3 +433,25 @@ fn known_issue_1128_new_archive_is_decoded_only_by_queries_that_need_it() {
         "opening a snapshot decodes the archive"
     );
 }
+
+#[test]
+#[should_panic(expected = "the fetch reads the log many times")]
+fn known_issue_1133_fetch_reads_a_block_with_interleaved_pieces_once() {
+    let node = Node::new(0);
+    let format_line = |index| {
+        let tag = match index {
+            100 => "stdout P",
+            101 => "stderr F",
+            _ => "stdout F",
+        };
+        format!("2023-11-14T10:00:00.{index:06}Z {tag} INFO request served n={index}\n")
+    };
+    let content = String::from_iter((0..3000).map(format_line));
+    write_log(&node.logs.join("app.log"), content.as_bytes());
+    let (store, work) = (node.open(), Arc::new(Work::default()));
+    let snapshot = store.open_snapshot(work.clone());
+    let (_, keys) = find_lines(&*snapshot, "*", Window::ALL, 3000);
+    snapshot.read_lines(&keys, 0);
+    let read_count = work.log_bytes_read.load(Relaxed) / content.len() as u64;
+    assert!(read_count <= 4, "the fetch reads the log many times");
+}
