@@ -923,3 +923,19 @@ fn search_for_constants_stays_within_the_link_limit_of_a_reply() {
 fn search_for_constants_allows_for_many_children_of_each_trace() {
     check_unrelated_constant(9_000, 30);
 }
+
+#[test]
+#[should_panic(expected = "a constant of no match truncates the result")]
+fn known_issue_1135_constant_in_the_rarest_step_truncates() {
+    let format_line = |index| format!("INFO polled trace_id={index:08x}{} R", &T[8..]);
+    let lines = Vec::from_iter((1..=150).map(format_line));
+    let mut events = Vec::from_iter(lines.iter().map(|line| ("api", 0, &line[..])));
+    events.extend([("proxy", 0, "INFO refused R"), ("api", 0, "INFO refused U")]);
+    events.extend([("api", 0, "INFO checkout U"); 3]);
+    let answer = Fleet::start(&events).run_once(&["traces", "{checkout} and {refused}"]);
+    assert_eq!(answer.get_counts(), (1, 1));
+    assert_eq!(
+        answer.summary["status"], "complete",
+        "a constant of no match truncates the result"
+    );
+}
