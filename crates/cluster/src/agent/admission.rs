@@ -43,7 +43,8 @@ pub(crate) struct Budgets {
     pub frame_memory: Arc<Budget>,
     /// For small selections of tuples and for large replies that have been sent, which can be read again instead.
     pub cache_memory: Arc<Budget>,
-    /// For the replies that a coordinator keeps for a later revision, which can be requested again instead.
+    /// For the replies that a coordinator keeps for a later revision, and a node's own beyond `cache_memory`. They can be
+    /// requested or computed again instead.
     pub revision_memory: Arc<Budget>,
     /// For a node's own aggregate, until it has been sent.
     pub scan_memory: Arc<Budget>,

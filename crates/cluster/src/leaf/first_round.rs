@@ -67,8 +67,13 @@ impl ScanState {
         };
         call.hold_until_sent(reservation);
         let byte_count = self.latest.iter().flatten().map(Block::get_size_bytes);
-        let budget = &call.session.agent.budgets.cache_memory;
-        self.cache_reservation = budget.try_reserve(byte_count.sum::<usize>() as u64);
+        let (byte_count, budgets) = (
+            byte_count.sum::<usize>() as u64,
+            &call.session.agent.budgets,
+        );
+        self.cache_reservation = [&budgets.cache_memory, &budgets.revision_memory]
+            .into_iter()
+            .find_map(|budget| budget.try_reserve(byte_count));
         match self.cache_reservation {
             Some(_) => self.latest.clone(),
             None => self.latest.take(),

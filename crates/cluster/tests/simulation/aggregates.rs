@@ -142,7 +142,7 @@ fn aggregates_that_cannot_all_finish_in_time_are_truncated() {
     });
 }
 
-/// A node can keep all three replies, and the coordinator cannot hold all three results.
+/// A node can keep all five replies, and the coordinator cannot hold all five results.
 #[test]
 fn aggregates_that_reach_their_timeout_together_keep_the_finished_nodes() {
     simulate(async {
@@ -169,7 +169,7 @@ fn aggregates_that_reach_their_timeout_together_keep_the_finished_nodes() {
         fleet.slow_down_scans(3, Duration::from_secs(30));
         let mut request = build_large_request();
         request.options.timeout = 5 * SECOND;
-        for answer in join_all((0..3).map(|_| fleet.run_query(0, &request))).await {
+        for answer in join_all((0..5).map(|_| fleet.run_query(0, &request))).await {
             assert_eq!(answer.list_losses(), [(3, GapReason::Deadline)]);
         }
     });
