@@ -19,7 +19,7 @@
 
 - **Left.** A caller reads the replies of all its callees at once, and each channel has a window of 1 MiB or more. With 48 nodes of 7 MB each, four queries and short pauses of the coordinator, that reached 900 MB.
   Reading in turn would leave the windows. A bound needs callees that announce a reply and wait for the caller's reservation, also on relays, which was not built.
-  And 32 scans that start together each fill one batch before they ask for their permit, which causes the peaks over 256 MB in the table. Afterwards the agent stays near 190 MB.
+  And 32 scans that start together each fill one batch before they ask for their permit, which causes the peaks over 256 MB in the table. Afterwards the agent stays near 190 MB. With the replies that the fix of bug 1132 keeps, 32 `patterns` of 90,000 templates reached 284 MB.
 - **Rejected.** A coordinator that stops reading while it waits: its nodes would hold their replies, and block the query whose memory it waits for. One permit for all large scans: one slow scan would block every query with a few thousand groups.
-- **Cost.** A query that has waited may scan again. A long scan with over 25,000 groups delays another such scan on its node by one slice. 32 such queries at once take two to several times as long in all. A reply that neither side can keep ends the early revisions, which would otherwise never cover all nodes at once.
+- **Cost.** A query that has waited may scan again. A long scan with over 25,000 groups delays another such scan on its node by one slice. 32 such queries at once take two to several times as long in all. Where one `patterns` took 9 s on a busy machine, only 3 of 32 finished within 4 minutes, probably since their first scans ran before any repeated one. A reply that neither side can keep ends the early revisions, which would otherwise never cover all nodes at once.
 - **Tests.** `host::many_large_aggregates_wait_within_the_memory_bound`, and `aggregates` in the simulation. `known_issue_516_replies_in_transit_exceed_the_memory_bound` is expected to fail.
