@@ -145,6 +145,16 @@ fn aggregates_that_cannot_all_finish_in_time_are_truncated() {
 /// A node can keep all five replies, and the coordinator cannot hold all five results.
 #[test]
 fn aggregates_that_reach_their_timeout_together_keep_the_finished_nodes() {
+    check_coverage_at_timeout(5);
+}
+
+#[test]
+#[should_panic(expected = "a finished node is lost")]
+fn known_issue_1132_many_aggregates_keep_the_finished_nodes_at_their_timeout() {
+    check_coverage_at_timeout(12);
+}
+
+fn check_coverage_at_timeout(query_count: usize) {
     simulate(async {
         let fleet = Fleet::new(
             1,
@@ -169,8 +179,12 @@ fn aggregates_that_reach_their_timeout_together_keep_the_finished_nodes() {
         fleet.slow_down_scans(3, Duration::from_secs(30));
         let mut request = build_large_request();
         request.options.timeout = 5 * SECOND;
-        for answer in join_all((0..5).map(|_| fleet.run_query(0, &request))).await {
-            assert_eq!(answer.list_losses(), [(3, GapReason::Deadline)]);
+        for answer in join_all((0..query_count).map(|_| fleet.run_query(0, &request))).await {
+            assert_eq!(
+                answer.list_losses(),
+                [(3, GapReason::Deadline)],
+                "a finished node is lost"
+            );
         }
     });
 }
