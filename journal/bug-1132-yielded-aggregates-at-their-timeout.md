@@ -7,3 +7,4 @@
 - **Left.** Past that limit the same happens, and docs/promises.md says so.
 - **Cost.** Up to 32 MiB more under such load.
 - **Test.** `aggregates::aggregates_that_reach_their_timeout_together_keep_the_finished_nodes` in the simulation, with five queries.
+  `known_issue_1132_many_aggregates_keep_the_finished_nodes_at_their_timeout` has twelve, and is expected to fail.
