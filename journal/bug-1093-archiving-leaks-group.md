@@ -5,3 +5,4 @@
 - **Cause.** The fix of bug 1060 compared the files' own bytes, and only for dated logs.
 - **Fix.** It compares samples of the content, also for undated logs of 64 KiB or more. A smaller one can be another job's equal output.
 - **Test.** `an_archived_copy_gets_the_group_of_its_deleted_source` in crates/logfiles/tests/files/access.rs.
+- **Left.** Such a small copy has the group of its path, since bug 1102 showed that it looks like another instance's log. `known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group` shows it.

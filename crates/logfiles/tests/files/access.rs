@@ -488,3 +488,15 @@ fn random_rotations_keep_each_line_in_its_group() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the copy has left its source's group")]
+fn known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group() {
+    let directory = LogDirectory::new();
+    directory.write("p/a.log", "card declined\n");
+    let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
+    catalog.list();
+    directory.copy("p/a.log", "kept/a.log.1");
+    let view = describe_view(&directory, &catalog, "default");
+    assert_eq!(view, "", "the copy has left its source's group");
+}
