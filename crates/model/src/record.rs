@@ -326,6 +326,7 @@ pub struct ListedFile {
     /// The times of its events, as far as they are known.
     pub window: insitu_query::time::Window,
     pub has_matches: bool,
+    pub path_hash: u64,
 }
 
 /// In increasing order of rank.

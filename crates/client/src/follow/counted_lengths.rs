@@ -53,12 +53,32 @@ impl CountedLengths {
         let alias_lengths = known_files
             .list_aliases(&key)
             .filter_map(|alias| self.lengths.get(alias));
-        // The lines of a shared file may have been counted under another node.
-        if let Some(alias_length) = alias_lengths.max() {
-            let end = offset + line.content.get_text().len() as u64;
-            return Some(end > *own_length.unwrap_or(alias_length));
+        let end = offset + line.content.get_text().len() as u64;
+        // The lines of a shared file may have been counted earlier, under another node.
+        match (own_length, alias_lengths.min()) {
+            (_, Some(length)) => Some(end > *length.min(own_length.unwrap_or(length))),
+            (Some(&length), None) => (end < length || offset >= length).then_some(offset >= length),
+            (None, None) => (self.nodes.contains(&key.0) && !known_files.may_be_edited_copy(&key))
+                .then_some(true),
         }
-        (self.nodes.contains(&key.0) && offset >= own_length.copied().unwrap_or(0)).then_some(true)
+    }
+
+    /// The nodes that have counted a file which another node reads, and has listed in `earlier`.
+    pub fn list_recounting_nodes(
+        &self,
+        earlier: &CountedLengths,
+        known_files: &KnownFiles,
+    ) -> BTreeSet<String> {
+        let is_recounted = |key: &&FileKey| {
+            known_files
+                .list_aliases(key)
+                .any(|alias| earlier.lengths.contains_key(alias))
+        };
+        self.matching_files
+            .iter()
+            .filter(is_recounted)
+            .map(|(node, _)| node.clone())
+            .collect()
     }
 
     /// Whether two nodes have each counted one file, as when its owner was missing at the start.

@@ -1,5 +1,6 @@
 //! Finds the late lines that a deletion has hidden, by leaving the fleet's count of their minute equal.
 
+use super::returned_lines::get_file_key;
 use super::{Follower, POLL_HORIZON, floor_time, get_bucket_window, list_lost_nodes, select_worse};
 use crate::runner::Stop;
 use insitu_model::record::{Record, Status, Summary};
@@ -64,7 +65,10 @@ impl Follower<'_> {
                         .is_late(&line, &self.known_files)
                         != Some(true)
             });
-            if !is_left_out && !self.returned_lines.is_known(&line) {
+            if !is_left_out
+                && !self.known_files.may_be_edited_copy(&get_file_key(&line))
+                && !self.returned_lines.is_known(&line)
+            {
                 minutes.insert(floor_time(line.key.time, MINUTE));
             }
         };

@@ -10,6 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 struct KnownFile {
     identity: u64,
     window: Window,
+    path_hash: u64,
+    /// It has appeared at the path of another file.
+    is_replacement: bool,
     /// As of the last sweep.
     swept_length: Option<u64>,
 }
@@ -31,15 +34,25 @@ impl KnownFiles {
         self.aliases.get(key).into_iter().flatten()
     }
 
+    /// Whether the file may have the lines of an earlier one under new IDs, as after `sed -i`.
+    pub fn may_be_edited_copy(&self, (node, generation): &FileKey) -> bool {
+        let file = self.files.get(node).and_then(|files| files.get(generation));
+        file.is_none_or(|file| file.is_replacement)
+    }
+
     pub fn add_listings(&mut self, summary: &Summary) {
         for (node, files) in summary.files.iter().filter(|(_, files)| !files.is_empty()) {
             let known_files = self.files.entry(node.clone()).or_default();
+            let known_paths = HashSet::from_iter(known_files.values().map(|file| file.path_hash));
             for file in files {
                 let known = known_files.entry(file.generation).or_insert(KnownFile {
                     identity: file.identity,
                     window: file.window,
                     swept_length: Some(0),
+                    path_hash: file.path_hash,
+                    is_replacement: known_paths.contains(&file.path_hash),
                 });
+                known.path_hash = file.path_hash;
                 (known.identity, known.window) = (file.identity, known.window.unite(file.window));
                 let key = (node.clone(), file.generation);
                 let readers = self.readers.entry(file.identity).or_default();

@@ -1,7 +1,7 @@
 //! Counts the lines that `--limit` left out: at the start, and for a node that was missing then, when it returns.
 
 use super::counted_lengths::CountedLengths;
-use super::node_counts::NodeCounts;
+use super::node_counts::{NodeCounts, is_included};
 use super::skipped_lines::{SkippedLines, create_min_key};
 use super::{Follower, floor_time, list_lost_nodes, select_lines};
 use crate::runner::Stop;
@@ -77,14 +77,20 @@ impl Follower<'_> {
             };
             match result {
                 Ok((mut counts, lengths)) => {
+                    let recounting_nodes = lengths
+                        .list_recounting_nodes(&skipped_lines.counted_lengths, &self.known_files);
                     skipped_lines.counted_lengths.add_nodes(lengths);
                     let current = Window {
                         since: skipped_lines.start + 1,
                         until: get_current_time() + MAX_CLOCK_LEAD,
                     };
                     counts.remove_counts(current, |_| true);
-                    self.fetched_counts.add_counts(&counts);
                     skipped_lines.add_counts(&counts);
+                    // Their counts include the late lines since the first count, which a sweep must still fetch.
+                    counts.remove_counts(Window::ALL, |(_, node)| {
+                        !is_included(node.as_ref(), &recounting_nodes)
+                    });
+                    self.fetched_counts.add_counts(&counts);
                     skipped_lines
                         .uncounted_nodes
                         .retain(|node| !nodes.contains(node));

@@ -22,8 +22,8 @@ const MAX_LIST_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 /// The lists of queries with a `limit` up to this are not kept, so that they do not evict those of exports.
 const MAX_UNLISTED_LIMIT: u64 = 1_000;
-/// Context is taken to cross a whole file only if that has less than this for each line.
-const MAX_USUAL_EVENT_BYTES: u64 = 16 << 10;
+/// Context is taken to reach at most this far into rotations for each line.
+const MAX_USUAL_EVENT_BYTES: u64 = 1 << 10;
 /// The generations that a node without the list adds up while it looks for the files of a digest.
 const MAX_SEARCH_STEPS: usize = 1 << 22;
 
@@ -119,16 +119,20 @@ impl Leaf {
             let is_lost = !contains_digest(self.list_result_files(), digest, window);
             return Vec::from_iter(is_lost.then(|| build_gap(window, None)));
         };
-        let files = match is_scan_finished {
+        let has_context = matches!(
+            self.request.operation,
+            Operation::Search { context: 1.., .. }
+        );
+        let files = match is_scan_finished && !has_context {
             true => self.list_result_files(),
             false => self.get_snapshot().list_files(),
         };
         let lengths: HashMap<u64, Option<u64>> = (files.iter())
             .map(|file| (file.generation, file.length))
             .collect();
-        let separated = match self.request.operation {
-            Operation::Search { context: 1.., .. } => list_separated_files(&first_files, &files),
-            _ => HashSet::new(),
+        let separated = match has_context {
+            true => list_separated_files(&first_files, &files),
+            false => HashSet::new(),
         };
         // The timeline of a match behind the cursor can have newer events.
         let max_needed_time = match &resume.cursor {
@@ -167,17 +171,19 @@ impl Leaf {
 /// Sets `has_matches` for the rotations that may have `context` lines of a match. A file is then needed until the cursor
 /// has passed its whole stream.
 fn add_context_files(files: &mut [SnapshotFile], context: u32) {
-    let mark_file = |is_reached: bool, (file, has_match): (&mut SnapshotFile, &bool)| {
-        file.has_matches |= is_reached;
-        let is_short = file.length < Some(u64::from(context) * MAX_USUAL_EVENT_BYTES);
-        *has_match || (is_reached && is_short)
+    let mark_file = |remaining_bytes: u64, (file, &has_match): (&mut SnapshotFile, &bool)| {
+        file.has_matches |= remaining_bytes > 0;
+        match has_match {
+            true => u64::from(context) * MAX_USUAL_EVENT_BYTES,
+            false => remaining_bytes.saturating_sub(file.length.unwrap_or(u64::MAX)),
+        }
     };
     for stream in files.chunk_by_mut(|left, right| left.stream_index == right.stream_index) {
         let since = (stream.iter()).fold(Micros::MAX, |since, file| since.min(file.window.since));
         (stream.iter_mut()).for_each(|file| file.window.since = since);
         let has_matches = Vec::from_iter(stream.iter().map(|file| file.has_matches));
-        stream.iter_mut().zip(&has_matches).fold(false, mark_file);
-        stream.iter_mut().zip(&has_matches).rfold(false, mark_file);
+        stream.iter_mut().zip(&has_matches).fold(0, mark_file);
+        stream.iter_mut().zip(&has_matches).rfold(0, mark_file);
     }
 }
 

@@ -34,6 +34,7 @@ impl Leaf {
                 length: file.length,
                 window: file.window,
                 has_matches: file.has_matches,
+                path_hash: xxhash_rust::xxh3::xxh3_64(file.path.as_bytes()),
             })
         };
         Vec::from_iter(

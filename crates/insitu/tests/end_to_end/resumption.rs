@@ -767,3 +767,17 @@ fn check_context_after_rename(coordinator: &str) {
         "a context line is missing without a gap"
     );
 }
+
+#[test]
+fn deleted_rotation_far_from_any_match_is_no_gap() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log.2", 0..10, "other");
+    logs.append_lines("app.log.1", 10..20, "other");
+    logs.append_lines("app.log", 20..2 * LINE_COUNT, "request");
+    let query = build_search().with_arguments(&["-C", "1"]);
+    let answer = logs.resume_query(&query, "first", || {
+        fs::remove_file(logs.get_path("app.log.2")).unwrap()
+    });
+    assert_eq!(answer.summary.status, Status::Complete);
+}

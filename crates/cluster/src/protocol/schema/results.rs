@@ -141,7 +141,8 @@ tag_struct!(ListedFile {
     2: identity,
     3: length,
     4: window,
-    5: has_matches
+    5: has_matches,
+    6: path_hash
 });
 tag_enum!(Status {
     1: Complete,
