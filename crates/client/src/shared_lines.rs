@@ -95,9 +95,27 @@ mod tests {
     use crate::follow::returned_lines::tests::create_line;
     use insitu_model::record::{Certainty, Line, LineIds, Trace};
 
+    fn measure_memory(lines: &SharedLines) -> usize {
+        let SharedLines {
+            file_numbers,
+            buffered_lines,
+            trace_ids,
+            spilled_lines,
+            unspilled_count: _,
+        } = lines;
+        file_numbers.capacity() * size_of::<(LineKey, u64)>()
+            + buffered_lines.capacity() * size_of::<(LinePosition, usize)>()
+            + trace_ids.capacity() * size_of::<Box<str>>()
+            + trace_ids.iter().map(|id| id.len()).sum::<usize>()
+            + spilled_lines
+                .as_ref()
+                .map_or(0, SpilledLines::measure_memory)
+    }
+
     #[test]
     fn lines_leave_memory_and_keep_their_first_trace() {
         let mut shared_lines = SharedLines::default();
+        let mut peaks = [0; 2];
         let line_count = 3 * MAX_BUFFERED_LINES as u64;
         for index in 0..2 * line_count {
             let ids = LineIds {
@@ -123,7 +141,12 @@ mod tests {
                 record.as_trace().unwrap().events[0].get_shared_with(),
                 expected.as_deref()
             );
-            assert!(shared_lines.buffered_lines.len() <= MAX_BUFFERED_LINES + 1);
+            if index % 1_000 == 0 {
+                let peak = &mut peaks[usize::from(index > MAX_BUFFERED_LINES as u64)];
+                *peak = measure_memory(&shared_lines).max(*peak);
+            }
         }
+        let further_line_count = line_count as usize - MAX_BUFFERED_LINES;
+        assert!(peaks[1] < peaks[0] + 2 * further_line_count, "{peaks:?}");
     }
 }

@@ -1,7 +1,10 @@
 //! Finds the late lines that a deletion has hidden, by leaving the fleet's count of their minute equal.
 
 use super::returned_lines::get_file_key;
-use super::{Follower, POLL_HORIZON, floor_time, get_bucket_window, list_lost_nodes, select_worse};
+use super::{
+    FETCH_LINE_COUNT, Follower, POLL_HORIZON, floor_time, get_bucket_window, list_lost_nodes,
+    select_worse,
+};
 use crate::runner::Stop;
 use insitu_model::record::{Record, Status, Summary};
 use insitu_model::request::Operation;
@@ -55,7 +58,9 @@ impl Follower<'_> {
         window: Window,
     ) -> Result<(BTreeSet<Micros>, Summary), Stop> {
         let filter = format!("node:{} ({})", quote_value(node), self.filter);
-        let request = self.build_request(Operation::Search { filter, context: 0 }, window);
+        let mut request = self.build_request(Operation::Search { filter, context: 0 }, window);
+        // New lines wait for this search.
+        request.options.limit = Some(FETCH_LINE_COUNT);
         let add_minute = |minutes: &mut BTreeSet<Micros>, record| {
             let Record::Line(line) = record else { return };
             let is_left_out = self.skipped_lines.as_ref().is_some_and(|skipped_lines| {

@@ -154,9 +154,11 @@ impl SkippedLines {
             } else if line.key.time < self.start
                 || key.0 > self.start && self.has_count(&key, &line, known_files)
             {
+                // Also an empty bucket keeps its key, which `has_count` needs.
+                let bucket_lines = buckets.entry(key).or_default();
                 match self.counted_lengths.is_late(&line, known_files) {
                     Some(is_late) => lines.extend((is_late || is_returned(&line)).then_some(line)),
-                    None => buckets.entry(key).or_default().push(line),
+                    None => bucket_lines.push(line),
                 }
             } else {
                 lines.push(line);

@@ -150,6 +150,20 @@ impl Run {
 mod tests {
     use super::*;
 
+    impl SpilledLines {
+        pub fn measure_memory(&self) -> usize {
+            let SpilledLines {
+                trace_ids: _,
+                runs,
+                offset_ranges,
+            } = self;
+            let block_count: usize = runs.iter().map(|run| run.block_starts.capacity()).sum();
+            block_count * size_of::<LinePosition>()
+                + runs.capacity() * size_of::<Run>()
+                + offset_ranges.capacity() * size_of::<(u64, RangeInclusive<u64>)>()
+        }
+    }
+
     #[test]
     fn each_line_keeps_its_trace_across_merges() {
         const BATCH_COUNT: u64 = 11;
