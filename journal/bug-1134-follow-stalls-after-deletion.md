@@ -1,0 +1,7 @@
+# Bug 1134: `--follow` stalled after a deletion on a busy node
+
+- **Found by** the independent test of followers, run by a model.
+- **Cause.** The third fix of 214 searched all 9 million matches in the deleted file's time.
+- **Fix.** That search reads the newest 20,000.
+- **Test.** Only the finder's script, which needs millions of lines and a time limit.
+- **Cost.** Bug 214 is open again beyond those matches.
