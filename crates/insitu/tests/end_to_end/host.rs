@@ -172,21 +172,24 @@ fn known_issue_516_replies_in_transit_exceed_the_memory_bound() {
         "--coordinator=node-0",
         "--timeout=5m",
     ];
-    std::thread::scope(|scope| {
-        for _ in 0..4 {
-            scope.spawn(|| cluster.client.run(&arguments).unwrap());
-        }
-        // The nodes scan meanwhile, and their replies then arrive together.
-        for _ in 0..8 {
-            std::thread::sleep(std::time::Duration::from_millis(30));
-            cluster.pause_agent("node-0").unwrap();
-            std::thread::sleep(std::time::Duration::from_millis(500));
-            cluster.resume_agent("node-0").unwrap();
-        }
-    });
-    let peak_bytes = cluster.read_peak_memory("node-0").unwrap();
-    assert!(
-        peak_bytes < 256 << 20,
-        "replies in transit exceed the memory bound: {peak_bytes} bytes"
-    );
+    // Whether the replies coincide is a race, so the first attempt that exceeds the bound ends the test.
+    for _ in 0..10 {
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| cluster.client.run(&arguments).unwrap());
+            }
+            // The nodes scan meanwhile, and their replies then arrive together.
+            for _ in 0..8 {
+                std::thread::sleep(std::time::Duration::from_millis(30));
+                cluster.pause_agent("node-0").unwrap();
+                std::thread::sleep(std::time::Duration::from_millis(500));
+                cluster.resume_agent("node-0").unwrap();
+            }
+        });
+        let peak_bytes = cluster.read_peak_memory("node-0").unwrap();
+        assert!(
+            peak_bytes < 256 << 20,
+            "replies in transit exceed the memory bound: {peak_bytes} bytes"
+        );
+    }
 }
