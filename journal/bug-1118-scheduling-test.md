@@ -5,3 +5,6 @@
   low priority's slot, and ending before the others were demoted. No short query had waited for it.
 - **Fix.** The regex takes the slow path that the test's comment names, on every tenth line, so a scan needs about 2 s. The assertions are unchanged.
 - **Cost.** The test still fails if a short query waits for a scan to end, but its implied limit on the short queries' duration is longer.
+- **Check.** An independent review, run by a model, broke the scheduler in five ways. The old and the new workload caught the same ones, but both passed with the longest query ranked first,
+  since `level:error` ends within its first slices. The test now also runs a query that needs more slices. It failed with all five faults, and passed 21 of 21 runs without them.
+  The review did not confirm the 0.2 s: in one of its runs, the 12 old scans took 60 s.

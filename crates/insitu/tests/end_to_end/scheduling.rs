@@ -102,6 +102,9 @@ fn short_queries_overtake_scans_which_run_on_one_low_priority_thread() {
     for _ in 0..3 {
         assert_eq!(count_lines(&cluster.client, "level:error"), 500);
     }
+    // This query needs more than its first slices, so only its rank lets it overtake the scans.
+    let filter = format!("level:error {}", arguments[1]);
+    assert_eq!(count_lines(&cluster.client, &filter), 500);
     assert!(
         scans
             .0
