@@ -455,3 +455,29 @@ fn known_issue_1133_fetch_reads_a_block_with_interleaved_pieces_once() {
     let read_count = work.log_bytes_read.load(Relaxed) / content.len() as u64;
     assert!(read_count <= 4, "the fetch reads the log many times");
 }
+
+#[test]
+#[should_panic(expected = "an unreadable log is reported as deleted")]
+fn known_issue_1136_log_that_becomes_unreadable_in_a_query_is_not_gone() {
+    use std::os::unix::fs::PermissionsExt;
+    // Unlike root, this thread and those that it starts are then bound by file permissions.
+    let mut capabilities = rustix::thread::capabilities(None).unwrap();
+    capabilities.effective = rustix::thread::CapabilitySet::empty();
+    let list_reasons = move || {
+        rustix::thread::set_capabilities(None, capabilities).unwrap();
+        let node = Node::new(300);
+        let store = node.open();
+        let snapshot = store.open_snapshot(Arc::default());
+        let (_, keys) = find_lines(&*snapshot, "*", Window::ALL, 300);
+        fs::set_permissions(node.logs.join("app.log"), fs::Permissions::from_mode(0o0)).unwrap();
+        snapshot.read_lines(&keys, 0);
+        let gaps = snapshot.get_report(Window::ALL).gaps;
+        Vec::from_iter(gaps.iter().map(|gap| gap.reason))
+    };
+    let reasons = std::thread::spawn(list_reasons).join().unwrap();
+    assert!(reasons.contains(&GapReason::Unreadable), "{reasons:?}");
+    assert!(
+        !reasons.contains(&GapReason::Gone),
+        "an unreadable log is reported as deleted"
+    );
+}
