@@ -10,4 +10,6 @@
 
 **Test.** `one_record_in_two_formats_is_no_certain_repetition`.
 
-**Cost.** Two formatters that each add another such column after a plain word give a `certain` repetition again. Records without a message are still compared only by their fields.
+**Cost.** Two formatters that each add another such column after a plain word give a `certain` repetition again.
+
+**Follow-up.** A record without a message has no words, so it passed for a copy of any message. It now needs evidence: the other record has all its fields, or has a message that is or ends as one of its values, or is a text line with a common field. Two request IDs also tell records apart. Test: `record_without_a_message_is_no_copy_of_an_unrelated_message`.

@@ -1,13 +1,18 @@
-# Bug 1085: a copy with further columns or IDs is a `certain` repetition
+# Bug 1085: a copy with further columns or IDs was a `certain` repetition
 
-**Found by** the independent test of parsing, run by a model. **It is open.**
+**Found by** the independent test of parsing, run by a model. **It is partly open.**
 
-**Symptom.** One record matches `times 2` if one handler writes `shop retrying` and the other `shop 812 140213 retrying`, or if only one adds the trace ID to the request ID.
-So does one whose values are spelled differently, such as `1.5s` and `1500000000`.
+**Symptom.** One record matched `times 2` if one handler wrote `shop retrying` and the other `shop 812 140213 retrying`, or if only one added the trace ID to the request ID.
+So did one with `1.5s` and `1500000000`.
 
-**Cause.** Plain columns are part of the message, whose words are compared from the end. A node looks for copies before the links are known, and so only among events with one primary ID.
+**Cause.** Plain columns are part of the message, whose words are compared from the end. A node looks for copies before the links are known, and did so only among events with one primary ID.
 
-**Considered, and not tried.** Skipping numbers that only one line has would also make `attempt failed` a copy of `attempt 2 failed`. The last widening of this comparison caused bug 1083.
-Comparing after the link rounds needs a further reply from each node.
+**Fix.** One line may have one further run of numbers before the common end, or of any words if both timestamps have a fraction. A node also compares simultaneous events whose primary IDs are
+of different fields, since a link may join them. That needs no reply after the link rounds. A duration equals its number of nanoseconds.
 
-**Tests.** `known_issue_1085_copy_with_a_numeric_column_is_a_repetition` and `known_issue_1085_copy_without_the_trace_id_is_a_repetition`, which are expected to fail.
+**Tests.** `copy_with_more_columns_is_no_certain_repetition`, `copy_without_the_trace_id_is_no_certain_repetition` and `copy_with_a_duration_in_nanoseconds_is_no_certain_repetition`.
+
+**Cost.** `attempt failed` and `attempt 2 failed`, in two files and at one time, are only a `possible` repetition. A step with several ID fields is sorted twice.
+
+**What is left.** `shop retrying` and `views retrying` may be one record with the logger's and the module's name, or the records of two services. The bytes are the same, and taking them for copies is bug 986.
+Other spellings of a value are as ambiguous. Test: `known_issue_1085_copy_with_another_column_is_a_repetition`.

@@ -2,7 +2,8 @@
 
 use crate::scan::is_word_byte;
 use crate::tables::equals_any;
-use crate::{Event, Level, LineFormat, Resolution, Role};
+use crate::{Event, Level, LineFormat, Resolution, Role, fingerprint_trace_id};
+use jiff::fmt::friendly::SpanParser;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const MAX_FIELD_COUNT: usize = 32;
@@ -22,18 +23,60 @@ pub struct RecordSummary {
     /// Set if the message is a field, so that it has no columns of a header.
     whole_message: Option<u64>,
     /// The plain words and numbers in the first line of the message, the last first.
-    words: Vec<u32>,
+    words: Vec<Word>,
+    /// If there is no message, the last word of each of `named_values`, since one of them may stand for it.
+    value_ends: Vec<Word>,
+    request_id: Option<u64>,
     /// That line's tokens with punctuation after its first word, such as URLs, other than pairs.
     operands: Vec<u32>,
     /// The name and the value of the field that states the service.
     service: Option<(u32, u64)>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Word {
+    hash: u32,
+    is_number: bool,
+}
+
+fn split_first_line(text: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    let first_line = text.split(|&byte| byte == b'\n').next().unwrap_or_default();
+    (first_line.split(u8::is_ascii_whitespace))
+        .map(|token| match token {
+            [token @ .., b'.' | b',' | b'!'] | token => token,
+        })
+        .filter(|token| !token.is_empty())
+}
+
+fn is_word(token: &[u8]) -> bool {
+    token.iter().all(|&byte| is_word_byte(byte))
+}
+
+/// The plain words and numbers in the first line of `text`, the last first.
+fn list_words(text: &[u8]) -> impl Iterator<Item = Word> {
+    let words = split_first_line(text).rev().filter(|token| is_word(token));
+    words.take(MAX_WORD_COUNT).map(|word| Word {
+        hash: xxh3_64(word) as u32,
+        is_number: word.iter().all(u8::is_ascii_digit),
+    })
+}
+
+/// A duration has the hash of its nanoseconds, which is how Go's JSON handlers write it.
+fn hash_value(value: &[u8]) -> u64 {
+    static PARSER: SpanParser = SpanParser::new();
+    match value {
+        [b'0'..=b'9', .., b's'] if let Ok(duration) = PARSER.parse_duration(value) => {
+            xxh3_64(duration.as_nanos().to_string().as_bytes())
+        }
+        _ => xxh3_64(value),
+    }
+}
+
 impl RecordSummary {
     pub fn from_event(event: &Event<'_>) -> RecordSummary {
         let (mut layout, mut values) = (Xxh3::new(), Xxh3::new());
         let (mut named_values, mut whole_message) = (Vec::<(u32, u32)>::new(), None);
-        let mut service = None;
+        let (mut service, mut value_ends) = (None, Vec::new());
         for field in event.fields().filter(|field| field.role != Role::Time) {
             layout.update(field.name);
             for run in
@@ -41,7 +84,7 @@ impl RecordSummary {
             {
                 layout.update(if is_word_byte(run[0]) { b"a" } else { run });
             }
-            let (name, value) = (xxh3_64(field.name) as u32, xxh3_64(field.value));
+            let (name, value) = (xxh3_64(field.name) as u32, hash_value(field.value));
             values.update(&value.to_le_bytes());
             match field.role {
                 _ if event.format == LineFormat::Syslog && field.name == b"pid" => {}
@@ -51,19 +94,15 @@ impl RecordSummary {
                 Role::Level | Role::TraceId | Role::RequestId => {}
                 _ if named_values.len() == MAX_FIELD_COUNT
                     || named_values.iter().any(|other| other.0 == name) => {}
-                _ => named_values.push((name, value as u32)),
+                _ => {
+                    named_values.push((name, value as u32));
+                    if event.message.is_empty() {
+                        value_ends.extend(list_words(field.value).next());
+                    }
+                }
             }
         }
-        let first_line = event.message.split(|&byte| byte == b'\n').next();
-        let tokens = (first_line
-            .unwrap_or_default()
-            .rsplit(u8::is_ascii_whitespace))
-        .map(|word| match word {
-            [word @ .., b'.' | b',' | b'!'] | word => word,
-        })
-        .filter(|token| !token.is_empty());
-        let is_word = |token: &&[u8]| token.iter().all(|&byte| is_word_byte(byte));
-        let operands = (tokens.clone().rev().skip_while(|token| !is_word(token)))
+        let operands = (split_first_line(event.message).skip_while(|token| !is_word(token)))
             .filter(|token| !is_word(token) && !token.contains(&b'='));
         RecordSummary {
             layout: (layout.digest(), event.resolution),
@@ -77,11 +116,9 @@ impl RecordSummary {
                     .map(|token| xxh3_64(token) as u32),
             ),
             service,
-            words: tokens
-                .filter(is_word)
-                .take(MAX_WORD_COUNT)
-                .map(|word| xxh3_64(word) as u32)
-                .collect(),
+            words: list_words(event.message).collect(),
+            value_ends,
+            request_id: event.request_id.and_then(|id| fingerprint_trace_id(0, id)),
         }
     }
 
@@ -98,23 +135,15 @@ impl RecordSummary {
         if self.layout == other.layout {
             return self.values == other.values;
         }
-        // A formatter may leave out fields, but two seldom select different ones.
-        let has_fields_of = |own: &RecordSummary, other: &RecordSummary| {
-            (other.named_values.iter()).all(|entry| own.named_values.contains(entry))
-        };
         let has_same_message = match self.whole_message.zip(other.whole_message) {
             Some((own, other)) => own == other,
-            // Columns such as a logger's name may precede the message.
-            None => self
-                .words
-                .iter()
-                .zip(&other.words)
-                .all(|(own, other)| own == other),
+            None => self.may_have_message_of(other) && other.may_have_message_of(self),
         };
         let has_operands_of = |own: &RecordSummary, other: &RecordSummary| {
             (other.operands.iter()).all(|operand| own.operands.contains(operand))
         };
         has_same_message
+            && (self.request_id.zip(other.request_id)).is_none_or(|(own, other)| own == other)
             && (has_operands_of(self, other) || has_operands_of(other, self))
             && (self.service.zip(other.service))
                 .is_none_or(|(own, other)| own.0 != other.0 || own == other)
@@ -122,6 +151,42 @@ impl RecordSummary {
                 .level
                 .zip(other.level)
                 .is_none_or(|(own, other)| own == other)
-            && (has_fields_of(self, other) || has_fields_of(other, self))
+            // A formatter may leave out fields, but two seldom select different ones.
+            && (self.has_fields_of(other) || other.has_fields_of(self))
+    }
+
+    fn has_fields_of(&self, other: &RecordSummary) -> bool {
+        (other.named_values.iter()).all(|entry| self.named_values.contains(entry))
+    }
+
+    /// False if `other` has as many words or more, and further columns before its message do not explain the difference.
+    fn may_have_message_of(&self, other: &RecordSummary) -> bool {
+        if let Some(last_word) = other.words.first()
+            && !self.value_ends.is_empty()
+        {
+            return other.has_fields_of(self)
+                || match other.whole_message {
+                    Some(message) => self
+                        .named_values
+                        .iter()
+                        .any(|entry| entry.1 == message as u32),
+                    // All words before the fields of a text line may be columns.
+                    None => self.value_ends.contains(last_word) || !other.named_values.is_empty(),
+                };
+        }
+        let pairs = self.words.iter().zip(&other.words);
+        let common_count = pairs.take_while(|(own, other)| own == other).count();
+        let (own_rest, other_rest) = (&self.words[common_count..], &other.words[common_count..]);
+        if own_rest.is_empty() || own_rest.len() > other_rest.len() {
+            return true;
+        }
+        // Within a whole second, a further word is as likely to be that of another message.
+        let is_precise = self.layout.1.max(other.layout.1) < Resolution::Second;
+        let columns = other_rest
+            .iter()
+            .take_while(|word| word.is_number || is_precise);
+        common_count > 0
+            && self.whole_message.or(other.whole_message).is_none()
+            && (1..=columns.count()).any(|count| other_rest[count..].starts_with(own_rest))
     }
 }

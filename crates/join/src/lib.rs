@@ -46,7 +46,7 @@ pub use id_filter::IdFilter;
 pub use owner::{JoinRequest, count_useful_threads, join_batches, join_passes, read_fingerprints};
 pub use steps::{
     choose_source_steps, could_match, get_counted_steps, get_existence_steps, get_negated_window,
-    get_positive_steps, get_step_scans, is_union,
+    get_positive_steps, get_step_scans, is_union, list_source_steps,
 };
 pub use trace_facts::{measure_duration, retain_candidate_groups};
 

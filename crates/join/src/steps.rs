@@ -28,27 +28,32 @@ pub fn get_step_scans(pattern: &Pattern, window: Window, options: &Options) -> V
 /// The steps with the fewest tuples such that every match has an event of one of them, and that number of
 /// tuples. If it is 0, nothing matches. `tuple_counts` has one entry per step.
 pub fn choose_source_steps(expression: &Expression, tuple_counts: &[u64]) -> (StepMask, u64) {
-    let choose = |operand| choose_source_steps(operand, tuple_counts);
-    match expression {
-        Expression::Sequence(sequence) => {
-            let sources = sequence
-                .groups
-                .iter()
-                .map(|group| (1 << group.step, tuple_counts[group.step]));
-            sources
-                .min_by_key(|source| source.1)
-                .expect("a sequence has at least one group")
-        }
-        Expression::And(left, right) => {
-            std::cmp::min_by_key(choose(left), choose(right), |source| source.1)
-        }
-        Expression::AndNot(left, _) => choose(left),
-        Expression::MinDuration(_) => (0, u64::MAX),
+    list_source_steps(expression, tuple_counts)[0]
+}
+
+/// The result of [`choose_source_steps`], and then the next best choices.
+pub fn list_source_steps(expression: &Expression, tuple_counts: &[u64]) -> Vec<(StepMask, u64)> {
+    const MAX_CHOICE_COUNT: usize = 4;
+    let list = |operand| list_source_steps(operand, tuple_counts);
+    let mut choices = match expression {
+        Expression::Sequence(sequence) => (sequence.groups.iter())
+            .map(|group| (1 << group.step, tuple_counts[group.step]))
+            .collect(),
+        Expression::And(left, right) => [list(left), list(right)].concat(),
+        Expression::AndNot(left, _) => list(left),
+        Expression::MinDuration(_) => vec![(0, u64::MAX)],
         Expression::Or(left, right) => {
-            let (left, right) = (choose(left), choose(right));
-            (left.0 | right.0, left.1.saturating_add(right.1))
+            let right = list(right);
+            let unite = |(steps, count): (StepMask, u64)| {
+                (right.iter()).map(move |other| (steps | other.0, count.saturating_add(other.1)))
+            };
+            list(left).into_iter().flat_map(unite).collect()
         }
-    }
+    };
+    choices.sort_by_key(|choice| choice.1);
+    choices.dedup();
+    choices.truncate(MAX_CHOICE_COUNT);
+    choices
 }
 
 /// The steps outside any `times` and `then`, of which only each trace's latest event matters.

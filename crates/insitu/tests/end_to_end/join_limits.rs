@@ -307,20 +307,94 @@ fn one_record_in_two_formats_is_no_certain_repetition() {
 }
 
 #[test]
-#[should_panic(expected = "the possible matches differ from the copies")]
-fn known_issue_1085_copy_without_the_trace_id_is_a_repetition() {
-    let line = "TIMEZ WARN retrying request_id=c41b9d0e-77a2-4358-a1de-40ab93c7e215";
-    check_copies(&[(line, &format!("{line} trace_id=ID"), true)]);
+fn copy_without_the_trace_id_is_no_certain_repetition() {
+    let [first, second, third] = [1, 2, 3].map(|digit| {
+        format!("TIMEZ WARN retrying request_id=c41b9d0e-77a2-4358-a1de-40ab93c7e21{digit}")
+    });
+    check_copies(&[
+        (&first, &format!("{first} trace_id=ID"), true),
+        (
+            &format!("{second} try=1"),
+            &format!("{second} try=2 trace_id=ID"),
+            false,
+        ),
+        (
+            &third.replace("WARN", "INFO"),
+            &format!("{third} trace_id=ID"),
+            false,
+        ),
+        (
+            "TIMEZ WARN retrying request_id=k7Qm2x91 trace_id=ID",
+            "TIME.123Z WARN retrying request_id=p4Zr8w35 trace_id=ID",
+            false,
+        ),
+    ]);
+}
+
+#[test]
+fn copy_with_more_columns_is_no_certain_repetition() {
+    let coarse = "TIMEZ WARN shop retrying trace_id=ID";
+    let fine = "TIME.123Z WARN shop retrying trace_id=ID";
+    check_copies(&[
+        (coarse, &coarse.replace("shop", "shop 812 140213"), true),
+        (fine, &fine.replace("shop", "shop MainThread"), true),
+        (coarse, &coarse.replace("shop", "shop is not"), false),
+        (fine, &fine.replace("shop", "bank 812"), false),
+        (
+            &fine.replace("shop", "worker 1"),
+            &fine.replace("shop", "2"),
+            false,
+        ),
+    ]);
+}
+
+#[test]
+fn copy_with_a_duration_in_nanoseconds_is_no_certain_repetition() {
+    let text = "time=TIME.123Z level=WARN msg=retrying delay=1.5s trace_id=ID";
+    let json = r#"{"time":"TIME.123456Z","level":"WARN","msg":"retrying","delay":1500000000,"trace_id":"ID"}"#;
+    check_copies(&[
+        (text, json, true),
+        (
+            &text.replace("1.5s", "1.5µs"),
+            &json.replace("1500000000", "1500"),
+            true,
+        ),
+        (
+            &text.replace("1.5s", "2m30s"),
+            &json.replace("1500000000", "150000000000"),
+            true,
+        ),
+        (&text.replace("1.5s", "15s"), json, false),
+    ]);
+}
+
+#[test]
+fn record_without_a_message_is_no_copy_of_an_unrelated_message() {
+    let json = r#"{"time":"TIMEZ","state":"retrying","try":1,"trace_id":"ID"}"#;
+    check_copies(&[
+        (json, "TIMEZ WARN retrying the upload trace_id=ID", false),
+        (
+            json,
+            r#"{"time":"TIMEZ","msg":"upload is retrying","try":1,"trace_id":"ID"}"#,
+            false,
+        ),
+        (json, "TIMEZ WARN shop retrying trace_id=ID", true),
+        (json, "TIMEZ WARN shop state=retrying trace_id=ID", true),
+        (json, &json.replace("state", "msg"), true),
+        (
+            json,
+            &json.replace(r#""try""#, r#""msg":"changed","try""#),
+            true,
+        ),
+        (json, "time=TIMEZ state=retrying try=1 trace_id=ID", true),
+    ]);
 }
 
 #[test]
 #[should_panic(expected = "the possible matches differ from the copies")]
-fn known_issue_1085_copy_with_a_numeric_column_is_a_repetition() {
-    check_copies(&[(
-        "TIMEZ WARN shop retrying trace_id=ID",
-        "TIMEZ WARN shop 812 140213 retrying trace_id=ID",
-        true,
-    )]);
+fn known_issue_1085_copy_with_another_column_is_a_repetition() {
+    let line = "TIMEZ WARN shop retrying trace_id=ID";
+    check_copies(&[(line, &line.replace("shop", "views"), true)]);
 }
 
 fn check_copies(cases: &[(&str, &str, bool)]) {

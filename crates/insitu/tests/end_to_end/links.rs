@@ -925,17 +925,22 @@ fn search_for_constants_allows_for_many_children_of_each_trace() {
 }
 
 #[test]
-#[should_panic(expected = "a constant of no match truncates the result")]
-fn known_issue_1135_constant_in_the_rarest_step_truncates() {
+fn constant_in_the_rarest_step_truncates_only_if_its_traces_have_the_other_steps() {
     let format_line = |index| format!("INFO polled trace_id={index:08x}{} R", &T[8..]);
     let lines = Vec::from_iter((1..=150).map(format_line));
     let mut events = Vec::from_iter(lines.iter().map(|line| ("api", 0, &line[..])));
     events.extend([("proxy", 0, "INFO refused R"), ("api", 0, "INFO refused U")]);
     events.extend([("api", 0, "INFO checkout U"); 3]);
-    let answer = Fleet::start(&events).run_once(&["traces", "{checkout} and {refused}"]);
-    assert_eq!(answer.get_counts(), (1, 1));
-    assert_eq!(
-        answer.summary["status"], "complete",
-        "a constant of no match truncates the result"
-    );
+    let fleet = Fleet::start(&events);
+    for (pattern, count, status) in [
+        ("{checkout} and {refused}", 1, "complete"),
+        ("({refused} then {checkout}) or {absent}", 1, "complete"),
+        ("{level:info} and {checkout} and {refused}", 1, "complete"),
+        ("{polled} and {refused}", 0, "truncated"),
+        ("({checkout} or {polled}) and {refused}", 1, "truncated"),
+    ] {
+        let answer = fleet.run(&["traces", pattern]);
+        assert_eq!(answer.summary["status"], status, "{pattern}");
+        assert_eq!(answer.get_counts(), (count, count), "{pattern}");
+    }
 }

@@ -10,7 +10,7 @@ use crate::engine::pass::Pass;
 use crate::engine::planner::MAX_COORDINATOR_TUPLES;
 use crate::leaf::SelectionKey;
 use crate::liveness::timeouts::SAMPLE_TIMEOUT;
-use insitu_join::choose_source_steps;
+use insitu_join::list_source_steps;
 use insitu_model::record::Estimate;
 use insitu_query::pattern::Pattern;
 
@@ -81,9 +81,8 @@ async fn link_all_tuples(
     mut selections: Selections,
 ) -> Option<Links> {
     selections.retain_counted(&pass.manifest);
-    let (source_steps, source_count) =
-        choose_source_steps(&pattern.root, &selections.count_steps(pattern));
-    link_tuples(pass, &mut selections, source_steps, source_count).await;
+    let sources = list_source_steps(&pattern.root, &selections.count_steps(pattern));
+    link_tuples(pass, &mut selections, &sources).await;
     Some(selections.links).filter(|links| links.excess_factor.is_none())
 }
 

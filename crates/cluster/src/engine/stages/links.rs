@@ -36,7 +36,7 @@ const FIRST_ROUND_PARENTS: usize = 1 << 9;
 /// Later rounds aim at this many links, which is half the limit of a node's reply.
 const LINKS_PER_ROUND: usize = 1 << 17;
 const MAX_ROUND_GROWTH_FACTOR: usize = 8;
-/// That search is given up past this many links.
+/// That search is given up at the first constant, or past this many links.
 const MAX_SOURCE_LINKS: usize = 1 << 20;
 
 /// What the link rounds of a pass have found.
@@ -72,14 +72,13 @@ pub(super) fn has_linked_tuples(pass: &Pass<'_>, selections: &Selections) -> boo
     (selections.by_node.values()).any(|tuples| tuples.keyless_ranks & child_ranks != 0)
 }
 
-/// Replaces the selections that have tuples without the key. Each match has one of the `source_count` tuples of
-/// `source_steps`.
+/// Replaces the selections that have tuples without the key. `sources` is from [`insitu_join::list_source_steps`].
 pub(super) async fn link_tuples(
     pass: &mut Pass<'_>,
     selections: &mut Selections,
-    source_steps: StepMask,
-    source_count: u64,
+    sources: &[(StepMask, u64)],
 ) {
+    let (source_steps, source_count) = sources[0];
     pass.held_links = None;
     let child_ranks = pass.manifest.get_id_presence().child_ranks;
     let fields = &pass.session.leaf.statement.fields.ids;
@@ -101,17 +100,27 @@ pub(super) async fn link_tuples(
     let node_count = pass.manifest.list_live_nodes().len();
     let overrides = &pass.request.options.plan;
     let is_over_limit = excess_factor.is_some();
-    let result = if selections.can_read_steps(source_steps)
-        && should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit)
-    {
+    let is_from_source = selections.can_read_steps(source_steps)
+        && should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit);
+    if is_over_limit && !is_from_source {
+        selections.links.excess_factor = excess_factor;
+        return;
+    }
+    let unsearched_sources = Vec::from_iter(
+        (sources[usize::from(is_from_source)..].iter())
+            .filter(|&&(steps, count)| {
+                count <= MAX_SOURCE_TUPLES && selections.can_read_steps(steps)
+            })
+            .map(|source| source.0),
+    );
+    let unlinked = (!unsearched_sources.is_empty()).then(|| selections.clone());
+    pass.manifest.deferred_constant = unlinked.is_some().then_some(false);
+    let result = if is_from_source {
         pass.summary.decisions.push(Decision::LinkFromSource {
             id_count,
             source_count,
         });
         link_from_source(pass, selections, &nodes, source_steps).await
-    } else if is_over_limit {
-        selections.links.excess_factor = excess_factor;
-        return;
     } else {
         let shuffle = plan_link_shuffle(overrides, id_count, node_count);
         pass.summary.decisions.push(Decision::Link {
@@ -119,32 +128,43 @@ pub(super) async fn link_tuples(
             node_count: nodes.len(),
             shuffle,
         });
-        let can_link_from_source =
-            source_count <= MAX_SOURCE_TUPLES && selections.can_read_steps(source_steps);
-        let unlinked = can_link_from_source.then(|| selections.clone());
-        pass.manifest.deferred_constant = can_link_from_source.then_some(false);
-        let result = match shuffle {
+        match shuffle {
             None => link_on_coordinator(pass, selections, lists).await,
             Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
-        };
-        if let (Some(true), Some(mut unlinked), Ok(())) =
-            (pass.manifest.deferred_constant.take(), unlinked, result)
-        {
-            // This search reports only the constants of the traces that can match. The join does not need its links.
-            unlinked.retain_counted(&pass.manifest);
-            let search = find_source_links(pass, &mut unlinked, source_steps, FIRST_ROUND_PARENTS);
-            if search.await.is_err() {
-                pass.report_constant();
-            }
         }
-        result
     };
+    if let (Some(true), Some(unlinked), Ok(())) =
+        (pass.manifest.deferred_constant.take(), unlinked, result)
+        && may_match_have_constant(pass, unlinked, &unsearched_sources).await
+    {
+        pass.report_constant();
+    }
     if let Err(reason) = result {
         nodes
             .into_iter()
             .for_each(|node| pass.manifest.remove_node(node, reason));
     }
     selections.retain_counted(&pass.manifest);
+}
+
+/// False if no trace of one of `sources` has a constant. Every match is among the traces of each of them.
+async fn may_match_have_constant(
+    pass: &mut Pass<'_>,
+    mut unlinked: Selections,
+    sources: &[StepMask],
+) -> bool {
+    for &steps in sources {
+        unlinked.retain_counted(&pass.manifest);
+        pass.manifest.deferred_constant = Some(false);
+        let search = find_source_links(pass, &mut unlinked, steps, FIRST_ROUND_PARENTS).await;
+        if pass.manifest.deferred_constant.take() == Some(false) && search.is_ok() {
+            return false;
+        }
+        if pass.context.is_due() {
+            break;
+        }
+    }
+    true
 }
 
 /// The lists of the nodes whose tuples a pair may link, in the order of the nodes. Short ones have their IDs.
@@ -271,7 +291,8 @@ async fn find_source_links(
             selections.links.sources.extend(sources);
             link_count += reply.links.len();
             if next_request.is_some() {
-                if link_count > MAX_SOURCE_LINKS || pass.context.is_due() {
+                let has_constant = pass.manifest.deferred_constant == Some(true);
+                if has_constant || link_count > MAX_SOURCE_LINKS || pass.context.is_due() {
                     return Err(GapReason::Budget);
                 }
                 // The parents are ordered by hash, so each round is a sample of the rest.

@@ -15,7 +15,9 @@ use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::{NodeTuples, SelectTuples, SemiJoinFilter};
 use crate::protocol::{Frame, NodeIndex};
 use crate::runtime::{JobKind, run_blocking};
-use insitu_join::{IdFilter, choose_source_steps, could_match, read_fingerprints};
+use insitu_join::{
+    IdFilter, choose_source_steps, could_match, list_source_steps, read_fingerprints,
+};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::SemiJoin;
 use insitu_query::Micros;
@@ -255,10 +257,9 @@ pub(super) async fn prepare_join(
         tuple_count: selections.count_tuples(),
         node_count: selections.by_node.len(),
     }];
-    let (source_steps, source_count) =
-        choose_source_steps(&pattern.root, &selections.count_steps(pattern));
-    if source_count > 0 {
-        link_tuples(pass, &mut selections, source_steps, source_count).await;
+    let sources = list_source_steps(&pattern.root, &selections.count_steps(pattern));
+    if sources[0].1 > 0 {
+        link_tuples(pass, &mut selections, &sources).await;
     }
     if selections.links.excess_factor.is_none() {
         reduce_by_semi_join(pass, pattern, &mut selections).await;
