@@ -3,5 +3,5 @@
 - **Found by** the independent test of followers, run by a model.
 - **Cause.** The third fix of 214 searched all 9 million matches in the deleted file's time.
 - **Fix.** That search reads the newest 20,000.
-- **Test.** Only the finder's script, which needs millions of lines and a time limit.
+- **Test.** `search_after_a_deletion_reads_at_most_one_fetch` in crates/client/src/follow/deletions.rs checks the request. Only the finder's script shows the delay, since that needs millions of lines and a time limit.
 - **Cost.** Bug 214 is open again beyond those matches.

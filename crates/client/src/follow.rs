@@ -11,6 +11,7 @@ mod deletions;
 mod growing_events;
 mod known_files;
 mod node_counts;
+mod repeated_files;
 pub(crate) mod returned_lines;
 mod run_coverage;
 mod skipped_counts;
@@ -26,6 +27,7 @@ use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, format_utc, get_current_time};
 use known_files::KnownFiles;
 use node_counts::{CountKey, NodeCounts, is_included};
+use repeated_files::remove_repeated_files;
 use returned_lines::{ReturnedLines, get_file_key};
 use run_coverage::LostContent;
 use skipped_lines::{SkippedLines, create_min_key};
@@ -68,6 +70,8 @@ struct Follower<'a> {
     growing_events: GrowingEvents,
     /// The number of events of which any line was returned.
     returned_count: u64,
+    /// The nodes of those events.
+    returned_nodes: BTreeSet<String>,
     /// When the last sweep was complete, or was taken as complete.
     covered_time: Micros,
     has_abandoned_gap: bool,
@@ -189,6 +193,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         returned_lines: ReturnedLines::default(),
         growing_events: GrowingEvents::default(),
         returned_count: 0,
+        returned_nodes: BTreeSet::new(),
         covered_time: start,
         has_abandoned_gap: false,
     };
@@ -200,6 +205,10 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         follower
             .count_skipped_lines(first_key, &lines, &summary, start)
             .await?;
+    }
+    if remove_repeated_files(&mut lines, &summary.coverage) {
+        // It has the repeated lines too.
+        summary.count.total = 0;
     }
     follower.add_fetched_counts(&lines);
     follower.growing_events.update(&lines, None, start);
@@ -518,6 +527,7 @@ impl Follower<'_> {
             .collect(self.build_request(operation, window))
             .await?;
         let mut lines = select_lines(records);
+        remove_repeated_files(&mut lines, &summary.coverage);
         self.add_failed_nodes(window, &summary);
         self.lost_content.add_gaps(&summary.coverage);
         self.known_files.add_listings(&summary);
@@ -571,6 +581,8 @@ impl Follower<'_> {
             if let Some(new_text) = self.returned_lines.take_new_text(line, fragment_time, now) {
                 self.returned_count += u64::from(new_text.is_new_event);
                 self.returned_count = self.returned_count.saturating_sub(new_text.absorbed_count);
+                let nodes = new_text.lines.iter().map(|line| line.key.node.to_string());
+                self.returned_nodes.extend(nodes);
                 records.extend(new_text.lines.into_iter().map(Record::Line));
             }
         }
@@ -605,6 +617,7 @@ impl Follower<'_> {
         summary.count.total = summary.count.total.max(total);
         summary.count.certain = summary.count.total;
         summary.returned = self.returned_count;
+        run_coverage::mark_returned_nodes(&mut summary.coverage, &self.returned_nodes);
         if self.has_abandoned_gap {
             summary.status = summary.status.max(Status::Partial);
             summary

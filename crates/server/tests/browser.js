@@ -44,9 +44,9 @@ export function setUpUi(source, window = WINDOW, serverEnvironment = {}) {
       );
     },
     /** Clicks `Export`, and returns the file's name and records. */
-    async exportResult() {
+    async exportResult(timeout = 30_000) {
       const [download] = await Promise.all([
-        ui.page.waitForEvent("download", { timeout: 90_000 }),
+        ui.page.waitForEvent("download", { timeout }),
         ui.page.click('#actions :text("Export")'),
       ]);
       return {

@@ -49,7 +49,8 @@ test("an export that is cancelled on the fleet screen is truncated", async (cont
   await ui.openQuery("failed");
   await ui.waitForText("#patterns .row[href]", "450");
   pauseAgent(context, "old");
-  const exported = ui.exportResult();
+  // The export waits for the paused node until it is cancelled.
+  const exported = ui.exportResult(90_000);
   const fleet = await ui.browser.newPage();
   context.after(() => fleet.close());
   const running = fleet.locator(".running", { hasText: "failed" });

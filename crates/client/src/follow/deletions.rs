@@ -7,11 +7,24 @@ use super::{
 };
 use crate::runner::Stop;
 use insitu_model::record::{Record, Status, Summary};
-use insitu_model::request::Operation;
+use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::syntax::quote_value;
 use insitu_query::time::{MINUTE, SECOND, Window, get_current_time};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// The search of `node` after a deletion. New lines wait for it, so it has a limit whatever that of `followed` is.
+fn build_node_search(followed: &Request, filter: &str, node: &str, window: Window) -> Request {
+    let filter = format!("node:{} ({filter})", quote_value(node));
+    let mut options = followed.options.clone();
+    options.limit = Some(FETCH_LINE_COUNT);
+    options.revisions = false;
+    Request {
+        operation: Operation::Search { filter, context: 0 },
+        window,
+        options,
+    }
+}
 
 impl Follower<'_> {
     /// Searches each node that has deleted a file for new lines in that file's times, since it may have gained as many as
@@ -57,10 +70,7 @@ impl Follower<'_> {
         node: &str,
         window: Window,
     ) -> Result<(BTreeSet<Micros>, Summary), Stop> {
-        let filter = format!("node:{} ({})", quote_value(node), self.filter);
-        let mut request = self.build_request(Operation::Search { filter, context: 0 }, window);
-        // New lines wait for this search.
-        request.options.limit = Some(FETCH_LINE_COUNT);
+        let request = build_node_search(self.request, self.filter, node, window);
         let add_minute = |minutes: &mut BTreeSet<Micros>, record| {
             let Record::Line(line) = record else { return };
             let is_left_out = self.skipped_lines.as_ref().is_some_and(|skipped_lines| {
@@ -156,5 +166,30 @@ impl Follower<'_> {
         Ok(Vec::from_iter(
             reduced.map(|((time, node), _)| (time, node.clone())),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_model::request::Options;
+
+    #[test]
+    fn search_after_a_deletion_reads_at_most_one_fetch() {
+        for limit in [None, Some(0), Some(u64::MAX)] {
+            let followed = Request {
+                operation: Operation::Search {
+                    filter: "*".into(),
+                    context: 0,
+                },
+                window: Window::ALL,
+                options: Options {
+                    limit,
+                    ..Options::default()
+                },
+            };
+            let search = build_node_search(&followed, "*", "web", Window::ALL);
+            assert_eq!(search.options.limit, Some(FETCH_LINE_COUNT));
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_query::time::{Window, get_current_time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Replaces what `coverage` says about `window` for each node of `updates`.
 pub fn replace_window<'a>(
@@ -31,6 +31,17 @@ pub fn replace_window<'a>(
             update_node(&mut joined, window, update);
         }
         coverage.nodes.push(joined);
+    }
+}
+
+/// Makes those of `returned_nodes` that are `missing` partial. A node's lines may come from a sweep that did not finish,
+/// or from a fetch whose count it has missed.
+pub fn mark_returned_nodes(coverage: &mut Coverage, returned_nodes: &BTreeSet<String>) {
+    for node in &mut coverage.nodes {
+        if node.status == NodeStatus::Missing && returned_nodes.contains(&node.node) {
+            node.status = NodeStatus::Partial;
+            (node.gaps.iter_mut()).for_each(|gap| gap.round = Some(Round::Fetch));
+        }
     }
 }
 

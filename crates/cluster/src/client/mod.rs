@@ -6,6 +6,7 @@ mod candidates;
 mod failover;
 mod inventory;
 mod records;
+mod returned_lines;
 mod returned_traces;
 mod summary;
 mod versions;

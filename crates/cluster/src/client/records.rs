@@ -1,6 +1,7 @@
 //! Decides which of a coordinator's records the user gets now, and where another coordinator would resume.
 
 use super::best_revision::BestRevision;
+use super::returned_lines::ReturnedLines;
 use super::returned_traces::{ResumeCheck, ReturnedTraces};
 use super::summary::{TimelineNotes, amend_summary};
 use crate::protocol::{Cursor, Losses, MatchRange, Resume};
@@ -15,6 +16,7 @@ pub(super) struct Delivery {
     started: Micros,
     /// `None` until the user has a record that no later revision replaces.
     pub resume: Option<Resume>,
+    returned_lines: ReturnedLines,
     returned_traces: ReturnedTraces,
     notes: TimelineNotes,
     revision_count: u32,
@@ -37,6 +39,7 @@ impl Delivery {
         Delivery {
             started,
             resume: None,
+            returned_lines: ReturnedLines::default(),
             returned_traces: ReturnedTraces::default(),
             notes: TimelineNotes::default(),
             revision_count: 0,
@@ -79,7 +82,13 @@ impl Delivery {
         mut records: Vec<Record>,
         held: &mut Held,
     ) -> Vec<Record> {
-        held.is_resumed.get_or_insert(self.resume.is_some());
+        if held.is_resumed.is_none() {
+            held.is_resumed = Some(self.resume.is_some());
+            self.returned_lines.begin_attempt();
+        }
+        if !has_revisions(request) {
+            self.returned_lines.remove_repeated_lines(&mut records);
+        }
         match records.last() {
             Some(Record::Summary(_)) => {
                 records.splice(..0, std::mem::take(&mut held.records));
@@ -118,6 +127,7 @@ impl Delivery {
                 // A coordinator of an earlier release does not name its query.
                 let is_checked = held.lost.query_id != 0;
                 notes.amend_resumed_summary(summary, request, resume, is_checked);
+                self.returned_lines.amend_summary(summary, resume);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::protocol::Resume;
 use insitu_model::coverage::{NodeStatus, Round};
-use insitu_model::record::{Certainty, Record, Status, Summary};
+use insitu_model::record::{Certainty, Count, Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
 
 /// What only the client knows of a revision's traces, since it builds them.
@@ -77,7 +77,21 @@ impl TimelineNotes {
             }
             count.exact = false;
         }
-        count.exact &= is_checked && summary.reason.as_deref() != Some(Resume::UNCHECKED_REASON);
+        count.exact &= is_checked;
+        self.adjust_certainty(count);
+    }
+
+    /// Counts each returned trace with the certainty of its record, for which the last coordinator may have other gaps.
+    fn adjust_certainty(&self, count: &mut Count) {
+        let possible_count = self.trace_count - self.certain_count;
+        // The second bound is the lower one if more traces were returned than are counted.
+        let mut bounds = [
+            self.certain_count.min(count.total),
+            count.total.saturating_sub(possible_count),
+        ];
+        bounds.sort_unstable();
+        count.certain = count.certain.clamp(bounds[0], bounds[1]);
+        count.possible = count.total - count.certain;
     }
 
     fn replace_count(&self, summary: &mut Summary) {
@@ -93,9 +107,15 @@ impl TimelineNotes {
             _ => return,
         }
         summary.returned = self.trace_count;
-        // Two IDs may share a fingerprint, and a trace from an earlier coordinator may no longer match.
         if self.trace_count > summary.count.total {
-            self.replace_count(summary);
+            let mut nodes = summary.coverage.nodes.iter();
+            match nodes.any(|node| node.status == NodeStatus::Partial && node.ranges.is_empty()) {
+                true => summary.notices.push(
+                    "the query was resumed without a node, so its count and rows lack some of the returned traces".into(),
+                ),
+                // Two IDs may share a fingerprint, and a trace from an earlier coordinator may no longer match.
+                false => self.replace_count(summary),
+            }
         }
         if let Some(reason) = self.truncation.clone() {
             summary.status = Status::Truncated;

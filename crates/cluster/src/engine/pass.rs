@@ -368,6 +368,7 @@ impl<'a> Pass<'a> {
         }
         if self.manifest.has_unchecked_node() {
             self.truncate(Resume::UNCHECKED_REASON);
+            self.summary.count.exact = false;
         }
         let draft = self.summary;
         let status = match draft.truncation {

@@ -200,6 +200,7 @@ fn resumed_export_is_truncated_if_a_node_cannot_check_its_files() {
             let answer = read_answer(response).await.unwrap();
             assert_eq!(answer.summary.status, expected_status);
             assert_eq!(answer.summary.returned, answer.summary.count.total);
+            assert_eq!(answer.summary.count.exact, level == FEATURE_LEVEL);
         });
     }
 }

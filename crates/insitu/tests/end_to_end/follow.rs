@@ -568,6 +568,32 @@ fn a_dead_node_with_a_printed_line_is_partial() {
     );
 }
 
+#[test]
+fn node_that_was_down_at_the_start_is_partial_once_it_has_a_printed_line() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+    append_text(&alpha, &format_line(600, "old"));
+    append_text(&beta, "");
+    let mut cluster = start_cluster(logs.path());
+    cluster.kill_agent("beta").unwrap();
+    let arguments = ["*", "--coordinator=alpha", "--since=30d"];
+    let follower = Follower::start_with_format(&cluster, "ndjson", &arguments);
+    follower.wait_for_text("ERROR old");
+    // Each minute takes two requests, so the interrupt ends one sweep, and the last one reaches its timeout.
+    let lines = (1..20_000)
+        .rev()
+        .map(|age| format_line(60 * age, "printed"));
+    append_text(&beta, &String::from_iter(lines));
+    cluster.restart_agent("beta").unwrap();
+    follower.wait_for_text("printed");
+    let summary = follower.read_summary();
+    assert_ne!(
+        summary["coverage"]["nodes"][1]["status"], "missing",
+        "{summary}"
+    );
+}
+
 /// Follows a log that has the first of `writes`, with a time for each `@`, and then gains the second. Returns the sorted
 /// lines of the follower and of a later search.
 fn follow_two_writes(filter: &str, writes: [&str; 2]) -> [Vec<String>; 2] {

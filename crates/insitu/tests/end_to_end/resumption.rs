@@ -2,7 +2,7 @@
 
 use crate::exports::{run_export, start_query};
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
-use insitu_testkit::answer::Status;
+use insitu_testkit::answer::{Certainty, Status};
 use insitu_testkit::time::{HOUR, MILLISECOND, format_time};
 use insitu_testkit::{Answer, LocalCluster, Query, ScriptedLogs, wait_until};
 use rustix::process::{Signal, kill_process};
@@ -780,4 +780,152 @@ fn deleted_rotation_far_from_any_match_is_no_gap() {
         fs::remove_file(logs.get_path("app.log.2")).unwrap()
     });
     assert_eq!(answer.summary.status, Status::Complete);
+}
+
+/// Exports `query` on `first`, which is restarted after the first record. `second` stays down from then on.
+fn resume_without_second(logs: &Logs, query: &Query) -> Answer {
+    let mut cluster = start_cluster(logs.0.path());
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    let running = start_query(&client, query);
+    let pid = running.get_pid();
+    running.finish_after_first_record(|| {
+        kill_process(pid, Signal::STOP).unwrap();
+        cluster.kill_agent("first").unwrap();
+        cluster.kill_agent("second").unwrap();
+        cluster.restart_agent("first").unwrap();
+        let is_ready = || {
+            Ok(client.run(&["search", "*", "--limit=0"])?.exit_code
+                == Status::Partial.get_exit_code())
+        };
+        wait_until("`first` answers", WAIT_TIMEOUT, is_ready).unwrap();
+        kill_process(pid, Signal::CONT).unwrap();
+    })
+}
+
+#[test]
+fn count_of_a_resumed_export_stands_for_the_nodes_with_ranges() {
+    let _machine = share_machine();
+    let traces = Query::traces("{request}", ALL_TIME).with_limit(None);
+    for query in [build_search(), traces] {
+        let logs = Logs::new();
+        logs.append_lines("../second/app.log", 10..2 * LINE_COUNT + 10, "request");
+        logs.append_lines("app.log", 0..10, "request");
+        let summary = resume_without_second(&logs, &query).summary;
+        let mut nodes = summary.coverage.nodes.iter();
+        let is_counted = nodes.any(|node| node.node == "second" && !node.ranges.is_empty());
+        let expected_count = 10 + usize::from(is_counted) * 2 * LINE_COUNT;
+        assert_eq!(
+            (summary.status, summary.count.total),
+            (Status::Partial, expected_count as u64),
+            "{query}"
+        );
+    }
+}
+
+#[test]
+fn resumed_export_that_has_lost_all_its_nodes_is_partial() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("../second/app.log", 0..2 * LINE_COUNT, "request");
+    let query = Query::search("node:second request", ALL_TIME).with_limit(None);
+    let summary = resume_without_second(&logs, &query).summary;
+    assert_eq!((summary.status, summary.reason), (Status::Partial, None));
+}
+
+#[test]
+fn resumed_export_counts_the_certain_matches_of_its_first_coordinator() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..LINE_COUNT, "started");
+    let query = Query::traces("{started} and not {finished}", ALL_TIME).with_limit(None);
+    let answer = resume_without_second(&logs, &query);
+    let certain = (answer.traces.iter()).filter(|trace| trace.certainty == Certainty::Certain);
+    let (count, certain_count) = (answer.summary.count, certain.count() as u64);
+    assert_eq!(
+        (count.certain, count.possible),
+        (certain_count, LINE_COUNT as u64 - certain_count)
+    );
+}
+
+/// Resumes a search on `data`. While that is down, the time of its undated line changes from the first of `times_ms` to
+/// the second, and it logs `late_count` old lines.
+fn resume_beside_undated_line(times_ms: [usize; 2], late_count: usize) -> Answer {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..2 * LINE_COUNT, "request");
+    let path = logs.get_path("job.log");
+    append_text(&path, "undated request\n");
+    let set_time = |time_ms: usize| {
+        let age = Duration::from_micros(FLEET_START as u64) + Duration::from_millis(time_ms as u64);
+        let file = fs::File::open(&path).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH + age).unwrap();
+    };
+    set_time(times_ms[0]);
+    logs.resume_beside_cluster(&build_search(), "data", |cluster| {
+        // They have the first time if the agent has saved it.
+        let directory = cluster.get_node_directory("data");
+        fs::remove_dir_all(directory.join("files")).ok();
+        fs::remove_dir_all(directory.join("index")).ok();
+        set_time(times_ms[1]);
+        logs.append_lines("late.log", 0..late_count, "late request");
+    })
+}
+
+fn count_undated_lines(answer: &Answer) -> usize {
+    let texts = answer.lines.iter().filter_map(|line| line.text.as_deref());
+    texts.filter(|text| text.starts_with("undated")).count()
+}
+
+#[test]
+fn undated_line_that_moves_behind_the_cursor_is_not_repeated() {
+    let answer = resume_beside_undated_line([3 * LINE_COUNT, 0], 0);
+    let (summary, expected_count) = (&answer.summary, 2 * LINE_COUNT as u64 + 1);
+    assert_eq!(count_undated_lines(&answer), 1);
+    assert_eq!(
+        (summary.status, summary.count.total, summary.returned),
+        (Status::Complete, expected_count, expected_count)
+    );
+}
+
+fn check_undated_line_ahead_of_cursor(late_count: usize) {
+    let answer = resume_beside_undated_line([0, 3 * LINE_COUNT], late_count);
+    assert!(
+        count_undated_lines(&answer) == 1 || answer.summary.status == Status::Truncated,
+        "the undated line is missing without a flag"
+    );
+}
+
+#[test]
+fn undated_line_that_moves_ahead_of_the_cursor_truncates_the_result() {
+    check_undated_line_ahead_of_cursor(0);
+}
+
+#[test]
+#[should_panic(expected = "the undated line is missing without a flag")]
+fn known_issue_1157_late_line_hides_an_undated_line_ahead_of_the_cursor() {
+    check_undated_line_ahead_of_cursor(1);
+}
+
+#[test]
+#[should_panic(expected = "the other reader does not continue the shared file")]
+fn known_issue_1016_export_continues_on_the_other_reader_of_a_shared_file() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..3 * LINE_COUNT, "request");
+    fs::hard_link(
+        logs.get_path("app.log"),
+        logs.0.path().join("second/app.log"),
+    )
+    .unwrap();
+    let mut cluster = start_cluster(logs.0.path());
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    let answer = run_export(&client, &build_search(), || {
+        cluster.kill_agent("data").unwrap()
+    });
+    assert_eq!(answer.summary.status, Status::Partial);
+    assert_eq!(
+        answer.lines.len(),
+        3 * LINE_COUNT,
+        "the other reader does not continue the shared file"
+    );
 }

@@ -180,3 +180,22 @@ fn durations_are_read_only_with_a_known_unit() {
         assert_eq!(lengths, [expected_length], "{text}");
     }
 }
+
+/// Both measurements are right for a clock that is 100.5 ms ahead.
+#[test]
+#[should_panic(expected = "the order depends on the measurement")]
+fn known_issue_1156_near_events_of_two_nodes_have_one_order() {
+    let events = [("x", 0, "a", ""), ("y", 100_500, "b", "")];
+    let orders = [(100_200, 100_600), (100_400, 100_800)].map(|bounds| {
+        let get_clock = |node: &str, _| {
+            NodeClock::new(
+                Some(if node == "y" { bounds } else { (0, 0) }),
+                true,
+                500_000,
+            )
+        };
+        let (lines, _) = stitch_timeline(build_lines(&events), &get_clock);
+        Vec::from_iter(lines.iter().map(|line| line.key.time))
+    });
+    assert_eq!(orders[0], orders[1], "the order depends on the measurement");
+}

@@ -44,16 +44,31 @@ impl Manifest {
         !matches!(
             self.session.get_request().operation,
             Operation::Context { .. }
-        ) && (self.get_feature_level() < RESUMPTION_LEVEL
+        ) && ((self.min_feature_level.is_some() && self.get_feature_level() < RESUMPTION_LEVEL)
             || (0..).zip(&self.nodes).any(lacks_digest))
     }
 
-    /// Whether a node that an earlier coordinator has counted is not counted now.
-    pub fn has_lost_earlier_node(&self) -> bool {
-        let is_lost = |state: &NodeState| {
+    /// Gives the lost nodes that the first coordinator has counted their ranges back, unless one of those is unknown.
+    /// Returns whether the ranges include all of the first count.
+    pub fn restore_first_ranges(&mut self) -> bool {
+        let Some(resume) = &self.session.query.resume else {
+            return true;
+        };
+        let is_lost = |(_, state): &(NodeIndex, &mut NodeState)| {
             state.snapshot_time.is_none() && matches!(state.loss, Some((_, Some(_))))
         };
-        self.nodes.iter().any(is_lost)
+        let lost = Vec::from_iter((0..).zip(&mut self.nodes).filter(is_lost));
+        let has_known_ranges = lost.iter().all(|(node, state)| {
+            resume.lost.file_digests.contains_key(node)
+                && state
+                    .earlier_gaps
+                    .iter()
+                    .all(|gap| gap.path.is_some() || gap.round.is_some())
+        });
+        for (_, state) in lost.into_iter().filter(|_| has_known_ranges) {
+            state.snapshot_time = Some(resume.started);
+        }
+        has_known_ranges
     }
 
     /// The node's name and the window of each `gone` gap.

@@ -125,9 +125,9 @@ fn set_resumed_total(pass: &mut Pass<'_>) {
         false => pass.summary.count.total,
     };
     // The count includes nothing more of a node that has no range.
-    let first_total = match pass.manifest.has_lost_earlier_node() {
-        true => 0,
-        false => pass.get_first_total(),
+    let first_total = match pass.manifest.restore_first_ranges() {
+        true => pass.get_first_total(),
+        false => 0,
     };
     pass.set_total(pass.summary.returned_count.max(counted).max(first_total));
 }
