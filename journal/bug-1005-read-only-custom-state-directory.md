@@ -11,3 +11,5 @@
 **Test.** `configured_directories_are_writable_in_the_unit` checks the drop-in that the agent is restarted with.
 
 **Cost and attempts.** `ProtectSystem=full` would need no setting, but would no longer make the logs read-only. An installation by hand still needs the step.
+
+**What is left.** systemd builds the mounts before the agent can read its config, so only a drop-in or a generator can name the directory. A generator runs only at a reload, which is a step too. It was not written, since no systemd was available to test it. Test: `known_issue_1005_custom_state_directory_needs_no_drop_in`, which only reads the packaging files.

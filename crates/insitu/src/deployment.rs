@@ -44,6 +44,7 @@ const NEW_AUTHORITY_FILE_NAME: &str = "authority.pem.new";
 const DEFAULTS_FILE_NAME: &str = "defaults.toml";
 const ROLES_FILE_NAME: &str = "roles.toml";
 const USER_GROUPS_FILE_NAME: &str = "user-groups.toml";
+const OUTDATED_COMMENT: &str = "# From a backup. `insitu init` writes this file again.\n";
 const FIRST_USER: &str = "admin";
 
 const OPERATOR_LIFETIME: Micros = HOUR;
@@ -224,20 +225,37 @@ impl Deployment {
         )
     }
 
+    /// Makes `node add` ask for `init`, since no agent can show that the sources and groups of a backup are current.
+    pub fn mark_defaults_outdated(&self) -> anyhow::Result<()> {
+        let path = self.directory.join(DEFAULTS_FILE_NAME);
+        match std::fs::read_to_string(&path) {
+            Ok(text) if !text.starts_with(OUTDATED_COMMENT) => {
+                write_if_changed(&path, &format!("{OUTDATED_COMMENT}{text}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Treats a copy of the directory as a restored backup. Unless `is_verified` by an agent, it signs no inventory.
     pub fn check_for_copy(&mut self, is_verified: bool) -> anyhow::Result<()> {
         let marker_path = get_marker_path(&self.directory);
         if !marker_path.try_exists()? {
             // A backup of only the authority and the inventory gets a marker that is never valid.
-            match self.inventory.serial > 0
-                && !self.directory.join(USERS_DIRECTORY_NAME).try_exists()?
-            {
-                true => write_if_changed(&marker_path, "")?,
-                false => renew_marker(&self.directory)?,
+            let users_directory = self.directory.join(USERS_DIRECTORY_NAME);
+            if self.inventory.serial > 0 && !users_directory.try_exists()? {
+                write_if_changed(&marker_path, "")?;
+                // From now on, a missing marker is one that the operator has deleted.
+                std::fs::create_dir(&users_directory)
+                    .with_context(|| format!("cannot create {}", users_directory.display()))?;
+            } else {
+                renew_marker(&self.directory)?;
             }
         }
         if is_copy(&self.directory) {
             self.mark_restored()?;
+            if is_verified {
+                self.mark_defaults_outdated()?;
+            }
             self.is_unverified_copy = !is_verified;
             self.record_change()?;
         }
@@ -464,24 +482,30 @@ impl Deployment {
         expiry: Micros,
         groups: Option<&[String]>,
     ) -> anyhow::Result<()> {
+        let record = UserRecord {
+            groups: groups.map(<[String]>::to_vec),
+            may_be_outdated: false,
+        };
+        self.write_user_files(name, expiry, record)
+    }
+
+    fn write_user_files(
+        &self,
+        name: &str,
+        expiry: Micros,
+        record: UserRecord,
+    ) -> anyhow::Result<()> {
         let directory = self.get_user_directory(name);
         let credential = self.authority.issue_limited_credential(
             name,
             expiry,
             self.get_grant_number(name),
-            groups,
+            record.groups.as_deref(),
         )?;
         write_client_config(&directory, CREDENTIAL_FILE_NAME)?;
         self.link_inventory(&directory)?;
         let mut records = self.read_user_records()?;
-        let groups = groups.map(<[String]>::to_vec);
-        records.insert(
-            name.to_owned(),
-            UserRecord {
-                groups,
-                may_be_outdated: false,
-            },
-        );
+        records.insert(name.to_owned(), record);
         write_if_changed(
             &self.directory.join(USER_GROUPS_FILE_NAME),
             &toml::to_string(&records)?,
@@ -503,9 +527,10 @@ impl Deployment {
     }
 
     pub(crate) fn read_shared_settings(&self) -> anyhow::Result<SharedSettings> {
+        let defaults = std::fs::read_to_string(self.directory.join(DEFAULTS_FILE_NAME));
         ensure!(
-            !self.is_restored()? || self.directory.join(DEFAULTS_FILE_NAME).try_exists()?,
-            "{} is from a backup without {DEFAULTS_FILE_NAME}: run `insitu init` first",
+            !self.is_restored()? || defaults.is_ok_and(|text| !text.starts_with(OUTDATED_COMMENT)),
+            "{} is from a backup, and may lack the current [defaults] and roles: run `insitu init` first",
             self.directory.display()
         );
         Ok(SharedSettings {
@@ -539,7 +564,21 @@ impl Deployment {
                     .and_then(|record| record.groups),
             };
             let expiry = get_current_time().saturating_add(lifetime);
-            self.issue_user_credential(FIRST_USER, expiry, groups.as_deref())?;
+            let may_be_outdated =
+                self.read_user_groups(FIRST_USER).is_err() && self.is_restored()?;
+            self.write_user_files(
+                FIRST_USER,
+                expiry,
+                UserRecord {
+                    groups,
+                    may_be_outdated,
+                },
+            )?;
+            if may_be_outdated {
+                eprintln!(
+                    "warning: if {FIRST_USER} was limited since the backup, run `insitu user add {FIRST_USER} --groups A,B`"
+                );
+            }
         }
         write_client_config(
             &self.directory,

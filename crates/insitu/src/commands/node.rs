@@ -71,6 +71,7 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
     match arguments.action {
         Action::Pull => {
             deployment.mark_restored()?;
+            deployment.mark_defaults_outdated()?;
             pull_inventory(&mut deployment).await
         }
         Action::Add(node) => add_node(&mut deployment, node),

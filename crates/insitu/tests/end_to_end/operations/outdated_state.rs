@@ -520,3 +520,84 @@ fn init_keeps_the_limit_of_a_first_user_whose_files_were_removed() {
     let renewal = installation.run_operator_command(&["user", "add", "admin"]);
     assert_output(&renewal, 0, "in the groups web");
 }
+
+#[test]
+fn backup_of_two_files_signs_an_inventory_once_its_marker_is_deleted() {
+    let installation = Installation::create(&["a"]);
+    fs::create_dir(installation.get_path("backup")).unwrap();
+    for name in ["authority.pem", "inventory.signed"] {
+        let [source, destination] =
+            ["cluster", "backup"].map(|directory| installation.get_path(directory).join(name));
+        fs::copy(source, destination).unwrap();
+    }
+    let path = installation.get_path("inventory.toml");
+    let address = installation.read_setting("cluster/nodes/a", "address");
+    let inventory = fs::read_to_string(&path).unwrap();
+    fs::write(path, inventory.replace(&address, &find_free_address())).unwrap();
+    restore_backup(&installation);
+    for _ in 0..2 {
+        assert_output(&installation.run_init(), 1, "copy-marker");
+    }
+    fs::remove_file(installation.get_path("cluster/copy-marker")).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory 2");
+}
+
+#[test]
+fn node_is_not_added_with_the_defaults_of_a_backup() {
+    let installation = Installation::start(&["a"]);
+    installation.copy_directory("cluster", "backup");
+    for action in ["pull", "renew"] {
+        fs::remove_dir_all(installation.get_path("cluster")).unwrap();
+        installation.copy_directory("backup", "cluster");
+        run_command(&installation, &["node", action]);
+        let add = [
+            "node",
+            "add",
+            "b",
+            "--address",
+            &find_free_address(),
+            "--source=/none/*.log",
+        ];
+        assert_output(&installation.run_operator_command(&add), 1, "insitu init");
+        assert_output(&installation.run_init(), 0, "inventory 1");
+        run_command(&installation, &add);
+    }
+}
+
+/// Moves the operator's directory as to another file system, deletes `removed_files` in it, and adds a user and a node.
+fn check_moved_directory(removed_files: &[&str]) {
+    let installation = Installation::start(&["a"]);
+    installation.copy_directory("cluster", "backup");
+    restore_backup(&installation);
+    run_command(&installation, &["node", "renew"]);
+    for name in removed_files {
+        fs::remove_file(installation.get_path("cluster").join(name)).unwrap();
+    }
+    let output = installation.run_operator_command(&["user", "add", "admin"]);
+    assert_eq!(output.exit_code, 0, "a moved directory renews no user");
+    add_node(&installation, "b");
+}
+
+#[test]
+fn moved_directory_is_the_original_once_its_markers_are_deleted() {
+    check_moved_directory(&["copy-marker", "restored"]);
+}
+
+#[test]
+#[should_panic(expected = "a moved directory renews no user")]
+fn known_issue_1112_moved_directory_is_the_original() {
+    check_moved_directory(&[]);
+}
+
+#[test]
+fn init_after_a_restore_does_not_record_the_groups_of_the_first_user_as_known() {
+    let installation = Installation::start(&["a"]);
+    run_command(&installation, &["user", "add", "admin", "--groups=web"]);
+    fs::remove_dir_all(installation.get_path("cluster/users")).unwrap();
+    fs::remove_file(installation.get_path("cluster/user-groups.toml")).unwrap();
+    run_command(&installation, &["node", "pull"]);
+    let init = installation.run_init();
+    let renewal = installation.run_operator_command(&["user", "add", "admin"]);
+    assert_output(&renewal, 1, "--groups or --all-groups");
+    assert_output(&init, 0, "insitu user add admin");
+}

@@ -1,0 +1,13 @@
+# Bug 1144: `node add` used the defaults of a backup
+
+**Found by** the independent test of the operator's tools, run by a model.
+
+**Symptom.** A source got its group after the backup. A node that was added after the restore served that log to every user.
+
+**Cause.** The fix of bug 916 refused only an absent `defaults.toml`. The inventory has no sources, so no agent shows that the file is outdated.
+
+**Fix.** `node pull`, and the first command in a copy that an agent answers, mark the file. `node add` then asks for `init`.
+
+**Test.** `node_is_not_added_with_the_defaults_of_a_backup`.
+
+**Cost.** A directory that was only moved also needs `init` once, or the deletion of `restored`.
