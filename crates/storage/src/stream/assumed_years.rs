@@ -184,7 +184,10 @@ fn has_long_pauses(times: &[Micros]) -> bool {
     let Some(first_back) = jumps.iter().position(|&jump| jump < 0) else {
         return false;
     };
-    let is_sparse = runs.len() > 3 && runs.iter().all(|run| measure_run(run) < HOUR);
+    // Without a pause, the middle one of three runs would be in the future.
+    let ends_with_pause = matches!(jumps[..], [forward, back] if forward > 0 && back < 0);
+    let is_sparse =
+        (runs.len() > 3 || ends_with_pause) && runs.iter().all(|run| measure_run(run) < HOUR);
     let has_return = (jumps.array_windows()).any(|[out, back]| (out + back).abs() <= TOLERANCE);
     match jumps[first_back..].iter().any(|&jump| jump > 0) {
         _ if has_return => false,

@@ -38,6 +38,30 @@ pub fn choose_pass(
                 .iter()
                 .any(|&time| time <= generation.modified && is_near(time))
     };
+    let open_content = |other: &Arc<Generation>| {
+        let mut other = Content::new(other.clone(), content.source.clone(), second);
+        other.format = scan_cache.get_format(&other, segments, work);
+        other
+    };
+    // The clock goes back only once.
+    let precedes_step_back = || {
+        let later = stream
+            .generations
+            .iter()
+            .skip_while(|other| other.id != generation.id);
+        let mut previous = first;
+        for other in later
+            .skip(1)
+            .take_while(|other| other.modified >= generation.modified)
+        {
+            match find_last_time(&open_content(other), |_| true, work)? {
+                Some(start) if content.format.find_second_pass(start).is_none() => break,
+                Some(start) if start < previous - MINUTE => return Ok(true),
+                start => previous = start.unwrap_or(previous),
+            }
+        }
+        Ok::<_, ReadError>(false)
+    };
     let check_lines = || {
         if !fits_second_pass(content, second - first, work)? {
             return Ok(false);
@@ -46,12 +70,10 @@ pub fn choose_pass(
             if !other.is_compressed {
                 return Ok(true);
             }
-            let mut previous = Content::new(other.clone(), content.source.clone(), second);
-            previous.format = scan_cache.get_format(&previous, segments, work);
-            if let Some(last) = find_last_time(&previous, |_| false, work)?
+            if let Some(last) = find_last_time(&open_content(other), |_| false, work)?
                 && (is_near(last) || content.format.find_second_pass(last).is_some_and(is_near))
             {
-                return Ok(true);
+                return Ok(!precedes_step_back()?);
             }
         }
         Ok::<_, ReadError>(false)

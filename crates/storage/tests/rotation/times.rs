@@ -223,7 +223,20 @@ fn a_long_file_without_years_ends_at_its_modification_time() {
         vec![0, 250 * DAY, 500 * DAY, 750 * DAY],
         vec![0, 340 * DAY],
         vec![0, 220 * DAY, 300 * DAY],
+        vec![0, 150 * DAY, 400 * DAY],
+        vec![0, 170 * DAY, 470 * DAY],
     ];
+    check_years(&offset_lists);
+}
+
+#[test]
+#[should_panic(expected = "offset: 43")]
+fn known_issue_1163_sparse_file_without_years_starts_with_a_long_pause() {
+    check_years(&[vec![0, 250 * DAY, 320 * DAY, 400 * DAY]]);
+}
+
+/// Each list has the offsets of one file's lines from its first.
+fn check_years(offset_lists: &[Vec<Micros>]) {
     for offsets in offset_lists {
         for (name, is_indexed) in [("syslog", false), ("syslog", true), ("syslog.1.gz", true)] {
             let span = offsets[offsets.len() - 1];

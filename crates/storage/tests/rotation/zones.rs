@@ -55,7 +55,13 @@ fn a_file_may_start_in_either_pass_of_the_repeated_hour() {
 #[test]
 fn a_compression_or_an_overlapping_rotation_moves_no_file_to_the_second_pass() {
     // Each file's name, and the minutes of its lines and of its modification.
-    let streams: [&[(&str, &[Micros], Micros)]; 4] = [
+    let streams: [&[(&str, &[Micros], Micros)]; 5] = [
+        &[
+            ("a.log.3.gz", &[-60, -41], 20),
+            ("a.log.2.gz", &[-40, -21], 40),
+            ("a.log.1.gz", &[-20, 9], 70),
+            ("a.log", &[10, 70], 70),
+        ],
         &[
             ("a.log.1.gz", &[-60, -1], 1),
             ("a.log", &[60], 60),
