@@ -14,6 +14,6 @@
 
 **Follow-up,** after the independent test of the fixes, run by a model. The first rule read the list `100,200,400` as one number. Values with only such groups are no numbers again, so `123,456` is still skipped.
 
-**Second follow-up.** Such a value is one number if the field's name is a single quantity, such as `elapsed_ms` or `bytes`. Otherwise it passes a comparison if it does as a number and as a list. If the two readings differ, it fails and the result has a notice. `--value` still skips it without one: its notices come from a type on the wire that earlier releases decode by position.
+**Second follow-up.** Such a value is one number if the field's name is a single quantity, such as `elapsed_ms` or `bytes`. Otherwise it passes a comparison if it does as a number and as a list. If the two readings differ, it fails and the result has a notice. So has `stats --value` if it skips one. No rule can read the rest: `123,456` is the same bytes as one number and as two.
 
 **Tests.** `grouped_digits_are_a_number_unless_they_may_be_a_list`, `a_comparison_that_skips_a_number_like_a_list_has_a_notice`, and `known_issue_622_grouped_number_like_a_list`.

@@ -6,6 +6,7 @@ use crate::fields::record::Record;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::decode_text;
 use crate::framing::prefixed;
+use crate::id::carrier::unwrap_id;
 use crate::id::form::IdForm;
 use crate::structured::delimited::Columns;
 use crate::structured::{json, logfmt};
@@ -59,6 +60,7 @@ pub(crate) struct FileLayout {
     pub ignored_abbreviation: Option<usize>,
     pub id_style: IdStyle,
     pub request_id_form: Option<IdForm>,
+    pub has_wrapped_ids: bool,
 }
 
 /// How the logger of a file's text lines writes trace and request IDs.
@@ -204,6 +206,7 @@ impl FileLayout {
 
         let mut names = NameTable::new(Vec::new());
         let mut name_counts = NameCounts::default();
+        let mut has_wrapped_ids = false;
         let mut request_ids = BTreeSet::new();
         for line in other_lines {
             let mut record = Record::new(arena, &mut names);
@@ -214,6 +217,7 @@ impl FileLayout {
                     || headers.iter().all(|(_, header)| header.time.is_none()))
             {
                 name_counts.add_record(&record);
+                has_wrapped_ids |= has_wrapped_id(&record);
                 request_ids.extend(record.canonical.request_id.map(<[u8]>::to_vec));
             }
         }
@@ -234,6 +238,7 @@ impl FileLayout {
                 record.has_service_in_message = is_event(header);
                 text::add_fields(&mut record, self, line, line.len());
                 name_counts.add_record(&record);
+                has_wrapped_ids |= has_wrapped_id(&record);
                 request_ids.extend(record.canonical.request_id.map(<[u8]>::to_vec));
                 service_count += usize::from(
                     record
@@ -256,9 +261,20 @@ impl FileLayout {
             self.id_style = IdStyle::Labelled;
         }
         self.is_undated = 2 * undated_count > line_count;
+        self.has_wrapped_ids = has_wrapped_ids;
         self.request_id_form = IdForm::find_common(&request_ids);
         self.prevalent_names = name_counts.find_prevalent_names();
     }
+}
+
+/// The braces of a GUID do not count.
+fn has_wrapped_id(record: &Record<'_>) -> bool {
+    let fields = [Role::TraceId, Role::RequestId].map(|role| record.get_field(role));
+    let mut values = fields
+        .iter()
+        .flatten()
+        .map(|field| field.value.trim_ascii());
+    values.any(|value| unwrap_id(value) != value && !value.starts_with(b"{"))
 }
 
 /// The hash of a header's service that is the first group after the [`SERVICE_MARKER`] on most lines with that marker.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Changes whenever the same bytes would give other events. An index of another version counts as absent.
-pub const PARSER_VERSION: u32 = 13;
+pub const PARSER_VERSION: u32 = 14;
 
 const CANONICAL_NAMES: [(&str, Role); 8] = [
     ("time", Role::Time),
@@ -206,6 +206,11 @@ impl Format {
         let (name, minutes) = *crate::tables::times::AMBIGUOUS_ABBREVIATIONS.get(index)?;
         (Micros::from(minutes) * 60 * MICROS_PER_SECOND != self.get_zone_offset(time))
             .then_some(name)
+    }
+
+    /// Whether one of the file's first lines has an ID in brackets or quotes.
+    pub fn has_wrapped_ids(&self) -> bool {
+        self.context.layout.has_wrapped_ids
     }
 
     /// How far east of UTC the zone of timestamps that state none is at `time`.

@@ -21,7 +21,7 @@ use crate::escape::strip_escaped_color;
 use crate::fields::meaning::Meaning;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
-use crate::id::is_uuid;
+use crate::id::{is_hex_id, is_uuid};
 use crate::scan::{find_any, is_word_byte, skip_while};
 use crate::structured::json_scanner::Scanner;
 use crate::structured::{json, logfmt};
@@ -470,12 +470,18 @@ fn add_doubtful_id<'a>(record: &mut Record<'a>, header: &Header<'a>, line: &[u8]
         IdStyle::MessagePrefix => false,
         IdStyle::Unknown => record.has_labelled_id(),
     };
-    // IDs of 128 and 64 bits are no list of entities, unless a space follows their separator.
+    // IDs of 128 and 64 bits are no list of entities, unless they follow a word and a space follows their separator.
+    let starts_message = matches!(line[..start].trim_ascii_end(), [.., b' ', b'-' | b':']);
     let is_adjacent = |id: &[u8]| id.as_ptr().addr() == ids.trace_id.as_ptr_range().end.addr() + 1;
+    let has_span_column = || {
+        let rest = line[tokens::Column::parse(line, start).end..].trim_ascii_start();
+        matches!(rest.first_chunk::<18>(), Some([b'[', id @ .., b']']) if is_hex_id(id))
+    };
     let is_trace_context = ids.trace_id.len() == 32
-        && ids
-            .span_id
-            .is_some_and(|id| id.len() == 16 && is_adjacent(id));
+        && match ids.span_id {
+            Some(id) => id.len() == 16 && (starts_message || is_adjacent(id)),
+            None => starts_message && has_span_column(),
+        };
     if is_trace_context && !record.has(Role::TraceId)
         || !is_labelled && !ids::has_id_label(record, &line[..start])
     {

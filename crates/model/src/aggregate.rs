@@ -221,7 +221,7 @@ impl Aggregate {
                 (number.into_iter(), sketch),
             );
         }
-        self.value_kinds = kinds;
+        self.value_kinds.merge(kinds);
         // Every event has the field `node` once, so that name counts the events.
         if !matches!(spec.by, GroupBy::FieldName) || key == [Some(&b"node"[..])] {
             self.total += count;
@@ -239,6 +239,9 @@ impl Aggregate {
     ) {
         let mut buffer = std::mem::take(&mut self.key_buffer);
         buffer.extend(bucket.to_le_bytes());
+        // A shortened value ends its text at a character's start.
+        let is_long = |value: &[u8]| value.len() > MAX_GROUP_VALUE_BYTES - size_of::<char>();
+        let mut has_long_values = key.iter().flatten().any(|value| is_long(value));
         for field in key {
             let field = field.map(|field| shorten_value(field, MAX_GROUP_VALUE_BYTES));
             let field = field.as_deref();
@@ -258,10 +261,12 @@ impl Aggregate {
                     cell.sketch.get_or_insert_default().merge(sketch);
                 }
                 for value in distinct_values {
+                    has_long_values |= is_long(value);
                     cell.distinct.get_or_insert_default().add(value);
                 }
             });
         }
+        self.value_kinds.has_long_values |= has_long_values;
         buffer.clear();
         self.key_buffer = buffer;
         self.enforce_size_limit();

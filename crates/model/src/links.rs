@@ -76,6 +76,11 @@ pub trait LinkSnapshot {
     /// The ranks that may occur in `window`. It reads no log, so content that no scan has read may have any.
     fn get_id_presence(&self, window: Window) -> IdPresence;
 
+    /// Whether the first lines of some file have an ID in brackets or quotes.
+    fn has_wrapped_ids(&self) -> bool {
+        false
+    }
+
     /// Like [`crate::store::Snapshot::read_tuples`], with the groups that `spec` describes. A tuple that
     /// `is_needed` rejects may be left out, which saves a read of its event.
     fn read_fact_tuples(

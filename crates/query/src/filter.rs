@@ -18,6 +18,7 @@ pub use target::{CANONICAL_FIELDS, REQUEST_ID_NAME, SourceFields, Target};
 pub use text::{Equals, Phrase, RequiredWord, WordKind};
 
 use crate::names::is_within_name;
+use crate::number::describe_ambiguous_numbers;
 use insitu_formats::{Event, fingerprint_trace_id, normalize_trace_id};
 
 #[derive(Clone, Debug)]
@@ -159,11 +160,13 @@ impl Predicate {
 impl Filter {
     /// A notice for each comparison that has so far rejected a value whose commas have several readings.
     pub fn describe_skipped_values(&self) -> impl Iterator<Item = String> {
-        self.get_predicates().into_iter().filter_map(|predicate| match (&predicate.target, &predicate.test) {
-            (Target::Named(name), Test::Compare(compare)) if compare.has_skipped_value() => Some(format!(
-                "a comparison skipped ambiguous values of `{name}`, such as 123,456, which may be one number or a list, or have a decimal comma; `{name}:*,*` finds them"
-            )),
-            _ => None,
+        self.get_predicates().into_iter().filter_map(|predicate| {
+            match (&predicate.target, &predicate.test) {
+                (Target::Named(name), Test::Compare(compare)) if compare.has_skipped_value() => {
+                    Some(describe_ambiguous_numbers("a comparison", name))
+                }
+                _ => None,
+            }
         })
     }
 

@@ -117,6 +117,13 @@ impl CommaMeaning {
     }
 }
 
+/// The notice that `subject` has skipped a value for which [`CommaMeaning::remove_grouping`] is `None`.
+pub fn describe_ambiguous_numbers(subject: &str, name: &str) -> String {
+    format!(
+        "{subject} skipped ambiguous values of `{name}`, such as 123,456, which may be one number or a list, or have a decimal comma; `{name}:*,*` finds them"
+    )
+}
+
 /// The elements of a list in one value, as nginx writes `504, 200` or `0.1 : 0.2` after a retry. Each element
 /// starts with a digit or `-` and has no space. Any other `value` is its own only element.
 #[inline]

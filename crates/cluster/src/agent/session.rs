@@ -7,7 +7,9 @@ use super::{Agent, find_node};
 use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
 use crate::liveness::timeouts::MIN_STALL_TIMEOUT;
-use crate::protocol::{End, NodeIndex, Query, Start, decode, describe_outdated_agent};
+use crate::protocol::{
+    BASE_LEVEL, End, NodeIndex, Query, Start, decode, describe_outdated_agent, get_required_level,
+};
 use crate::runtime::{JobKind, to_duration};
 use crate::statement::Statement;
 use insitu_model::coverage::GapReason;
@@ -81,6 +83,10 @@ impl VerifiedQuery {
         let level = agent.config.feature_level;
         if query.required_level > level {
             let cause = describe_outdated_agent(level, query.required_level);
+            return Err(Refusal::new(GapReason::Version, cause));
+        }
+        if query.required_level.max(BASE_LEVEL) < get_required_level(&query.request) {
+            let cause = "this client reads `-`, `!` or `+` before punctuation as text; upgrade it, or use quotes or `not`";
             return Err(Refusal::new(GapReason::Version, cause));
         }
         let mut statement = Statement::parse(&query.request)

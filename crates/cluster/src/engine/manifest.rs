@@ -7,7 +7,9 @@ mod resumption;
 
 use super::plan::NodeScope;
 use crate::agent::session::Session;
-use crate::protocol::{BASE_LEVEL, FeatureLevel, FileDigest, LeafReport, Loss, NodeIndex};
+use crate::protocol::{
+    BASE_LEVEL, FeatureLevel, FileDigest, LeafReport, Loss, NodeIndex, VALUE_LEVEL,
+};
 use crate::statement::{get_timeline_window, is_administrative};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
@@ -44,6 +46,8 @@ pub(super) struct Manifest {
     pub deferred_constant: Option<bool>,
     /// The lowest of the nodes that have answered the first round.
     min_feature_level: Option<FeatureLevel>,
+    /// Those of [`crate::protocol::build_mixed_fleet_gap`], until they apply.
+    mixed_fleet_gaps: Vec<(NodeIndex, Gap)>,
 }
 
 #[derive(Clone, Default)]
@@ -117,6 +121,7 @@ impl Manifest {
             has_unlinked_tuples: false,
             deferred_constant: None,
             min_feature_level: None,
+            mixed_fleet_gaps: Vec::new(),
         }
     }
 
@@ -275,7 +280,7 @@ impl Manifest {
     }
 
     /// Adds `node` to the count. `reason` is that of the gap before its frontier, if it has one.
-    pub fn add_first_report(&mut self, node: NodeIndex, report: LeafReport, reason: GapReason) {
+    pub fn add_first_report(&mut self, node: NodeIndex, mut report: LeafReport, reason: GapReason) {
         let state = &mut self.nodes[node as usize];
         state.snapshot_time = Some(report.store.snapshot_time);
         state.frontier = report.frontier.map(|frontier| (frontier, reason));
@@ -287,6 +292,13 @@ impl Manifest {
             .min_feature_level
             .get_or_insert(self.session.agent.config.feature_level);
         *level = report.feature_level.min(*level);
+        let gaps = (report.store.gaps).extract_if(.., |gap| gap.reason == GapReason::Version);
+        self.mixed_fleet_gaps.extend(gaps.map(|gap| (node, gap)));
+        if *level < VALUE_LEVEL {
+            for (node, gap) in self.mixed_fleet_gaps.drain(..) {
+                self.nodes[node as usize].add_reported_gaps(vec![gap], None);
+            }
+        }
         self.add_report(node, report, None);
     }
 

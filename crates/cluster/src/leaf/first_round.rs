@@ -5,7 +5,7 @@ use super::{Leaf, NodeCall};
 use crate::agent::admission::{Rank, Reservation};
 use crate::agent::aggregate_memory::AggregateMemory;
 use crate::operators::{Operator, Reply, ReplyMerger};
-use crate::protocol::{Block, CallMode};
+use crate::protocol::{Block, CallMode, VALUE_LEVEL, build_mixed_fleet_gap};
 use crate::runtime::{run_with, to_duration};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
@@ -356,6 +356,16 @@ impl<O: Operator> Scan<O> {
             None => window,
         };
         (report.gaps).extend(leaf.list_lost_content(result_window, frontier.is_none()));
+        if leaf.agent.config.feature_level >= VALUE_LEVEL
+            && (leaf.value_kinds.lock().has_long_values
+                || leaf.statement.get_pattern().is_some()
+                    && leaf.statement.fields.ids.has_trace_key()
+                    && snapshot.has_wrapped_ids())
+        {
+            report
+                .gaps
+                .push(build_mixed_fleet_gap(Window { since, ..window }));
+        }
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;

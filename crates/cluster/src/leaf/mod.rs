@@ -46,11 +46,13 @@ use crate::protocol::{
 use crate::runtime::to_duration;
 use crate::statement::{Statement, get_timeline_window};
 use insitu_join::get_step_scans;
+use insitu_model::aggregate::ValueKinds;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::LogReadCause;
 use insitu_model::request::Request;
 use insitu_model::store::{LogStore, Snapshot, SnapshotReport, StepScan, Work};
 use insitu_query::Micros;
+use insitu_query::number::describe_ambiguous_numbers;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
@@ -78,6 +80,8 @@ pub(crate) struct Leaf {
     /// Oldest first.
     selections: Mutex<Vec<Arc<selections::Selection>>>,
     pub links: links::LinkState,
+    /// Of the aggregates so far.
+    pub value_kinds: Mutex<ValueKinds>,
     pub partitions: tokio::sync::Mutex<PendingPass>,
 }
 
@@ -121,6 +125,7 @@ impl Leaf {
             first_round: OnceLock::new(),
             selections: Mutex::default(),
             links: links::LinkState::default(),
+            value_kinds: Mutex::default(),
             partitions: tokio::sync::Mutex::default(),
         }
     }
@@ -226,6 +231,14 @@ impl Leaf {
         let mut report = LeafReport::default();
         for filter in self.statement.list_filters() {
             store.notices.extend(filter.describe_skipped_values());
+        }
+        let spec = self.request.operation.get_aggregate();
+        if let Some(name) = spec.and_then(|spec| spec.value.as_deref())
+            && self.value_kinds.lock().has_ambiguous_numbers
+        {
+            store
+                .notices
+                .push(describe_ambiguous_numbers("--value", name));
         }
         if mode == CallMode::Later {
             store

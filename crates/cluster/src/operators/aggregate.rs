@@ -78,6 +78,7 @@ fn aggregate_lines(
     };
     let window = narrow_window(leaf.request.window, range);
     let aggregate = leaf.get_snapshot().aggregate(filter, window, spec);
+    leaf.value_kinds.lock().merge(aggregate.value_kinds);
     let counts = LineCounts::new(leaf.node, aggregate.get_total());
     Ok(Groups { counts, aggregate }.into())
 }

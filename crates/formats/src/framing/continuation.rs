@@ -508,6 +508,10 @@ impl<'a> Trial<'a> {
             state.is_in_trace |= is_frame;
             return Membership::Member;
         }
+        if state.tentative_count == 0 && self.repeats_error_level(state, line) {
+            state.awaits_detail = true;
+            return Membership::Tentative;
+        }
         let max_text_count = match state {
             MultilineState {
                 has_frame: true, ..
@@ -561,7 +565,7 @@ impl<'a> Trial<'a> {
     /// Whether `line` has no timestamp and repeats the level of the event's error, as the message of a database does.
     fn repeats_error_level(&self, state: &MultilineState, line: &[u8]) -> bool {
         state.level >= Some(Level::Error)
-            && matches!(state.kind, HeadKind::Timestamped { .. })
+            && state.has_timestamp
             && parse_level_line(line).is_some_and(|(level, _)| Some(level) == state.level)
             && !self.matches_pattern(line)
             && self.parse_header(line).time.is_none()

@@ -20,7 +20,7 @@ pub fn may_open(line: &[u8]) -> bool {
         }
         text => text,
     };
-    match line {
+    match line.trim_ascii_end() {
         [.., b')'] | [.., b':'] | [.., b':', b'"'] | [.., b':', b'\\', b'"'] => true,
         [.., b'0'..=b'9'] => {
             let text = strip_number(line);
@@ -45,6 +45,7 @@ pub struct RepeatedHeader {
 impl RepeatedHeader {
     /// Returns the header if `line` has that of `head`, and then a stack frame or the start of a numbered trace.
     pub fn open(head: &[u8], line: &[u8], rules: HeaderRules) -> Option<RepeatedHeader> {
+        let line = line.trim_ascii_end();
         let has_frame_at = |start: usize| {
             let payload = &line[start..];
             let indent = measure_indent(payload);

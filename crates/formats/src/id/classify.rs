@@ -63,7 +63,7 @@ fn is_counter(id: &[u8], role: Role) -> bool {
     }
 }
 
-/// Whether `id` consists of words, as `system`, `NO_TRACE` and `notSet` do.
+/// Whether `id` consists of words, as `system`, `NO_TRACE` and `notSet` do, or is a mask such as `xxxxxxxx`.
 pub(super) fn is_words(id: &[u8]) -> bool {
     if id.iter().any(u8::is_ascii_digit) || is_hex_with_dashes(id) {
         return false;
@@ -76,6 +76,12 @@ pub(super) fn is_words(id: &[u8]) -> bool {
     let words = id
         .chunk_by(is_in_word)
         .filter(|word| word[0].is_ascii_alphabetic());
+    let is_mask = |word: &[u8]| word.iter().all(|byte| matches!(byte, b'x' | b'X'));
+    if words.clone().any(is_mask)
+        && (words.clone()).all(|word| is_mask(word) || COUNTER_PREFIXES.contains(word))
+    {
+        return id.is_ascii();
+    }
     // Random letters are often pronounceable, so without a separator the letters need more evidence of being words.
     let has_separator = !id.iter().all(u8::is_ascii_alphabetic) && !has_random_letters(id);
     id.is_ascii()

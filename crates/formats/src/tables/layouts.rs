@@ -207,6 +207,8 @@ pub const TIME_ROWS: &[Row] = &[
 pub const SERVICE_MARKER: &str = " ---";
 pub const SERVICE_THREAD_WIDTH: usize = 15;
 pub const MAIN_THREAD: &str = "main";
+/// Of the threads of Spring Boot's default executor.
+pub const TASK_THREAD_PREFIX: &str = "task-";
 /// What precedes a thread's number in the pools of Spring, its servers and the JDK.
 pub const THREAD_POOL_SUFFIXES: [&str; 7] = [
     "-exec-",

@@ -3,7 +3,8 @@
 use crate::Level;
 use crate::scan::{find_any, is_blank, is_word_byte, parse_decimal, skip_while};
 use crate::tables::layouts::{
-    CSV_CODE_WIDTH, MAIN_THREAD, SERVICE_MARKER, SERVICE_THREAD_WIDTH, THREAD_POOL_SUFFIXES,
+    CSV_CODE_WIDTH, MAIN_THREAD, SERVICE_MARKER, SERVICE_THREAD_WIDTH, TASK_THREAD_PREFIX,
+    THREAD_POOL_SUFFIXES,
 };
 use crate::tables::levels::{LETTERS, LEVEL_PREFIX_WORDS};
 use crate::tables::{ends_with_any, equals_any};
@@ -578,13 +579,18 @@ fn find_application(line: &[u8], index: usize, rules: HeaderRules) -> Option<&[u
     // Only the console's layout pads the thread's name, or cuts it to that width.
     let has_thread_width = |column: Column<'_>| column.whole.len() == SERVICE_THREAD_WIDTH + 2;
     let is_lowercase = !application.text.iter().any(u8::is_ascii_uppercase);
-    let may_be_application = !is_standard_thread(application.text)
-        && application.whole.len() == application.text.len() + 2
-        && (is_lowercase || !has_thread_width(application));
+    let is_plain_name = !is_standard_thread(application.text)
+        && application.whole.len() == application.text.len() + 2;
+    let is_octet = |text: &[u8]| text.len() == 3 && text.iter().all(u8::is_ascii_digit);
+    // A tenant or a client's address may have that width by chance.
+    let is_console_thread = has_thread_width(thread)
+        && (thread.text.len() < SERVICE_THREAD_WIDTH
+            || is_plain_name && !thread.text.split(|&byte| byte == b'.').all(is_octet));
+    let may_be_application = is_plain_name && (is_lowercase || !has_thread_width(application));
     let is_java_name = thread.text.iter().any(u8::is_ascii_uppercase)
         && thread.text.iter().any(u8::is_ascii_lowercase)
         && !thread.text.iter().any(|byte| b"=,".contains(byte));
-    let is_thread = has_thread_width(thread)
+    let is_thread = is_console_thread
         || rules.application_hash == Some(hash_application(application.text))
         || may_be_application && is_standard_thread(thread.text)
         || may_be_application
@@ -610,6 +616,7 @@ fn strip_thread_number(name: &[u8]) -> &[u8] {
 
 fn is_standard_thread(name: &[u8]) -> bool {
     name == MAIN_THREAD.as_bytes()
+        || strip_thread_number(name) == TASK_THREAD_PREFIX.as_bytes()
         || ends_with_any(strip_thread_number(name), &THREAD_POOL_SUFFIXES)
 }
 

@@ -153,9 +153,41 @@ fn a_stack_trace_between_the_pieces_of_the_other_stream_stays_with_its_error() {
 }
 
 #[test]
-#[should_panic(expected = "the message has left its error")]
-fn known_issue_1100_database_message_in_a_container() {
-    let output = "2024-03-05 10:00:00 ERROR save failed\nERROR: duplicate key\n  Detail: Key (id)=(1) exists.";
-    let line_counts = count_lines(&format_cri("10:00:00.1", output));
-    assert_eq!(line_counts, [3], "the message has left its error");
+fn a_database_message_stays_in_its_error_in_a_container() {
+    let detail = "  Detail: Key (id)=(1) exists.";
+    for (level, rest, expected) in [
+        ("ERROR", detail, &[3][..]),
+        (
+            "ERROR",
+            &format!("{detail}\n\tat a.B.c(B.java:1)\nplain output"),
+            &[4, 1],
+        ),
+        ("ERROR", "ERROR: upload failed", &[1, 1, 1]),
+        ("ERROR", "  indented text", &[1, 2]),
+        ("INFO", detail, &[1, 2]),
+    ] {
+        let output =
+            format!("2024-03-05 10:00:00 {level} save failed\nERROR: duplicate key\n{rest}");
+        assert_eq!(
+            count_lines(&format_cri("10:00:00.1", &output)),
+            expected,
+            "{output}"
+        );
+    }
+}
+
+#[test]
+fn a_frame_with_trailing_spaces_stays_with_its_exception() {
+    for frame in ["\tat a.B.c(B.java:1)", "    at run (/a.js:1:2)"] {
+        let lines = [
+            "java.io.IOException: closed",
+            frame,
+            frame,
+            "arrived at (home)",
+        ];
+        let log = lines
+            .map(|line| format!("2024-03-05 10:00:00,123 ERROR [stderr] (task-1) {line}  \n"))
+            .concat();
+        assert_eq!(count_lines(&log), [3, 1], "{log}");
+    }
 }

@@ -436,3 +436,67 @@ fn a_list_of_two_checksums_is_no_trace_context() {
     let line = "2024-03-05 10:00:01 INFO Verified [TRACE_ID, SPAN_ID] request_id=k7Qm2x";
     check_values("trace_id", &[(line, "k7Qm2x")]);
 }
+
+#[test]
+fn a_trace_and_span_that_start_the_message_count_beside_a_labelled_request_id() {
+    for column in [
+        "[TRACE_ID] [SPAN_ID]",
+        "[TRACE_ID][SPAN_ID]",
+        "[TRACE_ID - SPAN_ID]",
+        "[pay, TRACE_ID, SPAN_ID]",
+    ] {
+        let line = format!("2024-03-05 10:00:01 INFO c.e.A - {column} a request_id=k7Qm2x");
+        check_values("trace_id", &[(&line, TRACE)]);
+    }
+    let line = "2024-03-05 10:00:01 INFO Verified [TRACE_ID] [SPAN_ID] request_id=k7Qm2x";
+    check_values("trace_id", &[(line, "k7Qm2x")]);
+}
+
+#[test]
+fn a_thread_before_another_group_is_no_application() {
+    for (groups, expected) in [
+        ("[task-1] [acme]", "-"),
+        ("[task-1] [main]", "-"),
+        ("[task-1] [192.168.100.200]", "-"),
+        ("[worker] [192.168.100.200]", "-"),
+        ("[         task-1] [acme-industries]", "-"),
+        ("[nio-8080-exec-1] [acme-industries]", "-"),
+        ("[pay] [         task-1]", "pay"),
+        ("[pay] [task-1]", "pay"),
+        ("[pay] [               ]", "pay"),
+        ("[main] [           main]", "main"),
+        ("[export-task-1] [main]", "export-task-1"),
+    ] {
+        let line = format!("2024-03-05T10:00:01.100Z  INFO 7 --- {groups} c.e.Pay : job");
+        check_values("service", &[(&line, expected)]);
+    }
+}
+
+#[test]
+fn a_masked_id_is_none() {
+    for name in ["trace_id", "request_id"] {
+        for id in [
+            "[xxxxxxxx]",
+            "XXXXXXXXXXXXXXXX",
+            "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx",
+            "req-xxxxxxxx",
+        ] {
+            check_values("trace_id", &[(&format!(r#"{{"{name}":"{id}"}}"#), "-")]);
+        }
+        for id in ["xxxxxxx7", "k7Qm2x-xxxx", "KxQmZpWv-xxxx"] {
+            check_values("trace_id", &[(&format!(r#"{{"{name}":"{id}"}}"#), id)]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a mixed fleet is not told of the brackets")]
+fn known_issue_1140_late_id_in_brackets_is_reported() {
+    let log =
+        "{\"msg\":\"started\"}\n".repeat(1_000) + &format!("{{\"trace_id\":\"[{TRACE}]\"}}\n");
+    let format = crate::support::make_format().for_file(log.as_bytes());
+    assert!(
+        format.has_wrapped_ids(),
+        "a mixed fleet is not told of the brackets"
+    );
+}

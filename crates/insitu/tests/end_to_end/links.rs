@@ -553,6 +553,20 @@ fn every_plan_links_through_a_request_id_that_is_also_the_trace_id() {
 }
 
 #[test]
+fn every_plan_finds_the_parent_of_a_linked_trace_id_that_is_also_a_request_id() {
+    let fleet = Fleet::start(&[
+        ("checkout", 0, "INFO ordered T order_id=ORD-1"),
+        ("stock", 0, &format!("INFO reserved U request_id={T}")),
+        ("proxy", 0, &format!("INFO proxied request_id={T}")),
+        ("proxy", 0, "INFO proxied R"),
+        ("worker", 0, "ERROR failed order_id=ORD-1"),
+    ]);
+    let count_matches = |pattern| fleet.count(&[pattern, "--link=order_id"]);
+    assert_eq!(count_matches("{failed} and {proxied}"), 0);
+    assert_eq!(count_matches("{failed} and not {proxied}"), 1);
+}
+
+#[test]
 fn lookup_finds_a_trace_that_has_only_linked_lines_in_the_window() {
     let fleet = Fleet::start(&[
         ("checkout", 0, "INFO enqueued T order_id=ORD-1"),
@@ -943,4 +957,31 @@ fn constant_in_the_rarest_step_truncates_only_if_its_traces_have_the_other_steps
         assert_eq!(answer.summary["status"], status, "{pattern}");
         assert_eq!(answer.get_counts(), (count, count), "{pattern}");
     }
+}
+
+#[test]
+fn timeline_is_not_whole_if_its_links_exceed_the_limit() {
+    let format_line = |trace: u32| {
+        let jobs = String::from_iter((0..1_800).map(|job| format!(" job_id=J{trace}-{job}")));
+        format!("INFO enqueued trace_id={trace:08x}{}{jobs}", &T[8..])
+    };
+    let lines = Vec::from_iter((1..=100).map(format_line));
+    let list_events = |node| lines.iter().map(move |line| (node, 0, &line[..]));
+    let mut events = Vec::from_iter(
+        ["a", "b", "c", "d", "e", "f"]
+            .into_iter()
+            .flat_map(list_events),
+    );
+    events.push(("worker", 0, "INFO done job_id=J1-0"));
+    let arguments = [
+        "traces",
+        "{enqueued}",
+        "--link=job_id",
+        "--timeout=10m",
+        "--stall-timeout=10m",
+    ];
+    let answer = Fleet::start(&events).run_once(&arguments);
+    assert_eq!(answer.summary["status"], "truncated");
+    let incomplete_traces = answer.traces.iter().filter(|trace| trace["whole"] == false);
+    assert_eq!(incomplete_traces.count(), 100);
 }

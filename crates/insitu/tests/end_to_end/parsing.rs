@@ -143,10 +143,16 @@ fn a_comparison_that_skips_a_number_like_a_list_has_a_notice() {
     );
     check_outputs(
         logs.path(),
-        &[(
-            &["search", "delay>900", "--since=all"],
-            "one number or a list",
-        )],
+        &[
+            (
+                &["search", "delay>900", "--since=all"],
+                "one number or a list",
+            ),
+            (
+                &["stats", "--value=delay", "--since=all"],
+                "one number or a list",
+            ),
+        ],
     );
 }
 

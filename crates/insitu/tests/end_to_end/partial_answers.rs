@@ -440,3 +440,51 @@ fn semi_join_keeps_the_matches_of_every_node() {
         }
     }
 }
+
+#[test]
+fn buckets_are_partial_if_no_selected_node_answers() {
+    let _machine = share_machine();
+    let logs = create_logs(&NODES, 1);
+    let mut fixture = Fixture::start_scripted(&logs);
+    fixture.cluster.kill_agent("beta").unwrap();
+    let arguments = [
+        "stats",
+        "node:beta",
+        "--since=3h",
+        "--step=10m",
+        "--output=ndjson",
+    ];
+    let output = fixture.cluster.client.run(&arguments).unwrap();
+    let answer = Answer::parse(str::from_utf8(&output.stdout).unwrap(), output.exit_code).unwrap();
+    let row_count = answer.rows.iter().filter(|row| row.partial).count();
+    assert!((18..=20).contains(&row_count), "{row_count} partial rows");
+}
+
+#[test]
+fn buckets_of_traces_are_partial_within_the_margin_of_a_gap() {
+    let _machine = share_machine();
+    let mut logs = ScriptedLogs::new(&NODES).unwrap();
+    // The gap of a file ends 14 hours after its modification time.
+    for (trace, minutes) in [14 * 60 + 30, 16 * 60].into_iter().enumerate() {
+        logs.add_event("alpha", FLEET_START + minutes * 60 * SECOND, trace, "end");
+    }
+    logs.write_files().unwrap();
+    let path = logs
+        .get_log_path("alpha")
+        .with_file_name("worker.log.1.lz4");
+    fs::write(&path, b"\x04\x22\x4d\x18\x64\x40\xa7\0\0\0\0").unwrap();
+    let modified = std::time::UNIX_EPOCH + Duration::from_micros(FLEET_START as u64);
+    fs::File::open(path)
+        .unwrap()
+        .set_modified(modified)
+        .unwrap();
+    let cluster = crate::support::start_cluster(logs.get_directory());
+    let window = FLEET_START..FLEET_START + 17 * 3_600 * SECOND;
+    let query = Query::traces("{end} and not {work}", window).with_arguments(&["--step=10m"]);
+    let rows = cluster.client.run_query(&query).unwrap().rows;
+    let flags = rows
+        .iter()
+        .filter(|row| row.count > 0)
+        .map(|row| row.partial);
+    assert_eq!(Vec::from_iter(flags), [true, false]);
+}

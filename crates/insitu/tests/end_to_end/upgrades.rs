@@ -1,9 +1,10 @@
 //! Real agents in the middle of an upgrade.
 
 use crate::partial_answers::{RELAY_PLAN, build_queries, create_logs, get_node_state, list_nodes};
-use crate::support::{Fixture, share_machine};
+use crate::support::{ALL_TIME, Fixture, share_machine, start_cluster};
 use insitu_cluster::FEATURE_LEVEL;
-use insitu_testkit::answer::NodeStatus;
+use insitu_testkit::answer::{NodeStatus, Status};
+use insitu_testkit::{Operation, Query, ScriptedLogs};
 
 #[test]
 fn fleet_with_two_feature_levels_answers_whole_and_names_outdated_nodes() {
@@ -33,6 +34,50 @@ fn fleet_with_two_feature_levels_answers_whole_and_names_outdated_nodes() {
                 "host-0 and 3 more: this query needs feature level {next_level}; upgrade the agent"
             );
             assert!(answer.summary.notices.contains(&notice));
+        }
+    }
+}
+
+#[test]
+fn result_is_partial_if_the_base_level_has_other_ids_groups_or_negations() {
+    let _machine = share_machine();
+    let nodes = list_nodes(2);
+    let count_by = |option| {
+        Query::new(Operation::Stats { filter: "*".into() }, ALL_TIME).with_arguments(&[option])
+    };
+    for (level, is_wrapped) in [(1, true), (1, false), (FEATURE_LEVEL, true)] {
+        let logs = ScriptedLogs::new(&nodes).unwrap();
+        let setting = format!("simulated_feature_level = {level}");
+        logs.write_settings("host-0", &setting).unwrap();
+        let id = ScriptedLogs::format_trace_id(1);
+        let id = if is_wrapped { format!("[{id}]") } else { id };
+        for node in &nodes {
+            let event =
+                serde_json::json!({"msg": "work", "trace_id": id, "stack": "frame ".repeat(300)});
+            crate::causes::write_log(logs.get_directory(), node, "app", [(0, event)].into_iter());
+        }
+        let cluster = start_cluster(logs.get_directory());
+        for (query, differs) in [
+            (Query::traces("{work} and not {end}", ALL_TIME), is_wrapped),
+            (count_by("--by=stack"), true),
+            (count_by("--distinct=stack"), true),
+            (count_by("--by=msg"), false),
+            (Query::search("work -/health", ALL_TIME), true),
+            (Query::search("work -health \"-/\"", ALL_TIME), false),
+        ] {
+            let expected = if differs && level == 1 {
+                Status::Partial
+            } else {
+                Status::Complete
+            };
+            for coordinator in ["--coordinator=host-0", "--coordinator=host-1"] {
+                let query = match query.operation.get_text().contains("-/health") {
+                    true => query.clone(),
+                    false => query.clone().with_arguments(&[coordinator]),
+                };
+                let summary = cluster.client.run_query(&query).unwrap().summary;
+                assert_eq!(summary.status, expected, "{query} at level {level}");
+            }
         }
     }
 }

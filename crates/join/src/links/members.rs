@@ -162,7 +162,7 @@ impl<'a> MemberSearch<'a> {
 }
 
 /// The fingerprints of `traces` in each rank that can name a trace.
-pub(super) fn list_own_ids(fields: &IdFields, traces: &[u64]) -> impl Iterator<Item = Id> {
+pub fn list_own_ids(fields: &IdFields, traces: &[u64]) -> impl Iterator<Item = Id> {
     let ranks = fields.list_ranks().filter(|&rank| fields.is_root(rank));
     ranks.flat_map(|rank| {
         traces

@@ -8,12 +8,16 @@ use serde::{Deserialize, Serialize};
 /// The length in nanoseconds of the unit for the durations of a field whose name has none: a millisecond.
 const DEFAULT_UNIT: f64 = 1e6;
 
-/// How the summed values of an aggregate were logged.
+/// How the values of an aggregate were logged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ValueKinds {
     pub has_numbers: bool,
     /// Such as `1.5s`.
     pub has_durations: bool,
+    /// A summed value was skipped, since its commas have several readings. Only its own node knows this.
+    pub has_ambiguous_numbers: bool,
+    /// A grouped or distinct value may have been shortened. Only its own node knows this.
+    pub has_long_values: bool,
 }
 
 impl AggregateSpec {
@@ -28,6 +32,8 @@ impl ValueKinds {
     pub fn merge(&mut self, other: ValueKinds) {
         self.has_numbers |= other.has_numbers;
         self.has_durations |= other.has_durations;
+        self.has_ambiguous_numbers |= other.has_ambiguous_numbers;
+        self.has_long_values |= other.has_long_values;
     }
 
     /// The numbers and durations in `text`, which may be a list. A duration is in the unit of `spec.value`'s name.
@@ -37,10 +43,12 @@ impl ValueKinds {
         text: &[u8],
     ) -> impl Iterator<Item = f64> {
         split_list(text).filter_map(move |element| {
-            let element = &*match spec.value.as_deref().filter(|_| element.contains(&b',')) {
-                Some(name) => CommaMeaning::from_name(name).remove_grouping(element)?,
-                None => element.into(),
+            let element = match spec.value.as_deref().filter(|_| element.contains(&b',')) {
+                Some(name) => CommaMeaning::from_name(name).remove_grouping(element),
+                None => Some(element.into()),
             };
+            self.has_ambiguous_numbers |= element.is_none();
+            let element = &*element?;
             if let Some(number) = Number::parse(element) {
                 self.has_numbers = true;
                 return Some(number.to_f64());

@@ -389,6 +389,26 @@ fn a_value_with_a_pasted_unicode_space_finds_its_line() {
 }
 
 #[test]
+fn a_regex_with_a_pasted_unicode_space_finds_its_field() {
+    check_line(
+        "2027-01-07T10:00:00Z INFO name=\"Ann\u{a0}Lee\" city=\"San Jose\" booked",
+        &["name~\"^Ann\u{a0}Le+$\"", "message~\"(?i)ann\u{a0}lee\""],
+        &[
+            "city~\"San\u{a0}Jose\"",
+            "city~\"\u{a0}\"",
+            "city~\"[a-z]\u{a0}\"",
+        ],
+    );
+}
+
+#[test]
+#[should_panic(expected = "name~")]
+fn known_issue_1062_regex_of_only_a_unicode_space() {
+    let line = "2027-01-07T10:00:00Z INFO name=\"Ann\u{a0}Lee\" booked";
+    check_line(line, &["name~\"\u{a0}\""], &[]);
+}
+
+#[test]
 fn a_pasted_unicode_space_finds_its_line() {
     for line in [
         "2027-01-07T10:00:00Z INFO total 4711\u{a0}EUR",

@@ -6,6 +6,7 @@ use crate::engine::pass::Pass;
 use crate::operators::aggregate::AggregateLines;
 use crate::runtime::{JobKind, run_blocking};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, Row};
+use insitu_model::coverage::{Coverage, GapReason};
 use insitu_model::record::Record;
 
 /// A row and the allocations of its group.
@@ -52,6 +53,23 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
     }
 }
 
+/// The coverage with an end, and with each gap as wide as the times of the rows that it may change.
+fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
+    let mut coverage = pass.manifest.build_coverage();
+    if coverage.get_end().is_none() {
+        coverage.window.until = pass.session.agent.runtime.get_time();
+    }
+    if pass.session.leaf.statement.get_pattern().is_some() {
+        let options = &pass.request.options;
+        let gaps = coverage.nodes.iter_mut().flat_map(|node| &mut node.gaps);
+        // A budget gives all nodes a later start, with its own lookback and margin.
+        for gap in gaps.filter(|gap| gap.reason != GapReason::Budget) {
+            gap.window = (gap.window).widen(options.margin, options.margin.max(options.lookback));
+        }
+    }
+    coverage
+}
+
 pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &AggregateSpec) {
     if aggregate.is_capped() {
         let count_error = aggregate.get_count_error();
@@ -60,7 +78,7 @@ pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &
         ));
     }
     let spec = spec.clone();
-    let coverage = pass.manifest.build_coverage();
+    let coverage = build_row_coverage(pass);
     let build_rows = move || aggregate.list_rows(&spec, &coverage);
     match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, build_rows).await {
         Ok((rows, notice)) => {

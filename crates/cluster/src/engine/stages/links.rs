@@ -21,7 +21,7 @@ use crate::operators::select_tuples::SelectTuples;
 use crate::protocol::{NodeIndex, encode};
 use bytes::Bytes;
 use insitu_join::links::{
-    ChildSearch, LinkGraph, LinkReply, LinkRequest, ParentSearch, encode_links,
+    ChildSearch, LinkGraph, LinkReply, LinkRequest, ParentSearch, encode_links, list_own_ids,
 };
 use insitu_join::read_fingerprints;
 use insitu_model::coverage::GapReason;
@@ -280,7 +280,20 @@ async fn find_source_links(
             .flat_map(list_ids),
     );
     let window = pass.session.leaf.get_timeline_window();
-    let graph = find_parents(pass, selections, ids.clone(), window).await?;
+    let mut graph = find_parents(pass, selections, ids.clone(), window).await?;
+    // That also holds for the traces that those IDs lead to.
+    let parents = graph.list_links().map(|link| link.parent);
+    let traces = Vec::from_iter(
+        parents
+            .filter(|id| fields.is_root(id.rank))
+            .map(|id| id.fingerprint),
+    );
+    let own_ids = list_own_ids(fields, &traces).collect();
+    graph.add_links(
+        find_parents(pass, selections, own_ids, window)
+            .await?
+            .list_links(),
+    );
     let mut search = ChildSearch::new(fields, ids, graph, pass.manifest.get_id_presence());
     let mut link_count = 0;
     while let Some(request) = search.take_request() {

@@ -164,8 +164,10 @@ pub(super) async fn resolve_ids(
 async fn run_round(pass: &mut Pass<'_>, request: LinkRequest) -> LinkReply {
     let window = pass.session.leaf.get_timeline_window();
     let result = find_links::<true>(pass, request, window).await;
-    let (reply, _) = result
-        .inspect_err(|&reason| pass.truncate_for(reason))
-        .unwrap_or_default();
+    let (reply, _) = result.unwrap_or_else(|reason| {
+        pass.manifest.mark_unlinked_events();
+        pass.truncate_for(reason);
+        Default::default()
+    });
     reply
 }

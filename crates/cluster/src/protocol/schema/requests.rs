@@ -127,7 +127,9 @@ tag_struct!(Aggregate {
 });
 tag_struct!(ValueKinds {
     1: has_numbers,
-    2: has_durations
+    2: has_durations;
+    has_ambiguous_numbers,
+    has_long_values
 });
 tag_struct!(UtcOffset {
     1: since,
