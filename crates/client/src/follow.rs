@@ -531,6 +531,9 @@ impl Follower<'_> {
         self.add_failed_nodes(window, &summary);
         self.lost_content.add_gaps(&summary.coverage);
         self.known_files.add_listings(&summary);
+        let may_be_copy = |key: &_| self.known_files.may_be_edited_copy(key);
+        self.returned_lines
+            .move_to_edited_copies(&lines, may_be_copy);
         let buckets = Window {
             since: start,
             ..window

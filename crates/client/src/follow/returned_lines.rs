@@ -3,6 +3,8 @@
 //! An ID alone does not tell that. The last event of a file can gain lines, and a file that is truncated and then
 //! starts with the same banner can get the same IDs for other events. So each event has a hash of its text.
 
+mod edited_copies;
+
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use insitu_model::record::{ContentFields, Line, Part};
@@ -18,7 +20,7 @@ const FRAGMENT_TIMEOUT: Micros = 5 * SECOND;
 /// reduced to an offset and a time, once a sweep has shown that no match before that offset is missing.
 const MAX_EVENT_COUNT: usize = 500_000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Digest {
     length: usize,
     hash: u64,
@@ -67,6 +69,10 @@ struct FileEvents {
     covered: Option<(u64, Micros)>,
     /// The last offset in `events` when the last sweep began.
     swept_offset: u64,
+    /// The time of its newest recorded event.
+    max_time: Option<Micros>,
+    /// It has taken over an event of a file that is gone.
+    is_edited_copy: bool,
 }
 
 /// The parts of an event that were not returned before.
@@ -182,6 +188,7 @@ impl ReturnedLines {
             },
         };
         file.events.insert(offset, event);
+        file.max_time = file.max_time.max(Some(event.time));
         let copies = std::iter::repeat_n(line, ranges.len()).zip(ranges);
         let mut lines =
             Vec::from_iter(copies.map(|(line, range)| slice_line(line, range.start, range.end)));

@@ -36,7 +36,7 @@ pub struct SkippedLines {
     /// The number of lines that were left out on the counted nodes, and not returned since.
     pub line_count: u64,
     pub counted_lengths: CountedLengths,
-    /// The lines before `first_key` that are not new, and that `counted_lengths` does not decide.
+    /// The lines before `first_key` that are not new, and that `counted_lengths` does not show to be late.
     counts: NodeCounts,
     /// For each file, the offset of its last line in the first result. No line before it is new.
     initial_offsets: HashMap<FileKey, u64>,
@@ -146,7 +146,8 @@ impl SkippedLines {
         known_files: &KnownFiles,
         is_returned: impl Fn(&Line) -> bool,
     ) {
-        let mut buckets: BTreeMap<CountKey, Vec<Line>> = BTreeMap::new();
+        // Each has its new value in `counts`, and the lines that `counted_lengths` does not decide.
+        let mut buckets: BTreeMap<CountKey, (u64, Vec<Line>)> = BTreeMap::new();
         for line in lines.split_off(lines.partition_point(|line| line.key >= self.first_key)) {
             let key = self.get_count_key(&line);
             if self.uncounted_nodes.contains(line.key.node.as_str()) {
@@ -155,8 +156,10 @@ impl SkippedLines {
                 || key.0 > self.start && self.has_count(&key, &line, known_files)
             {
                 // Also an empty bucket keeps its key, which `has_count` needs.
-                let bucket_lines = buckets.entry(key).or_default();
-                match self.counted_lengths.is_late(&line, known_files) {
+                let (count, bucket_lines) = buckets.entry(key).or_default();
+                let is_late = self.counted_lengths.is_late(&line, known_files);
+                *count += u64::from(is_late != Some(true));
+                match is_late {
                     Some(is_late) => lines.extend((is_late || is_returned(&line)).then_some(line)),
                     None => bucket_lines.push(line),
                 }
@@ -166,8 +169,7 @@ impl SkippedLines {
         }
         self.remove_empty_buckets(window, failed_nodes, |key| !buckets.contains_key(key));
         let failed_nodes = failed_nodes - &self.uncounted_nodes;
-        for (bucket, mut bucket_lines) in buckets {
-            let count = bucket_lines.len() as u64;
+        for (bucket, (count, mut bucket_lines)) in buckets {
             let is_complete = is_included(bucket.1.as_ref(), &failed_nodes);
             let known_count = self.counts.0.entry(bucket).or_default();
             let new_count = count.saturating_sub(*known_count);

@@ -726,3 +726,44 @@ fn late_line_of_a_shared_file_is_printed_although_its_owner_returns() {
     cluster.restart_agent("alpha").unwrap();
     assert_eq!(follower.wait_for_text("late\n").lines().count(), 2);
 }
+
+#[test]
+fn late_line_after_a_rotation_is_printed_among_left_out_ones() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [path, next] = ["alpha/app.log", "next"].map(|path| logs.path().join(path));
+    let old_line = format_line(600, "left out");
+    append_text(&path, &(old_line.clone() + &format_line(300, "newest")));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["*", "--limit=1"]);
+    follower.wait_for_text("newest");
+    // With a current line, a poll lists the new file before the rotated one.
+    append_text(&next, &format_line(0, "current"));
+    append_text(&next, &old_line.replace("left out", "late"));
+    fs::rename(&path, path.with_extension("log.1")).unwrap();
+    fs::rename(next, path).unwrap();
+    follower.wait_for_text("current");
+    assert_eq!(follower.wait_for_text("late\n").lines().count(), 3);
+}
+
+#[test]
+fn deletion_of_one_line_repeats_no_other_line() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [path, copy] = ["alpha/app.log", "copy"].map(|path| logs.path().join(path));
+    let line = format_line(600, "kept");
+    append_text(&path, &(line.replace("kept", "secret") + &line.repeat(3)));
+    // Two new lines change the count, and end the fetch that has the others.
+    let messages = ["kept", "kept", "kept", "new", "last"];
+    append_text(
+        &copy,
+        &messages
+            .map(|message| line.replace("kept", message))
+            .concat(),
+    );
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["*"]);
+    follower.wait_for_text(&line.repeat(3));
+    fs::rename(copy, path).unwrap();
+    assert_eq!(follower.wait_for_text("last\n").lines().count(), 6);
+}
