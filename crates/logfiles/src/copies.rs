@@ -23,7 +23,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// The coarsest resolution of a modification time, in nanoseconds.
-const MODIFICATION_TIME_RESOLUTION: i64 = 2_000_000_000;
+pub(crate) const MODIFICATION_TIME_RESOLUTION: i64 = 2_000_000_000;
 /// Up to this size, a compressed file is decoded at each listing while it is written.
 const SMALL_ARCHIVE_SIZE: u64 = 64 << 10;
 
@@ -156,6 +156,7 @@ fn find_copy<'a, 'b>(
             archive.fingerprint.inherit_from(&source.fingerprint);
         }
     }
+    first.as_file().share_decoding(second.as_file(), cache)?;
     let mut pair = [
         (first, first.as_file().read_end_mark(cache)?),
         (second, second.as_file().read_end_mark(cache)?),
@@ -177,11 +178,14 @@ fn find_copy<'a, 'b>(
             Err(ReadError::Gone)
         };
     }
+    let is_equal = shorter_end.offset == longer_end.offset;
     if !shorter.fingerprint.may_recur() || change.is_copy(shorter, longer, cache) {
         return Ok(Some(shorter));
     }
-    let is_equal = shorter_end.offset == longer_end.offset;
-    Ok((is_equal && change.is_later_copy(longer, shorter)).then_some(longer))
+    if is_equal && change.is_later_copy(longer, shorter) {
+        return Ok(Some(longer));
+    }
+    Ok((is_equal && shorter.is_same_rotation(longer)).then_some(shorter))
 }
 
 /// Whether the names differ only by what a compressor adds.
@@ -272,6 +276,9 @@ impl ObservedFile<'_> {
 
     /// Whether this file starts with all the content of `other`. Samples decide only about a damaged archive.
     fn starts_with(&self, other: ObservedFile<'_>, cache: &Arc<Cache>) -> Result<bool, ReadError> {
+        if self.share_decoding(other, cache)? {
+            return Ok(true);
+        }
         let end = other.read_end_mark(cache)?;
         if !self.has_mark(&end, cache)? {
             return Ok(false);
@@ -287,6 +294,26 @@ impl ObservedFile<'_> {
                 || is_damaged(self)
                 || is_damaged(&other),
         )
+    }
+
+    /// Returns whether both files are archives with the same bytes. If so, both then know their end, for which at most one
+    /// is decoded.
+    fn share_decoding(
+        &self,
+        other: ObservedFile<'_>,
+        cache: &Arc<Cache>,
+    ) -> Result<bool, ReadError> {
+        let (own, copy) = (self.fingerprint, other.fingerprint);
+        let is_identical = own.compression.is_some()
+            && own.get_archive_key() == copy.get_archive_key()
+            && own.hash_archive(&self.member.real_path)?
+                == copy.hash_archive(&other.member.real_path)?;
+        if is_identical {
+            own.adopt_decoding(copy);
+            self.read_end_mark(cache)?;
+            copy.adopt_decoding(own);
+        }
+        Ok(is_identical)
     }
 
     fn hash_content(&self, end: u64, cache: &Arc<Cache>) -> Result<Option<u64>, ReadError> {

@@ -13,9 +13,10 @@ use parking_lot::Mutex;
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
 use std::io;
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const HEAD_LENGTH: usize = MARK_LENGTH;
 /// Longer than any banner, so that files with the same prefix hash are nearly always copies.
@@ -24,6 +25,8 @@ const PREFIX_LENGTH: usize = 64 << 10;
 const MAX_MARK_COUNT: usize = 4096;
 /// Set in the offset of an entry of `marks` whose hash covers all the content before it. No file offset has this bit.
 const CONTENT_HASH_FLAG: u64 = 1 << 63;
+/// In place of the end of a content hash, for the hash of an archive's own bytes.
+const ARCHIVE_HASH_END: u64 = 1 << 62;
 /// Padding of up to this length is read in full whenever the file has changed.
 const MAX_RESCANNED_PADDING_LENGTH: u64 = 64 << 20;
 /// Bytes per second at which all other padding is read again.
@@ -165,6 +168,22 @@ impl Fingerprint {
         self.anchors[0] = ContentMark::from_hash(self.anchors[0].offset, 0);
     }
 
+    /// A copy without log text, and without the marks.
+    pub fn remove_head(&self) -> Fingerprint {
+        Fingerprint {
+            head: Arc::default(),
+            marks: Arc::default(),
+            ..self.clone()
+        }
+    }
+
+    /// Undoes [`Fingerprint::remove_head`], if `later` describes the same content.
+    pub fn restore_head(&mut self, later: &Fingerprint) {
+        let length = (self.get_length().unwrap_or(u64::MAX)).saturating_sub(self.start);
+        let head = &later.head[..length.min(later.head.len() as u64) as usize];
+        self.head = head.into();
+    }
+
     /// The size of the file without any padding at its end.
     pub fn get_used_size(&self) -> u64 {
         self.anchors[1].offset
@@ -228,11 +247,11 @@ impl Fingerprint {
         static DATE: LazyLock<Regex> = LazyLock::new(|| {
             let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
             let pattern = format!(
-                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.\d{{4}}|\d{{8}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
+                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.\d{{4}}|(?:19|20)\d\d[01]\d[0-3]\d|\d{{10}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
             );
             Regex::new(&pattern).expect("the pattern is valid")
         });
-        find_timed_line_end(&self.head).is_some_and(|end| DATE.is_match(&self.head[..end]))
+        find_timestamp(&self.head).is_some_and(|(_, end)| DATE.is_match(&self.head[..end]))
     }
 
     /// Whether a program may write the same content again: whole lines without a date, such as a banner, or the
@@ -253,12 +272,29 @@ impl Fingerprint {
 
     /// Whether the content has dated events, and not only a banner with the time of a build.
     pub fn is_distinctive(&self) -> bool {
-        let has_second_time = |end: usize| find_timed_line_end(&self.head[end..]).is_some();
+        let has_second_time = |end: usize| find_timestamp(&self.head[end..]).is_some();
         let is_long_record = |end: usize| end == HEAD_LENGTH || self.head.starts_with(b"{");
         self.has_date()
             && (self.prefix_hash.is_some()
-                || find_timed_line_end(&self.head)
-                    .is_some_and(|end| has_second_time(end) || is_long_record(end)))
+                || find_timestamp(&self.head)
+                    .is_some_and(|(_, end)| has_second_time(end) || is_long_record(end)))
+    }
+
+    /// Whether the content is a short text in which each time has a label of its own, as a banner's build and commit dates do.
+    pub fn may_be_banner(&self) -> bool {
+        let (mut rest, mut labels) = (&*self.head, HashSet::default());
+        let next_label = || {
+            let (start, end) = find_timestamp(rest)?;
+            let prefix = rest.split_off(..end)?[..start]
+                .rsplit(|&byte| byte == b'\n')
+                .next()?;
+            Some(Vec::from_iter(
+                prefix.iter().filter(|it| it.is_ascii_alphabetic()),
+            ))
+        };
+        self.is_short_text()
+            && !self.head.starts_with(b"{")
+            && std::iter::from_fn(next_label).all(|label| labels.insert(label))
     }
 
     /// The mark at the end of the readable content, if known.
@@ -324,6 +360,34 @@ impl Fingerprint {
     /// Identifies the bytes of a compressed file, whose end holds a checksum of its content.
     pub fn get_archive_key(&self) -> u64 {
         self.anchors[0].get_hash().rotate_left(32) ^ self.anchors[1].get_hash() ^ self.stamp.size
+    }
+
+    /// A hash of all the bytes of this archive, which is at `path`. It is read once.
+    pub fn hash_archive(&self, path: &Path) -> Result<u64, ReadError> {
+        if let Some(hash) = self.look_up_content_hash(ARCHIVE_HASH_END) {
+            return Ok(hash);
+        }
+        let file = LogFile::open(path)?;
+        let (mut hasher, mut buffer) = (Xxh3::new(), vec![0; 1 << 20]);
+        for offset in (0..self.stamp.size).step_by(buffer.len()) {
+            let count = file.read_at(offset, clip_buffer(&mut buffer, offset, self.stamp.size))?;
+            hasher.update(&buffer[..count]);
+        }
+        if !self.matches(&file)? {
+            return Err(ReadError::Gone);
+        }
+        self.add_content_hash(ARCHIVE_HASH_END, hasher.digest());
+        Ok(hasher.digest())
+    }
+
+    /// Takes over what decoding has shown about `other`, an archive with the same bytes.
+    pub fn adopt_decoding(&self, other: &Fingerprint) {
+        let end = other.decoded_end.lock().clone();
+        if end.is_some() && self.get_end_mark().is_none() {
+            *self.decoded_end.lock() = end;
+            let marks = other.marks.lock().clone();
+            self.marks.lock().extend(marks);
+        }
     }
 
     /// Whether the content has `mark`, if that is known without a read.
@@ -404,6 +468,26 @@ pub(crate) fn find_timed_line_end(head: &[u8]) -> Option<usize> {
         Regex::new(r"(?-u)(?:\d\d:\d\d:\d\d|\d{10})[^\r\n]*\r?\n?").expect("the pattern is valid")
     });
     TIMED_LINE.find(head).map(|line| line.end())
+}
+
+/// The start of the first timestamp in `head`, and the end of its line. Unlike in [`find_timed_line_end`], on which IDs
+/// depend, a long number must be a compact date or an epoch time from 2008 to 2039, and no whole number of MiB.
+fn find_timestamp(head: &[u8]) -> Option<(usize, usize)> {
+    static CANDIDATE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?-u)\d\d:\d\d:\d\d|\d{10,}").expect("the pattern is valid"));
+    static TIMESTAMP: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?-u):|^(?:1[2-9]|2[01])\d{8}(?:\d{3}){0,3}$|^(?:20\d\d|2\d)(?:0[1-9]|1[0-2])[0-3]\d[0-2]\d[0-5]\d")
+            .expect("the pattern is valid")
+    });
+    let is_size = |text: &[u8]| {
+        let number = String::from_utf8_lossy(text).parse::<u64>();
+        text.len() == 10 && number.is_ok_and(|number| number.is_multiple_of(1 << 20))
+    };
+    let mut candidates = CANDIDATE.find_iter(head);
+    let start = candidates
+        .find(|it| TIMESTAMP.is_match(it.as_bytes()) && !is_size(it.as_bytes()))?
+        .start();
+    Some((start, start + find_timed_line_end(&head[start..])?))
 }
 
 /// The mark at the end of `head`, which only NUL bytes precede.

@@ -77,6 +77,12 @@ impl Generation {
         self.has_mark_with_progress(mark, &|| ())
     }
 
+    /// Whether [`Generation::has_mark`] would decode an archive from its start, or from a distant checkpoint.
+    pub fn needs_pass_for(&self, mark: &ContentMark) -> bool {
+        let mark = mark.toggle_revision(self.revision);
+        self.is_compressed && !self.is_seekable() && self.fingerprint.look_up_mark(&mark).is_none()
+    }
+
     /// Like [`Generation::has_mark`], and calls `report_progress` often if that takes a pass over an archive.
     pub fn has_mark_with_progress(
         self: &Arc<Self>,

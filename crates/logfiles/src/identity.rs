@@ -1,5 +1,9 @@
 //! Gives each generation an ID: the one that its content had in the last listing, or one derived from its start.
 
+mod absent;
+
+pub(crate) use absent::AbsentIdentities;
+
 use crate::cache::Cache;
 use crate::copies::{ContentComparer, ObservedFile};
 use crate::decode::SPACING;
@@ -168,7 +172,9 @@ impl Identity {
                 .is_none_or(|(end, own_end)| end == own_end)
             && match other.member.rank {
                 NameRank::Live => {
-                    own.is_distinctive() && read_birth_time() > Some(own.stamp.modified)
+                    own.is_distinctive()
+                        && !own.may_be_banner()
+                        && read_birth_time() > Some(own.stamp.modified)
                 }
                 _ => !has_known_origin && read_birth_time() > Some(own.stamp.changed),
             }
@@ -213,6 +219,7 @@ pub(crate) fn update_identities(
         retired_ids,
         volumes,
         group_history,
+        absent_identities,
         ..
     } = state;
     let mut kept_generations = volumes.find_unmounted_generations(streams);
@@ -222,6 +229,7 @@ pub(crate) fn update_identities(
     let mut used_ids: Option<HashSet<u64>> = None;
     let mut orphans: Vec<Identity> = Vec::new();
     let mut new_files = Vec::new();
+    let mut orphan_streams = HashMap::default();
     for observation in observations {
         let key = observation.files.get_key();
         let contents = &observation.contents;
@@ -243,6 +251,7 @@ pub(crate) fn update_identities(
         has_changed |= !contents.iter().all(|(_, file)| is_known(identities, file));
         let (stream_orphans, files) =
             assign_ids(identities, observation, used_ids, retired_ids, comparer);
+        orphan_streams.extend(stream_orphans.iter().map(|orphan| (orphan.id, key)));
         orphans.extend(stream_orphans);
         new_files.extend(files.into_iter().map(|file| (&observation.files, file)));
     }
@@ -259,7 +268,19 @@ pub(crate) fn update_identities(
     }
     for (files, file) in new_files {
         let may_have_moved = |orphan: &Identity| orphan.may_have_moved_to(file, files, comparer);
-        if let Some(orphan) = take_orphan(&mut orphans, file, may_have_moved, comparer)
+        let take_absent_identity = || {
+            let absent = absent_identities.find_identity(file, files, comparer)?;
+            absent_identities.remove_identity(absent.id);
+            let mut identities = streams
+                .values()
+                .flat_map(|stream| stream.identities.values());
+            // A restored copy can have derived the ID again.
+            identities
+                .all(|it| it.id != absent.id || it.fingerprint.has_same_lineage(file.fingerprint))
+                .then_some(absent)
+        };
+        if let Some(orphan) =
+            take_orphan(&mut orphans, file, may_have_moved, comparer).or_else(take_absent_identity)
             && let Some(stream) = streams.get_mut(files.get_key()).map(Arc::make_mut)
             && let Some(identity) = stream
                 .identities
@@ -305,6 +326,8 @@ pub(crate) fn update_identities(
             }
         }
     }
+    absent_identities.add_unlisted(&orphans, observation, group_history);
+    absent_identities.update_unreadable(&orphans, &orphan_streams, observation);
     retired_ids.extend(
         orphans
             .iter()
@@ -489,7 +512,7 @@ fn derive_id(
 }
 
 /// Covers the head up to its second line with a time, since the first may be a banner with the time of a build.
-fn hash_first_events(id: u64, file: &Fingerprint) -> u64 {
+pub(crate) fn hash_first_events(id: u64, file: &Fingerprint) -> u64 {
     let head = &*file.head;
     let first_end = find_timed_line_end(head).unwrap_or(head.len());
     let length = first_end + find_timed_line_end(&head[first_end..]).unwrap_or(0);

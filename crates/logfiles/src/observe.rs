@@ -8,9 +8,9 @@ use crate::discovery::{Discovery, Member, StreamFiles};
 use crate::error::{Problem, ReadError, SkippedFile};
 use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
-use crate::identity::Identity;
+use crate::identity::{Identity, find_identity};
 use crate::mounts::{MountGuard, MountTable, Mounts};
-use crate::names::strip_compression;
+use crate::names::{NameRank, strip_compression};
 use crate::pattern::Pattern;
 use crate::reconcile::{CatalogState, StreamState};
 use crate::screening::{FileKind, screen_file};
@@ -73,6 +73,10 @@ pub(crate) struct StreamObservation {
     pub added_groups: HashMap<usize, PathGroups>,
     /// The files of `problems` that had an identity, which they keep, each with the index of its problem.
     pub unreadable_files: HashMap<FileId, usize>,
+    /// The other files of `problems`.
+    pub unidentified_files: Vec<Stamp>,
+    /// For some of `unreadable_files`, a copy that is listed under its ID meanwhile. It is not in `contents`.
+    pub substitutes: HashMap<FileId, (usize, Arc<Fingerprint>)>,
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
 }
@@ -257,6 +261,8 @@ impl Observer for FileObserver<'_> {
             fingerprints: Vec::with_capacity(files.members.len()),
             added_groups: HashMap::default(),
             unreadable_files: HashMap::default(),
+            unidentified_files: Vec::new(),
+            substitutes: HashMap::default(),
             problems: Vec::new(),
             skipped: Vec::new(),
         };
@@ -309,6 +315,7 @@ impl Observer for FileObserver<'_> {
             .into_iter()
             .map(|file| (file.member_index, file.fingerprint))
             .collect();
+        previous.inspect(|state| observation.find_substitutes(state));
         Some(observation)
     }
 
@@ -327,6 +334,33 @@ impl StreamObservation {
             groups.insert_all(added);
         }
         groups
+    }
+
+    /// Moves the copies of unreadable files to `substitutes`: those that `previous` has dropped, and new ones with dated events.
+    fn find_substitutes(&mut self, previous: &StreamState) {
+        for source_id in self.unreadable_files.keys() {
+            let source = &previous.identities[source_id].fingerprint;
+            let members = &self.files.members;
+            let source_member = members.iter().find(|member| member.inode == source_id.1);
+            let source_groups = source_member.map(|member| member.groups.get_named_groups());
+            let is_copy = |(member_index, file): &(usize, Arc<Fingerprint>)| {
+                let member = &members[*member_index];
+                let earlier = previous.fingerprints.get(&file.stamp.get_file_id());
+                let has_same_events = || {
+                    member.rank != NameRank::Live
+                        && file.is_distinctive()
+                        && source_groups == Some(member.groups.get_named_groups())
+                };
+                find_identity(&previous.identities, file).is_none()
+                    && source.starts_like(file)
+                    && source.is_known_to_hold(file)
+                    && (earlier.is_some_and(|it| it.has_same_lineage(file)) || has_same_events())
+            };
+            let copies = self.contents.extract_if(.., |content| is_copy(content));
+            let longest = copies.max_by_key(|(_, file)| file.get_length());
+            self.substitutes
+                .extend(longest.map(|copy| (*source_id, copy)));
+        }
     }
 
     fn add_skipped_file(&mut self, member: &Member, cause: &'static str) {
@@ -364,6 +398,9 @@ impl StreamObservation {
             {
                 self.unreadable_files
                     .insert(stamp.get_file_id(), self.problems.len());
+                self.fingerprints.push(identity.fingerprint.clone());
+            } else {
+                self.unidentified_files.extend(stamp);
             }
             self.problems.push(Problem {
                 path: member.path.clone(),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 /// How often one call follows its content before it fails.
 const MAX_RELOCATION_COUNT: usize = 64;
+const CHECKSUM_READ_LENGTH: u64 = 256 << 10;
 
 /// One thread's cursor. It follows the content if the file is renamed, copied or compressed meanwhile.
 /// It holds one descriptor from its first read until it is dropped.
@@ -133,7 +134,34 @@ impl ContentReader {
         Ok(self.current.is_compressed && self.call_cursor(step)?)
     }
 
-    pub(crate) fn decode_to_end(&mut self, report_progress: &dyn Fn()) -> Result<(), ReadError> {
+    /// The CRC-32 of `range`. Fails with [`ReadError::Gone`] if the content ends before it does.
+    pub fn compute_checksum(
+        &mut self,
+        mut range: Range<u64>,
+        report_progress: &dyn Fn(),
+    ) -> Result<u32, ReadError> {
+        while self.step_toward(range.start)? {
+            report_progress();
+        }
+        let mut buffer = vec![0; CHECKSUM_READ_LENGTH.min(range.end - range.start) as usize];
+        let mut hasher = crc32fast::Hasher::new();
+        while !range.is_empty() {
+            let count = self.read_at(
+                range.start,
+                clip_buffer(&mut buffer, range.start, range.end),
+            )?;
+            if count == 0 {
+                return Err(ReadError::Gone);
+            }
+            hasher.update(&buffer[..count]);
+            range.start += count as u64;
+            report_progress();
+        }
+        Ok(hasher.finalize())
+    }
+
+    /// Decodes the rest of an archive, which shows its length.
+    pub fn decode_to_end(&mut self, report_progress: &dyn Fn()) -> Result<(), ReadError> {
         self.call_cursor(|cursor| cursor.decode_to_end(report_progress))
     }
 

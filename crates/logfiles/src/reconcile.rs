@@ -10,7 +10,9 @@ use crate::copies::{ContentComparer, remove_copies_between_streams};
 use crate::discovery::{Discovery, Member};
 use crate::fingerprint::Fingerprint;
 use crate::generation::Generation;
-use crate::identity::{Identities, Identity, RetiredIds, find_identity, update_identities};
+use crate::identity::{
+    AbsentIdentities, Identities, Identity, RetiredIds, find_identity, update_identities,
+};
 use crate::mounts::MountGuard;
 use crate::observe::{Observation, StreamObservation};
 use crate::stamp::FileId;
@@ -39,6 +41,8 @@ pub(crate) struct CatalogState {
     pub group_history: Arc<GroupHistory>,
     #[serde(skip)]
     pub discovery: Arc<Discovery>,
+    #[serde(skip)]
+    pub absent_identities: AbsentIdentities,
     /// Increases with each listing after which a crash could make a file lose a named group, unless the state is saved.
     #[serde(skip)]
     pub access_version: u64,
@@ -116,10 +120,30 @@ pub(crate) fn reconcile_observation(
         let Some(stream_state) = state.streams.get_mut(observed.files.get_key()) else {
             unreachable!("`update_identities` adds a state for each observed stream");
         };
-        let stream = create_stream(stream_state, &mut state.group_history, observed, context);
+        let mut stream = create_stream(stream_state, &mut state.group_history, observed, context);
         let previous_stream = previous.streams.get(observed.files.get_key());
         if !(stream.generations.iter()).all(|file| has_recorded_groups(file, previous_stream)) {
             state.access_version = previous.access_version + 1;
+        }
+        for (source_id, (member_index, fingerprint)) in &observed.substitutes {
+            let Some(source) = stream_state.identities.get(source_id) else {
+                continue;
+            };
+            let identity = Identity {
+                fingerprint: fingerprint.clone(),
+                ..source.clone()
+            };
+            let history = &mut state.group_history;
+            let access = update_access(history, source.id, observed, *member_index, &context.cache);
+            let member = &observed.files.members[*member_index];
+            let index = stream.generations.partition_point(|file| {
+                observed.files.members[..*member_index]
+                    .iter()
+                    .any(|it| it.path == file.path)
+            });
+            stream
+                .generations
+                .insert(index, create_generation(&identity, member, access, context));
         }
         listing.streams.extend(split_stream(stream));
         let mut problems = observed.problems.clone();
@@ -176,8 +200,9 @@ fn split_stream(mut stream: Stream) -> impl Iterator<Item = Stream> {
 fn prune_group_history(state: &mut CatalogState) {
     let streams = state.streams.values();
     let identities = streams.flat_map(|stream| stream.identities.values());
-    if state.group_history.get_generation_count() > identities.clone().count() {
-        let ids: HashSet<u64> = identities.map(|identity| identity.id).collect();
+    let ids = (identities.map(|identity| identity.id)).chain(state.absent_identities.list_ids());
+    if state.group_history.get_generation_count() > ids.clone().count() {
+        let ids: HashSet<u64> = ids.collect();
         Arc::make_mut(&mut state.group_history).retain_generations(|id| ids.contains(&id));
     }
 }

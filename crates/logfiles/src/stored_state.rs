@@ -6,9 +6,10 @@ use crate::access::GroupHistory;
 use crate::cache::Cache;
 use crate::config::CatalogConfig;
 use crate::discovery::Discovery;
+use crate::identity::AbsentIdentities;
 use crate::pattern::Pattern;
 use crate::reconcile::CatalogState;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -21,6 +22,15 @@ pub(crate) struct StoredState {
     group_history: GroupHistory,
     olddirs: BTreeSet<OsString>,
     path_hashes: BTreeSet<u64>,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    absent_identities: AbsentIdentities,
+}
+
+/// For a last field, before which an older state file ends.
+fn deserialize_or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl StoredState {
@@ -30,6 +40,7 @@ impl StoredState {
             group_history: GroupHistory::clone(&state.group_history),
             olddirs: state.discovery.olddirs.clone(),
             path_hashes: BTreeSet::clone(&state.path_hashes),
+            absent_identities: state.absent_identities.clone(),
         }
     }
 
@@ -76,6 +87,7 @@ impl StoredState {
             path_hashes: Arc::new(path_hashes),
             group_history: Arc::new(self.group_history),
             discovery: Arc::new(Discovery::restore(self.olddirs, &self.state.streams)),
+            absent_identities: self.absent_identities,
             ..self.state
         }
     }

@@ -18,6 +18,8 @@ use std::sync::Arc;
 
 /// Two programs that start within one second can write equal lines with equal timestamps.
 const MIN_COPY_DELAY_MICROS: i64 = 1_000_000;
+/// Programs copy a file in multiples of this many bytes.
+const COPY_BLOCK_LENGTH: u64 = 4096;
 
 struct ListedFile<'a> {
     /// The indexes of the stream and of the member.
@@ -183,15 +185,26 @@ fn find_olddir_copies(
     removed_keys: &mut HashSet<(usize, usize)>,
 ) -> Vec<[(usize, usize); 2]> {
     let mut replacements = Vec::new();
+    let unknown_files = files.iter().filter(|file| !file.is_known());
+    let changed_names = HashSet::from_iter(unknown_files.map(|file| file.stream.get_name()));
+    // Two known files are compared only if their prefix hashes are equal.
+    let keyed_files = files.iter().filter_map(|file| {
+        let name = file.stream.get_name();
+        let prefix_hash = match changed_names.contains(name) {
+            true => 0,
+            false => file.file.fingerprint.prefix_hash?,
+        };
+        Some(((name, prefix_hash), file))
+    });
     let mut archived: HashMap<_, Vec<_>> = HashMap::default();
-    for file in files.iter().filter(|file| !file.stream.has_live_file()) {
-        archived
-            .entry(file.stream.get_name())
-            .or_default()
-            .push(file);
+    for (key, file) in keyed_files
+        .clone()
+        .filter(|(_, file)| !file.stream.has_live_file())
+    {
+        archived.entry(key).or_default().push(file);
     }
-    for source in files {
-        for copy in archived.get(source.stream.get_name()).into_iter().flatten() {
+    for (key, source) in keyed_files {
+        for copy in archived.get(&key).into_iter().flatten() {
             let has_times = || find_timed_line_end(&copy.file.fingerprint.head).is_some();
             let are_long = copy
                 .file
@@ -199,9 +212,9 @@ fn find_olddir_copies(
                 .prefix_hash
                 .and(source.file.fingerprint.prefix_hash)
                 .is_some();
-            if (copy.is_known() && source.is_known() && !(are_long && has_times()))
+            if (source.file.member.rank < NameRank::Renamed && !copy.may_be_rotation_of(source))
                 || !copy.may_repeat(source, removed_keys)
-                || (source.file.member.rank < NameRank::Renamed && !copy.may_be_rotation_of(source))
+                || (copy.is_known() && source.is_known() && !(are_long && has_times()))
             {
                 continue;
             }
@@ -211,9 +224,13 @@ fn find_olddir_copies(
             };
             let is_unique =
                 !(may_recur(copy.file.fingerprint) || may_recur(source.file.fingerprint));
+            let stamp = copy.file.fingerprint.stamp;
+            let may_be_unfinished = source.file.fingerprint.prefix_hash.is_some()
+                && stamp.size.is_multiple_of(COPY_BLOCK_LENGTH)
+                && stamp.is_recent();
             let is_copy = is_unique
                 || (!copy.is_known()
-                    && (copy.is_near(source) || has_times())
+                    && (copy.is_near(source) || has_times() || may_be_unfinished)
                     && ((copy.was_copy && source.identity.is_some())
                         || copy.file.may_be_copied_from(source.file, comparer)));
             if is_copy && comparer.is_prefix(copy.file, source.file) {
@@ -396,7 +413,8 @@ impl ListedFile<'_> {
         // Two instances of a program can write the same undated output.
         let is_rotation =
             is_near && is_derived && !may_name_instance(name, source.stream.get_name());
-        let is_unique = self.is_distinctive()
+        let may_be_instance = self.file.member.rank == NameRank::Live && !is_rotation;
+        let is_unique = (self.is_distinctive() && !(may_be_instance && content.may_be_banner()))
             || (content.is_fragment() && (is_rotation || original.is_distinctive()))
             || (is_rotation && (original.prefix_hash.is_some() && !content.is_short_text()))
             || (is_rotation && content.has_date() && content.head == original.head);

@@ -2,7 +2,7 @@
 
 use super::{Candidate, ContentComparer, MODIFICATION_TIME_RESOLUTION};
 use crate::identity::{Identity, find_identity};
-use crate::names::NameRank;
+use crate::names::{NameRank, strip_compression};
 use crate::reconcile::StreamState;
 
 /// The files of a stream in this listing and in the previous one.
@@ -54,15 +54,19 @@ impl StreamChange<'_> {
                     && copy.fingerprint.compression.is_some()
             }
         };
+        // Logback renames the live file to a temporary name, compresses that, and deletes it.
+        let is_made_from_temporary_file = source.member.real_path.extension()
+            == Some("tmp".as_ref())
+            && copy.fingerprint.compression.is_some()
+            && modified >= source.fingerprint.stamp.changed;
         let [order, source_order] =
             [copy, source].map(|it| (&it.member.rank, !it.member.is_archived));
         // Runs and workers write equal text to `job.log.1` and `job.log.2`, so a plain copy must keep its name.
         let is_archive = copy.member.get_name() == source.member.get_name()
             || (copy.fingerprint.compression.is_some() && source.fingerprint.compression.is_none());
-        order < source_order
-            && is_archive
+        is_archive
             && self.find_identity(copy).is_none()
-            && is_written_later()
+            && (is_made_from_temporary_file || (order < source_order && is_written_later()))
             && !self.may_succeed_orphan(copy)
     }
 
@@ -92,6 +96,19 @@ impl StreamChange<'_> {
 }
 
 impl Candidate<'_> {
+    /// Whether one is a rotation, and the other has its name in an `olddir` and its exact modification time, as after `cp -p`.
+    pub(super) fn is_same_rotation(&self, other: &Candidate<'_>) -> bool {
+        let modified = self.fingerprint.stamp.modified;
+        modified == other.fingerprint.stamp.modified
+            && modified % 1000 != 0
+            && self.member.is_archived != other.member.is_archived
+            && [self, other]
+                .iter()
+                .all(|it| it.member.rank < NameRank::Renamed)
+            && strip_compression(self.member.get_name())
+                == strip_compression(other.member.get_name())
+    }
+
     /// Whether the modification time was set from another file's, and is too precise to equal a third one's by chance.
     fn has_preserved_time(&self) -> bool {
         let stamp = self.fingerprint.stamp;

@@ -2,9 +2,9 @@
 
 use super::StoredState;
 use crate::fingerprint::Fingerprint;
-use crate::identity::Identity;
+use crate::identity::{Identity, hash_first_events};
 use crate::reconcile::CatalogState;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use std::sync::Arc;
 
 /// Earlier releases only sampled a leading hole past this offset.
@@ -15,7 +15,15 @@ impl StoredState {
     pub(super) fn merge_earlier_release(self, mut state: CatalogState) -> StoredState {
         let own_identities = (self.state.streams.values()).flat_map(|stream| &stream.identities);
         let by_id = HashMap::from_iter(own_identities.clone().map(|(_, it)| (it.id, it)));
+        let distinctive = own_identities
+            .clone()
+            .filter(|(_, it)| it.fingerprint.is_distinctive());
+        let by_events = HashMap::from_iter(
+            distinctive.map(|(_, it)| (hash_first_events(0, &it.fingerprint), it)),
+        );
         let by_file_id = HashMap::from_iter(own_identities);
+        let identities = state.streams.values().flat_map(|it| it.identities.values());
+        let listed_ids = HashSet::from_iter(identities.map(|identity| identity.id));
         let mut group_history = self.group_history.clone();
         for stream in state.streams.values_mut().map(Arc::make_mut) {
             stream
@@ -29,6 +37,14 @@ impl StoredState {
                     .into_iter()
                     .chain(by_file_id.get(file_id));
                 let Some(own) = candidates.copied().find(|own| is_continued(own, identity)) else {
+                    // The file may have been renamed and compressed. Its source must be gone, since a logger can write each
+                    // record to two logs.
+                    if let Some(own) = by_events.get(&hash_first_events(0, &identity.fingerprint))
+                        && !listed_ids.contains(&own.id)
+                        && is_continued(own, identity)
+                    {
+                        group_history.inherit_groups(identity.id, own.id);
+                    }
                     continue;
                 };
                 group_history.copy_known_groups(identity.id, &self.group_history, own.id);
@@ -114,6 +130,25 @@ mod tests {
             let times = [0, 6].map(|offset| file.write_history.get_write_time(offset));
             assert_eq!(times, [0, file.modified]);
         }
+    }
+
+    #[test]
+    fn log_that_moves_to_a_new_inode_during_a_rollback_keeps_its_group() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        let text = "2027-01-07T10:00:00Z first\n2027-01-07T10:00:01Z second\n";
+        fs::write(root.join("a.log"), text).unwrap();
+        list_file(root, true);
+        fs::write(root.join("saved.log"), text).unwrap();
+        fs::remove_file(root.join("a.log")).unwrap();
+        fs::remove_dir_all(root.join("index")).unwrap();
+        run_earlier_release(root);
+        assert!(
+            !list_file(root, true)
+                .access
+                .get_required_groups()
+                .is_empty()
+        );
     }
 
     #[test]

@@ -309,6 +309,14 @@ fn a_file_without_a_rotations_name_inherits_a_group_only_for_dated_events() {
     for (content, expected) in [
         (generate_lines(0..20), ["us/job.log", ""]),
         ("card declined\n".repeat(5000), ["", "us/job.log"]),
+        (
+            "cannot map 4294967296 bytes\n".repeat(2),
+            ["", "us/job.log"],
+        ),
+        (
+            "Build: 2026-12-01 10:00:00\nCommit: 2026-11-30 09:00:00\n".to_owned(),
+            ["", "us/job.log"],
+        ),
     ] {
         let directory = LogDirectory::new();
         directory.write("eu/a.log", &content);
@@ -499,4 +507,21 @@ fn known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group() {
     directory.copy("p/a.log", "kept/a.log.1");
     let view = describe_view(&directory, &catalog, "default");
     assert_eq!(view, "", "the copy has left its source's group");
+}
+
+#[test]
+fn a_file_that_no_source_reads_for_a_while_keeps_its_group() {
+    let directory = create_logs("a.log");
+    let sources = ["a.log partner", "*.log"];
+    open_catalog(&directory, &sources).list();
+    directory.rename("a.log", "saved.log");
+    directory.wait_for_settled_stamps();
+    open_catalog(&directory, &sources).list();
+    open_catalog(&directory, &["a.log partner", "*.lgo"]).list();
+    let catalog = open_catalog(&directory, &sources);
+    assert_views(&directory, &catalog, ["saved.log", ""]);
+    directory.rename("saved.log", ".hidden");
+    assert_views(&directory, &catalog, ["", ""]);
+    directory.rename(".hidden", "restored.log");
+    assert_views(&directory, &catalog, ["restored.log", ""]);
 }

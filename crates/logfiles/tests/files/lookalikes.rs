@@ -471,3 +471,82 @@ fn large_copy_in_an_olddir_elsewhere_adds_nothing_although_its_start_was_listed(
     logs.append("kept/app.log.1", lines);
     assert_eq!(list_ids(&catalog), ids);
 }
+
+#[test]
+fn instances_with_equal_output_count_unless_it_has_dated_events() {
+    for (text, expected_count) in [
+        (
+            "commit_memory(0x0000000700000000) failed\ncannot map 4294967296 bytes\n",
+            2,
+        ),
+        (
+            "cannot map 1610612736 bytes\ncannot map 2147483648 bytes\n",
+            2,
+        ),
+        ("{\"msg\":\"no memory\",\"bytes\":4294967296}\n", 2),
+        (
+            "Build: 2026-12-01 10:00:00\nCommit: 2026-11-30 09:00:00\nno memory\n",
+            2,
+        ),
+        ("{\"msg\":\"no memory\",\"time\":1799316061123}\n", 1),
+        ("1799316061.123 started\n1799316062.456 no memory\n", 1),
+        ("20270107100101 started\n20270107100102 no memory\n", 1),
+        ("Jan  7 10:01:01 started\nJan  7 10:01:02 no memory\n", 1),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("checkout/stderr.log", text);
+        let file = File::open(logs.get_path("checkout/stderr.log")).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        let catalog = logs.open_catalog();
+        list_settled_ids(&logs, &catalog);
+        logs.write("payment/stderr.log", text);
+        assert_eq!(list_ids(&catalog).len(), expected_count, "{text}");
+    }
+}
+
+#[test]
+fn unfinished_copy_of_a_long_undated_log_in_an_olddir_adds_nothing() {
+    let content = "job failed\n".repeat(10_000);
+    // A copy counts as unfinished for 5 s after a write, which a busy machine may take to list it.
+    let list_copy = || {
+        let logs = LogDirectory::new();
+        logs.write("live/app.log", &content);
+        let catalog = logs.open_catalog();
+        list_settled_ids(&logs, &catalog);
+        let start = std::time::Instant::now();
+        logs.write("store/app.log.1", &content[..4096]);
+        catalog.list();
+        logs.append("store/app.log.1", &content[4096..]);
+        (start.elapsed() < Duration::from_secs(4)).then(|| list_names(&catalog))
+    };
+    let names = std::iter::repeat_with(list_copy).flatten().next();
+    assert_eq!(names.unwrap(), ["app.log"]);
+}
+
+#[test]
+fn listing_known_rotations_without_a_live_file_takes_linear_time() {
+    let logs = LogDirectory::new();
+    let lines = generate_lines(0..800);
+    for index in 0..600 {
+        let name = format!("{}/app.log.{}", index % 4, 1 + index / 4);
+        logs.write(&name, generate_lines(index..index + 1) + &lines);
+    }
+    let catalog = logs.open_catalog();
+    let measure_cpu_time = || {
+        list_settled_ids(&logs, &catalog);
+        let read_clock = || {
+            let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+            Duration::try_from(time).unwrap()
+        };
+        let measure_listing = |_| {
+            let start = read_clock();
+            catalog.list();
+            read_clock() - start
+        };
+        (0..5).map(measure_listing).min().unwrap()
+    };
+    let duration = measure_cpu_time();
+    (0..4).for_each(|index| logs.write(&format!("{index}/app.log"), ""));
+    let max_duration = 10 * measure_cpu_time() + Duration::from_millis(10);
+    assert!(duration < max_duration, "{duration:?} >= {max_duration:?}");
+}

@@ -174,18 +174,169 @@ fn known_issue_1023_copy_that_precedes_the_first_listing_adds_nothing() {
     assert_eq!(ages, "old", "the copy counts as another run");
 }
 
+fn set_mode(logs: &LogDirectory, name: &str, mode: u32) {
+    std::fs::set_permissions(logs.get_path(name), Permissions::from_mode(mode)).unwrap();
+}
+
+/// The IDs of a listing in which exactly one file is unreadable.
+fn list_readable_ids(catalog: &Catalog) -> Vec<u64> {
+    let ids = std::sync::Mutex::new(Vec::new());
+    run_without_privileges(|| {
+        let listing = catalog.list();
+        assert_eq!(listing.problems.len(), 1);
+        let files = listing.streams.iter().flat_map(|it| &it.generations);
+        ids.lock().unwrap().extend(files.map(|file| file.id));
+    });
+    ids.into_inner().unwrap()
+}
+
 #[test]
-#[should_panic(expected = "the log has lost its ID")]
-fn known_issue_1049_log_that_is_copied_while_unreadable_keeps_its_id() {
+fn log_that_is_copied_while_unreadable_keeps_its_id() {
+    for (name, content) in [
+        ("job.log.1", OUTPUT.into()),
+        ("job.log.1.gz", compress_gzip(OUTPUT)),
+    ] {
+        let (logs, catalog) = list_old_log("job.log");
+        let ids = list_ids(&catalog);
+        logs.write(name, content);
+        logs.write("job.log", "");
+        set_mode(&logs, name, 0o000);
+        assert!(list_readable_ids(&catalog).is_empty());
+        drop(catalog);
+        let catalog = logs.open_catalog();
+        assert!(list_readable_ids(&catalog).is_empty());
+        set_mode(&logs, name, 0o600);
+        assert_eq!(list_ids(&catalog), ids, "the log has lost its ID");
+        assert_eq!(describe_ages(&logs, &catalog), "old");
+    }
+}
+
+#[test]
+fn later_run_does_not_take_the_id_of_an_unreadable_rotation() {
     let (logs, catalog) = list_old_log("job.log");
     let ids = list_ids(&catalog);
-    let set_mode = |mode| {
-        std::fs::set_permissions(logs.get_path("job.log.1"), Permissions::from_mode(mode)).unwrap()
-    };
-    logs.copy("job.log", "job.log.1");
+    logs.copy("job.log", "job.log.2");
     logs.write("job.log", "");
-    set_mode(0o000);
-    run_without_privileges(|| drop(catalog.list()));
-    set_mode(0o600);
-    assert_eq!(list_ids(&catalog), ids, "the log has lost its ID");
+    set_mode(&logs, "job.log.2", 0o000);
+    list_readable_ids(&catalog);
+    logs.append("job.log", OUTPUT.repeat(2));
+    let later_ids = list_readable_ids(&catalog);
+    assert_ne!(later_ids, ids);
+    logs.compress("job.log", "job.log.1.gz");
+    assert_eq!(list_readable_ids(&catalog), later_ids);
+    set_mode(&logs, "job.log.2", 0o600);
+    assert_eq!(list_ids(&catalog), [ids, later_ids].concat());
+}
+
+#[test]
+fn copy_stands_in_for_its_unreadable_source() {
+    for content in [OUTPUT.to_owned(), generate_lines(0..30)] {
+        let logs = LogDirectory::new();
+        logs.write("job.log", "");
+        write_old_file(&logs, "job.log.1", content);
+        let catalog = logs.open_catalog();
+        let ids = list_ids(&catalog);
+        logs.copy("job.log.1", "old/job.log.1");
+        assert_eq!(describe_ages(&logs, &catalog), "old");
+        set_mode(&logs, "job.log.1", 0o000);
+        for _ in 0..2 {
+            assert_eq!(list_readable_ids(&catalog), ids);
+        }
+        set_mode(&logs, "job.log.1", 0o600);
+        assert_eq!(list_ids(&catalog), ids);
+    }
+}
+
+#[test]
+fn archive_of_a_temporary_file_adds_nothing() {
+    let archive_name = "job.2027-01-07.log.gz";
+    for name in ["job.log8812345.tmp", "job.2027-01-07.log8812345678901.tmp"] {
+        for is_known in [true, false] {
+            let logs = LogDirectory::new();
+            write_old_file(&logs, "job.log", OUTPUT);
+            let catalog = logs.open_catalog();
+            if is_known {
+                describe_ages(&logs, &catalog);
+            }
+            logs.rename("job.log", name);
+            logs.write("job.log", "");
+            logs.write(archive_name, compress_gzip(OUTPUT));
+            assert_eq!(describe_ages(&logs, &catalog), "old", "{name} {is_known}");
+            logs.remove(name);
+            assert_eq!(describe_ages(&logs, &catalog), "old", "{name} {is_known}");
+        }
+    }
+}
+
+#[test]
+fn archive_that_precedes_a_temporary_file_is_another_run() {
+    let logs = LogDirectory::new();
+    logs.write("job.log", OUTPUT);
+    logs.write("job.2027-01-06.log.gz", compress_gzip(OUTPUT));
+    logs.wait_for_settled_stamps();
+    logs.rename("job.log", "job.2027-01-07.log8812345.tmp");
+    assert_eq!(list_ids(&logs.open_catalog()).len(), 2);
+}
+
+#[test]
+fn log_that_no_source_reads_for_a_while_keeps_its_times() {
+    for (is_recreated, expected) in [(false, "old"), (true, "new")] {
+        let (logs, catalog) = list_old_log("job.log");
+        drop(catalog);
+        assert!(list_ids(&logs.open_glob_catalog(&["*.lgo"])).is_empty());
+        if is_recreated {
+            logs.remove("job.log");
+            logs.write("job.log", OUTPUT);
+        }
+        logs.append("job.log", "done\n");
+        assert_eq!(describe_ages(&logs, &logs.open_catalog()), expected);
+    }
+}
+
+#[test]
+fn state_has_no_text_of_a_deleted_log() {
+    let (logs, catalog) = list_old_log("job.log");
+    logs.remove("job.log");
+    catalog.list();
+    drop(catalog);
+    let state = std::fs::read(logs.get_cache_path().join("files.state")).unwrap();
+    assert!(!String::from_utf8_lossy(&state).contains(OUTPUT));
+}
+
+#[test]
+fn archived_copy_with_the_exact_time_of_its_source_adds_nothing() {
+    for (name, expected_count) in [("old/job.log.1", 1), ("old/job.log.2", 2)] {
+        let logs = LogDirectory::new();
+        for name in ["job.log.1", name] {
+            logs.write(name, OUTPUT);
+            let time = UNIX_EPOCH + Duration::new(OLD_SECONDS, 123_456_789);
+            File::open(logs.get_path(name))
+                .unwrap()
+                .set_modified(time)
+                .unwrap();
+        }
+        assert_eq!(list_ids(&logs.open_catalog()).len(), expected_count);
+    }
+}
+
+#[test]
+fn new_copy_of_an_unreadable_dated_log_has_its_id() {
+    check_copy_of_unreadable_log(&generate_lines(0..30));
+}
+
+#[test]
+#[should_panic(expected = "the copy has a new ID")]
+fn known_issue_1049_new_copy_of_an_unreadable_undated_log_has_its_id() {
+    check_copy_of_unreadable_log(OUTPUT);
+}
+
+fn check_copy_of_unreadable_log(content: &str) {
+    let logs = LogDirectory::new();
+    logs.write("job.log", "");
+    logs.write("job.log.1", content);
+    let catalog = logs.open_catalog();
+    let ids = list_ids(&catalog);
+    logs.copy("job.log.1", "old/job.log.1");
+    set_mode(&logs, "job.log.1", 0o000);
+    assert_eq!(list_readable_ids(&catalog), ids, "the copy has a new ID");
 }

@@ -1,0 +1,151 @@
+//! Keeps the identities of content that no listing has, but that can return: a file that has left all sources, and content
+//! that may have moved to a file that the agent may not read.
+
+use super::{Identity, take_orphan};
+use crate::access::GroupHistory;
+use crate::copies::{ContentComparer, MODIFICATION_TIME_RESOLUTION, ObservedFile};
+use crate::discovery::StreamFiles;
+use crate::names::NameRank;
+use crate::observe::Observation;
+use crate::stamp::Stamp;
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+/// From this number of entries, each new one evicts the oldest.
+const EVICTION_THRESHOLD: usize = 1024;
+
+/// Oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AbsentIdentities {
+    /// Without their heads, since most of these files have been deleted. Only the same inode can take one over.
+    unlisted: Arc<Vec<Identity>>,
+    unreadable: Arc<Vec<UnreadableIdentity>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct UnreadableIdentity {
+    identity: Identity,
+    stream_key: Arc<OsStr>,
+    /// The unreadable files of that stream that may have the content.
+    candidates: Vec<Stamp>,
+}
+
+impl AbsentIdentities {
+    pub fn list_ids(&self) -> impl Iterator<Item = u64> + Clone {
+        let unreadable = self.unreadable.iter().map(|entry| &entry.identity);
+        self.unlisted.iter().chain(unreadable).map(|it| it.id)
+    }
+
+    /// The identity whose content `file` of `stream` has.
+    pub fn find_identity(
+        &self,
+        file: ObservedFile<'_>,
+        stream: &StreamFiles,
+        comparer: &impl ContentComparer,
+    ) -> Option<Identity> {
+        let stamp = file.fingerprint.stamp;
+        let is_same_file = |identity: &&Identity| {
+            let earlier = &identity.fingerprint;
+            // A file that is created within the clock tick of the last change can reuse the inode.
+            let is_older =
+                |birth_time| birth_time < earlier.stamp.changed + i64::from(earlier.is_settled);
+            earlier.stamp.get_file_id() == stamp.get_file_id()
+                && earlier.get_used_size() <= file.fingerprint.get_used_size()
+                && (comparer.read_birth_time(&file.member.real_path))
+                    .map_or(earlier.stamp.modified == stamp.modified, is_older)
+        };
+        // A compressor keeps the modification time.
+        let is_candidate = |candidate: &Stamp| {
+            candidate.get_file_id() == stamp.get_file_id()
+                || (candidate.modified == stamp.modified && file.member.rank != NameRank::Live)
+        };
+        let unlisted = self.unlisted.iter().filter(is_same_file).map(|identity| {
+            let mut identity = identity.clone();
+            Arc::make_mut(&mut identity.fingerprint).restore_head(file.fingerprint);
+            identity
+        });
+        let unreadable = (self.unreadable.iter())
+            .filter(|entry| entry.candidates.iter().any(is_candidate))
+            .map(|entry| entry.identity.clone());
+        let may_have_moved = |it: &Identity| it.may_have_moved_to(file, stream, comparer);
+        take_orphan(
+            &mut unlisted.chain(unreadable).collect(),
+            file,
+            may_have_moved,
+            comparer,
+        )
+    }
+
+    pub fn remove_identity(&mut self, id: u64) {
+        Arc::make_mut(&mut self.unlisted).retain(|identity| identity.id != id);
+        Arc::make_mut(&mut self.unreadable).retain(|entry| entry.identity.id != id);
+    }
+
+    /// Adds those `orphans` whose inode `observation` lacks, unless their content alone gives them the same ID, times
+    /// and groups again.
+    pub fn add_unlisted(
+        &mut self,
+        orphans: &[Identity],
+        observation: &Observation,
+        groups: &GroupHistory,
+    ) {
+        let members = observation.streams.iter().flat_map(|it| &it.files.members);
+        let inodes = LazyCell::new(|| HashSet::from_iter(members.map(|member| member.inode)));
+        let max_count = EVICTION_THRESHOLD
+            .max(self.unlisted.len())
+            .max(orphans.len());
+        for orphan in orphans {
+            if (groups.is_in_named_group(orphan.id) || !orphan.fingerprint.is_distinctive())
+                && !inodes.contains(&orphan.fingerprint.stamp.inode)
+            {
+                Arc::make_mut(&mut self.unlisted).push(Identity {
+                    fingerprint: Arc::new(orphan.fingerprint.remove_head()),
+                    generation: None,
+                    ..orphan.clone()
+                });
+            }
+        }
+        if let excess_count @ 1.. = self.unlisted.len().saturating_sub(max_count) {
+            Arc::make_mut(&mut self.unlisted).drain(..excess_count);
+        }
+    }
+
+    /// Keeps those of the earlier entries and of `orphans` whose stream has an unreadable file that may have their
+    /// content. `stream_keys` is by the ID of an orphan.
+    pub fn update_unreadable(
+        &mut self,
+        orphans: &[Identity],
+        stream_keys: &HashMap<u64, &OsStr>,
+        observation: &Observation,
+    ) {
+        if self.unreadable.is_empty() && orphans.is_empty() {
+            return;
+        }
+        let streams = observation.streams.iter();
+        let streams = HashMap::from_iter(streams.map(|it| (it.files.get_key(), it)));
+        let entries = Arc::make_mut(&mut self.unreadable);
+        entries.extend(orphans.iter().filter_map(|orphan| {
+            Some(UnreadableIdentity {
+                stream_key: (*stream_keys.get(&orphan.id)?).into(),
+                identity: orphan.clone(),
+                candidates: Vec::new(),
+            })
+        }));
+        entries.retain_mut(|entry| {
+            let modified = entry.identity.fingerprint.stamp.modified;
+            let stream = streams.get(&*entry.stream_key);
+            let mut candidates = stream.map_or(Vec::new(), |it| it.unidentified_files.clone());
+            candidates
+                .retain(|it| it.modified >= modified.saturating_sub(MODIFICATION_TIME_RESOLUTION));
+            // An unreadable directory can hide the candidates.
+            if !candidates.is_empty() || observation.problems.is_empty() {
+                entry.candidates = candidates;
+            }
+            !entry.candidates.is_empty()
+        });
+        entries.drain(..entries.len().saturating_sub(EVICTION_THRESHOLD));
+    }
+}
