@@ -78,10 +78,19 @@ pub struct Locator {
     pub offset: u64,
     /// Whole frames, one of which holds the event.
     pub frames: Range<u64>,
+    /// The bytes of `frames` that the index attributes to other events, or 0. See [`Locator::estimate_length`].
+    pub excess_length: u32,
     pub time: Micros,
     pub resolution: Resolution,
     /// At the start of `frames`. See [`Event::columns`].
     pub columns: Option<Arc<Columns>>,
+}
+
+impl Locator {
+    /// The length of the event's text, by which a page is sized before it is read.
+    pub fn estimate_length(&self) -> u64 {
+        self.frames.end - self.frames.start - u64::from(self.excess_length)
+    }
 }
 
 pub struct LocatedEvent<'a, 'b> {
@@ -114,6 +123,7 @@ pub fn parse_events(
         let locator = Locator {
             offset,
             frames,
+            excess_length: 0,
             time: event.time,
             resolution: event.resolution,
             columns: event.columns.cloned(),

@@ -204,8 +204,10 @@ impl Layout {
         for (stream_index, stream) in listing.streams.iter().enumerate() {
             let first_index = files.len();
             for generation in &stream.generations {
+                let is_compared = generation.is_compressed
+                    && (shared.checked_files).compare_new_archive(generation, &segments, work);
                 let mut content = Content::new(
-                    generation.clone(),
+                    generation.refresh_length(),
                     shared.sources[stream.source_index].clone(),
                     time,
                 );
@@ -252,6 +254,9 @@ impl Layout {
                     oldest_scanned_time: AtomicI64::new(Micros::MAX),
                     fields: OnceLock::new(),
                 });
+                if let Some(file) = files.last().filter(|_| is_compared) {
+                    shared.checked_files.add_compared_file(file);
+                }
             }
             let stream_files = &mut files[first_index..];
             order_files(stream_files, first_index, stream, &shared.scan_cache, work);

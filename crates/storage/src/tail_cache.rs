@@ -1,7 +1,7 @@
 //! An index in memory of the newest events of live files, which the indexer has not reached yet. The first query that
 //! parses them adds them, so that later rounds and queries parse only their candidates.
 
-use crate::content::{Content, Cursor, LocatedEvent, Locator, READ_BYTES, TimeRange};
+use crate::content::{Content, Cursor, LocatedEvent, Locator, TimeRange};
 use crate::index::build::has_only_simple_escapes;
 use fixedbitset::FixedBitSet;
 use insitu_formats::{Level, fingerprint_trace_id};
@@ -144,16 +144,9 @@ impl TailPiece {
         if self.checked.lock().ptr_eq(&listing) {
             return true;
         }
-        let mut bytes = vec![0; READ_BYTES];
-        let (mut reader, mut hasher) = (generation.open_reader(), crc32fast::Hasher::new());
-        for offset in (self.start_offset..self.end.offset).step_by(READ_BYTES) {
-            bytes.truncate((self.end.offset - offset) as usize);
-            if reader.read_at(offset, &mut bytes) != Ok(bytes.len()) {
-                return false;
-            }
-            hasher.update(&bytes);
-        }
-        let is_unchanged = hasher.finalize() == self.checksum;
+        let range = self.start_offset..self.end.offset;
+        let checksum = generation.open_reader().compute_checksum(range, &|| ());
+        let is_unchanged = checksum == Ok(self.checksum);
         if is_unchanged {
             *self.checked.lock() = listing;
         }

@@ -74,6 +74,18 @@ impl Block {
         }
     }
 
+    /// See [`Locator::excess_length`]. `range` ends at the next event's start. It has 1 byte if that event is a record of
+    /// the same line, and may be only the first piece of a split line if it is long.
+    #[inline]
+    fn get_excess_length(&self, range: Range<u32>) -> u32 {
+        /// CRI-O splits lines at this length, and Docker and containerd at twice as much.
+        const MIN_PIECE_LENGTH: usize = 8 << 10;
+        match self.has_shared_frames && (2..MIN_PIECE_LENGTH).contains(&range.len()) {
+            true => self.length.saturating_sub(range.len() as u32),
+            false => 0,
+        }
+    }
+
     fn get_section(&self, column: Column) -> Section {
         let start = self.column_sizes[..column as usize]
             .iter()
@@ -156,6 +168,7 @@ impl Rows {
         Locator {
             offset: block.start.offset + u64::from(self.starts[row]),
             frames: self.get_frames(row, block),
+            excess_length: block.get_excess_length(self.starts[row]..self.get_end(row, block)),
             time: self.times[row],
             resolution: shapes[self.shapes[row] as usize].attributes.resolution,
             columns: block.start.state.get_columns().cloned(),

@@ -12,7 +12,7 @@ use insitu_model::store::LinePage;
 const LINE_OVERHEAD_BYTES: u64 = size_of::<Line>() as u64 + 128;
 
 fn measure_line(locator: &Locator) -> u64 {
-    LINE_OVERHEAD_BYTES + locator.frames.end - locator.frames.start
+    LINE_OVERHEAD_BYTES + locator.estimate_length()
 }
 
 impl NodeSnapshot {

@@ -98,11 +98,7 @@ impl NodeSnapshot {
         {
             let path =
                 find_position(key).map(|(index, _)| self.files[index].get_fields().path.clone());
-            let window = Window {
-                since: key.time,
-                until: key.time.saturating_add(1),
-            };
-            self.findings.lock().add_gap(path, window, &ReadError::Gone);
+            self.findings.lock().add_missing_line(path, key.time);
         }
         lines.into_iter().map(|(_, line)| line).collect()
     }
@@ -131,14 +127,33 @@ impl NodeSnapshot {
             task_cost +=
                 block_cost * distance / BLOCK_BYTES + LINE_COST * (2 * context as Cost + 1);
             // A file without an index or checkpoints is read in order.
-            if next.is_none()
-                || task_cost >= 2 * block_cost.max(TASK_COST) && is_random_access(file)
-            {
+            if next.is_none_or(|next| {
+                task_cost >= 2 * block_cost.max(TASK_COST)
+                    && is_random_access(file)
+                    && !self.are_parsed_together(file, offset, next.1)
+            }) {
                 tasks.push(&requests[start..=index]);
                 (start, total_cost) = (index + 1, total_cost + std::mem::take(&mut task_cost));
             }
         }
         (tasks, total_cost)
+    }
+
+    /// Whether the events at `offset` and at the later `next_offset` lie in one block that can only be parsed whole.
+    fn are_parsed_together(&self, file: &LogFile, offset: u64, next_offset: u64) -> bool {
+        let has_both = |range: Range<u64>| range.start <= offset && next_offset < range.end;
+        file.parts.iter().any(|part| match part {
+            Part::Indexed(extent)
+                if has_both(extent.chunk.start.offset..extent.chunk.end.offset) =>
+            {
+                let table = (self.shared.index).load_block_table(&extent.segment, &self.work);
+                table.is_ok_and(|table| {
+                    let mut blocks = extent.blocks.clone().map(|index| &table[index as usize]);
+                    blocks.any(|block| block.has_shared_frames && has_both(block.get_range()))
+                })
+            }
+            _ => false,
+        })
     }
 
     /// The line of each of `requests` among its neighbours, newest first and with the index of its key.

@@ -87,6 +87,16 @@ impl Findings {
         }
     }
 
+    /// Records that the line of `path` at `time` is gone, unless a failed read explains why it was not found.
+    pub fn add_missing_line(&mut self, path: Option<String>, time: Micros) {
+        let window = Window::at(time);
+        if !(self.gaps.iter()).any(|gap| gap.path == path && gap.window.overlaps(window))
+            || path.is_none()
+        {
+            self.add_gap(path, window, &ReadError::Gone);
+        }
+    }
+
     fn add_cut_gap(&mut self, file: &LogFile, time: Micros) {
         let error = ReadError::Unreadable(CUT_NOTICE.to_owned());
         self.add_gap(

@@ -74,7 +74,7 @@ impl NodeSnapshot {
             .collect();
         let sizes = events
             .iter()
-            .map(|event| (event.locator.frames.end - event.locator.frames.start) as u32)
+            .map(|event| event.locator.estimate_length() as u32)
             .collect();
         events.truncate(MAX_STORED_EVENTS);
         events.shrink_to_fit();

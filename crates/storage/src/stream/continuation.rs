@@ -1,6 +1,6 @@
 //! Gives each frame that a rotation has split to the generation in which it starts.
 
-use super::split_line::{LineRest, find_line_rest};
+use super::split_line::{LineRest, complete_timestamp, ends_inside_line, find_line_rest};
 use crate::content::{Content, Continuation, EventStream, Stage};
 use crate::layout::{Layout, LogFile, Part};
 use crate::scan_cache::{HEAD_BYTES, ScanCache};
@@ -19,7 +19,11 @@ impl Layout {
             let (older, newer) = self.files.split_at_mut(index);
             let owner = &mut older[owner_index];
             let file = &mut newer[0];
-            if file.head.could_continue && file.position.has_predecessor() {
+            // A head with one record has no other to show that its start is missing.
+            let may_have_one_record =
+                !file.head.is_final && (file.head.start_times).is_none_or(|it| it.min == it.max);
+            if (file.head.could_continue || may_have_one_record) && file.position.has_predecessor()
+            {
                 // The content records a read error, which becomes a gap.
                 let _ = join_continuation(scan_cache, owner, file, work);
             }
@@ -38,6 +42,10 @@ fn join_continuation(
 ) -> Result<(), ReadError> {
     let generation: &Arc<Generation> = &file.content.generation;
     if scan_cache.is_unrelated(&owner.content.generation, generation) {
+        return Ok(());
+    }
+    if !file.head.could_continue && !ends_inside_line(&owner.content) {
+        scan_cache.set_unrelated(&owner.content.generation, generation);
         return Ok(());
     }
     // The last frame is read from the log, since the index has it without its continuation.
@@ -68,6 +76,9 @@ fn join_continuation(
         read_last_frame(EventStream::new(&settled_content, work, start, None))?;
     let frame_end = frame_offset + frame.len() as u64;
     let (bytes, line_rest) = read_continuation(&file.content, &frame, work)?;
+    let completed_time =
+        (line_rest.as_ref()).and_then(|_| complete_timestamp(&file.content, &frame, &bytes));
+    let older_last_time = older_last_time.map(|time| completed_time.unwrap_or(time));
     let length = bytes.len();
     let boundary = Boundary {
         older_last_time,

@@ -3,7 +3,7 @@
 //! A crash leaves a line without its newline too, but the next file then starts with a whole record.
 
 use crate::content::{Content, parse_events};
-use insitu_formats::TimeSource;
+use insitu_formats::{Micros, TimeSource};
 use serde::de::IgnoredAny;
 
 /// The number of bytes in which the starts of two lines are compared.
@@ -12,7 +12,7 @@ const SHAPE_LENGTH: usize = 6;
 pub enum LineRest {
     /// Only both parts together are valid JSON, or start like the next line.
     Certain,
-    /// The part is no record of its own.
+    /// The part is no record of its own, or only both parts together start like the previous record.
     Possible,
 }
 
@@ -28,40 +28,62 @@ pub fn may_start_inside_line(head: &[u8]) -> bool {
     }
 }
 
+/// Whether `content` is known, from a short read, to lack its last newline.
+pub fn ends_inside_line(content: &Content) -> bool {
+    let (generation, mut byte) = (&content.generation, [b'\n']);
+    let length = generation.length.filter(|_| generation.is_seekable());
+    length.is_some_and(|length| {
+        let result = (generation.open_reader()).read_at(length.saturating_sub(1), &mut byte);
+        result.is_ok() && byte != [b'\n']
+    })
+}
+
 /// The length of the first line of `head`, the start of `content`, if it completes the last line of `frame`.
 pub fn find_line_rest(content: &Content, frame: &[u8], head: &[u8]) -> Option<(usize, LineRest)> {
     let fragment = (frame.rsplit(|&byte| byte == b'\n').next()).filter(|line| !line.is_empty())?;
     let (rest, next_lines) = head.split_at(memchr::memchr(b'\n', head)? + 1);
     let line = [fragment, rest].concat();
     // The end of a timestamp can pass for a whole one.
-    let completes_header = || {
-        !have_same_shape(rest, next_lines, SHAPE_LENGTH)
-            && have_same_shape(&line, next_lines, fragment.len() + SHAPE_LENGTH)
+    let completes_header = |whole_line: &[u8]| {
+        !have_same_shape(rest, whole_line, SHAPE_LENGTH)
+            && have_same_shape(&line, whole_line, fragment.len() + SHAPE_LENGTH)
     };
     let line_rest = if rest.trim_ascii().is_empty() {
         Some(LineRest::Possible)
     } else if fragment.starts_with(b"{") {
         is_json(&line).then_some(LineRest::Certain)
-    } else if completes_header() {
+    } else if completes_header(next_lines) {
         Some(LineRest::Certain)
+    } else if completes_header(frame) {
+        Some(LineRest::Possible)
     } else {
-        let is_record = (rest.starts_with(b"{") && is_json(rest)) || has_timestamp(content, rest);
+        let is_record =
+            (rest.starts_with(b"{") && is_json(rest)) || find_timestamp(content, rest).is_some();
         (!is_record).then_some(LineRest::Possible)
     };
     Some((rest.len(), line_rest?))
+}
+
+/// The time of the last line of `frame`, if `rest` changes it: a timestamp that is cut after `10:5` reads as 10:05.
+pub fn complete_timestamp(content: &Content, frame: &[u8], rest: &[u8]) -> Option<Micros> {
+    let fragment = frame.rsplit(|&byte| byte == b'\n').next()?;
+    let cut_time = find_timestamp(content, fragment)?;
+    find_timestamp(content, &[fragment, rest].concat()).filter(|&time| time != cut_time)
 }
 
 fn is_json(line: &[u8]) -> bool {
     serde_json::from_slice::<IgnoredAny>(line).is_ok()
 }
 
-fn has_timestamp(content: &Content, line: &[u8]) -> bool {
+/// The first timestamp of `lines`, as if they started `content`.
+fn find_timestamp(content: &Content, lines: &[u8]) -> Option<Micros> {
     let mut parser = content.create_parser(content.get_start().state);
-    let mut is_found = false;
-    parse_events(&mut parser, line, 0, true, |located| {
-        is_found |= located.event.time_source == TimeSource::Own;
+    let mut time = None;
+    parse_events(&mut parser, lines, 0, true, |located| {
+        let event = located.event;
+        time = time.or((event.time_source == TimeSource::Own).then_some(event.time));
     });
-    is_found
+    time
 }
 
 fn have_same_shape(line: &[u8], other: &[u8], length: usize) -> bool {

@@ -147,19 +147,39 @@ fn line_that_a_kill_has_cut_at_a_block_joins_no_later_output() {
 }
 
 #[test]
-#[should_panic(expected = "the line is two events")]
-fn known_issue_1108_line_that_is_split_inside_its_timestamp_is_one_event() {
-    let mut node = Node::new(false);
-    for (name, text) in [
-        ("a.log.1", "2027-01-07T10:01:00Z INFO started\n2027-01-07T"),
-        ("a.log", "10:01:01Z INFO completed\n"),
-    ] {
-        append(&node.get_log_path(name), text.as_bytes());
-        set_modified(&node.get_log_path(name), 1_799_316_061 * SECOND);
+fn line_that_is_split_inside_its_timestamp_is_one_event() {
+    for trace in ["", "\njava.io.IOException: closed\n\tat a.B.c(B.java:1)"] {
+        let record = format!("2024-03-05T01:50:01.640563Z ERROR checkout failed{trace}\n");
+        for offset in 1..35 {
+            let (fragment, rest) = record.split_at(offset);
+            for count in [0, 5] {
+                let lines =
+                    rest.to_owned() + &"2024-03-05T01:50:02.000000Z INFO served\n".repeat(count);
+                let text = find_text_after_fragment(fragment, &lines, HOUR + 3002 * SECOND);
+                assert_eq!(text, record.trim_end(), "offset {offset}");
+            }
+        }
     }
-    let (_, lines) = search_lines(&*node.open_snapshot(), "completed", Window::ALL);
-    assert!(
-        lines[0].content.get_text().starts_with(b"2027"),
-        "the line is two events"
-    );
+}
+
+#[test]
+fn record_after_a_crash_inside_a_timestamp_joins_nothing() {
+    let record = "2024-03-05T01:50:01.640563Z ERROR checkout failed\n";
+    for offset in 1..35 {
+        let text = find_text_after_fragment(&record[..offset], record, HOUR + 3002 * SECOND);
+        assert_eq!(text, record.trim_end(), "offset {offset}");
+    }
+    let banner = "09:00:00.000001Z restart failed\n";
+    let text = find_text_after_fragment("2024-03-05T", banner, 9 * HOUR);
+    assert_eq!(text, banner.trim_end());
+}
+
+/// The event with `failed`, if a rotation ends in `fragment`, and the live file gets `text` at `write_time`.
+fn find_text_after_fragment(fragment: &str, text: &str, write_time: i64) -> String {
+    let mut node = Node::new(false);
+    let older = format!("2024-03-05T01:50:00.000000Z INFO started\n{fragment}");
+    write_at(&mut node, "a.log.1", &older, HOUR + 3001 * SECOND);
+    write_at(&mut node, "a.log", text, write_time);
+    let (_, lines) = search_lines(&*node.open_snapshot(), "failed", Window::ALL);
+    String::from_utf8(lines[0].content.get_text().to_vec()).unwrap()
 }

@@ -418,6 +418,31 @@ fn deleted_file_leaves_a_shared_segment() {
 }
 
 #[test]
+fn new_archive_is_decoded_once_and_its_copy_never() {
+    let node = Node::new(60_000);
+    let store = open_without_rechecks(&node);
+    // A frame with a window of 16 MiB gets no checkpoints.
+    let mut encoder = zstd::Encoder::new(Vec::new(), -50).unwrap();
+    encoder.window_log(24).unwrap();
+    encoder.write_all(&create_content(0..60_000)).unwrap();
+    let archive = encoder.finish().unwrap();
+    let check_passes = |max_count| {
+        let byte_count = count_thread_reads(|| drop(store.open_snapshot(Arc::default())));
+        assert_eq!(count_matches(&store, "retrying"), (1200, 0));
+        let pass_count = byte_count / archive.len() as u64;
+        assert!(pass_count <= max_count, "{pass_count} > {max_count}");
+    };
+    write_log(&node.logs.join("app.log.1.zst"), &archive);
+    fs::remove_file(node.logs.join("app.log")).unwrap();
+    check_passes(1);
+    fs::create_dir(node.logs.join("archive")).unwrap();
+    write_log(&node.logs.join("archive/app.log.1.zst"), &archive);
+    // The compressed bytes of both files are compared.
+    check_passes(2);
+    check_passes(0);
+}
+
+#[test]
 #[should_panic(expected = "opening a snapshot decodes the archive")]
 fn known_issue_1128_new_archive_is_decoded_only_by_queries_that_need_it() {
     let node = Node::new(30_000);
@@ -435,8 +460,7 @@ fn known_issue_1128_new_archive_is_decoded_only_by_queries_that_need_it() {
 }
 
 #[test]
-#[should_panic(expected = "the fetch reads the log many times")]
-fn known_issue_1133_fetch_reads_a_block_with_interleaved_pieces_once() {
+fn fetch_reads_a_block_with_interleaved_pieces_once() {
     let node = Node::new(0);
     let format_line = |index| {
         let tag = match index {
@@ -454,11 +478,14 @@ fn known_issue_1133_fetch_reads_a_block_with_interleaved_pieces_once() {
     snapshot.read_lines(&keys, 0);
     let read_count = work.log_bytes_read.load(Relaxed) / content.len() as u64;
     assert!(read_count <= 4, "the fetch reads the log many times");
+    assert_eq!(
+        snapshot.read_line_page(&keys, 0, 4 << 20).key_count,
+        keys.len()
+    );
 }
 
 #[test]
-#[should_panic(expected = "an unreadable log is reported as deleted")]
-fn known_issue_1136_log_that_becomes_unreadable_in_a_query_is_not_gone() {
+fn log_that_becomes_unreadable_in_a_query_is_not_gone() {
     use std::os::unix::fs::PermissionsExt;
     // Unlike root, this thread and those that it starts are then bound by file permissions.
     let mut capabilities = rustix::thread::capabilities(None).unwrap();

@@ -3,13 +3,15 @@
 use crate::indexer::create_content;
 use crate::random::{LogGenerator, QueryGenerator};
 use crate::support::*;
+use insitu_logfiles::Stamp;
 use insitu_model::store::LogStore;
 use insitu_query::time::Window;
-use insitu_storage::{IndexConfig, open_store};
+use insitu_storage::{IndexConfig, Scheduler, open_store};
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 fn append(path: &Path, bytes: &[u8]) {
     let file = OpenOptions::new().create(true).append(true).open(path);
@@ -98,4 +100,52 @@ fn a_long_tail_is_parsed_and_searched_once_by_overlapping_queries() {
     let (count, log_bytes) = count_matches(&*store, "overheated");
     assert_eq!(count, 0);
     assert!(log_bytes < 1 << 20, "{log_bytes} bytes were read again");
+}
+
+#[test]
+fn checksums_read_a_changed_tail_once_and_an_unchanged_one_never() {
+    let logs = tempfile::tempdir().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = logs.path().join("app.log");
+    let index = IndexConfig {
+        min_free_bytes: 1 << 60,
+        ..create_index_config(directory.path())
+    };
+    // With one slot, all reads of a query are on the calling thread.
+    let mut config = create_config(logs.path(), Some(index));
+    config.scheduler = Scheduler::new(1, 0).unwrap();
+    let store = open_store(config).unwrap();
+    let append_lines = |numbers| {
+        append(&path, &create_content(numbers));
+        wait_until(|| Stamp::read(&path).unwrap().is_settled());
+    };
+    let count_reads = || {
+        count_thread_reads(|| {
+            let snapshot = store.open_snapshot(Arc::default());
+            for _ in 0..3 {
+                assert_eq!(find_lines(&*snapshot, "overheated", Window::ALL, 0).0, 0);
+            }
+        })
+    };
+    append_lines(0..40_000);
+    // Only a snapshot within a second of the last write starts an index in memory.
+    wait_until(|| {
+        let time = SystemTime::now();
+        fs::File::open(&path).unwrap().set_modified(time).unwrap();
+        let snapshot = store.open_snapshot(Arc::default());
+        time.elapsed().is_ok_and(|age| age.as_millis() < 900)
+            && find_lines(&*snapshot, "overheated", Window::ALL, 0).0 == 0
+    });
+    count_reads();
+    let tail_length = fs::metadata(&path).unwrap().len();
+    for number in 40_000..40_003 {
+        let byte_count = count_reads();
+        assert!(byte_count < 1 << 20, "unchanged: {byte_count} bytes");
+        append_lines(number..number + 1);
+        let byte_count = count_reads();
+        assert!(
+            byte_count < tail_length + (1 << 20),
+            "changed: {byte_count} bytes"
+        );
+    }
 }

@@ -142,6 +142,18 @@ pub fn count_matches(store: &dyn LogStore, filter: &str) -> (u64, u64) {
     )
 }
 
+/// All bytes that this thread reads while it runs `action`, also those that no query's statistics have.
+pub fn count_thread_reads(action: impl FnOnce()) -> u64 {
+    let read_counter = || {
+        let text = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix("rchar: "));
+        value.unwrap().parse::<u64>().unwrap()
+    };
+    let previous_count = read_counter();
+    action();
+    read_counter() - previous_count
+}
+
 pub struct Query {
     pub filters: Vec<String>,
     pub windows: Vec<Window>,

@@ -119,6 +119,7 @@ impl IdRows {
             let has_kind =
                 |row: &&IdRow| kinds == u8::MAX || row.attributes.get_id_kinds().has_any(kinds);
             locators.extend(self.rows[range].iter().filter(has_kind).map(|row| Locator {
+                excess_length: 0,
                 offset: block.start.offset + u64::from(row.start),
                 frames: block.get_frames(row.start.into()..row.end.into()),
                 time: row.time,

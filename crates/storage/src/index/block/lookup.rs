@@ -182,6 +182,7 @@ fn locate_rows(
             let difference = Decoder(time_column.0).sum_group(length_count, index)?;
             let time = group_time.wrapping_add(difference.wrapping_mul(time_unit));
             locators.push(Locator {
+                excess_length: 0,
                 columns: block.start.state.get_columns().cloned(),
                 offset: block.start.offset + u64::from(start),
                 frames: block.get_frames(start.into()..end.into()),

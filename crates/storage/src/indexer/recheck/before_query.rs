@@ -2,13 +2,15 @@
 //! of small local plain files. See journal/bug-808-edit-before-compression.md.
 
 use super::{DISK_PAUSE_FACTOR, MAX_DISK_PAUSE, MAX_STEP_DISK_WAIT, Recheck, Version};
-use crate::index::{ExtentRef, Index};
+use crate::index::codec::IndexError;
+use crate::index::{ExtentRef, Index, SegmentSet};
 use crate::layout::{LogFile, Part};
 use foldhash::HashMap;
-use insitu_logfiles::ReadError;
+use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 /// The bytes of plain files that one query compares at most.
@@ -84,13 +86,55 @@ impl CheckedFiles {
                 // Another pass would end at the same offset.
                 Err(error) => matches!(error, ReadError::Damaged(_)),
             };
-        if is_compared && has_valid_segments(file) {
-            self.0
-                .lock()
-                .by_queries
-                .insert(generation.id, get_check_key(file));
+        if is_compared {
+            self.add_compared_file(file);
         }
     }
+
+    /// Records that all extents of `file` have been compared with it.
+    pub fn add_compared_file(&self, file: &LogFile) {
+        if has_valid_segments(file) {
+            let id = file.content.generation.id;
+            self.0.lock().by_queries.insert(id, get_check_key(file));
+        }
+    }
+
+    /// If `generation` is a new archive of indexed content, decodes it once to compare all its checksums, and to learn its
+    /// marks and its length, which would otherwise take a pass each. Returns whether it has done so.
+    ///
+    /// A cancelled query finishes the pass, or queries with a short timeout would each start it again.
+    pub fn compare_new_archive(
+        &self,
+        generation: &Arc<Generation>,
+        segments: &SegmentSet,
+        work: &Work,
+    ) -> bool {
+        let extents = segments.get_extents(generation.id).iter();
+        let extents = extents.filter(|extent| !extent.segment.is_damaged());
+        let is_current = |key: &(Version, u64, u64)| key.0 == Version::new(generation);
+        (extents.clone()).any(|extent| generation.needs_pass_for(&extent.chunk.mark))
+            && !(self.0.lock().by_queries.get(&generation.id)).is_some_and(is_current)
+            && compare_in_one_pass(generation, extents, work).is_ok()
+    }
+}
+
+/// Discards the segments of those `extents` that differ. Fails if `generation` ends before one of them.
+fn compare_in_one_pass<'a>(
+    generation: &Arc<Generation>,
+    extents: impl Iterator<Item = &'a ExtentRef>,
+    work: &Work,
+) -> Result<(), ReadError> {
+    let mut reader = generation.open_reader();
+    let report_progress = || work.report_progress();
+    for extent in extents {
+        let range = extent.chunk.start.offset..extent.chunk.end.offset;
+        if reader.compute_checksum(range.clone(), &report_progress)? != extent.checksum {
+            extent.segment.mark_damaged(&IndexError::Stale);
+        }
+        (work.log_bytes_read).fetch_add(extent.chunk.get_length(), Ordering::Relaxed);
+        reader.create_mark(range.end)?;
+    }
+    reader.decode_to_end(&report_progress)
 }
 
 fn has_valid_segments(file: &LogFile) -> bool {
