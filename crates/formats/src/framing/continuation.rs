@@ -39,6 +39,8 @@ const KEPT_HEAD_BYTES: usize = 256;
 const MAX_MESSAGE_LINES: u8 = 32;
 /// How long a program takes to write the lines of one record.
 const MAX_WRITE_DURATION: Micros = MICROS_PER_SECOND;
+/// The same for lines that nothing but a later stack frame marks as part of it.
+const MAX_TENTATIVE_WRITE_DURATION: Micros = MICROS_PER_SECOND / 20;
 /// The same if the program or its runtime stalls inside a stack trace or an object.
 const MAX_STALLED_WRITE_DURATION: Micros = 60 * MICROS_PER_SECOND;
 
@@ -277,7 +279,15 @@ impl Classifier {
         if is_within(head, MAX_WRITE_DURATION)
             || is_within(head, MAX_STALLED_WRITE_DURATION) && is_inside_record()
         {
-            trial.classify_line(state, text)
+            match trial.classify_line(state, text) {
+                Membership::Tentative
+                    if state.tentative_text_count > 0
+                        && !is_within(head, MAX_TENTATIVE_WRITE_DURATION) =>
+                {
+                    Membership::Unrelated
+                }
+                membership => membership,
+            }
         } else {
             Membership::Unrelated
         }
@@ -525,6 +535,13 @@ impl<'a> Trial<'a> {
             } => MAX_MESSAGE_LINES,
             _ => u8::from(state.has_timestamp && self.find_level(line).is_none()),
         };
+        // A JSON record has its whole message, so text before an exception is other output.
+        if state.tentative_text_count > 0
+            && state.head.starts_with(b"{")
+            && stack_trace::has_exception_name(line)
+        {
+            return Membership::Unrelated;
+        }
         state.tentative_count += 1;
         state.tentative_text_count += u8::from(!line.trim_ascii().is_empty());
         if state.tentative_count > MAX_MESSAGE_LINES

@@ -34,6 +34,11 @@ pub fn is_exception_head(line: &[u8]) -> bool {
         })
 }
 
+/// Whether `line` starts as `TypeError: text` or `Error: text` does.
+pub fn has_exception_name(line: &[u8]) -> bool {
+    find_type_name(line).is_some_and(|name| ends_with_any(name, &EXCEPTION_SUFFIXES))
+}
+
 pub fn is_frame(line: &[u8]) -> bool {
     let indent = skip_while(line, 0, is_blank);
     indent > 0 && starts_with_any(&line[indent..], &FRAME_PREFIXES)

@@ -191,3 +191,19 @@ fn a_frame_with_trailing_spaces_stays_with_its_exception() {
         assert_eq!(count_lines(&log), [3, 1], "{log}");
     }
 }
+
+#[test]
+fn the_exception_of_another_request_draws_no_access_lines_into_a_warning() {
+    let json = r#"{"level":"warn","message":"slow query"}"#;
+    for (head, time) in [
+        (json, "10:00:00.3"),
+        (json, "10:00:00.1"),
+        ("2024-03-05T10:00:00Z WARN slow query", "10:00:00.3"),
+    ] {
+        for name in ["TypeError", "Error"] {
+            let output = format!("GET /cart 200 12.1 ms - 12\n{name}: a\n    at run (/a.js:1:2)");
+            let log = format_cri("10:00:00.1", head) + &format_cri(time, &output);
+            assert_eq!(count_lines(&log)[0], 1, "{log}");
+        }
+    }
+}

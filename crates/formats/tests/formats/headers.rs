@@ -500,3 +500,29 @@ fn known_issue_1140_late_id_in_brackets_is_reported() {
         "a mixed fleet is not told of the brackets"
     );
 }
+
+#[test]
+fn a_tenant_at_the_start_of_the_message_is_no_request_id() {
+    let format_line = |tenant: usize, trace: Option<usize>| {
+        let label = trace.map_or(String::new(), |trace| {
+            format!("trace_id={trace}{}", &TRACE[1..])
+        });
+        format!(
+            "2024-03-05 10:00:01 INFO c.e.A - [c41b9d0e-77a2-4358-a1de-40ab93c7e21{tenant}] a {label}\n"
+        )
+    };
+    // The numbers of the UUID and the trace of each labelled line, and the count of other lines.
+    for (labelled, other_count, is_id) in [
+        ([(1, 1), (2, 2)], 1, false),
+        ([(1, 1), (1, 2)], 5, false),
+        ([(1, 1), (2, 2)], 5, true),
+        ([(1, 1), (1, 1)], 5, true),
+    ] {
+        let log = labelled
+            .map(|(tenant, trace)| format_line(tenant, Some(trace)))
+            .concat()
+            + &format_line(1, None).repeat(other_count);
+        let ids = list_values(&log, "request");
+        assert!(ids.iter().all(|id| (id != "-") == is_id), "{log}{ids:?}");
+    }
+}

@@ -385,3 +385,14 @@ fn summed_array_is_paired_inside_an_element_and_with_itself() {
         ],
     );
 }
+
+#[test]
+#[should_panic(expected = "a 1 21 0")]
+fn known_issue_1148_summed_array_with_a_null_is_paired() {
+    let event = json!({"item": {"sku": ["a", "b", "c"], "price": [1, null, 20]}});
+    let arguments = ["--by=item.sku", "--value=item.price"];
+    check_events(
+        &[event],
+        &[(&arguments, &["a 1 1 0", "b 1 - 0", "c 1 20 0"])],
+    );
+}

@@ -188,7 +188,13 @@ fn has_long_pauses(times: &[Micros]) -> bool {
     let ends_with_pause = matches!(jumps[..], [forward, back] if forward > 0 && back < 0);
     let is_sparse =
         (runs.len() > 3 || ends_with_pause) && runs.iter().all(|run| measure_run(run) < HOUR);
-    let has_return = (jumps.array_windows()).any(|[out, back]| (out + back).abs() <= TOLERANCE);
+    // Each of the two jumps also has the time between two samples.
+    let steps = runs
+        .iter()
+        .flat_map(|run| run.array_windows())
+        .map(|&[from, to]| measure(from, to));
+    let tolerance = TOLERANCE + 2 * steps.fold(0, Micros::max);
+    let has_return = (jumps.array_windows()).any(|[out, back]| (out + back).abs() <= tolerance);
     match jumps[first_back..].iter().any(|&jump| jump > 0) {
         _ if has_return => false,
         true => is_sparse && first_back > 0,

@@ -300,6 +300,7 @@ fn stale_clocks_at_boot_move_no_other_line_to_another_year() {
         &[10, 9, 70, 120, 0],
         &[90, 10, 9, 90, 1, 0],
         &[6, 4, 250, 3, 0],
+        &[40, 32, 329, 16, 8, 0],
     ] {
         let format_line = |age: &i64| {
             let time = jiff::Timestamp::from_microsecond(MIDNIGHT - age * DAY).unwrap();
