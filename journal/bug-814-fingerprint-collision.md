@@ -12,4 +12,6 @@ Found by the review of the project's records, run by a model. **It is open.**
 only one, and no node alone can tell the cases apart. An exact count therefore needs the whole ID of every counted trace to reach an owner. The index does not hold them by tuple, nodes of
 earlier releases do not send them, and a 128-bit ID would take a tuple from 11 to about 19 bytes.
 
+No width of fingerprint ends this, since a `--key` value may be longer. In a fleet with f0cb4ee no fix is possible, and in any other it is a new index and join protocol.
+
 **Test.** `known_issue_814_keys_with_one_fingerprint_count_once`, which is expected to fail.

@@ -228,6 +228,7 @@ impl FileLayout {
             .count();
         let (mut line_count, mut service_count, mut undated_count) = (0, 0, 0);
         let mut labelled_count = 0;
+        let (mut banner_count, mut has_dated_object) = (0, false);
         let (mut ids_by_prefix, mut has_shared_prefix) = (BTreeMap::new(), false);
         for (line, header) in headers
             .iter()
@@ -261,6 +262,10 @@ impl FileLayout {
             }
             line_count += 1;
             undated_count += usize::from(!has_time);
+            banner_count += usize::from(undated_count == line_count);
+            has_dated_object |= has_time
+                && header.time.is_none()
+                && line.get(header.message_start..).is_some_and(is_object);
         }
         self.has_service_in_message = service_count >= 2 && 2 * service_count > event_count;
         let prefix_count = (headers.iter())
@@ -272,11 +277,24 @@ impl FileLayout {
         } else if prefix_count > labelled_count {
             self.id_style = IdStyle::MessagePrefix;
         }
-        self.is_undated = 2 * undated_count > line_count;
+        let dated_count = line_count - undated_count;
+        if dated_count > 1 {
+            undated_count -= banner_count;
+        }
+        self.is_undated = undated_count > dated_count && !has_dated_object;
         self.has_wrapped_ids = has_wrapped_ids;
         self.request_id_form = IdForm::find_common(&request_ids);
         self.prevalent_names = name_counts.find_prevalent_names();
     }
+}
+
+/// Whether `message` is only a JSON object, after an optional name of a logger.
+fn is_object(message: &[u8]) -> bool {
+    let name = message
+        .split(|&byte| byte == b'{')
+        .next()
+        .unwrap_or_default();
+    matches!(name, [] | [.., b':']) && !name.contains(&b' ') && message.ends_with(b"}")
 }
 
 /// The braces of a GUID do not count.

@@ -1,6 +1,6 @@
 //! The parsed form of one event.
 
-use crate::limits::{MAX_FRAME_BYTES, MIN_CUT_BYTES};
+use crate::limits::{MAX_ARRAY_FIELD_COUNT, MAX_FRAME_BYTES, MIN_CUT_BYTES};
 use crate::{Columns, Level, Skeleton};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -165,6 +165,12 @@ impl<'a> Event<'a> {
     pub fn trace_ids(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let first = self.trace_id.filter(|_| self.has_trace_id);
         first.into_iter().chain(self.more_trace_ids.iter().copied())
+    }
+
+    /// Whether the limit on fields may have left values without their names.
+    #[inline]
+    pub fn has_excess_fields(&self) -> bool {
+        self.fields.len() >= MAX_ARRAY_FIELD_COUNT
     }
 
     /// Whether the size limit may have ended the event, so that the next event has the rest. Of several lines,

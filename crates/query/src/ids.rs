@@ -82,6 +82,8 @@ impl IdKinds {
     /// A request ID beside a trace ID.
     pub const PAIRED_REQUEST: u8 = 8;
     pub const SEVERAL_TRACES: u8 = 16;
+    /// Only for a set of events: one has [`Event::has_excess_fields`], so some of its IDs and values may be unnamed.
+    pub const EXCESS_FIELDS: u8 = 32;
 
     #[inline]
     pub fn from_event(event: &Event<'_>) -> IdKinds {

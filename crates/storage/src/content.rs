@@ -52,6 +52,7 @@ impl TimeRange {
         self.min = self.min.min(event.time);
         self.max = self.max.max(event.time);
         self.ids.0 |= IdKinds::from_event(event).0;
+        self.ids.0 |= IdKinds::EXCESS_FIELDS * u8::from(event.has_excess_fields());
     }
 
     pub fn merge(self, other: TimeRange) -> TimeRange {

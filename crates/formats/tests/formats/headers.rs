@@ -526,3 +526,24 @@ fn a_tenant_at_the_start_of_the_message_is_no_request_id() {
         assert!(ids.iter().all(|id| (id != "-") == is_id), "{log}{ids:?}");
     }
 }
+
+#[test]
+fn undated_lines_of_another_logger_hide_no_timestamps() {
+    let object = r#"{"action":"placed","timestamp":"2024-03-05T10:00:00Z"}"#;
+    let other = "INFO:httpx:HTTP Request: POST /charge\n".repeat(5);
+    let pair = "INFO placed timestamp=2024-03-05T10:00:00Z\n";
+    for (log, is_dated) in [
+        (format!("INFO:shop.orders:{object}\n{other}"), true),
+        (
+            format!("INFO:shop.orders:received {object}\n{other}"),
+            false,
+        ),
+        (format!("INFO received: {object}\n{other}"), false),
+        (format!("{other}{pair}{pair}"), true),
+        (format!("{pair}{other}{pair}"), false),
+        (format!("{other}{pair}"), false),
+    ] {
+        let time = list_values(&log, "time").pop().unwrap();
+        assert_eq!(time == "2024-03-05T10:00:00Z", is_dated, "{log}");
+    }
+}

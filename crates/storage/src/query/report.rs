@@ -1,7 +1,7 @@
 //! What a snapshot could not cover, and the node's status.
 
 use super::NodeSnapshot;
-use crate::content::LocatedEvent;
+use crate::content::{Cursor, LocatedEvent};
 use crate::layout::LogFile;
 use crate::stream::zone_check::describe_wrong_zone;
 use insitu_formats::TimeSource;
@@ -10,6 +10,7 @@ use insitu_logfiles::{Listing, ReadError};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
+use insitu_query::ids::IdKinds;
 use insitu_query::time::{HOUR, Window};
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -166,6 +167,22 @@ impl NodeSnapshot {
             && read_previous_byte().is_some_and(is_inside_line)
     }
 
+    fn describe_excess_fields(&self, window: Window) -> Option<String> {
+        let extents = self.segments.iter().flat_map(|used| &used.extents);
+        let cached = self.files.iter().flat_map(|file| {
+            let get_chunks = |(start, end): (&Cursor, _)| {
+                (self.shared.scan_cache).get_chunks(&file.content, start.offset, end)
+            };
+            file.list_unindexed_ranges().flat_map(get_chunks)
+        });
+        let scanned = Vec::from_iter(self.scanned_ranges.lock().iter().map(|range| range.times));
+        (extents.map(|(_, extent)| extent.chunk.times))
+            .chain(cached.map(|chunk| chunk.times))
+            .chain(scanned)
+            .any(|times| times.ids.has_any(IdKinds::EXCESS_FIELDS) && times.to_window().overlaps(window))
+            .then(|| "an event reaches the field limit of 90,000 array elements or 100,000 fields: only bare words match its further values, and aggregates lack them".into())
+    }
+
     /// Decodes each archive of [`Findings::unchecked_starts`] again, after the call has released its decoder.
     fn check_line_starts(&self) {
         let starts = Vec::from_iter(self.findings.lock().unchecked_starts.iter().copied());
@@ -267,6 +284,7 @@ impl NodeSnapshot {
                     .filter_map(<[LogFile]>::last)
                     .filter_map(describe_zone),
             )
+            .chain(self.describe_excess_fields(window))
             .chain(self.findings.lock().notices.clone())
             .collect();
         let assumed_files = Vec::from_iter(self.findings.lock().assumed_files.clone());

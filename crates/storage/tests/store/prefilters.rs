@@ -3,7 +3,7 @@
 use crate::indexer::Node;
 use crate::support::*;
 use insitu_query::syntax::quote_value;
-use insitu_query::time::format_utc;
+use insitu_query::time::{Window, format_utc};
 use rand::prelude::*;
 
 const START: i64 = 1_700_000_000_000_000;
@@ -93,5 +93,37 @@ fn a_comparison_reads_grouped_digits() {
         assert_eq!(count_matches(&*store, "elapsed_ms>=3500").0, 500);
         assert_eq!(count_matches(&*store, "elapsed_ms<1.5s").0, 500);
         assert_eq!(count_matches(&*store, "status>=500 or delays_ms>1000").0, 0);
+    }
+}
+
+#[test]
+fn values_past_the_field_limit_have_one_count_and_a_notice_with_and_without_the_index() {
+    for (length, has_notice) in [(95_000, true), (50_000, false)] {
+        let create_line = |index: i64| {
+            let time = format_utc(START + index);
+            let ids = if index == 500 {
+                "1,".repeat(length) + "7"
+            } else {
+                "2".into()
+            };
+            format!("{{\"time\":\"{time}\",\"msg\":\"batch\",\"ids\":[{ids}]}}\n")
+        };
+        let node = Node::new(0);
+        let log = String::from_iter((0..1_000).map(create_line));
+        write_log(&node.logs.join("app.log"), log.as_bytes());
+        let stores = [
+            open_indexed(&node.logs, node.index.clone()),
+            open_scanning(&node.logs),
+        ];
+        for filter in ["ids:7", "not ids:7", "ids>6"] {
+            let [actual, expected] = stores.each_ref().map(|store| {
+                let snapshot = store.open_snapshot(Default::default());
+                let (count, _) = find_lines(&*snapshot, filter, Window::ALL, 0);
+                let notices = snapshot.get_report(Window::ALL).notices.concat();
+                assert_eq!(notices.contains("field limit"), has_notice, "{filter}");
+                count
+            });
+            assert_eq!(actual, expected, "{filter}");
+        }
     }
 }
