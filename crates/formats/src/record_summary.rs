@@ -27,7 +27,7 @@ pub struct RecordSummary {
     /// If there is no message, the last word of each of `named_values`, since one of them may stand for it.
     value_ends: Vec<Word>,
     request_id: Option<u64>,
-    /// That line's tokens with punctuation after its first word, such as URLs, other than pairs.
+    /// That line's tokens with punctuation after any first word, such as URLs, other than pairs.
     operands: Vec<u32>,
     /// The name and the value of the field that states the service.
     service: Option<(u32, u64)>,
@@ -102,8 +102,10 @@ impl RecordSummary {
                 }
             }
         }
-        let operands = (split_first_line(event.message).skip_while(|token| !is_word(token)))
-            .filter(|token| !is_word(token) && !token.contains(&b'='));
+        let words = Vec::from_iter(list_words(event.message));
+        let operands = (split_first_line(event.message)
+            .skip_while(|token| !words.is_empty() && !is_word(token)))
+        .filter(|token| !is_word(token) && !token.contains(&b'='));
         RecordSummary {
             layout: (layout.digest(), event.resolution),
             values: values.digest(),
@@ -116,7 +118,7 @@ impl RecordSummary {
                     .map(|token| xxh3_64(token) as u32),
             ),
             service,
-            words: list_words(event.message).collect(),
+            words,
             value_ends,
             request_id: event.request_id.and_then(|id| fingerprint_trace_id(0, id)),
         }
@@ -142,9 +144,13 @@ impl RecordSummary {
         let has_operands_of = |own: &RecordSummary, other: &RecordSummary| {
             (other.operands.iter()).all(|operand| own.operands.contains(operand))
         };
+        let has_same_operands = match self.words.is_empty() || other.words.is_empty() {
+            true => self.has_operand_in(other) && other.has_operand_in(self),
+            false => has_operands_of(self, other) || has_operands_of(other, self),
+        };
         has_same_message
             && (self.request_id.zip(other.request_id)).is_none_or(|(own, other)| own == other)
-            && (has_operands_of(self, other) || has_operands_of(other, self))
+            && has_same_operands
             && (self.service.zip(other.service))
                 .is_none_or(|(own, other)| own.0 != other.0 || own == other)
             && self
@@ -153,6 +159,20 @@ impl RecordSummary {
                 .is_none_or(|(own, other)| own == other)
             // A formatter may leave out fields, but two seldom select different ones.
             && (self.has_fields_of(other) || other.has_fields_of(self))
+    }
+
+    /// False if the message has only tokens with punctuation, and `other` has none of them and none of the fields.
+    fn has_operand_in(&self, other: &RecordSummary) -> bool {
+        !self.words.is_empty()
+            || self.operands.is_empty()
+            || other
+                .operands
+                .iter()
+                .any(|operand| self.operands.contains(operand))
+            || other
+                .named_values
+                .iter()
+                .any(|entry| self.operands.contains(&entry.1) || self.named_values.contains(entry))
     }
 
     fn has_fields_of(&self, other: &RecordSummary) -> bool {

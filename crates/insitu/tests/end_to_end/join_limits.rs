@@ -369,6 +369,24 @@ fn copy_with_a_duration_in_nanoseconds_is_no_certain_repetition() {
 }
 
 #[test]
+fn message_without_a_plain_word_is_a_copy_only_with_common_content() {
+    let line = "TIMEZ WARN order.retrying trace_id=ID";
+    let add_column = |column| line.replace("WARN", &format!("WARN {column}"));
+    check_copies(&[
+        (line, &line.replace("order", "payment.card"), false),
+        (line, &line.replace("order.", "upload is "), false),
+        (&add_column("shop.pay:"), &add_column("pay.py:7"), true),
+        (line, &add_column("shop"), true),
+        (line, &format!("{line} (pay.py:7)"), true),
+        (
+            line,
+            r#"{"time":"TIMEZ","state":"order.retrying","trace_id":"ID"}"#,
+            true,
+        ),
+    ]);
+}
+
+#[test]
 fn record_without_a_message_is_no_copy_of_an_unrelated_message() {
     let json = r#"{"time":"TIMEZ","state":"retrying","try":1,"trace_id":"ID"}"#;
     check_copies(&[
