@@ -240,10 +240,10 @@ fn revision_is_evaluated_on_exactly_its_ranges() {
     }
 }
 
-/// Checks an answer to `{a}` in which node `m` is complete, and node `n` was counted and then lost in the fetch.
+/// Checks an answer to `query` in which node `m` is complete, and node `n` was counted and then lost in the fetch.
 ///
 /// `traces` are `KEY=MESSAGES@MATCH_SECONDS`, newest first and separated by spaces. The key `?` is an `unknown-` ID.
-fn check_fetch_gap(events: &str, traces: &str) -> anyhow::Result<()> {
+fn check_fetch_gap(query: &Query, events: &str, traces: &str) -> anyhow::Result<()> {
     let logs = write_logs(events);
     let reference = Reference::open(logs.path()).unwrap();
     let search = Query::search("*", START..START + HOUR_SECONDS * SECOND);
@@ -291,18 +291,18 @@ fn check_fetch_gap(events: &str, traces: &str) -> anyhow::Result<()> {
         "stats": answer.summary.stats,
     }))
     .unwrap();
-    reference.check_claims(&build_query("{a}", None, &[]), &answer)
+    reference.check_claims(query, &answer)
 }
 
 /// Each case is events, the timelines that the oracle must accept for them, and those that it must reject.
-fn assert_fetch_gap_verdicts(cases: &[(&str, &[&str], &[&str])]) {
+fn assert_fetch_gap_verdicts(query: &Query, cases: &[(&str, &[&str], &[&str])]) {
     for (events, right_answers, wrong_answers) in cases {
         for traces in *right_answers {
-            let result = check_fetch_gap(events, traces);
+            let result = check_fetch_gap(query, events, traces);
             assert!(result.is_ok(), "{traces} on {events}: {result:?}");
         }
         for traces in *wrong_answers {
-            let result = check_fetch_gap(events, traces);
+            let result = check_fetch_gap(query, events, traces);
             assert!(result.is_err(), "{traces} on {events} is accepted");
         }
     }
@@ -310,61 +310,101 @@ fn assert_fetch_gap_verdicts(cases: &[(&str, &[&str], &[&str])]) {
 
 #[test]
 fn linked_line_may_be_absent_only_if_all_its_pairs_are_in_a_fetch_gap() {
-    assert_fetch_gap_verdicts(&[
-        (
-            "n:a:T@110 m:b:t@111",
-            &["T=b@110", "?=b@110", "?=@110"],
-            &[],
-        ),
-        (
-            "n:a:T@110 m:b:t@111 m:c:T@112",
-            &["T=bc@110"],
-            &["T=c@110", "?=b@110", "?=@110"],
-        ),
-        ("m:a:T@110 m:b:t@111 n:c:U@112", &["T=ab@110"], &["T=a@110"]),
-        (
-            "n:p:Tr@109 m:a:T@110 m:b:r@111",
-            &["T=ab@110", "T=a@110"],
-            &[],
-        ),
-        (
-            "n:p:Tr@109 m:a:Tr@110 m:b:r@111",
-            &["T=ab@110"],
-            &["T=a@110"],
-        ),
-        // The loss of one link does not excuse the line of another.
-        (
-            "n:a:T@110 m:b:tr@111 m:c:r@112 m:d:T@113",
-            &["T=bcd@110"],
-            &["T=bd@110"],
-        ),
-    ]);
+    assert_fetch_gap_verdicts(
+        &build_query("{a}", None, &[]),
+        &[
+            (
+                "n:a:T@110 m:b:t@111",
+                &["T=b@110", "?=b@110", "?=@110"],
+                &[],
+            ),
+            (
+                "n:a:T@110 m:b:t@111 m:c:T@112",
+                &["T=bc@110"],
+                &["T=c@110", "?=b@110", "?=@110"],
+            ),
+            ("m:a:T@110 m:b:t@111 n:c:U@112", &["T=ab@110"], &["T=a@110"]),
+            (
+                "n:p:Tr@109 m:a:T@110 m:b:r@111",
+                &["T=ab@110", "T=a@110"],
+                &[],
+            ),
+            (
+                "n:p:Tr@109 m:a:Tr@110 m:b:r@111",
+                &["T=ab@110"],
+                &["T=a@110"],
+            ),
+            // The loss of one link does not excuse the line of another.
+            (
+                "n:a:T@110 m:b:tr@111 m:c:r@112 m:d:T@113",
+                &["T=bcd@110"],
+                &["T=bd@110"],
+            ),
+        ],
+    );
 }
 
 #[test]
 fn unknown_trace_has_only_the_lines_of_a_trace_of_its_own() {
-    assert_fetch_gap_verdicts(&[
-        (
-            "n:a:T@110 m:b:t@111 n:a:Ur@120 m:c:r@121",
-            &["?=c@120 ?=b@110", "?=@120 ?=@110"],
-            &[
-                "?=b@120 ?=c@110",
-                "?=bc@120 ?=@110",
-                "?=c@120 ?=b@111",
-                "?=c@120",
-            ],
-        ),
-        // Both records fit `T`, and neither fits `U`.
-        (
-            "n:a:Tr@110 n:a:U@110 m:b:t@111 m:c:r@112",
-            &["?=bc@110 ?=@110"],
-            &["?=b@110 ?=c@110"],
-        ),
-        // The first record fits both traces, and the second only `T`.
-        (
-            "n:a:Tr@110 n:a:Ur@110 m:b:t@111 m:c:r@112",
-            &["?=c@110 ?=b@110", "?=b@110 ?=c@110"],
-            &[],
-        ),
-    ]);
+    assert_fetch_gap_verdicts(
+        &build_query("{a}", None, &[]),
+        &[
+            (
+                "n:a:T@110 m:b:t@111 n:a:Ur@120 m:c:r@121",
+                &["?=c@120 ?=b@110", "?=@120 ?=@110"],
+                &[
+                    "?=b@120 ?=c@110",
+                    "?=bc@120 ?=@110",
+                    "?=c@120 ?=b@111",
+                    "?=c@120",
+                ],
+            ),
+            // Both records fit `T`, and neither fits `U`.
+            (
+                "n:a:Tr@110 n:a:U@110 m:b:t@111 m:c:r@112",
+                &["?=bc@110 ?=@110"],
+                &["?=b@110 ?=c@110"],
+            ),
+            // The first record fits both traces, and the second only `T`.
+            (
+                "n:a:Tr@110 n:a:Ur@110 m:b:t@111 m:c:r@112",
+                &["?=c@110 ?=b@110", "?=b@110 ?=c@110"],
+                &[],
+            ),
+        ],
+    );
+}
+
+/// A line with only the request ID fits both traces of a retry, but is the whole timeline of only one.
+#[test]
+fn unknown_trace_of_a_lookup_is_the_trace_whose_lines_it_has() {
+    let request_id = format_id('r');
+    let window = build_query("{a}", None, &[]).window;
+    let query = Query::trace(request_id.split_once('=').unwrap().1, window);
+    assert_fetch_gap_verdicts(
+        &query,
+        &[
+            (
+                "n:p:Tr@110 n:q:Ur@111 m:b:T@112 m:c:r@113",
+                &["?=c@113"],
+                &["?=bc@113", "T=c@113"],
+            ),
+            (
+                "n:p:Tr@110 n:q:Ur@111 m:b:U@112 m:c:r@113",
+                &["?=c@113"],
+                &["?=bc@113", "U=c@113"],
+            ),
+            (
+                "n:p:Tr@110 n:q:Ur@111 m:b:T@112 m:d:U@112 m:c:r@113",
+                &[],
+                &["?=c@113"],
+            ),
+            // `T` is due, since its pair is on a covered node.
+            (
+                "m:p:Tr@110 n:q:Ur@111 m:c:r@113",
+                &["T=pc@113"],
+                &["?=c@113"],
+            ),
+        ],
+    );
 }

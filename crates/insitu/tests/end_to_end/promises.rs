@@ -183,6 +183,25 @@ fn linked_ids_keep_the_promises() {
         run.has_revisions = true;
         run.schedule.linked_ids = true;
     });
+    assert!(report.trace_count > 0);
+}
+
+/// Whether a random load returns a line in two timelines depends on how many requests it has time for.
+#[test]
+fn shared_lines_keep_the_promises_without_a_node() {
+    let _machine = share_machine();
+    let mut run = Run::start(7, 3 * SECOND, "");
+    run.schedule.linked_ids = true;
+    run.run_under_faults(0, |_| Ok(()));
+    run.cluster.kill_agent(&Schedule::get_node_name(0)).unwrap();
+    run.cluster.client.stall_timeout = Some(LONG_STALL_TIMEOUT);
+    let (schedule, start) = (&run.schedule, get_current_time());
+    let request = Request::new(Probe::PROXIED_REQUESTS, schedule.start..start);
+    let arguments = request.to_query(schedule).to_ndjson_arguments();
+    let answer = run.cluster.client.run(&arguments).unwrap().parse_answer();
+    let record = Record::new(schedule, request, start..get_current_time(), answer);
+    let report = run.load_evidence().check_record(&record).unwrap();
+    assert!(report.status_counts.contains_key(&Status::Partial));
     assert!(report.shared_event_count > 0);
 }
 

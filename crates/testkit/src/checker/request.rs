@@ -94,6 +94,7 @@ impl Probe {
     pub const FLAGSHIP: Probe = Probe::Pattern(0);
     pub const COMPLETED_REQUESTS: Probe = Probe::Pattern(1);
     pub const ABSENCE: Probe = Probe::Pattern(3);
+    pub const PROXIED_REQUESTS: Probe = Probe::Pattern(5);
 
     /// The kind that each step matches.
     pub(super) fn get_step_kinds(self) -> &'static [Kind] {

@@ -86,9 +86,16 @@ pub fn check_flags(query: &Query, answer: &Answer) -> Result<()> {
         );
     }
     let has_gaps = !summary.coverage.nodes.iter().all(NodeCoverage::is_covered);
+    // A coordinator may fail between its timelines and its summary. Only that makes a count inexact although every
+    // gap is one of the fetch, except in a lookup, whose count depends on the fetch.
+    let mut gaps = (summary.coverage.nodes.iter()).flat_map(NodeCoverage::list_losses);
+    let may_be_resumed = summary.is_final()
+        && !summary.count.exact
+        && gaps.all(|gap| gap.round.as_deref() == Some("fetch"));
+    let may_precede_gaps = may_be_resumed || result_count > MAX_SINGLE_PAGE_RESULTS;
     for trace in &answer.traces {
         require!(
-            trace.whole == Some(false) || !has_gaps || result_count > MAX_SINGLE_PAGE_RESULTS,
+            trace.whole == Some(false) || !has_gaps || may_precede_gaps,
             Flags,
             "the timeline of {} looks whole although a node has a gap",
             trace.trace_id

@@ -3,7 +3,8 @@
 use super::claims::{Inclusion, Inclusions};
 use super::links::Linker;
 use super::matches::{KnownTrace, group_traces};
-use super::{Batch, Case, RankedId, require};
+use super::placeholders::Placeholders;
+use super::{Batch, Case, RankedId};
 use crate::Query;
 use crate::oracle::claims::Claims;
 use anyhow::{Context, Result};
@@ -41,35 +42,37 @@ pub fn find_traces<'a>(
 impl Case<'_> {
     pub(super) fn check_lookup(&self, id: &str) -> Result<()> {
         let mut timelines = self.resolve_timelines()?;
+        let keys = timelines.list_keys();
+        let unnamed_timelines = timelines.take_unnamed();
+        let mut placeholders =
+            Placeholders::new(unnamed_timelines.iter().map(|timeline| timeline.record))?;
         let readings = self.query.linking.list_readings(id);
         let mut min_count = 0;
         let mut max_count = 0;
-        self.source
-            .visit_traces(&self.query, &timelines.list_keys(), &mut |batch| {
-                for (trace, inclusions) in find_traces(&batch, &readings, &self.query, &self.claims)
-                {
-                    min_count += u64::from(inclusions.fetch == Inclusion::Required);
-                    max_count += u64::from(inclusions.count != Inclusion::Forbidden);
-                    if inclusions.fetch != Inclusion::Forbidden
-                        && let Some(timeline) = timelines.take_named(&trace).or_else(|| {
-                            timelines
-                                .take_unnamed(|timeline| timeline.is_unnamed_part(&trace))
-                                .next()
-                        })
-                    {
-                        self.check_timeline(&trace, &timeline)
-                            .with_context(|| format!("trace {}", trace.key))?;
-                    } else {
-                        require!(
-                            inclusions.fetch != Inclusion::Required || self.is_cut_off(),
-                            Completeness,
-                            "the result lacks {trace:?}"
-                        );
-                    }
+        self.source.visit_traces(&self.query, &keys, &mut |batch| {
+            for (trace, inclusions) in find_traces(&batch, &readings, &self.query, &self.claims) {
+                min_count += u64::from(inclusions.fetch == Inclusion::Required);
+                max_count += u64::from(inclusions.count != Inclusion::Forbidden);
+                if inclusions.fetch == Inclusion::Forbidden {
+                    continue;
                 }
-                Ok(())
-            })?;
+                if let Some(timeline) = timelines.take_named(&trace) {
+                    self.check_timeline(&trace, &timeline)
+                        .with_context(|| format!("trace {}", trace.key))?;
+                } else {
+                    let is_due = inclusions.fetch == Inclusion::Required && !self.is_cut_off();
+                    let is_counted = inclusions.count != Inclusion::Forbidden;
+                    let checks = (unnamed_timelines.iter())
+                        .filter(|timeline| is_counted && timeline.is_unnamed_part(&trace))
+                        .map(|timeline| (timeline.record, self.check_timeline(&trace, timeline)));
+                    placeholders.add_lookup_candidate(&trace, is_due, checks);
+                }
+            }
+            Ok(())
+        })?;
         timelines.check_all_taken()?;
+        placeholders.check_identities()?;
+        placeholders.check_due_traces()?;
         if self.answer.summary.is_cut() {
             min_count = self.answer.summary.returned;
         }

@@ -38,9 +38,9 @@ struct Candidate {
 }
 
 impl<'a> Placeholders<'a> {
-    pub fn new(traces: &'a [Trace]) -> Result<Placeholders<'a>> {
+    pub fn new(traces: impl IntoIterator<Item = &'a Trace>) -> Result<Placeholders<'a>> {
         let records: Vec<_> = traces
-            .iter()
+            .into_iter()
             .filter(|trace| trace.has_unknown_id())
             .collect();
         let ids: HashSet<_> = records.iter().map(|record| &record.trace_id).collect();
@@ -77,18 +77,7 @@ impl<'a> Placeholders<'a> {
         is_due: bool,
         timeline_checks: impl Iterator<Item = (&'t Trace, Result<()>)>,
     ) {
-        let mut options = Vec::new();
-        for (record, result) in timeline_checks {
-            let index = self
-                .records
-                .iter()
-                .position(|other| other.trace_id == record.trace_id);
-            let index = index.expect("a record with an unknown ID is a placeholder");
-            match result {
-                Ok(()) => options.push((index, CONDITIONS.len())),
-                Err(error) => _ = self.rejections.insert(index, error),
-            }
-        }
+        let mut options = self.list_timeline_options(timeline_checks);
         for (time, bounds) in &outcomes.matches {
             let Some(indexes) = self.indexes_by_time.get(time) else {
                 continue;
@@ -118,6 +107,40 @@ impl<'a> Placeholders<'a> {
                 options,
             });
         }
+    }
+
+    /// Like [`Self::add_candidate`], for a trace that a lookup leads to.
+    pub fn add_lookup_candidate<'t>(
+        &mut self,
+        trace: &KnownTrace<'_>,
+        is_due: bool,
+        timeline_checks: impl Iterator<Item = (&'t Trace, Result<()>)>,
+    ) {
+        let options = self.list_timeline_options(timeline_checks);
+        self.candidates.push(Candidate {
+            description: format!("{trace:?}"),
+            is_due,
+            options,
+        });
+    }
+
+    fn list_timeline_options<'t>(
+        &mut self,
+        timeline_checks: impl Iterator<Item = (&'t Trace, Result<()>)>,
+    ) -> Vec<(usize, usize)> {
+        let mut options = Vec::new();
+        for (record, result) in timeline_checks {
+            let index = self
+                .records
+                .iter()
+                .position(|other| other.trace_id == record.trace_id);
+            let index = index.expect("a record with an unknown ID is a placeholder");
+            match result {
+                Ok(()) => options.push((index, CONDITIONS.len())),
+                Err(error) => _ = self.rejections.insert(index, error),
+            }
+        }
+        options
     }
 
     pub fn check_identities(&mut self) -> Result<()> {

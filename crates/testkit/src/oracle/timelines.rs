@@ -72,14 +72,10 @@ impl<'a> Timelines<'a> {
             .or_else(|| has_short_id.then(|| self.0.remove(low_half))?)
     }
 
-    /// Removes the `unknown-` records that pass `is_taken`.
-    pub fn take_unnamed(
-        &mut self,
-        is_taken: impl Fn(&Timeline<'_>) -> bool,
-    ) -> impl Iterator<Item = Timeline<'a>> {
-        let entries = (self.0)
-            .extract_if(move |_, timeline| timeline.record.has_unknown_id() && is_taken(timeline));
-        entries.map(|(_, timeline)| timeline)
+    /// Removes the `unknown-` records.
+    pub fn take_unnamed(&mut self) -> Vec<Timeline<'a>> {
+        let entries = (self.0).extract_if(|_, timeline| timeline.record.has_unknown_id());
+        entries.map(|(_, timeline)| timeline).collect()
     }
 
     pub fn check_all_taken(&self) -> Result<()> {

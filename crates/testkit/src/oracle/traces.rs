@@ -27,7 +27,7 @@ impl Case<'_> {
         let evaluator = &create_evaluator(self.source, pattern, &self.query, &self.claims)?;
         let mut timelines = self.resolve_timelines()?;
         let keys = timelines.list_keys();
-        let unnamed_timelines = Vec::from_iter(timelines.take_unnamed(|_| true));
+        let unnamed_timelines = timelines.take_unnamed();
         let mut placeholders = Placeholders::new(&self.answer.traces)?;
         let mut counts = CountBounds::default();
         let mut rows = RowBounds::default();
@@ -124,7 +124,7 @@ impl Case<'_> {
         let traces = &self.answer.traces;
         // A second coordinator resumes after the last result with new snapshots. It skips a trace only if an event
         // that is not required has moved its match time across that result's, and the answer must say so.
-        let is_failover = |reason: &String| reason.contains("the coordinator failed");
+        let is_failover = |reason: &String| reason.contains("the order of the matches changed");
         let is_passed = |record: &Trace| (min_time..=max_time).contains(&record.match_time);
         if summary.reason.as_ref().is_some_and(is_failover)
             && min_time < max_time
