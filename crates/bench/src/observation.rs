@@ -47,6 +47,9 @@ pub struct Observation {
     pub elapsed: Duration,
     pub revision: u32,
     pub is_final: bool,
+    /// A budget has cut the window or the results.
+    #[serde(skip)]
+    pub is_over_budget: bool,
     /// The later `since` that a budget has set for the whole fleet.
     #[serde(skip)]
     pub budget_since: Option<Micros>,
@@ -114,6 +117,10 @@ impl Observation {
                 _ => {}
             }
         }
+        let mut gaps = summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
+        let is_over_budget = summary.status == record::Status::Truncated
+            && !gaps.clone().any(|gap| gap.reason == GapReason::Deadline)
+            || gaps.any(|gap| gap.reason == GapReason::Budget);
         let budget_since = find_budget_since(&summary.coverage.nodes);
         let describe_uncovered = |node: &coverage::NodeCoverage| {
             let status = match node.status {
@@ -134,6 +141,7 @@ impl Observation {
             elapsed,
             revision: summary.revision,
             is_final: summary.is_final,
+            is_over_budget,
             budget_since,
             status: match summary.status {
                 record::Status::Complete => Status::Complete,
@@ -164,6 +172,12 @@ impl Observation {
         }
     }
 
+    /// Whether it has as many results as its count and `limit` allow, and none is truncated.
+    pub fn has_all_results(&self, limit: Option<usize>) -> bool {
+        self.lines.len() + self.traces.len() == limit.unwrap_or(usize::MAX).min(self.count as usize)
+            && !self.traces.iter().any(|trace| trace.is_truncated)
+    }
+
     pub fn has_same_results(&self, other: &Observation) -> bool {
         (self.count, &self.lines, &self.traces) == (other.count, &other.lines, &other.traces)
     }
@@ -189,6 +203,7 @@ impl Observation {
             elapsed,
             revision: 1,
             is_final: true,
+            is_over_budget: false,
             budget_since: None,
             status: summary.status,
             reason: summary.reason.clone(),

@@ -203,8 +203,9 @@ impl Summary {
 
     /// Whether it is truncated because it needs the links of a constant.
     pub fn reports_constant(&self) -> bool {
-        (self.reason.as_ref())
-            .is_some_and(|reason| reason.starts_with("a linked ID is logged with too many"))
+        self.status == Status::Truncated
+            && (self.reason.as_ref())
+                .is_some_and(|reason| reason.starts_with("a linked ID is logged with too many"))
     }
 
     /// Whether it is truncated for a reason that excuses missing results. A constant does not.

@@ -133,6 +133,85 @@ fn events_are_in_the_traces_that_their_ids_lead_to() {
     }
 }
 
+/// Appends `trace_count` events of other traces with the request ID `r`.
+fn reuse_request_id(logs: &TempDir, seconds: i64, trace_count: u128) {
+    for index in 0..trace_count {
+        let trace_id = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835_u128.wrapping_mul(index + 1);
+        let fields = format!("msg=other trace_id={trace_id:032x} {}", format_id('r'));
+        append_line(logs, "m", seconds, &fields);
+    }
+}
+
+#[test]
+fn only_a_constant_of_the_rarest_step_or_of_the_lookup_may_be_reported() {
+    let logs = write_logs("m:a:Tr@110 m:b:r@111 m:c:U@112 m:a:U@113");
+    reuse_request_id(&logs, 900, 100);
+    let reference = Reference::open(logs.path()).unwrap();
+    let check = |query: Query, status: &str, certain: u64, possible: u64| {
+        let mut answer = Answer::default();
+        answer.summary = serde_json::from_value(json!({
+            "revision": 1, "final": false, "status": status, "returned": 0, "notices": [],
+            "reason": "a linked ID is logged with too many traces",
+            "count": { "total": certain + possible, "certain": certain, "possible": possible, "exact": false },
+            "coverage": { "nodes": [
+                { "node": "m", "status": "complete", "ranges": [create_range(100, 200, None)], "gaps": [] },
+            ] },
+            "stats": answer.summary.stats,
+        }))
+        .unwrap();
+        assert_eq!(answer.summary.reports_constant(), status == "truncated");
+        let result = reference.check_claims(&query.with_limit(Some(0)), &answer);
+        result.map_or_else(|error| format!("{error:#}"), |()| "accepted".into())
+    };
+    for (pattern, status, certain, possible, expected) in [
+        ("{msg:a} and duration<2s", "truncated", 0, 2, "accepted"),
+        ("{msg:b}", "truncated", 0, 1, "accepted"),
+        ("{msg:a} or {msg:c}", "truncated", 2, 0, "accepted"),
+        ("{msg:a}", "partial", 2, 0, "names no node"),
+        ("{msg:a}", "truncated", 0, 2, "certain matches"),
+        (
+            "{msg:a} and duration<2s",
+            "truncated",
+            2,
+            0,
+            "certain matches",
+        ),
+        (
+            "{msg:c} and duration<2s",
+            "truncated",
+            0,
+            1,
+            "depends on none",
+        ),
+        (
+            "{msg:c} and not {msg:b}",
+            "truncated",
+            0,
+            1,
+            "depends on none",
+        ),
+        ("{msg:c} and {msg:a}", "truncated", 1, 0, "depends on none"),
+    ] {
+        let verdict = check(build_query(pattern, None, &[]), status, certain, possible);
+        assert!(verdict.contains(expected), "{pattern}: {verdict}");
+    }
+    for (name, expected) in [
+        ('T', "accepted"),
+        ('r', "accepted"),
+        ('U', "depends on none"),
+    ] {
+        let id = format_id(name);
+        let window = START + 100 * SECOND..START + 200 * SECOND;
+        let verdict = check(
+            Query::trace(id.split_once('=').unwrap().1, window),
+            "truncated",
+            1,
+            0,
+        );
+        assert!(verdict.contains(expected), "{name}: {verdict}");
+    }
+}
+
 #[test]
 fn request_id_with_over_100_parents_in_one_hour_links_nothing() {
     for (seconds, other_count, expected) in [
@@ -141,15 +220,7 @@ fn request_id_with_over_100_parents_in_one_hour_links_nothing() {
         (HOUR_SECONDS, 100, "T=ab"),
     ] {
         let logs = write_logs("m:a:Tr@110 n:b:r@111");
-        for index in 0..other_count {
-            let trace_id = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835_u128.wrapping_mul(index + 1);
-            append_line(
-                &logs,
-                "m",
-                seconds,
-                &format!("msg=other trace_id={trace_id:032x} {}", format_id('r')),
-            );
-        }
+        reuse_request_id(&logs, seconds, other_count);
         assert_eq!(
             describe_traces(&logs, &build_query("{*}", None, &[])),
             expected

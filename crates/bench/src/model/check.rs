@@ -21,9 +21,10 @@ impl Model {
             observation.node_count
         );
         let uncovered_nodes = &observation.uncovered_nodes;
+        let is_cut = observation.status == Status::Truncated
+            && !observation.has_all_results(query.query.limit);
         ensure!(
-            (observation.status == Status::Complete) == uncovered_nodes.is_empty()
-                || observation.status == Status::Truncated,
+            (observation.status == Status::Complete) == uncovered_nodes.is_empty() || is_cut,
             "the status is {:?} with {} uncovered nodes",
             observation.status,
             uncovered_nodes.len()
@@ -227,6 +228,16 @@ impl Checker<'_> {
             );
             events.push(event);
         }
+        let max_event_count = self.upper.query.query.get_max_timeline_events();
+        // Generated lines are too short for the limit on a timeline's bytes.
+        ensure!(
+            !trace.is_truncated
+                || (events.len() >= max_event_count
+                    && events.len() + unused.len() > max_event_count),
+            "the timeline is truncated at {} of {} events, but the limit is {max_event_count}",
+            events.len(),
+            events.len() + unused.len()
+        );
         let written_until = self.fetched.query.written_until;
         let needs_proxy_lines = found.is_unlinked || self.fetched.is_linked(request, written_until);
         let is_required = |event: &&Event| {

@@ -170,6 +170,18 @@ fn model_rejects_each_kind_of_wrong_answer() {
         "the status is",
     );
     check(
+        |observation| observation.status = Status::Truncated,
+        "the status is",
+    );
+    check(
+        |observation| {
+            observation.status = Status::Truncated;
+            observation.traces[0].is_truncated = true;
+            observation.traces[0].lines.truncate(5);
+        },
+        "truncated at 5 of",
+    );
+    check(
         |observation| drop(observation.traces.pop()),
         "results, expected",
     );
@@ -224,6 +236,21 @@ fn truncated_answer_may_lack_only_its_oldest_results() {
             is_accepted,
             "{status:?} without result {removed_index}: {result:?}"
         );
+    }
+}
+
+#[test]
+fn timeline_may_be_truncated_only_at_its_limit() {
+    let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
+    let mut query = fixture.draw_query(QueryClass::Flagship, 1);
+    let mut observation = fixture.observe_reference(&query, &[]);
+    observation.status = Status::Truncated;
+    observation.traces[0].is_truncated = true;
+    observation.traces[0].lines.truncate(5);
+    for (limit, is_accepted) in [(5, true), (6, false)] {
+        query.query.max_timeline_events = Some(limit);
+        let result = fixture.model.check(&query, &observation);
+        assert_eq!(result.is_ok(), is_accepted, "{limit}: {result:?}");
     }
 }
 
@@ -396,7 +423,20 @@ fn revision_over_the_budget_must_count_the_range_that_it_lists() {
                 error: None,
             },
         };
-        CheckedOutcome::new(&fixture.model, &SickNodes::default(), outcome).verdict
+        let sick_nodes = SickNodes {
+            slow: Vec::from_iter(
+                fixture
+                    .model
+                    .fleet
+                    .nodes
+                    .iter()
+                    .map(|node| node.name.clone()),
+            ),
+            ..SickNodes::default()
+        };
+        let checked = CheckedOutcome::new(&fixture.model, &sick_nodes, outcome);
+        assert_eq!(checked.useful_revision, None);
+        checked.verdict
     };
     assert_eq!(
         get_verdict(count_matches(since..window.end)),
@@ -447,9 +487,15 @@ fn useful_answer_covers_every_healthy_node_and_every_revision_is_checked() {
         (None, Verdict::Wrong)
     );
     assert_eq!(
-        check(&[&[]], |revisions| revisions.observations[0].status =
+        check(&[&["payment-1"]], |revisions| revisions.observations[0]
+            .status =
             Status::Truncated),
         (Some(0), Verdict::Truncated)
+    );
+    assert_eq!(
+        check(&[&[]], |revisions| revisions.observations[0].status =
+            Status::Truncated),
+        (None, Verdict::Wrong)
     );
     assert_eq!(
         check(&growing, |revisions| drop(revisions.observations.pop())),

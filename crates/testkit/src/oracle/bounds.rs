@@ -48,8 +48,10 @@ impl Evaluator {
             settle: query.get_settle(),
             measured_spread: query.clock_skew.is_none().then_some(spread),
             covered_absence: Bounds {
-                min: get_certainty(!claims.has_gaps),
-                max: get_certainty(!has_unread_gap || may_rule_out_nodes),
+                min: get_certainty(!claims.has_gaps && !claims.has_unlinked_tuples),
+                max: get_certainty(
+                    (!has_unread_gap || may_rule_out_nodes) && !claims.has_unlinked_tuples,
+                ),
             },
             timing,
         }

@@ -37,8 +37,10 @@ pub struct Claims {
     is_count_exact: bool,
     /// The query's window, or its newer part if a tuple budget has moved `since` for the whole fleet.
     pub window: Range<Micros>,
-    /// Some node is not `complete` or `excluded`, or the count lacks the links of a constant.
+    /// Some node is not `complete` or `excluded`.
     pub has_gaps: bool,
+    /// All nodes are covered, and the count lacks the links of a constant, so no absence is certain.
+    pub has_unlinked_tuples: bool,
 }
 
 impl Claims {
@@ -63,6 +65,7 @@ impl Claims {
             is_count_exact: !has_gaps,
             window: query.window.clone(),
             has_gaps,
+            has_unlinked_tuples: false,
         }
     }
 
@@ -101,7 +104,8 @@ impl Claims {
             nodes,
             is_count_exact: summary.count.exact,
             window: since..query.window.end,
-            has_gaps: has_gaps || (summary.reports_constant() && !summary.count.exact),
+            has_gaps,
+            has_unlinked_tuples: !has_gaps && summary.reports_constant() && !summary.count.exact,
         })
     }
 

@@ -8,7 +8,7 @@ use super::{KnownEvent, RankedId, TraceKey};
 use crate::linking::get_low_half;
 use crate::time::{HOUR, Micros};
 use crate::{Operation, Query};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
 /// A child with more parents on one node in one UTC hour is a constant.
@@ -22,8 +22,8 @@ pub struct Linker<'a> {
     query: &'a Query,
     /// By child.
     pairs: HashMap<&'a RankedId, Vec<Pair<'a>>>,
-    /// The children that may be a constant in some hour.
-    constants: BTreeSet<&'a RankedId>,
+    /// The children that may be a constant in some hour, with their parents in those hours.
+    constants: HashMap<&'a RankedId, Vec<&'a RankedId>>,
     /// The 128-bit trace IDs by their low half, each with the strongest inclusion of its events in the fetch.
     long_ids: HashMap<&'a str, BTreeMap<&'a TraceKey, Inclusion>>,
 }
@@ -62,7 +62,7 @@ impl<'a> Linker<'a> {
         let mut linker = Linker {
             query,
             pairs: HashMap::new(),
-            constants: BTreeSet::new(),
+            constants: HashMap::new(),
             long_ids: HashMap::new(),
         };
         let has_default_key = query.linking.has_default_key();
@@ -99,7 +99,10 @@ impl<'a> Linker<'a> {
                 }
             };
             let may_be_constant = is_constant(true);
-            linker.constants.extend(may_be_constant.then_some(child));
+            if may_be_constant {
+                let parents = events.iter().flat_map(|event| event.split_ids().0);
+                linker.constants.entry(child).or_default().extend(parents);
+            }
             if is_constant(false) {
                 continue;
             }
@@ -123,7 +126,25 @@ impl<'a> Linker<'a> {
     }
 
     pub fn may_be_constant(&self, id: &RankedId) -> bool {
-        self.constants.contains(id)
+        self.constants.contains_key(id)
+    }
+
+    /// The low halves of `ids`, and of all IDs that they would lead to at any time if constants had links.
+    pub fn list_ancestors(&self, mut ids: Vec<&'a RankedId>) -> HashSet<&'a str> {
+        let mut visited = HashSet::new();
+        while let Some(id) = ids.pop() {
+            if visited.insert(id) {
+                ids.extend(
+                    self.pairs
+                        .get(id)
+                        .into_iter()
+                        .flatten()
+                        .map(|pair| pair.parent),
+                );
+                ids.extend(self.constants.get(id).into_iter().flatten());
+            }
+        }
+        visited.into_iter().map(|id| get_low_half(&id.1)).collect()
     }
 
     /// Appends the traces that `id` leads to at `time`. `inclusions` are those of the path so far.

@@ -7,6 +7,7 @@
 
 mod bounds;
 pub(crate) mod claims;
+mod constants;
 mod flags;
 pub(crate) mod groups;
 mod lines;
@@ -240,26 +241,6 @@ fn check_revision(source: &dyn EventSource, query: &Query, answer: &Answer) -> R
 }
 
 impl Case<'_> {
-    /// Requires a constant that the query looks up, or that is an event's primary ID.
-    fn check_constant(&self) -> Result<()> {
-        let query = &self.query;
-        let readings = query.linking.list_readings(query.operation.get_text());
-        let mut has_constant = false;
-        self.source
-            .visit_traces(query, &HashSet::new(), &mut |batch| {
-                let linker = links::Linker::new(&batch.events, query, &self.claims);
-                let ids = batch.events.iter().flat_map(|event| event.split_ids().0);
-                has_constant |= ids.chain(&readings).any(|id| linker.may_be_constant(id));
-                Ok(())
-            })?;
-        require!(
-            has_constant,
-            Flags,
-            "the result reports a constant, and the logs have none"
-        );
-        Ok(())
-    }
-
     /// Whether the limit or a truncation may have cut off results after the last returned one.
     fn is_cut_off(&self) -> bool {
         self.query.limit == Some(self.answer.lines.len() + self.answer.traces.len())

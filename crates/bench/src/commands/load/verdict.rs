@@ -65,7 +65,8 @@ impl CheckedOutcome {
         let useful_revision = (revisions.observations.iter())
             .position(|revision| {
                 is_checkable(revision)
-                    && has_all_results(&outcome.query, revision)
+                    && !revision.is_over_budget
+                    && revision.has_all_results(outcome.query.query.limit)
                     && lacks_only(revision, is_sick)
             })
             .filter(|_| check_result.is_ok());
@@ -114,12 +115,6 @@ impl CheckedOutcome {
 /// A truncated result must be right for its ranges too.
 fn is_checkable(revision: &Observation) -> bool {
     revision.status != Status::Refused
-}
-
-fn has_all_results(query: &ModelQuery, revision: &Observation) -> bool {
-    let limit = query.query.limit.unwrap_or(usize::MAX);
-    revision.lines.len() + revision.traces.len() == limit.min(revision.count as usize)
-        && !revision.traces.iter().any(|trace| trace.is_truncated)
 }
 
 fn lacks_only(revision: &Observation, is_allowed: impl Fn(&String) -> bool) -> bool {
