@@ -42,11 +42,20 @@ pub fn find_traces<'a>(
 impl Case<'_> {
     pub(super) fn check_lookup(&self, id: &str) -> Result<()> {
         let mut timelines = self.resolve_timelines()?;
-        let keys = timelines.list_keys();
+        let mut keys = timelines.list_keys();
         let unnamed_timelines = timelines.take_unnamed();
         let mut placeholders =
             Placeholders::new(unnamed_timelines.iter().map(|timeline| timeline.record))?;
         let readings = self.query.linking.list_readings(id);
+        // An `unknown-` record can stand for any trace that the ID leads to, so all their events are needed.
+        if !unnamed_timelines.is_empty() {
+            self.source
+                .visit_traces(&self.query, &keys.clone(), &mut |batch| {
+                    let traces = find_traces(&batch, &readings, &self.query, &self.claims);
+                    keys.extend(traces.iter().map(|(trace, _)| trace.key.clone()));
+                    Ok(())
+                })?;
+        }
         let mut min_count = 0;
         let mut max_count = 0;
         self.source.visit_traces(&self.query, &keys, &mut |batch| {

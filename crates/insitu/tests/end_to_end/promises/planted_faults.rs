@@ -84,7 +84,7 @@ const TRACE_FAULTS: &[Fault] = &[
         Promise::Completeness,
         |answer| {
             (answer.summary.status, answer.exit_code) = (Status::Truncated, 3);
-            answer.summary.reason = Some("the coordinator failed".into());
+            answer.summary.reason = Some("the order of the matches changed".into());
             remove_trace(answer, 1);
         },
     ),
