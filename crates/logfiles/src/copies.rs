@@ -40,6 +40,11 @@ pub(crate) fn remove_copies(
     previous: Option<&StreamState>,
     cache: &Arc<Cache>,
 ) -> Result<(), ReadError> {
+    // The previous listing has compared each pair of these.
+    let is_unchanged = Vec::from_iter(candidates.iter().map(|file| file.is_listed_in(previous)));
+    if !is_unchanged.contains(&false) {
+        return Ok(());
+    }
     // In this order, the files that start with a file's head follow it directly.
     let mut order: Vec<usize> = (0..candidates.len()).collect();
     order.sort_by_key(|&index| {
@@ -61,7 +66,7 @@ pub(crate) fn remove_copies(
             {
                 break;
             }
-            if !is_copy[second_index]
+            if !(is_copy[second_index] || is_unchanged[first_index] && is_unchanged[second_index])
                 && first.fingerprint.starts_like(&second.fingerprint)
                 && first.member.groups.get_named_groups() == second.member.groups.get_named_groups()
             {
@@ -179,7 +184,11 @@ fn find_copy<'a, 'b>(
         };
     }
     let is_equal = shorter_end.offset == longer_end.offset;
-    if !shorter.fingerprint.may_recur() || change.is_copy(shorter, longer, cache) {
+    let may_recur = shorter.fingerprint.may_recur()
+        || shorter
+            .fingerprint
+            .may_recur_unterminated(&longer.fingerprint);
+    if !may_recur || change.is_copy(shorter, longer, cache) {
         return Ok(Some(shorter));
     }
     if is_equal && change.is_later_copy(longer, shorter) {
@@ -210,6 +219,18 @@ impl Candidate<'_> {
             && self.fingerprint.stamp.modified
                 <= stamp.modified.saturating_add(MODIFICATION_TIME_RESOLUTION)
             && (self.member.rank != NameRank::Live || stamp.is_recent())
+    }
+
+    /// Whether the listing that has left `previous` had this file as a generation, with its current path and stamp.
+    fn is_listed_in(&self, previous: Option<&StreamState>) -> bool {
+        let identity =
+            previous.and_then(|it| it.identities.get(&self.fingerprint.stamp.get_file_id()));
+        identity
+            .and_then(|it| it.generation.as_ref())
+            .is_some_and(|listed| {
+                Arc::ptr_eq(&listed.fingerprint, &self.fingerprint)
+                    && listed.real_path.as_os_str() == self.member.real_path.as_os_str()
+            })
     }
 
     fn as_file(&self) -> ObservedFile<'_> {

@@ -260,6 +260,13 @@ impl Fingerprint {
         self.prefix_hash.is_none() && !self.is_fragment() && !self.has_date()
     }
 
+    /// Whether both may be outputs of a program that writes no date and no final newline, and not the start of a copy.
+    pub fn may_recur_unterminated(&self, other: &Fingerprint) -> bool {
+        [self, other]
+            .iter()
+            .all(|it| it.is_fragment() && !it.has_date() && it.get_damage().is_none())
+    }
+
     /// Whether the content is shorter than a head and ends within a line, as the first bytes of a copy do.
     pub fn is_fragment(&self) -> bool {
         self.head.len() < HEAD_LENGTH && !self.head.ends_with(b"\n")

@@ -295,7 +295,10 @@ pub(crate) fn update_identities(
         let stream = Arc::make_mut(streams.entry(key).or_default());
         let file_id = identity.fingerprint.stamp.get_file_id();
         (stream.fingerprints.entry(file_id)).or_insert(identity.fingerprint.clone());
-        stream.identities.entry(file_id).or_insert(identity);
+        stream.identities.entry(file_id).or_insert(Identity {
+            generation: None,
+            ..identity
+        });
     }
     for orphan in &orphans {
         if !group_history.is_in_named_group(orphan.id)

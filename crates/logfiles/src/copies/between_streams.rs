@@ -222,8 +222,9 @@ fn find_olddir_copies(
                 file.may_recur()
                     || (file.is_short_text() && !file.is_distinctive() && !copy.is_near(source))
             };
-            let is_unique =
-                !(may_recur(copy.file.fingerprint) || may_recur(source.file.fingerprint));
+            let is_unique = !(may_recur(copy.file.fingerprint)
+                || may_recur(source.file.fingerprint)
+                || (copy.file.fingerprint).may_recur_unterminated(source.file.fingerprint));
             let stamp = copy.file.fingerprint.stamp;
             let may_be_unfinished = source.file.fingerprint.prefix_hash.is_some()
                 && stamp.size.is_multiple_of(COPY_BLOCK_LENGTH)

@@ -10,7 +10,7 @@ use crate::pattern::Component;
 use aho_corasick::AhoCorasick;
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -113,6 +113,11 @@ impl<'a> Walk<'a> {
         is_archive: bool,
         previous: &Discovery,
     ) -> bool {
+        let was_live_in_parent = |name: &OsStr| {
+            previous
+                .find_stream(&parent.directory.real_path.join(name))
+                .is_some()
+        };
         let mut has_rotation = false;
         for entry in &child.directory.entries {
             let stem = entry.numbered_stem.as_ref().filter(|stem| {
@@ -120,25 +125,22 @@ impl<'a> Walk<'a> {
                     && selector.selects_stem(stem)
                     && !parent.directory.has_file(entry.get_stream_name())
             });
-            let Some(stream_name) = selector
-                .file
-                .select_stream(&entry.base_names)
-                .or(stem.map(|stem| stem.stream_name.as_os_str()))
+            let stem_name = stem.map(|stem| stem.stream_name.as_os_str());
+            // `*.log` also selects `app-1.log` as a stream of its own.
+            let Some(stream_name) = stem_name
+                .filter(|name| parent.directory.has_file(name) || was_live_in_parent(name))
+                .or(selector.file.select_stream(&entry.base_names))
+                .or(stem_name)
                 .filter(|_| entry.file_type.is_file())
             else {
                 continue;
             };
             let is_live_in_parent =
                 parent.directory.has_file(stream_name) || selector.file.is_literal(stream_name);
-            let was_live_in_parent = || {
-                previous
-                    .find_stream(&parent.directory.real_path.join(stream_name))
-                    .is_some()
-            };
             let is_rotation = match is_archive {
                 true => is_live_in_parent || entry.get_name() != stream_name,
                 false => {
-                    (is_live_in_parent || was_live_in_parent())
+                    (is_live_in_parent || was_live_in_parent(stream_name))
                         && !child.directory.has_file(stream_name)
                 }
             };
@@ -238,17 +240,44 @@ fn list_selected_files<'a>(
 }
 
 /// Matches the name of each rotation of a log that `selector` selects in `parent`. `None` without such a log.
-fn compile_stems(selector: Selector<'_>, parent: &VisitedDirectory) -> Option<AhoCorasick> {
+fn compile_stems(selector: Selector<'_>, parent: &VisitedDirectory) -> Option<RotationFilter> {
     let mut stream_names =
         BTreeSet::from_iter(list_selected_files(selector, parent).map(|it| it.1));
     if let Component::Literal(name) = selector.file {
         stream_names.insert(name);
     }
-    let stems = (stream_names.iter().map(Path::new))
-        .map(|name| name.file_stem().unwrap_or_default().as_encoded_bytes());
-    AhoCorasick::new(stems)
-        .ok()
-        .filter(|_| !stream_names.is_empty())
+    let compile_parts = |get_part: fn(&Path) -> Option<&OsStr>| {
+        let parts = stream_names
+            .iter()
+            .map(|name| get_part(Path::new(name)).unwrap_or_default());
+        AhoCorasick::new(BTreeSet::from_iter(parts.map(OsStr::as_encoded_bytes))).ok()
+    };
+    stream_names.first()?;
+    Some(RotationFilter {
+        stems: compile_parts(Path::file_stem)?,
+        extensions: compile_parts(Path::extension)?,
+        stream_names: stream_names.iter().map(|&name| name.to_owned()).collect(),
+    })
+}
+
+/// Recognises the names of the rotations of some streams. Only a name with a stem and an extension of theirs is parsed.
+pub(super) struct RotationFilter {
+    stems: AhoCorasick,
+    extensions: AhoCorasick,
+    stream_names: BTreeSet<OsString>,
+}
+
+impl RotationFilter {
+    pub fn may_be_rotation(&self, name: &OsStr) -> bool {
+        let is_stream = |name: &OsString| {
+            self.stream_names.contains(name)
+                || names::StemNumber::parse(name)
+                    .is_some_and(|it| self.stream_names.contains(&it.0))
+        };
+        self.stems.is_match(name.as_encoded_bytes())
+            && self.extensions.is_match(name.as_encoded_bytes())
+            && names::list_base_names(name).iter().any(is_stream)
+    }
 }
 
 /// Whether the unreadable directory at `path` is a likely place for the rotations of the logs in `parent`: none of
@@ -264,4 +293,34 @@ fn may_be_olddir(selector: Selector<'_>, parent: &VisitedDirectory, path: &Path)
         && (owner == Some(0)
             || owner == read_owner(&parent.directory.real_path)
             || list_files().any(has_owner))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mounts::{MountGuard, Mounts};
+    use crate::pattern::Pattern;
+    use crate::{CatalogConfig, SourcePaths};
+
+    #[test]
+    fn directory_whose_names_only_contain_the_stem_is_not_read() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("out")).unwrap();
+        for name in ["export.log", "out/export_1.csv", "out/export_errors.log"] {
+            std::fs::write(root.path().join(name), "").unwrap();
+        }
+        let paths = SourcePaths::Globs(vec![format!("{}/export.log", root.path().display())]);
+        let config = CatalogConfig {
+            sources: vec![(paths, None)],
+            ..CatalogConfig::default()
+        };
+        let guard = MountGuard::new(&Mounts::open().into(), false);
+        let patterns = Pattern::parse_sources(&config).unwrap();
+        let discovery = Discovery::new(&patterns, &guard, &Discovery::default());
+        assert!(
+            !discovery
+                .parsed_names
+                .contains_key(OsStr::new("export_1.csv"))
+        );
+    }
 }

@@ -3,6 +3,7 @@
 use super::claims::Claims;
 use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames};
 use super::failures::Failures;
+use super::unmatched::RotationFilter;
 use super::{MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
 use crate::access::{Access, GroupSet};
 use crate::error::{Problem, ReadError, SkippedFile};
@@ -11,7 +12,6 @@ use crate::mounts::MountGuard;
 use crate::names::{self, NameRank};
 use crate::pattern::{Component, Pattern};
 use crate::stamp::Stamp;
-use aho_corasick::AhoCorasick;
 use foldhash::{HashMap, HashSet};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
@@ -443,24 +443,23 @@ impl<'a> Walk<'a> {
         })
     }
 
-    /// Reads a directory only if one of its names matches `stems`, which costs less than parsing them. An error means
+    /// Reads a directory only if one of its names passes `filter`, which costs less than parsing them all. An error means
     /// that the agent may not read it.
     pub fn read_directory_with_stems(
         &mut self,
         selector: Selector<'a>,
         path: &Path,
-        stems: &AhoCorasick,
+        filter: &RotationFilter,
     ) -> io::Result<Option<VisitedDirectory>> {
         if !matches!(self.directories.get(path), Some(Some(_))) {
-            if !self.check_limit(selector, self.searched_directories.len(), path) {
+            if self.searched_directories.len() >= MAX_ENTRY_COUNT {
+                self.failures.add_excess(selector, path, MAX_ENTRY_COUNT);
                 return Ok(None);
             }
             self.searched_directories.insert(path.to_owned());
             self.add_dependency(path);
             let may_match = |entry: io::Result<fs::DirEntry>| {
-                entry.map_or(true, |entry| {
-                    stems.is_match(entry.file_name().as_encoded_bytes())
-                })
+                entry.map_or(true, |entry| filter.may_be_rotation(&entry.file_name()))
             };
             match fs::read_dir(path).map(|mut entries| entries.any(may_match)) {
                 Ok(false) => return Ok(None),

@@ -486,3 +486,46 @@ fn known_issue_307_olddir_that_was_never_readable_is_a_problem() {
         "an unreadable olddir with a neutral name is no problem"
     );
 }
+
+#[test]
+fn data_directories_beside_a_log_reach_no_limit() {
+    let logs = LogDirectory::new();
+    logs.write("export.log", generate_lines(0..1));
+    for index in 0..20_001 {
+        fs::create_dir(logs.get_path(&format!("work{index}"))).unwrap();
+    }
+    logs.write("work9999/export.log.1", generate_lines(1..2));
+    let names = list_names(&logs.open_glob_catalog(&["export.log"]));
+    assert_eq!(names, ["export.log.1", "export.log"]);
+}
+
+#[test]
+#[should_panic(expected = "an unread log has only a notice")]
+fn known_issue_810_ambiguous_rotation_is_read_or_a_problem() {
+    let logs = LogDirectory::new();
+    logs.write("a-1.log", generate_lines(0..9));
+    logs.write("a.log", generate_lines(9..20));
+    let listing = logs.open_glob_catalog(&["a.log"]).list();
+    let is_reported = listing.streams[0].generations.len() == 2 || !listing.problems.is_empty();
+    assert!(is_reported || listing.skipped.len() == 1);
+    assert!(is_reported, "an unread log has only a notice");
+}
+
+#[test]
+fn a_glob_reads_archived_rotations_with_a_number_in_their_stem() {
+    for (live_name, name, expected_count) in [
+        ("web1.log", "old/web1.1.log", 2),
+        ("app.log", "archive/app-1.log", 2),
+        ("app.log", "2027-01/app_001.log", 2),
+        ("app.log", "attic/app-1.log.gz", 2),
+        ("app.log", "worker/app-1.log", 1),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write(name, generate_lines(0..9));
+        logs.write(live_name, generate_lines(9..20));
+        let catalog = logs.open_glob_catalog(&["*.log"]);
+        assert_eq!(list_ids(&catalog).len(), expected_count, "{name}");
+        logs.remove(live_name);
+        assert_eq!(list_ids(&catalog).len(), expected_count - 1, "{name}");
+    }
+}

@@ -550,3 +550,19 @@ fn listing_known_rotations_without_a_live_file_takes_linear_time() {
     let max_duration = 10 * measure_cpu_time() + Duration::from_millis(10);
     assert!(duration < max_duration, "{duration:?} >= {max_duration:?}");
 }
+
+#[test]
+fn unchanged_runs_with_one_banner_are_not_compared_again() {
+    let logs = LogDirectory::new();
+    for index in 1..20 {
+        let text = "setting is on\n".repeat(100) + &generate_lines(index..2 * index);
+        logs.write(&format!("a.log.{index}"), text);
+    }
+    let catalog = logs.open_catalog();
+    logs.wait_for_settled_stamps();
+    assert_eq!(list_ids(&catalog).len(), 19);
+    let byte_count = count_bytes_read(|| drop(catalog.list()));
+    assert!(byte_count < 64 << 10, "{byte_count} bytes");
+    logs.copy("a.log.7", "old/a.log.7");
+    assert_eq!(list_ids(&catalog).len(), 19);
+}

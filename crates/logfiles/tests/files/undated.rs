@@ -340,3 +340,17 @@ fn check_copy_of_unreadable_log(content: &str) {
     set_mode(&logs, "job.log.1", 0o000);
     assert_eq!(list_readable_ids(&catalog), ids, "the copy has a new ID");
 }
+
+#[test]
+fn equal_runs_without_a_final_newline_each_count() {
+    let logs = LogDirectory::new();
+    for (name, count) in [
+        ("a/job.log.1", 1),
+        ("a/job.log.2", 1),
+        ("a/job.log.3", 2),
+        ("b/job.log.1", 1),
+    ] {
+        logs.write(name, r#"{"status":"error"}"#.repeat(count));
+    }
+    assert_eq!(list_ids(&logs.open_catalog()).len(), 4);
+}
