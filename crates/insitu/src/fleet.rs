@@ -146,10 +146,11 @@ pub struct LogTimes {
     pub newest: Option<Micros>,
 }
 
-/// The times of each of the nodes `names` that answers.
+/// The times of each of the nodes `names` that answers. The newest covers at least all lines in `future_window`.
 pub async fn fetch_log_times(
     deployment: &Deployment,
     names: &[String],
+    future_window: Window,
 ) -> anyhow::Result<BTreeMap<String, LogTimes>> {
     let nodes = deployment.inventory.list_active_nodes();
     let client = Client::new(
@@ -185,43 +186,61 @@ pub async fn fetch_log_times(
         }
     }
     let client = &client;
-    let verify_oldest_time = async |(name, times): (&String, &mut LogTimes)| {
-        if let Some(oldest) = times.oldest
-            && may_have_older_line(client, name, oldest).await
-        {
-            times.oldest = None;
+    // A status knows only the first and the last time of content that the node has not read yet.
+    let verify_times = async |(name, times): (&String, &mut LogTimes)| {
+        if let Some(until) = times.oldest {
+            let window = Window {
+                until,
+                ..Window::ALL
+            };
+            if search_newest_time(client, name, window, STATUS_TIMEOUT).await != (None, true) {
+                times.oldest = None;
+            }
+        }
+        let timeout = Options::default().timeout;
+        let (newest, is_complete) = search_newest_time(client, name, future_window, timeout).await;
+        times.newest = times.newest.max(newest);
+        if !is_complete {
+            eprintln!(
+                "warning: node {name:?} has not searched all its logs, so its gap may end before lines that are dated ahead"
+            );
         }
     };
     futures::stream::iter(&mut times)
-        .for_each_concurrent(MAX_CONCURRENT_SEARCHES, verify_oldest_time)
+        .for_each_concurrent(MAX_CONCURRENT_SEARCHES, verify_times)
         .await;
     Ok(times)
 }
 
-/// A status knows only the first time of content that the node has not read yet.
-async fn may_have_older_line(client: &Client, node: &str, time: Micros) -> bool {
+/// Returns the time of the newest line of `node` in `window`, and whether the search was complete.
+async fn search_newest_time(
+    client: &Client,
+    node: &str,
+    window: Window,
+    timeout: Micros,
+) -> (Option<Micros>, bool) {
     let mut response = client.run(Request {
         operation: Operation::Search {
             filter: "*".to_owned(),
             context: 0,
         },
-        window: Window {
-            until: time,
-            ..Window::ALL
-        },
+        window,
         options: Options {
             limit: Some(1),
             nodes: Some(format!("node:{node}")),
-            timeout: STATUS_TIMEOUT,
+            timeout,
             ..Options::default()
         },
     });
+    let mut newest = None;
     while let Ok(Some(record)) = response.next_record().await {
-        if let Record::Summary(summary) = record {
-            return summary.status != Status::Complete || summary.count.total > 0;
+        match record {
+            Record::Line(line) => newest = newest.max(Some(line.key.time)),
+            Record::Summary(summary) => return (newest, summary.status == Status::Complete),
+            _ => {}
         }
     }
-    true
+    (newest, false)
 }
 
 /// Publishes the changes in `deployment`, and names the active nodes that did not confirm them. The nodes in

@@ -48,6 +48,12 @@ pub trait Verifier: Send + Sync {
         true
     }
 
+    /// Whether the node has started without stored state, and as the only active node of its installed inventory.
+    /// It knows no node to ask, but later ones may know it.
+    fn is_alone_without_state(&self) -> bool {
+        false
+    }
+
     /// Records that another node has no newer inventory.
     fn confirm_inventory(&self) {}
 

@@ -30,6 +30,7 @@ pub struct TrustStore {
     installed: Arc<Inventory>,
     /// See [`Verifier::is_inventory_confirmed`].
     is_confirmed: AtomicBool,
+    is_alone_without_state: bool,
     /// Together, these two also confirm the inventory.
     has_unconfirmed_peer: AtomicBool,
     trusts_unconfirmed_peers: AtomicBool,
@@ -39,6 +40,7 @@ pub struct TrustStore {
     stored_serial: Mutex<Option<u64>>,
     /// The inode number and change time of the installed inventory when it was last read.
     installed_version: Mutex<Option<(u64, i64, i64)>>,
+    inventory_listeners: Mutex<Vec<Box<dyn Fn() + Send>>>,
 }
 
 struct Membership {
@@ -75,8 +77,9 @@ impl TrustStore {
                 .find_node(&credential.identity.name)
                 .is_some()
         });
-        let is_confirmed =
-            adopted.is_some() || installed.inventory.list_active_nodes().count() == 1;
+        let is_alone_without_state =
+            adopted.is_none() && installed.inventory.list_active_nodes().count() == 1;
+        let is_confirmed = adopted.is_some() || is_alone_without_state;
         let newest = adopted.filter(|adopted| {
             installed.inventory.serial <= adopted.inventory.serial
                 || installed.find_loss(adopted).is_some()
@@ -85,6 +88,7 @@ impl TrustStore {
         Ok(TrustStore {
             installed: installed.inventory.clone(),
             is_confirmed: is_confirmed.into(),
+            is_alone_without_state,
             has_unconfirmed_peer: false.into(),
             trusts_unconfirmed_peers: (installed.inventory.serial <= 1).into(),
             paths,
@@ -93,12 +97,18 @@ impl TrustStore {
             installed_version: Mutex::default(),
             membership: RwLock::new(Membership::new(newest.unwrap_or(installed))),
             verified_grants: Mutex::default(),
+            inventory_listeners: Mutex::default(),
         })
     }
 
     /// Call it once this node reaches the network of the fleet, where any node with stored state would have informed it.
     pub fn trust_unconfirmed_peers(&self) {
         self.trusts_unconfirmed_peers.store(true, Relaxed);
+    }
+
+    /// Calls `listener`, which must not block, after each adoption of a newer inventory.
+    pub fn add_inventory_listener(&self, listener: impl Fn() + Send + 'static) {
+        self.inventory_listeners.lock().push(Box::new(listener));
     }
 
     pub fn get_credential(&self) -> Arc<Credential> {
@@ -162,17 +172,14 @@ impl TrustStore {
         Ok(())
     }
 
-    /// Writes the current inventory unless it is on disk, or is unconfirmed and either the installed one or an unconfirmed peer's.
-    /// This is apart from [`Verifier::import_inventory`] so
-    /// that a hung disk cannot block the network's threads.
+    /// Writes the current inventory unless it is on disk or unconfirmed, since the next start takes a stored one for confirmed.
+    /// This is apart from [`Verifier::import_inventory`] so that a hung disk cannot block the network's threads.
     pub fn store_inventory(&self) -> Result<(), TrustError> {
         let mut stored_serial = self.stored_serial.lock();
+        let is_confirmed = self.is_inventory_confirmed();
         let membership = self.membership.read().clone();
         let serial = membership.signed.inventory.serial;
-        // The next start takes a stored inventory for confirmed.
-        let is_state = self.is_inventory_confirmed()
-            || (serial > self.installed.serial && !self.has_unconfirmed_peer.load(Relaxed));
-        if is_state && Some(serial) > *stored_serial {
+        if is_confirmed && Some(serial) > *stored_serial {
             write_atomically(
                 &self.paths.adopted_inventory,
                 membership.signed.as_bytes(),
@@ -201,6 +208,10 @@ impl TrustStore {
         }
         tracing::info!(serial, "adopted a newer inventory");
         *membership = Membership::new(signed);
+        drop(membership);
+        for listener in self.inventory_listeners.lock().iter() {
+            listener();
+        }
         Ok(())
     }
 
@@ -236,6 +247,10 @@ impl Verifier for TrustStore {
         self.is_confirmed.load(Relaxed)
             || (self.has_unconfirmed_peer.load(Relaxed)
                 && self.trusts_unconfirmed_peers.load(Relaxed))
+    }
+
+    fn is_alone_without_state(&self) -> bool {
+        self.is_alone_without_state
     }
 
     fn add_unconfirmed_peer(&self) {

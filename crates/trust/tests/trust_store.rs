@@ -150,6 +150,7 @@ fn revocation_applies_to_cached_grants_but_not_to_later_credentials() {
 #[test]
 fn highest_valid_serial_wins_and_survives_a_restart() {
     let fixture = Fixture::new();
+    fixture.store.confirm_inventory();
     fixture.import(build_inventory(3), Revocations::new());
     fixture.import(build_inventory(2), Revocations::new());
     let foreign = Authority::generate()
@@ -258,6 +259,7 @@ fn reload_takes_a_renewed_credential_and_keeps_the_old_one_otherwise() {
 #[test]
 fn newer_inventory_that_undoes_a_change_is_refused_also_after_a_restart() {
     let fixture = Fixture::new();
+    fixture.store.confirm_inventory();
     let mut current = build_inventory(2);
     current.nodes[1].retired = Some(NOW);
     let revocations = Revocations::from([("alice".to_owned(), 2)]);
@@ -315,4 +317,21 @@ fn restart_does_not_confirm_the_inventory_of_an_unconfirmed_peer() {
             .unwrap()
             .is_inventory_confirmed()
     );
+}
+
+#[test]
+fn restart_does_not_confirm_an_installed_or_delivered_inventory() {
+    for is_installed in [true, false] {
+        let fixture = Fixture::new();
+        let newer = (fixture.authority).sign_inventory(build_inventory(2), Revocations::new());
+        if is_installed {
+            write_file(&fixture.paths.installed_inventory, newer.as_bytes());
+            fixture.store.reload_inventory().unwrap();
+        } else {
+            fixture.store.import_inventory(newer.as_bytes()).unwrap();
+        }
+        fixture.store.store_inventory().unwrap();
+        let restarted = TrustStore::open(fixture.paths.clone()).unwrap();
+        assert!(!restarted.is_inventory_confirmed());
+    }
 }

@@ -82,6 +82,11 @@ impl ClockHistory {
         }
     }
 
+    /// Whether `peer` has ever answered a ping of an agent with this state directory.
+    pub fn has_peer(&self, peer: &str) -> bool {
+        self.0.contains_key(peer)
+    }
+
     /// The width of the latest interval of the offset to `peer`, or the maximum if there is none.
     pub fn get_uncertainty(&self, peer: &str) -> Micros {
         let segment = self.0.get(peer).and_then(|segments| segments.last());

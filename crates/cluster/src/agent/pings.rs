@@ -35,6 +35,8 @@ const STREAM_CHECK_PERIOD: Duration = Duration::from_secs(30);
 const FIRST_STREAM_TIMEOUT: Duration = Duration::from_millis(250);
 /// How many other nodes a starting agent gives its inventory to if none of its peers runs.
 const MAX_FALLBACK_NODES: usize = 64;
+/// How long a node that knows no other waits for a ping. Its peers try every [`FIRST_PING_PERIOD`] while it is down.
+const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_millis(1_500);
 const CONFIRMATION_POLL_PERIOD: Duration = Duration::from_millis(20);
 pub const UNCONFIRMED_INVENTORY_MESSAGE: &str = "the agent has no stored inventory and has reached no node that has one, so it \
     cannot know which users are revoked; start another node, or run `insitu node publish`";
@@ -60,6 +62,9 @@ pub(super) async fn join_fleet(agent: &Arc<Agent>) {
         }
     };
     let announce = async {
+        if agent.verifier.is_alone_without_state() {
+            run_until(wait_for_other_node(agent), sleep(UNKNOWN_PEER_TIMEOUT)).await;
+        }
         agent.membership.wait_until_spread().await;
         if !agent.membership.has_reached_a_peer() {
             run_until(inform_other_nodes(agent), sleep(PONG_TIMEOUT / 2)).await;
@@ -76,6 +81,12 @@ pub(super) async fn join_fleet(agent: &Arc<Agent>) {
         join(ping_peers(agent), announce).await;
     };
     join(watch_streams, ping).await;
+}
+
+async fn wait_for_other_node(agent: &Agent) {
+    while agent.verifier.get_inventory().list_active_nodes().count() == 1 {
+        sleep(CONFIRMATION_POLL_PERIOD).await;
+    }
 }
 
 /// The active nodes but this one: its peers, and the others.
@@ -225,12 +236,23 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
             period = FIRST_PING_PERIOD;
         }
         let jitter = period.mul_f64((agent.runtime.get_random() % 256) as f64 / 1024.0);
-        let delay = if agent.peers.is_suspect(peer) {
+        // Only the first active node can once have been alone. If it returns without state, it waits for this ping.
+        let is_first_node = inventory
+            .list_active_nodes()
+            .next()
+            .is_some_and(|node| node.name == *name);
+        let is_awaited = is_first_node && result == Err(GapReason::Unreachable);
+        let delay = if is_awaited || agent.peers.is_suspect(peer) {
             FIRST_PING_PERIOD
         } else {
             period - jitter
         };
-        run_until(sleep(delay), wakeup.notified()).await;
+        let wait = run_until(sleep(delay), wakeup.notified());
+        match channel.as_mut().filter(|_| is_first_node) {
+            // The peer sends only pongs, so this is the end of the channel.
+            Some(channel) => _ = run_until(wait, channel.wire.reader.receive_frame()).await,
+            None => _ = wait.await,
+        }
         period = (period * 3).min(PING_PERIOD);
     }
     // Nobody pings the old machine of a moved node any more, so this is how it learns of the move.
@@ -279,6 +301,10 @@ async fn ping_node<'a>(
             .await
     {
         agent.membership.import_inventory(&signed);
+        agent.verifier.confirm_inventory();
+    }
+    // Only release 0.2.0 can have pinged that node. It has left this state directory, and would have stored any newer inventory there.
+    if result == Err(GapReason::Version) && agent.clock_history.lock().has_peer(&node.name) {
         agent.verifier.confirm_inventory();
     }
     result
@@ -351,7 +377,10 @@ async fn exchange_ping<'a>(
 
 pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
     let request_ping = || {
-        find_node(&agent.verifier.get_inventory(), peer).map(|node| agent.peers.request_ping(node))
+        if let Some(node) = find_node(&agent.verifier.get_inventory(), peer) {
+            agent.routes.record_answer(node);
+            agent.peers.request_ping(node);
+        }
     };
     let mut exchange = Exchange::new(&agent.membership, peer);
     // A peer that has restarted is pinged back at once.

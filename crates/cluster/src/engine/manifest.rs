@@ -76,17 +76,26 @@ impl Manifest {
     pub fn new(session: &Arc<Session>, scopes: &[NodeScope]) -> Manifest {
         let request = session.get_request();
         let window = session.leaf.get_searched_window();
+        // A line of a timeline may be linked by a pair that lies another margin away.
+        let read_window = match request.operation {
+            Operation::Traces { .. } | Operation::Trace { .. } => {
+                get_timeline_window(request).widen(request.options.margin, request.options.margin)
+            }
+            _ => window,
+        };
         // A node may have been retired since the records of an earlier coordinator, which then hold its lines.
         let retired_round = session.query.resume.as_ref().map(|_| Round::Fetch);
+        let is_pattern = session.leaf.statement.get_pattern().is_some();
         let get_initial_state = |(node, &scope): (&Node, &NodeScope)| {
             let is_retired = node.retired.is_some();
             let has_logs =
-                !is_administrative(&request.operation) && get_lifetime(node).overlaps(window);
+                !is_administrative(&request.operation) && get_lifetime(node).overlaps(read_window);
             let is_excluded = matches!(scope, NodeScope::Excluded | NodeScope::Deselected { .. })
                 || (is_retired && !has_logs);
             NodeState {
                 is_excluded,
-                has_no_tuples: scope == NodeScope::TimelinesOnly,
+                has_no_tuples: scope == NodeScope::TimelinesOnly
+                    || (is_pattern && is_retired_outside(node, window)),
                 loss: (is_retired && !is_excluded).then_some((GapReason::Retired, retired_round)),
                 ..NodeState::default()
             }
@@ -136,7 +145,7 @@ impl Manifest {
     /// Excludes the retired nodes that have no logs in `window`.
     pub fn exclude_retired_outside(&mut self, window: Window) {
         for (index, node) in (0..).zip(self.session.clone().get_nodes()) {
-            if node.retired.is_some() && !get_lifetime(node).overlaps(window) {
+            if is_retired_outside(node, window) {
                 self.exclude(index);
             }
         }
@@ -227,7 +236,15 @@ impl Manifest {
 
     /// Declares that the count depends on events that match no step, such as pairs, so that every gap affects it.
     pub fn require_all_nodes(&mut self) {
-        (self.nodes.iter_mut()).for_each(|state| state.has_no_tuples = false);
+        let margin = self.session.get_request().options.margin;
+        let window = self
+            .session
+            .leaf
+            .get_searched_window()
+            .widen(margin, margin);
+        for (state, node) in self.nodes.iter_mut().zip(self.session.get_nodes()) {
+            state.has_no_tuples &= is_retired_outside(node, window);
+        }
         self.has_hidden_tuples = self.has_hidden_lines;
     }
 
@@ -721,6 +738,10 @@ fn bound_window(window: Window, now: Micros) -> Window {
 
 fn find_overlap(first: Window, second: Window) -> Option<Window> {
     Some(first.intersect(second)).filter(|window| window.since < window.until)
+}
+
+fn is_retired_outside(node: &Node, window: Window) -> bool {
+    node.retired.is_some() && !get_lifetime(node).overlaps(window)
 }
 
 fn get_lifetime(node: &Node) -> Window {

@@ -48,8 +48,9 @@ pub const ROUTE_PREFERENCE_DELAY: Duration = from_millis(5);
 /// How long a node that has refused one route is awaited on the others.
 pub const REFUSAL_TIMEOUT: Duration = from_millis(400);
 pub const ROUTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
-/// The least time between two searches that check all peers as forwarders to one node, without success.
-pub const WIDE_SEARCH_PERIOD: Duration = Duration::from_secs(10);
+/// The least time between two searches that check all peers as forwarders to one node, without success. It bounds
+/// how long a node stays missing once one of them reaches it.
+pub const WIDE_SEARCH_PERIOD: Duration = Duration::from_secs(7);
 /// A link is slow if its round trip exceeds that of most others by this.
 pub const SLOW_LINK_DELAY: Duration = from_millis(30);
 /// After this long, the usual route is tried again.

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -64,7 +64,8 @@ pub enum Fault {
     CutOutbound,
 }
 
-pub struct Trust(pub Mutex<Arc<Inventory>>);
+/// The inventory, and the value of [`Verifier::is_alone_without_state`].
+pub struct Trust(pub Mutex<Arc<Inventory>>, pub AtomicBool);
 struct User(String);
 
 pub struct Answer {
@@ -151,7 +152,7 @@ impl Fleet {
                 events,
                 ..Logs::default()
             }),
-            trust: Arc::new(Trust(Mutex::new(inventory.clone()))),
+            trust: Arc::new(Trust(Mutex::new(inventory.clone()), false.into())),
             clock_offset: 0,
             feature_level: FEATURE_LEVEL,
             status: Mutex::default(),
@@ -403,6 +404,10 @@ impl Answer {
 }
 
 impl Verifier for Trust {
+    fn is_alone_without_state(&self) -> bool {
+        self.1.load(Relaxed)
+    }
+
     fn get_inventory(&self) -> Arc<Inventory> {
         self.0.lock().clone()
     }

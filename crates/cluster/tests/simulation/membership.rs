@@ -176,3 +176,30 @@ fn common_peer_finds_a_stream_that_two_nodes_read() {
         assert_eq!(starts, ["node-27: node-0", "node-0: node-27"]);
     });
 }
+
+#[test]
+fn first_node_without_state_has_the_fleets_inventory_before_it_coordinates() {
+    for downtime in [0, 1, 7, 100] {
+        simulate(async {
+            let fleet = Fleet::start(downtime, 3, 10).await;
+            sleep(Duration::from_secs(60)).await;
+            fleet.set_fault(0, Fault::Crash, true);
+            sleep(Duration::from_secs(downtime)).await;
+            edit_inventory(&fleet, 0, |inventory| {
+                inventory.serial = 0;
+                inventory.nodes.truncate(1);
+            });
+            fleet.nodes[0].trust.1.store(true, Relaxed);
+            fleet.set_fault(0, Fault::Crash, false);
+            let summary = fleet
+                .run_query(0, &build_search_request("*", Some(5)))
+                .await
+                .summary;
+            assert_eq!(
+                (summary.status, summary.coverage.nodes.len()),
+                (Status::Complete, 3),
+                "after {downtime} s"
+            );
+        });
+    }
+}

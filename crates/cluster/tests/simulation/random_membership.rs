@@ -172,7 +172,10 @@ impl Operator {
         has_faults: bool,
     ) {
         let ready = self.ready_inventory.lock().clone();
-        let files = Arc::new(UserFiles(Trust(Mutex::new(inventory.clone()))));
+        let files = Arc::new(UserFiles(Trust(
+            Mutex::new(inventory.clone()),
+            false.into(),
+        )));
         let client = self
             .fleet
             .create_client("alice", [coordinator])

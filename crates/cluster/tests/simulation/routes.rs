@@ -515,3 +515,40 @@ fn node_that_has_just_returned_is_reached_around_a_refused_link() {
         assert_eq!(fleet.run_query(0, &request).await.list_losses(), []);
     });
 }
+
+/// Node `target` is down during a query, and returns behind a firewall that admits only `forwarder`.
+async fn check_return_behind_firewall(target: usize, forwarder: usize, delay: Duration) {
+    let fleet = Fleet::start(1, 16, 100).await;
+    let request = build_search_request("*", Some(5));
+    fleet.set_fault(target, Fault::Crash, true);
+    assert_eq!(fleet.run_query(0, &request).await.list_losses().len(), 1);
+    for node in (0..16).filter(|&node| node != forwarder) {
+        (fleet.switch).set_link_fault(node, target, Some(LinkFault::RejectConnections));
+    }
+    fleet.set_fault(target, Fault::Crash, false);
+    sleep(delay).await;
+    let losses = fleet.run_query(0, &request).await.list_losses();
+    assert_eq!(losses, [], "through {forwarder}");
+}
+
+#[test]
+fn peer_that_returns_behind_a_firewall_is_reached_at_once() {
+    for forwarder in [1, 2, 4, 8, 12] {
+        simulate(check_return_behind_firewall(
+            3,
+            forwarder,
+            Duration::from_secs(1),
+        ));
+    }
+}
+
+#[test]
+fn other_node_that_returns_behind_a_firewall_is_reached_within_8_seconds() {
+    for forwarder in [1, 2, 3, 4, 8, 12] {
+        simulate(check_return_behind_firewall(
+            5,
+            forwarder,
+            Duration::from_secs(8),
+        ));
+    }
+}

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::signal::unix::Signal;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// The keys that the store is opened with. A key stands for all keys of its table too.
 const STORE_KEYS: [&str; 5] = [
@@ -25,8 +25,8 @@ const STORE_KEYS: [&str; 5] = [
     "index",
     "limits.scan_threads",
 ];
-/// The keys that apply without a new store. The inventory has `address`.
-const QUERY_KEYS: [&str; 2] = ["address", "limits"];
+/// The keys that apply without a new store.
+const QUERY_KEYS: [&str; 1] = ["limits"];
 /// The exceptions: the runtime's threads are fixed, and an unprivileged thread cannot lower its nice value.
 const THREAD_KEYS: [&str; 3] = [
     "limits.network_threads",
@@ -110,7 +110,8 @@ pub struct Reloader {
     /// The values in effect, by dotted key.
     values: BTreeMap<String, toml::Value>,
     node: Node,
-    state_directory: PathBuf,
+    /// The config that the store was opened with.
+    applied_config: AgentFile,
     trust: Arc<TrustStore>,
     parts: LimitedParts,
 }
@@ -132,22 +133,46 @@ impl Reloader {
             path: path.to_owned(),
             values: read_values(path)?,
             node: node.clone(),
-            state_directory: config.state_directory.clone(),
+            applied_config: config.clone(),
             trust,
             parts,
         })
     }
 
-    /// Reloads once for each of `signals`.
+    /// Reloads once for each of `signals`, and applies the labels of each newer inventory.
     pub async fn run(mut self, mut signals: Signal) -> Result<(), tokio::task::JoinError> {
-        while signals.recv().await.is_some() {
+        let inventory_changed = Arc::new(Notify::new());
+        let notifier = inventory_changed.clone();
+        self.trust
+            .add_inventory_listener(move || notifier.notify_one());
+        // An inventory may have arrived since the store was opened.
+        inventory_changed.notify_one();
+        loop {
+            let update = tokio::select! {
+                Some(()) = signals.recv() => Reloader::reload,
+                () = inventory_changed.notified() => Reloader::apply_inventory_labels,
+            };
             let reload = move || {
-                if let Err(error) = self.reload() {
+                if let Err(error) = update(&mut self) {
                     tracing::error!(error = format!("{error:#}"), "the config is not reloaded");
                 }
                 self
             };
             self = tokio::task::spawn_blocking(reload).await?;
+        }
+    }
+
+    fn apply_inventory_labels(&mut self) -> anyhow::Result<()> {
+        let inventory = self.trust.get_inventory();
+        if let Some(node) = inventory.find_node(&self.node.name)
+            && node.labels != self.node.labels
+        {
+            let (config, scheduler) = (&self.applied_config, self.parts.scheduler.clone());
+            let store_config =
+                build_store_config(config, node, inventory.fingerprint_seed, scheduler)?;
+            self.store.reopen(store_config, get_directories(config))?;
+            self.node = node.clone();
+            tracing::info!("applied the inventory's labels");
         }
         Ok(())
     }
@@ -174,7 +199,7 @@ impl Reloader {
                 is_listed(key, &STORE_KEYS)
                     || is_listed(key, &QUERY_KEYS) && !is_listed(key, &THREAD_KEYS)
             });
-        config.state_directory = self.state_directory.clone();
+        config.state_directory = self.applied_config.state_directory.clone();
         let scheduler = self.parts.scheduler.clone();
         let store_config =
             build_store_config(&config, node, inventory.fingerprint_seed, scheduler)?;
@@ -185,6 +210,7 @@ impl Reloader {
         {
             self.store.reopen(store_config, get_directories(&config))?;
             self.node = node.clone();
+            self.applied_config = config;
         }
         for key in &applied_keys {
             self.values.remove(key);

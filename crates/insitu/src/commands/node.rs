@@ -7,7 +7,7 @@ use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use crate::fleet::{check_directory, deliver_inventory, fetch_log_times, pull_inventory};
 use anyhow::{Context, ensure};
 use insitu_query::Micros;
-use insitu_query::time::{HOUR, parse_duration};
+use insitu_query::time::{HOUR, Window, parse_duration};
 use insitu_trust::{format_time, get_current_time};
 
 const MAX_ZONE_DIFFERENCE: Micros = 26 * HOUR;
@@ -134,7 +134,9 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
 }
 
 async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::Result<ExitStatus> {
-    let log_times = fetch_log_times(deployment, names).await?;
+    let since = get_current_time();
+    let until = since + MAX_ZONE_DIFFERENCE;
+    let log_times = fetch_log_times(deployment, names, Window { since, until }).await?;
     for name in names {
         let node = deployment
             .inventory

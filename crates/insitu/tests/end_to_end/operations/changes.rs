@@ -296,3 +296,36 @@ fn status_lists_only_the_nodes_with_problems() {
     assert_output(&output, 3, "dead: last seen at");
     assert!(!String::from_utf8_lossy(&output.stdout).contains("healthy"));
 }
+
+#[test]
+fn published_labels_apply_without_a_reload() {
+    let installation = Installation::start(&["a"]);
+    let path = installation.get_path("inventory.toml");
+    let inventory = fs::read_to_string(&path).unwrap();
+    // A config that no SIGHUP has announced is not read.
+    fs::write(installation.get_path("a/agent.toml"), "invalid").unwrap();
+    for tier in ["gold", "silver"] {
+        fs::write(&path, format!("{inventory}labels.tier = '{tier}'")).unwrap();
+        assert_output(&installation.run_init(), 0, "inventory");
+        assert_output(
+            &installation.run_operator_command(&["node", "publish"]),
+            0,
+            "1 of 1",
+        );
+        wait_until("the events have the label", TIMEOUT, || {
+            Ok(count_lines(&installation, &format!("tier:{tier}")) == LINES_PER_NODE)
+        })
+        .unwrap();
+    }
+}
+
+#[test]
+fn reload_of_a_changed_address_asks_for_a_restart() {
+    let installation = Installation::start(&["a"]);
+    let config = fs::read_to_string(installation.get_path("a/agent.toml")).unwrap();
+    let config = config.replace(
+        &installation.read_setting("a", "address"),
+        &find_free_address(),
+    );
+    reload_config(&installation, config, r#""keys":"address""#);
+}

@@ -15,3 +15,4 @@ mod outdated_state;
 mod package;
 mod playbook;
 mod replaced_files;
+mod retirement;

@@ -440,13 +440,12 @@ fn renewal_after_a_restore_without_a_pull_keeps_the_limit() {
     );
 }
 
-#[test]
-fn operator_commands_name_the_release_of_incompatible_agents() {
+/// Answers at the address of `node` as an agent of release 0.2.0 does.
+fn start_incompatible_agent(installation: &Installation, node: &str) {
     use std::io::{Read, Write};
     /// The fatal TLS alert `no_application_protocol`, with which 0.2.0 answers a later release.
     const ALERT_RECORD: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
-    let installation = Installation::create(&["a"]);
-    let address = installation.read_setting("cluster/nodes/a", "address");
+    let address = installation.read_setting(&format!("cluster/nodes/{node}"), "address");
     let listener = std::net::TcpListener::bind(address).unwrap();
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
@@ -454,6 +453,43 @@ fn operator_commands_name_the_release_of_incompatible_agents() {
             let _ = stream.read_to_end(&mut Vec::new());
         }
     });
+}
+
+#[test]
+fn first_node_that_is_upgraded_from_0_2_0_coordinates_unless_it_has_no_state() {
+    let mut installation = Installation::start(&["b", "a"]);
+    let history_path = installation.get_path("a/state/clock-offsets-v1");
+    // An empty history has a checksum and a length.
+    let has_sample = || Ok(fs::metadata(&history_path).is_ok_and(|file| file.len() > 5));
+    wait_until("the clock history has node b", TIMEOUT, has_sample).unwrap();
+    installation.stop_agent("a");
+    installation.stop_agent("b");
+    start_incompatible_agent(&installation, "b");
+    // Release 0.2.0 stores this history, but no unchanged inventory.
+    let history = fs::read(&history_path).unwrap();
+    for (history, exit_code, expected) in [(&history[..], 3, "line 0 of a"), (&[], 1, "")] {
+        fs::remove_dir_all(installation.get_path("a/state")).unwrap();
+        fs::create_dir(installation.get_path("a/state")).unwrap();
+        fs::write(&history_path, history).unwrap();
+        installation.start_agent("a");
+        let is_healthy = || {
+            installation
+                .fetch_monitoring("a", "/health")
+                .contains(" 200 ")
+        };
+        wait_until("the health is as expected", TIMEOUT, || {
+            Ok(is_healthy() == (exit_code == 3))
+        })
+        .unwrap();
+        assert_output(&search_all(&installation.admin), exit_code, expected);
+        installation.stop_agent("a");
+    }
+}
+
+#[test]
+fn operator_commands_name_the_release_of_incompatible_agents() {
+    let installation = Installation::create(&["a"]);
+    start_incompatible_agent(&installation, "a");
     for (action, exit_code) in [("renew", 0), ("publish", 3), ("pull", 1)] {
         let output = installation.run_operator_command(&["node", action]);
         assert_output(&output, exit_code, "0.2.0");
