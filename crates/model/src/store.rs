@@ -205,6 +205,12 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
+    /// The number of events, up to `max_count`, of the file at `file_index` of [`Self::list_files`]. A file of many
+    /// megabytes is not read, and is taken to have `max_count`.
+    fn count_events(&self, _file_index: usize, max_count: usize) -> usize {
+        max_count
+    }
+
     /// The argument of [`LogStore::reopen_snapshot`].
     fn get_bounds(&self) -> SnapshotBounds {
         SnapshotBounds::new()

@@ -280,6 +280,10 @@ impl Snapshot for NodeSnapshot {
         Vec::from_iter(self.files.iter().map(|file| self.describe_file(file)))
     }
 
+    fn count_events(&self, file_index: usize, max_count: usize) -> usize {
+        locate::LocatorFinder::new(self).count_events(file_index, max_count)
+    }
+
     fn get_bounds(&self) -> SnapshotBounds {
         SnapshotBounds::from_iter(self.files.iter().map(|LogFile { content, .. }| {
             let bound = GenerationBound {

@@ -8,7 +8,7 @@ use crate::protocol::{Cursor, FileDigest};
 use crate::statement::has_revisions;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
-use insitu_model::store::SnapshotFile;
+use insitu_model::store::{Snapshot, SnapshotFile};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use lru::LruCache;
@@ -22,8 +22,6 @@ const MAX_LIST_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 /// The lists of queries with a `limit` up to this are not kept, so that they do not evict those of exports.
 const MAX_UNLISTED_LIMIT: u64 = 1_000;
-/// Context is taken to reach at most this far into rotations for each line.
-const MAX_USUAL_EVENT_BYTES: u64 = 1 << 10;
 /// The generations that a node without the list adds up while it looks for the files of a digest.
 const MAX_SEARCH_STEPS: usize = 1 << 22;
 
@@ -160,7 +158,7 @@ impl Leaf {
         let mut files = self.get_snapshot().list_files();
         if let Operation::Search { context, .. } = self.request.operation {
             if context > 0 {
-                add_context_files(&mut files, context);
+                add_context_files(&*self.get_snapshot(), &mut files, context as usize);
             }
             files.retain(|file| file.has_matches);
         }
@@ -170,20 +168,26 @@ impl Leaf {
 
 /// Sets `has_matches` for the rotations that may have `context` lines of a match. A file is then needed until the cursor
 /// has passed its whole stream.
-fn add_context_files(files: &mut [SnapshotFile], context: u32) {
-    let mark_file = |remaining_bytes: u64, (file, &has_match): (&mut SnapshotFile, &bool)| {
-        file.has_matches |= remaining_bytes > 0;
-        match has_match {
-            true => u64::from(context) * MAX_USUAL_EVENT_BYTES,
-            false => remaining_bytes.saturating_sub(file.length.unwrap_or(u64::MAX)),
+fn add_context_files(snapshot: &dyn Snapshot, files: &mut [SnapshotFile], context: usize) {
+    let has_matches = Vec::from_iter(files.iter().map(|file| file.has_matches));
+    let forward = (1..files.len()).map(|index| (index - 1, index));
+    let backward = forward.clone().rev().map(|(older, newer)| (newer, older));
+    for steps in [Vec::from_iter(forward), Vec::from_iter(backward)] {
+        let mut remaining_count = 0;
+        for (index, next_index) in steps {
+            if files[index].stream_index != files[next_index].stream_index {
+                remaining_count = 0;
+            } else if has_matches[index] {
+                remaining_count = context;
+            } else if remaining_count > 0 {
+                remaining_count -= snapshot.count_events(index, remaining_count);
+            }
+            files[next_index].has_matches |= remaining_count > 0;
         }
-    };
+    }
     for stream in files.chunk_by_mut(|left, right| left.stream_index == right.stream_index) {
         let since = (stream.iter()).fold(Micros::MAX, |since, file| since.min(file.window.since));
         (stream.iter_mut()).for_each(|file| file.window.since = since);
-        let has_matches = Vec::from_iter(stream.iter().map(|file| file.has_matches));
-        stream.iter_mut().zip(&has_matches).fold(0, mark_file);
-        stream.iter_mut().zip(&has_matches).rfold(0, mark_file);
     }
 }
 

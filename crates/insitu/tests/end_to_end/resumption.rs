@@ -929,3 +929,17 @@ fn known_issue_1016_export_continues_on_the_other_reader_of_a_shared_file() {
         "the other reader does not continue the shared file"
     );
 }
+
+#[test]
+fn deleted_rotation_behind_one_with_few_long_events_is_a_gap() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log.2", 0..10, "other");
+    logs.append_lines("app.log.1", 10..11, &"long ".repeat(1_000));
+    logs.append_lines("app.log", 20..2 * LINE_COUNT, "request");
+    let query = build_search().with_arguments(&["-C", "2"]);
+    let answer = logs.resume_query(&query, "first", || {
+        fs::remove_file(logs.get_path("app.log.2")).unwrap()
+    });
+    assert_eq!(list_gaps(&answer), [("gone", Some("app.log.2"))]);
+}

@@ -65,6 +65,8 @@ pub struct LocatorFinder<'a> {
 impl<'a> LocatorFinder<'a> {
     const MAX_RECENT_UNITS: usize = 4;
     const MAX_UNIT_BYTES: u64 = 4 << 20;
+    /// The context of one match is cut at this size, so it crosses no longer file.
+    const MAX_COUNTED_BYTES: u64 = 16 << 20;
 
     pub fn new(snapshot: &'a NodeSnapshot) -> LocatorFinder<'a> {
         LocatorFinder {
@@ -173,6 +175,22 @@ impl<'a> LocatorFinder<'a> {
             extent.segment.mark_damaged(&error);
             self.scan_events(&ScanTask::from_block(file, block))
         })
+    }
+
+    /// See [`insitu_model::store::Snapshot::count_events`].
+    pub fn count_events(&mut self, file_index: usize, max_count: usize) -> usize {
+        let content = &self.snapshot.files[file_index].content;
+        if content.estimate_length(0, None) > Self::MAX_COUNTED_BYTES {
+            return max_count;
+        }
+        let mut count = 0;
+        for index in 0..self.get_units(file_index).len() {
+            count += self.get_events((file_index, index)).count_before(u64::MAX);
+            if count >= max_count {
+                return max_count;
+            }
+        }
+        count
     }
 
     /// The unit before or after `unit` in its stream.
