@@ -25,18 +25,31 @@ impl NodeSnapshot {
     ) -> LinePage {
         let find_position = self.index_positions();
         let mut finder = LocatorFinder::new(self);
+        let measure_batch = |keys: &[LineKey]| {
+            // In the order of time, keys alternate between more files than `finder` stores units of.
+            let mut positions = Vec::from_iter(keys.iter().map(&find_position).zip(0..keys.len()));
+            positions.sort_unstable();
+            let mut sizes = vec![0; keys.len()];
+            for (position, index) in positions {
+                sizes[index] = match search
+                    .filter(|_| context == 0)
+                    .and_then(|search| search.find_locator(keys[index].id))
+                {
+                    Some(locator) => measure_line(locator),
+                    None => measure_neighbours(&mut finder, position, context),
+                };
+            }
+            sizes
+        };
+        // No more keys fit if each has all its context.
+        let batch_length = (max_bytes / LINE_OVERHEAD_BYTES) as usize / (2 * context + 1) + 1;
         let mut byte_count = 0;
-        let fits = |key: &&LineKey| {
-            byte_count += match search
-                .filter(|_| context == 0)
-                .and_then(|search| search.find_locator(key.id))
-            {
-                Some(locator) => measure_line(locator),
-                None => measure_neighbours(&mut finder, find_position(key), context),
-            };
+        let fits = |size: &u64| {
+            byte_count += size;
             byte_count <= max_bytes
         };
-        let key_count = keys.iter().take_while(fits).count();
+        let sizes = keys.chunks(batch_length).flat_map(measure_batch);
+        let key_count = sizes.take_while(fits).count();
         let Some(first_key) = keys.first().filter(|_| key_count == 0) else {
             let lines = self.read_keyed_lines(&keys[..key_count], context, search);
             return LinePage { lines, key_count };

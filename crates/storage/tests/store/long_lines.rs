@@ -52,6 +52,37 @@ fn page_is_cut_by_bytes_before_any_line_is_read() {
 }
 
 #[test]
+fn page_of_many_interleaved_files_scans_each_a_few_times() {
+    let logs = tempfile::tempdir().unwrap();
+    let mut log_bytes = 0;
+    for name in ["a", "b", "c", "d", "e", "f"] {
+        let text = generate_lines(&[100; 60]).replace("abc1", name);
+        log_bytes += text.len() as u64;
+        write_log(&logs.path().join(format!("{name}.log")), text.as_bytes());
+    }
+    let store = open_scanning(logs.path());
+    let work = Arc::new(Work::default());
+    let snapshot = store.open_snapshot(work.clone());
+    let found = snapshot.find_lines(&LineSearch {
+        filter: &parse_filter("upload").unwrap(),
+        window: Window::ALL,
+        limit: 1_000,
+        before: None,
+        needs_count: false,
+    });
+    let previous_bytes = work.log_bytes_read.load(Relaxed);
+    assert_eq!(
+        snapshot.read_line_page(&found.keys, 1, 4 << 20).key_count,
+        360
+    );
+    let read_bytes = work.log_bytes_read.load(Relaxed) - previous_bytes;
+    assert!(
+        read_bytes < 10 * log_bytes,
+        "{read_bytes} of {log_bytes} bytes"
+    );
+}
+
+#[test]
 fn concurrent_queries_find_each_long_line_once() {
     let [logs, index] = [0; 2].map(|_| tempfile::tempdir().unwrap());
     let content = generate_lines(&[5 << 20, 3 << 20, 100, 7 << 20, 4 << 20, 100, 3 << 20]);
