@@ -4,7 +4,7 @@ use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall};
 use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use insitu_join::links::{
-    Link, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
+    Link, LinkGraph, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
 };
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
@@ -89,15 +89,24 @@ pub(crate) fn decode_link_frames(
     frames: &[Frame],
     is_needed: impl Fn(&Link) -> bool,
 ) -> Result<LinkReply, GapReason> {
+    let mut max_unmerged_count = MAX_DECODED_LINKS;
     for frame in frames {
-        let links = decode_links(&frame.bytes, &[]).map_err(|_| GapReason::Version)?;
-        output.links.extend(links.into_iter().filter(&is_needed));
-        if output.links.len() > MAX_DECODED_LINKS {
-            return Err(GapReason::Budget);
+        let mut links = decode_links(&frame.bytes, &[]).map_err(|_| GapReason::Version)?;
+        links.retain(&is_needed);
+        let markers = links.extract_if(.., |link| link.is_constant());
+        output.constants.extend(markers.map(|link| link.child));
+        output.links.extend(links);
+        if output.links.len() > max_unmerged_count {
+            // Each node on a request's path may log the same pair.
+            let mut graph = LinkGraph::default();
+            graph.add_links(std::mem::take(&mut output.links));
+            output.links.extend(graph.list_links());
+            if output.links.len() > MAX_DECODED_LINKS {
+                return Err(GapReason::Budget);
+            }
+            max_unmerged_count = MAX_DECODED_LINKS.max(output.links.len() / 4 * 5);
         }
     }
-    let markers = output.links.extract_if(.., |link| link.is_constant());
-    output.constants.extend(markers.map(|link| link.child));
     Ok(output)
 }
 
@@ -105,6 +114,33 @@ pub(crate) fn decode_link_frames(
 mod tests {
     use super::*;
     use insitu_query::ids::Id;
+
+    #[test]
+    fn links_that_several_nodes_repeat_count_once() {
+        let build_link = |fingerprint, since| Link {
+            child: Id {
+                rank: 2,
+                fingerprint,
+            },
+            parent: Id {
+                rank: 0,
+                fingerprint,
+            },
+            times: Window { since, until: 100 },
+        };
+        let frames = Vec::from_iter((0..18).map(|node| {
+            let links =
+                (0..60_000).map(|fingerprint| build_link(fingerprint, i64::from(17 - node)));
+            Frame::new(node, FrameKind::Binary, encode_links(links.collect(), &[]))
+        }));
+        let output = decode_link_frames(LinkReply::default(), &frames, |_| true).unwrap();
+        assert!(
+            output
+                .links
+                .into_iter()
+                .eq((0..60_000).map(|fingerprint| build_link(fingerprint, 0)))
+        );
+    }
 
     #[test]
     fn constant_is_read_from_the_frames_if_a_relay_drops_it_from_the_output() {

@@ -961,17 +961,17 @@ fn constant_in_the_rarest_step_truncates_only_if_its_traces_have_the_other_steps
 
 #[test]
 fn timeline_is_not_whole_if_its_links_exceed_the_limit() {
-    let format_line = |trace: u32| {
-        let jobs = String::from_iter((0..1_800).map(|job| format!(" job_id=J{trace}-{job}")));
-        format!("INFO enqueued trace_id={trace:08x}{}{jobs}", &T[8..])
+    let format_line = |index: u32| {
+        let jobs = String::from_iter((0..1_800).map(|job| format!(" job_id=J{index}-{job}")));
+        format!(
+            "INFO enqueued trace_id={:08x}{}{jobs}",
+            index / 6 + 1,
+            &T[8..]
+        )
     };
-    let lines = Vec::from_iter((1..=100).map(format_line));
-    let list_events = |node| lines.iter().map(move |line| (node, 0, &line[..]));
-    let mut events = Vec::from_iter(
-        ["a", "b", "c", "d", "e", "f"]
-            .into_iter()
-            .flat_map(list_events),
-    );
+    let lines = Vec::from_iter((0..600).map(format_line));
+    let nodes = ["a", "b", "c", "d", "e", "f"].into_iter().cycle();
+    let mut events = Vec::from_iter(nodes.zip(&lines).map(|(node, line)| (node, 0, &line[..])));
     events.push(("worker", 0, "INFO done job_id=J1-0"));
     let arguments = [
         "traces",
@@ -984,4 +984,42 @@ fn timeline_is_not_whole_if_its_links_exceed_the_limit() {
     assert_eq!(answer.summary["status"], "truncated");
     let incomplete_traces = answer.traces.iter().filter(|trace| trace["whole"] == false);
     assert_eq!(incomplete_traces.count(), 100);
+}
+
+/// Each of 500 traces is in each of 1,100 batches, which makes more links than one reply holds.
+fn check_large_batches(pattern: &str, expected_count: u64) {
+    let batches = String::from_iter((0..1_100).map(|batch| format!(" batch_id=B-{batch}")));
+    let format_line = |trace: u32| {
+        let message = if trace == 1 { "refunded" } else { "enqueued" };
+        format!("INFO {message} trace_id={trace:08x}{}{batches}", &T[8..])
+    };
+    let lines = Vec::from_iter((1..=500).map(format_line));
+    let mut events = Vec::from_iter(lines.iter().map(|line| ("shop", 0, &line[..])));
+    let flushed = format!("INFO flushed{batches}");
+    events.push(("worker", 0, &flushed));
+    let arguments = [
+        "traces",
+        pattern,
+        "--link=batch_id",
+        "--limit=0",
+        "--timeout=10m",
+        "--stall-timeout=10m",
+    ];
+    let answer = Fleet::start(&events).run_once(&arguments);
+    assert_eq!(
+        answer.summary["status"], "complete",
+        "the node with the pairs is lost"
+    );
+    assert_eq!(answer.get_counts().0, expected_count);
+}
+
+#[test]
+fn rare_step_needs_only_its_own_links_of_large_batches() {
+    check_large_batches("{refunded} and {flushed}", 1);
+}
+
+#[test]
+#[should_panic(expected = "the node with the pairs is lost")]
+fn known_issue_1138_large_batches_without_a_rare_step() {
+    check_large_batches("{flushed}", 500);
 }
