@@ -8,7 +8,6 @@ mod planted_faults;
 use crate::exports::run_export;
 use crate::support::{BINARY, LONG_STALL_TIMEOUT, read_variable, share_machine};
 use anyhow::Result;
-use insitu_testkit::LocalCluster;
 use insitu_testkit::answer::Status;
 use insitu_testkit::checker::{
     Evidence, LoadOptions, Probe, Record, Report, Request, Schedule, WriterOptions, read_records,
@@ -17,6 +16,7 @@ use insitu_testkit::checker::{
 use insitu_testkit::time::{
     MILLISECOND, Micros, SECOND, format_duration, get_current_time, sleep_until,
 };
+use insitu_testkit::{LocalCluster, wait_until};
 use rand::prelude::*;
 use std::time::Duration;
 use std::{fs, thread};
@@ -114,6 +114,18 @@ impl Run {
         report
     }
 
+    /// Runs and checks one export of the whole schedule, which has ended.
+    fn check_export(&self, probe: Probe) -> Report {
+        let mut client = self.cluster.client.clone();
+        client.stall_timeout = Some(LONG_STALL_TIMEOUT);
+        let (schedule, start) = (&self.schedule, get_current_time());
+        let request = Request::new(probe, schedule.start..start);
+        let arguments = request.to_query(schedule).to_ndjson_arguments();
+        let answer = client.run(&arguments).unwrap().parse_answer();
+        let record = Record::new(schedule, request, start..get_current_time(), answer);
+        self.load_evidence().check_record(&record).unwrap()
+    }
+
     fn load_evidence(&self) -> Evidence {
         Evidence::load(self.schedule.clone(), self.directory.path(), 0).unwrap()
     }
@@ -194,13 +206,7 @@ fn shared_lines_keep_the_promises_without_a_node() {
     run.schedule.linked_ids = true;
     run.run_under_faults(0, |_| Ok(()));
     run.cluster.kill_agent(&Schedule::get_node_name(0)).unwrap();
-    run.cluster.client.stall_timeout = Some(LONG_STALL_TIMEOUT);
-    let (schedule, start) = (&run.schedule, get_current_time());
-    let request = Request::new(Probe::PROXIED_REQUESTS, schedule.start..start);
-    let arguments = request.to_query(schedule).to_ndjson_arguments();
-    let answer = run.cluster.client.run(&arguments).unwrap().parse_answer();
-    let record = Record::new(schedule, request, start..get_current_time(), answer);
-    let report = run.load_evidence().check_record(&record).unwrap();
+    let report = run.check_export(Probe::PROXIED_REQUESTS);
     assert!(report.status_counts.contains_key(&Status::Partial));
     assert!(report.shared_event_count > 0);
 }
@@ -223,13 +229,21 @@ fn overload_is_flagged_and_gives_no_wrong_answer() {
     let _machine = share_machine();
     let limits =
         "max_queries = 1\nmax_queued_queries = 1\nqueue_timeout = \"5ms\"\nmax_join_tuples = 500";
-    let report = Run::start(4, 12 * SECOND, limits).run_under_faults(12, |_| Ok(()));
-    for status in [Status::Complete, Status::Truncated, Status::Refused] {
+    let mut run = Run::start(4, 12 * SECOND, limits);
+    let report = run.run_under_faults(12, |_| Ok(()));
+    for status in [Status::Complete, Status::Refused] {
         assert!(
             report.status_counts.contains_key(&status),
             "no answer is {status:?}"
         );
     }
+    // On a busy machine, every request of the load that exceeds `max_join_tuples` may have been refused.
+    let is_truncated = || {
+        let report = run.check_export(Probe::COMPLETED_REQUESTS);
+        assert!(!report.status_counts.contains_key(&Status::Complete));
+        Ok(report.status_counts.contains_key(&Status::Truncated))
+    };
+    wait_until("the overload ends", Duration::from_secs(60), is_truncated).unwrap();
 }
 
 /// Random faults seldom hit between the join and the fetch, so this test makes the engine return placeholders.
