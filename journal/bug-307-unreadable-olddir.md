@@ -6,3 +6,4 @@
 - **Fix.** The walk depends on it. It is a gap if it has held rotations, also before a restart, or if its name, place and owner make it a likely `olddir`. A gap for every unreadable subdirectory was rejected: `/var/log/private` would make each host `partial` for good. So an `olddir` with a neutral name that was never readable, in `/var/log` or beside rotated logs, is still no gap.
 - **Considered, not built.** An unreadable directory shows only its owner, size and times. That it changes when a log is rotated proves nothing, since one logrotate run also changes `/var/log/apache2`. That a rotation vanishes at the same moment is also what retention does. Either rule would make healthy hosts `partial` for good.
 - **Test.** `an_unreadable_olddir_is_a_problem_until_it_is_fixed` in crates/logfiles/tests/files/discovery.rs.
+- **Failed attempt.** A gap for each unreadable subdirectory. `known_issue_307_olddir_that_was_never_readable_is_a_problem` then passed, and the test above failed. An `olddir` and another program's private directory can have the same name, owner, mode and times, and nothing else of them can be read.

@@ -4,4 +4,4 @@
 - **Symptom.** Journals and tar archives in a directory source had only a notice. An unmounted volume's gap ended after 7 days or any change of `paths`, and 14 hours after the last write that this host had seen on a network mount.
 - **Cause.** Both were deliberate limits.
 - **Fix.** Such files are gaps. A volume is a gap while a source leads into it, without a time limit unless its directory holds logs again, and without an end if other hosts can write to it. Tables and `a-1.log` beside `a.log` keep their notice: they are not known to be a source's logs. `a-1.log` is usually another instance's, and is read once the agent sees it as `a.log` or beside its archive. A table with a header is as often exported data. A gap for either would make healthy nodes `partial`. Text output still shows three notices and counts the rest.
-- **Test.** `a_journal_or_a_tar_archive_in_a_directory_source_is_a_problem` and `an_unmounted_volume_is_a_gap_while_any_source_leads_into_it` in crates/logfiles/tests/files. The 7 days and the network mount have no test.
+- **Test.** `a_journal_or_a_tar_archive_in_a_directory_source_is_a_problem` and `an_unmounted_volume_is_a_gap_while_any_source_leads_into_it` in crates/logfiles/tests/files. `known_issue_810_ambiguous_rotation_is_read_or_a_problem` shows the rest. `a-1.log` in a subdirectory with a neutral name has no notice either. The 7 days and the network mount have no test.

@@ -34,6 +34,7 @@ pub(crate) fn screen_file(
     }
     // Brotli has no header.
     let is_brotli = member.get_name().as_encoded_bytes().ends_with(b".br")
+        && !is_web_asset(member.get_name())
         && fingerprint.compression.is_none()
         && !head
             .iter()
@@ -63,6 +64,15 @@ pub(crate) fn screen_file(
             FileKind::Other
         },
     )
+}
+
+/// Whether `name` is that of a file that a web server keeps compressed with Brotli.
+fn is_web_asset(name: &OsStr) -> bool {
+    static ASSET: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?-u)\.(?:[cm]?js|css|html?|svg|wasm|map|ico|[ot]tf)\.br$")
+            .expect("the pattern is valid")
+    });
+    ASSET.is_match(name.as_encoded_bytes())
 }
 
 /// A script, a document or a table does not have a time of day in its first line, except in a comment.

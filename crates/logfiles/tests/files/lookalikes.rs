@@ -566,3 +566,15 @@ fn unchanged_runs_with_one_banner_are_not_compared_again() {
     logs.copy("a.log.7", "old/a.log.7");
     assert_eq!(list_ids(&catalog).len(), 19);
 }
+
+#[test]
+#[should_panic(expected = "a run that wrote only its banner is dropped")]
+fn known_issue_1195_rotation_with_only_a_dated_banner_counts() {
+    let logs = LogDirectory::new();
+    let banner = "server 4.2, built 2026-11-03 10:15:00\n";
+    logs.write("a.log.1", banner);
+    logs.wait_for_settled_stamps();
+    logs.write("a.log", banner.to_owned() + &generate_lines(0..9));
+    let ids = list_ids(&logs.open_catalog());
+    assert_eq!(ids.len(), 2, "a run that wrote only its banner is dropped");
+}

@@ -165,3 +165,16 @@ fn equal_files_are_copies_only_if_their_lines_have_dates() {
         assert_content(&logs.open_catalog(), &content.repeat(expected_count));
     }
 }
+
+#[test]
+fn a_brotli_web_asset_in_a_directory_source_is_no_problem() {
+    for (name, expected_count) in [("main.js.br", 0), ("main.css.br", 0), ("syslog.br", 1)] {
+        let logs = LogDirectory::new();
+        logs.write(name, Vec::from_iter(1..=255u8).repeat(4));
+        assert_eq!(
+            logs.open_catalog().list().problems.len(),
+            expected_count,
+            "{name}"
+        );
+    }
+}

@@ -43,22 +43,37 @@ pub fn choose_pass(
         other.format = scan_cache.get_format(&other, segments, work);
         other
     };
+    // A file whose first record is late steps back by under half the shift, and then passes the end of its predecessor.
+    let starts_late = |files: [&Arc<Generation>; 2], start: Micros| {
+        let is_past_hour = |time| content.format.find_second_pass(time).is_none();
+        let [previous_end, end] =
+            files.map(|it| find_last_time(&open_content(it), is_past_hour, work));
+        let previous_end = previous_end?;
+        Ok::<_, ReadError>(
+            previous_end < Some(start + (second - first) / 2) && end? >= previous_end,
+        )
+    };
     // The clock goes back only once.
     let precedes_step_back = || {
         let later = stream
             .generations
             .iter()
             .skip_while(|other| other.id != generation.id);
-        let mut previous = first;
+        let (mut previous, mut predecessor) = (first, generation);
         for other in later
             .skip(1)
             .take_while(|other| other.modified >= generation.modified)
         {
             match find_last_time(&open_content(other), |_| true, work)? {
                 Some(start) if content.format.find_second_pass(start).is_none() => break,
-                Some(start) if start < previous - MINUTE => return Ok(true),
+                Some(start)
+                    if start < previous - MINUTE && !starts_late([predecessor, other], start)? =>
+                {
+                    return Ok(true);
+                }
                 start => previous = start.unwrap_or(previous),
             }
+            predecessor = other;
         }
         Ok::<_, ReadError>(false)
     };

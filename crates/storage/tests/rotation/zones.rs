@@ -177,3 +177,25 @@ fn known_issue_1026_empty_log_may_start_in_the_second_pass() {
         "the log is dated an hour early"
     );
 }
+
+#[test]
+fn a_late_first_record_is_no_change_of_the_clock() {
+    let mut node = Node::new(false);
+    node.timezone = "Europe/Berlin";
+    let files = [[-70, -1], [0, 4], [5, 9], [3, 14], [15, 19]];
+    for (number, minutes) in (1..=files.len()).rev().zip(files) {
+        let times = minutes.map(|minute| TRANSITION + minute * MINUTE);
+        let lines =
+            times.map(|time| format!("{} INFO polling\n", format_time(time, node.timezone)));
+        let path = node.get_log_path(&format!("a.log.{number}.gz"));
+        append(
+            &path,
+            &crate::support::compress_gzip(lines.concat().as_bytes()),
+        );
+        set_modified(&path, times[1]);
+    }
+    assert_eq!(
+        list_minutes(&mut node),
+        [-70, -1, 0, 3, 4, 5, 9, 14, 15, 19]
+    );
+}
