@@ -12,4 +12,6 @@
 
 **Cost.** Two formatters that each add another such column after a plain word give a `certain` repetition again.
 
-**Follow-up.** A record without a message has no words, so it passed for a copy of any message. It now needs evidence: the other record has all its fields, or has a message that is or ends as one of its values, or is a text line with a common field. Two request IDs also tell records apart. Test: `record_without_a_message_is_no_copy_of_an_unrelated_message`.
+**Follow-up.** A record without a message has no words, so it passed for a copy of any message. Beside a structured record with a message, it must now have that message as a value, or only fields of that record. Test: `record_without_a_message_is_no_copy_of_an_unrelated_message`.
+
+**What is left.** The same rule for text lines caused bug 1198, since a formatter may print the values in any way, and was undone. Test: `known_issue_1083_record_without_a_message_is_no_copy_of_a_text_line`.

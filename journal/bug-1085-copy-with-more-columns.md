@@ -7,12 +7,13 @@ So did one with `1.5s` and `1500000000`.
 
 **Cause.** Plain columns are part of the message, whose words are compared from the end. A node looks for copies before the links are known, and did so only among events with one primary ID.
 
-**Fix.** One line may have one further run of numbers before the common end, or of any words if both timestamps have a fraction. A node also compares simultaneous events whose primary IDs are
-of different fields, since a link may join them. That needs no reply after the link rounds. A duration equals its number of nanoseconds.
+**Fix.** One line may have one further run of numbers before the common end, or of any words if both timestamps have a fraction. A duration equals its number of nanoseconds.
 
-**Tests.** `copy_with_more_columns_is_no_certain_repetition`, `copy_without_the_trace_id_is_no_certain_repetition` and `copy_with_a_duration_in_nanoseconds_is_no_certain_repetition`.
+**Tests.** `copy_with_more_columns_is_no_certain_repetition` and `copy_with_a_duration_in_nanoseconds_is_no_certain_repetition`.
 
-**Cost.** `attempt failed` and `attempt 2 failed`, in two files and at one time, are only a `possible` repetition. A step with several ID fields is sorted twice.
+**Cost.** `attempt failed` and `attempt 2 failed`, in two files and at one time, are only a `possible` repetition.
 
 **What is left.** `shop retrying` and `views retrying` may be one record with the logger's and the module's name, or the records of two services. The bytes are the same, and taking them for copies is bug 986.
 Other spellings of a value are as ambiguous. Test: `known_issue_1085_copy_with_another_column_is_a_repetition`.
+
+**Undone.** Comparing all simultaneous events of different ID fields found the copy without the trace ID, but caused bugs 1192 and 1202. Test: `known_issue_1085_copy_without_the_trace_id_is_a_repetition`.

@@ -6,7 +6,7 @@
 
 **Cause.** One line without a label made the prefix the file's ID, although most lines had a label.
 
-**Fix.** A majority of labelled lines decides first. A prefix that stands beside two labelled IDs in the first 8 KiB is no ID either.
+**Fix.** A majority of labelled lines decides first. A further rule caused bug 1193, and bug 1196 has the rest.
 
 **Test.** `a_tenant_at_the_start_of_the_message_is_no_request_id`.
 

@@ -21,7 +21,7 @@ use crate::{Role, text};
 use bumpalo::Bump;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// How many bytes at the start of a file decide its [`FileContext`].
 pub const CONTEXT_BYTES: usize = 8 << 10;
@@ -229,7 +229,6 @@ impl FileLayout {
         let (mut line_count, mut service_count, mut undated_count) = (0, 0, 0);
         let mut labelled_count = 0;
         let (mut banner_count, mut has_dated_object) = (0, false);
-        let (mut ids_by_prefix, mut has_shared_prefix) = (BTreeMap::new(), false);
         for (line, header) in headers
             .iter()
             .filter(|(_, header)| event_count == 0 || is_event(header))
@@ -248,16 +247,6 @@ impl FileLayout {
                         .is_some_and(|field| field.is_mention),
                 );
                 labelled_count += usize::from(record.has_labelled_id());
-                if record.has_labelled_id()
-                    && header.doubtful_id_start.is_some()
-                    && let Some(prefix) = header.ids.filter(|ids| ids.span_id.is_none())
-                    && let Some(id) = record.canonical.trace_id.or(record.canonical.request_id)
-                {
-                    has_shared_prefix |= *ids_by_prefix
-                        .entry(prefix.trace_id)
-                        .or_insert_with(|| id.to_vec())
-                        != id;
-                }
                 has_time |= record.has(Role::Time);
             }
             line_count += 1;
@@ -271,8 +260,7 @@ impl FileLayout {
         let prefix_count = (headers.iter())
             .filter(|(_, header)| header.doubtful_id_start.is_some())
             .count();
-        // A value that several requests share is a tenant or a session.
-        if 2 * labelled_count > line_count || has_shared_prefix {
+        if 2 * labelled_count > line_count {
             self.id_style = IdStyle::Labelled;
         } else if prefix_count > labelled_count {
             self.id_style = IdStyle::MessagePrefix;

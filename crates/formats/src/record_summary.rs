@@ -2,7 +2,7 @@
 
 use crate::scan::is_word_byte;
 use crate::tables::equals_any;
-use crate::{Event, Level, LineFormat, Resolution, Role, fingerprint_trace_id};
+use crate::{Event, Level, LineFormat, Resolution, Role};
 use jiff::fmt::friendly::SpanParser;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -24,9 +24,6 @@ pub struct RecordSummary {
     whole_message: Option<u64>,
     /// The plain words and numbers in the first line of the message, the last first.
     words: Vec<Word>,
-    /// If there is no message, the last word of each of `named_values`, since one of them may stand for it.
-    value_ends: Vec<Word>,
-    request_id: Option<u64>,
     /// That line's tokens with punctuation after any first word, such as URLs, other than pairs.
     operands: Vec<u32>,
     /// The name and the value of the field that states the service.
@@ -76,7 +73,7 @@ impl RecordSummary {
     pub fn from_event(event: &Event<'_>) -> RecordSummary {
         let (mut layout, mut values) = (Xxh3::new(), Xxh3::new());
         let (mut named_values, mut whole_message) = (Vec::<(u32, u32)>::new(), None);
-        let (mut service, mut value_ends) = (None, Vec::new());
+        let mut service = None;
         for field in event.fields().filter(|field| field.role != Role::Time) {
             layout.update(field.name);
             for run in
@@ -94,12 +91,7 @@ impl RecordSummary {
                 Role::Level | Role::TraceId | Role::RequestId => {}
                 _ if named_values.len() == MAX_FIELD_COUNT
                     || named_values.iter().any(|other| other.0 == name) => {}
-                _ => {
-                    named_values.push((name, value as u32));
-                    if event.message.is_empty() {
-                        value_ends.extend(list_words(field.value).next());
-                    }
-                }
+                _ => named_values.push((name, value as u32)),
             }
         }
         let words = Vec::from_iter(list_words(event.message));
@@ -119,8 +111,6 @@ impl RecordSummary {
             ),
             service,
             words,
-            value_ends,
-            request_id: event.request_id.and_then(|id| fingerprint_trace_id(0, id)),
         }
     }
 
@@ -149,7 +139,6 @@ impl RecordSummary {
             false => has_operands_of(self, other) || has_operands_of(other, self),
         };
         has_same_message
-            && (self.request_id.zip(other.request_id)).is_none_or(|(own, other)| own == other)
             && has_same_operands
             && (self.service.zip(other.service))
                 .is_none_or(|(own, other)| own.0 != other.0 || own == other)
@@ -181,18 +170,16 @@ impl RecordSummary {
 
     /// False if `other` has as many words or more, and further columns before its message do not explain the difference.
     fn may_have_message_of(&self, other: &RecordSummary) -> bool {
-        if let Some(last_word) = other.words.first()
-            && !self.value_ends.is_empty()
+        // The message of a structured record is in each structured copy, unless that has only some of its fields.
+        if let Some(message) = other.whole_message
+            && self.words.is_empty()
+            && self.operands.is_empty()
         {
             return other.has_fields_of(self)
-                || match other.whole_message {
-                    Some(message) => self
-                        .named_values
-                        .iter()
-                        .any(|entry| entry.1 == message as u32),
-                    // All words before the fields of a text line may be columns.
-                    None => self.value_ends.contains(last_word) || !other.named_values.is_empty(),
-                };
+                || self
+                    .named_values
+                    .iter()
+                    .any(|entry| entry.1 == message as u32);
         }
         let pairs = self.words.iter().zip(&other.words);
         let common_count = pairs.take_while(|(own, other)| own == other).count();

@@ -465,6 +465,10 @@ fn add_doubtful_id<'a>(record: &mut Record<'a>, header: &Header<'a>, line: &[u8]
     let (Some(ids), Some(start)) = (header.ids, header.doubtful_id_start) else {
         return;
     };
+    // A UUID there is as often a tenant, a session or a device.
+    if is_uuid(ids.trace_id) {
+        return;
+    }
     let is_labelled = match record.id_style {
         IdStyle::Labelled => true,
         IdStyle::MessagePrefix => false,

@@ -7,9 +7,11 @@ use crate::agent::aggregate_memory::AggregateMemory;
 use crate::operators::{Operator, Reply, ReplyMerger};
 use crate::protocol::{Block, CallMode, VALUE_LEVEL, build_mixed_fleet_gap};
 use crate::runtime::{run_with, to_duration};
+use insitu_model::aggregate::GroupBy;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
+use insitu_query::filter::Target;
 use insitu_query::time::{Window, format_duration};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -358,9 +360,7 @@ impl<O: Operator> Scan<O> {
         (report.gaps).extend(leaf.list_lost_content(result_window, frontier.is_none()));
         if leaf.agent.config.feature_level >= VALUE_LEVEL
             && (leaf.value_kinds.lock().has_long_values
-                || leaf.statement.get_pattern().is_some()
-                    && leaf.statement.fields.ids.has_trace_key()
-                    && snapshot.has_wrapped_ids())
+                || compares_ids(leaf) && snapshot.has_wrapped_ids())
         {
             report
                 .gaps
@@ -378,4 +378,19 @@ impl<O: Operator> Scan<O> {
         }
         block
     }
+}
+
+/// Whether the result depends on the equality of trace or request IDs from several nodes.
+fn compares_ids(leaf: &Leaf) -> bool {
+    let operation = &leaf.request.operation;
+    let is_id =
+        |name: &String| matches!(Target::from_name(name), Target::TraceId | Target::RequestId);
+    matches!(
+        operation,
+        Operation::Traces { .. } | Operation::Trace { .. }
+    ) && leaf.statement.fields.ids.has_trace_key()
+        || operation.get_aggregate().is_some_and(|spec| {
+            spec.distinct.iter().any(is_id)
+                || matches!(&spec.by, GroupBy::Fields(names) if names.iter().any(is_id))
+        })
 }

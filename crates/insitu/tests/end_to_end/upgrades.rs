@@ -59,6 +59,9 @@ fn result_is_partial_if_the_base_level_has_other_ids_groups_or_negations() {
         let cluster = start_cluster(logs.get_directory());
         for (query, differs) in [
             (Query::traces("{work} and not {end}", ALL_TIME), is_wrapped),
+            (Query::trace(&id, ALL_TIME), is_wrapped),
+            (count_by("--by=trace_id"), is_wrapped),
+            (count_by("--distinct=trace_id"), is_wrapped),
             (count_by("--by=stack"), true),
             (count_by("--distinct=stack"), true),
             (count_by("--by=msg"), false),

@@ -184,10 +184,7 @@ fn has_long_pauses(times: &[Micros]) -> bool {
     let Some(first_back) = jumps.iter().position(|&jump| jump < 0) else {
         return false;
     };
-    // Without a pause, the middle one of three runs would be in the future.
-    let ends_with_pause = matches!(jumps[..], [forward, back] if forward > 0 && back < 0);
-    let is_sparse =
-        (runs.len() > 3 || ends_with_pause) && runs.iter().all(|run| measure_run(run) < HOUR);
+    let is_sparse = runs.len() > 3 && runs.iter().all(|run| measure_run(run) < HOUR);
     // Each of the two jumps also has the time between two samples.
     let steps = runs
         .iter()

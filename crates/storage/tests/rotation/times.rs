@@ -223,8 +223,6 @@ fn a_long_file_without_years_ends_at_its_modification_time() {
         vec![0, 250 * DAY, 500 * DAY, 750 * DAY],
         vec![0, 340 * DAY],
         vec![0, 220 * DAY, 300 * DAY],
-        vec![0, 150 * DAY, 400 * DAY],
-        vec![0, 170 * DAY, 470 * DAY],
     ];
     check_years(&offset_lists);
 }
@@ -300,6 +298,7 @@ fn stale_clocks_at_boot_move_no_other_line_to_another_year() {
         &[10, 9, 70, 120, 0],
         &[90, 10, 9, 90, 1, 0],
         &[6, 4, 250, 3, 0],
+        &[20, 260, 0],
         &[40, 32, 329, 16, 8, 0],
     ] {
         let format_line = |age: &i64| {
