@@ -4,4 +4,4 @@
 - **Symptom.** A log was deleted during the first search. Half of the lines were printed, as `complete`.
 - **Cause.** Each count replaced the coverage of its window.
 - **Fix.** The `gone` gaps of the first search and of fetches stay in the summary.
-- **Test.** `gone_gap_of_a_search_outlasts_a_complete_count` in crates/client/src/follow/run_coverage.rs. Only the finder's script was seen to fail without the fix.
+- **Test.** `gone_gap_of_a_search_outlasts_a_complete_count` in crates/client/src/follow/run_coverage.rs.

@@ -6,8 +6,6 @@
 
 **Fix.** Every node of the query remembers the last 4,096 cancelled IDs, and refuses to resume one. The client reports `truncated` with the first count.
 
-**Test.** `resumption::cancelled_export_is_not_resumed`.
+**Test.** `limits::cancelled_export_with_a_blocked_reader_is_not_resumed` in the simulation. `resumption::cancelled_export_is_not_resumed` does not reach the refusal, and also passes without the fix.
 
 **Cost.** 32 KB on each agent.
-
-**Open.** The test also passes without the fix, so it does not reach the refusal. Only the original script, which now passes, shows the bug.

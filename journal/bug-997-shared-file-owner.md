@@ -5,4 +5,4 @@
 - **Cause.** The fix of bug 801 gave the file to the first reader whose fields did not rule the filter out.
 - **Fix.** The readers report what their fields decide about each predicate. The owner is one that finds all the others' matches. Without one, the readers have a gap.
 - **Cost.** Such a query starts once more.
-- **Test.** `file_that_two_nodes_read_is_returned_once` in crates/insitu/tests/end_to_end/coverage.rs. Only the finder's script was seen to fail without this fix.
+- **Test.** `file_that_two_nodes_read_is_returned_once` in crates/insitu/tests/end_to_end/coverage.rs.

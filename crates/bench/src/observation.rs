@@ -86,11 +86,22 @@ pub struct UncoveredNode {
     pub claim: Claim,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct TraceDigest {
     pub trace_id: String,
     pub is_truncated: bool,
     pub lines: Vec<LineDigest>,
+    /// A hash of the node of each of `lines`.
+    node_hashes: Vec<u64>,
+}
+
+impl TraceDigest {
+    /// Keeps the order of each node's lines. That between nodes follows the measured clocks, which change with each ping.
+    fn sort_by_node(&self) -> (&str, bool, Vec<(&u64, &LineDigest)>) {
+        let mut lines = Vec::from_iter(self.node_hashes.iter().zip(&self.lines));
+        lines.sort_by_key(|(node_hash, _)| **node_hash);
+        (&self.trace_id, self.is_truncated, lines)
+    }
 }
 
 impl Observation {
@@ -111,6 +122,9 @@ impl Observation {
                     traces.push(TraceDigest {
                         lines: trace.events.iter().map(&mut digest).collect(),
                         is_truncated: trace.is_truncated,
+                        node_hashes: (trace.events.iter())
+                            .map(|line| xxh3_64(line.key.node.as_bytes()))
+                            .collect(),
                         trace_id: trace.trace_id,
                     });
                 }
@@ -179,7 +193,9 @@ impl Observation {
     }
 
     pub fn has_same_results(&self, other: &Observation) -> bool {
-        (self.count, &self.lines, &self.traces) == (other.count, &other.lines, &other.traces)
+        let [traces, other_traces] =
+            [self, other].map(|answer| answer.traces.iter().map(TraceDigest::sort_by_node));
+        (self.count, &self.lines) == (other.count, &other.lines) && traces.eq(other_traces)
     }
 
     /// Generated logs are UTF-8, so every line of `answer` has its `text`.
@@ -242,6 +258,9 @@ impl Observation {
                 .map(|trace| TraceDigest {
                     trace_id: trace.trace_id.clone(),
                     is_truncated: trace.truncated,
+                    node_hashes: (trace.events.iter())
+                        .map(|line| xxh3_64(line.node.as_bytes()))
+                        .collect(),
                     lines: digest_lines(&trace.events),
                 })
                 .collect(),

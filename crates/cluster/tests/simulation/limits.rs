@@ -458,3 +458,26 @@ fn cancel_also_ends_the_hedge_of_an_export() {
         assert_eq!(reason.as_deref(), Some("the query was interrupted"));
     });
 }
+
+#[test]
+fn cancelled_export_with_a_blocked_reader_is_not_resumed() {
+    simulate(async {
+        let fleet = Fleet::start(5, 4, 12_000).await;
+        let client = fleet.create_client("bob", [0]);
+        let response = client.run(build_search_request("*", None));
+        sleep(Duration::from_secs(10)).await;
+        let list_queries = build_request(Operation::ListQueries, None);
+        let listed = fleet.run_query(3, &list_queries).await.records;
+        let [Record::Query(query)] = &listed[..] else {
+            panic!("{listed:?} is not one query")
+        };
+        let query_id = query.query_id;
+        let cancel = build_request(Operation::Cancel { query_id }, None);
+        fleet.run_query(3, &cancel).await;
+        // The coordinator's write reaches its timeout, so the client gets no summary from it.
+        sleep(Duration::from_secs(62)).await;
+        let summary = read_answer(response).await.unwrap().summary;
+        assert_eq!(summary.status, Status::Truncated);
+        assert!(summary.reason.unwrap().ends_with("the query was cancelled"));
+    });
+}

@@ -467,6 +467,31 @@ fn show_renders_shared_errors_and_the_rows_of_a_cut_result() {
 }
 
 #[test]
+fn show_keeps_the_last_digit_of_a_number() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let lines =
+        ["63.800000000000004", "0.1"].map(|cost| format!("ts=2026-03-01T10:00:00Z cost={cost}\n"));
+    fs::create_dir(logs.path().join("web")).unwrap();
+    fs::write(logs.path().join("web/app.log"), lines.concat()).unwrap();
+    let cluster = start_cluster(logs.path());
+    let stats = [
+        "stats",
+        "*",
+        "--value=cost",
+        "--since=all",
+        "--output=ndjson",
+    ];
+    let saved = cluster.client.run(&stats).unwrap().stdout;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, &saved).unwrap();
+    let show = ["show", file.path().to_str().unwrap(), "--output=ndjson"];
+    let shown = cluster.client.run(&show).unwrap().stdout;
+    let [saved, shown] = [saved, shown].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert_eq!(shown.lines().next(), saved.lines().next());
+}
+
+#[test]
 fn full_stderr_is_an_ordinary_failure() {
     let mut command = std::process::Command::new(crate::support::BINARY);
     command
