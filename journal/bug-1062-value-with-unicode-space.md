@@ -12,6 +12,4 @@
 
 **Cost and attempts.** Widening such a space in a regex was tried and undone: a regex that looks for U+00A0 then matches every space. A regex without a field sees the logged bytes, and `\s` matches both.
 
-**Follow-up.** A field's regex with such a space between two letters or digits also matches with an ASCII space, if the line has those three characters. Test: `a_regex_with_a_pasted_unicode_space_finds_its_field`.
-
-**What is left.** Without such neighbours, nothing shows which field had the space. Keeping it in the fields would lose the lines that a phrase with an ASCII space finds today. Test: `known_issue_1062_regex_of_only_a_unicode_space`.
+**What is left.** A field's regex sees an ASCII space in such a text line. Widening it only if the line has the Unicode space was tried, and undone because it caused bug 1205. Keeping that space in the fields would lose the lines that a phrase with an ASCII space finds today. Test: `known_issue_1062_regex_with_a_unicode_space`.

@@ -6,7 +6,7 @@
 
 **Cause.** A second group of exactly 15 characters was always the console's thread, and `task-1` was no known thread.
 
-**Fix.** Without padding, that width counts only after a name that is not padded and no known thread, and not for an address. `task-N` is a known thread.
+**Fix.** Without padding, that width counts only after a name that is not padded and no known thread, and not for an address. `task-N` is no application.
 
 **Test.** `a_thread_before_another_group_is_no_application`.
 

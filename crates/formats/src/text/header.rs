@@ -580,6 +580,7 @@ fn find_application(line: &[u8], index: usize, rules: HeaderRules) -> Option<&[u
     let has_thread_width = |column: Column<'_>| column.whole.len() == SERVICE_THREAD_WIDTH + 2;
     let is_lowercase = !application.text.iter().any(u8::is_ascii_uppercase);
     let is_plain_name = !is_standard_thread(application.text)
+        && strip_thread_number(application.text) != TASK_THREAD_PREFIX.as_bytes()
         && application.whole.len() == application.text.len() + 2;
     let is_octet = |text: &[u8]| text.len() == 3 && text.iter().all(u8::is_ascii_digit);
     // A tenant or a client's address may have that width by chance.
@@ -616,7 +617,6 @@ fn strip_thread_number(name: &[u8]) -> &[u8] {
 
 fn is_standard_thread(name: &[u8]) -> bool {
     name == MAIN_THREAD.as_bytes()
-        || strip_thread_number(name) == TASK_THREAD_PREFIX.as_bytes()
         || ends_with_any(strip_thread_number(name), &THREAD_POOL_SUFFIXES)
 }
 

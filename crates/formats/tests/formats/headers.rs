@@ -463,6 +463,7 @@ fn a_thread_before_another_group_is_no_application() {
     for (groups, expected) in [
         ("[task-1] [acme]", "-"),
         ("[task-1] [main]", "-"),
+        ("[Thread-3] [task-4711]", "-"),
         ("[task-1] [192.168.100.200]", "-"),
         ("[worker] [192.168.100.200]", "-"),
         ("[         task-1] [acme-industries]", "-"),

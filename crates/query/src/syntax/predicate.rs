@@ -4,7 +4,7 @@ use super::cursor::{Cursor, Parsed, QUOTES, is_delimiter};
 use super::filter::parse_operand;
 use super::list::{is_at_list, parse_list, parse_membership};
 use super::range::{Operator, is_at_range, parse_bound, parse_range};
-use super::value::{build_filter, has_member_without_field, is_unicode_space, parse_value};
+use super::value::{build_filter, has_member_without_field, parse_value};
 use super::wildcards::widen_wildcards;
 use super::{MAX_REGEX_BYTES, MAX_REGEX_COUNT};
 use crate::filter::{Equals, Filter, Phrase, Target, Test};
@@ -206,37 +206,7 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
     let (text, end) = cursor.read_quoted(cursor.position)?;
     let regex = compile_regex(&text).map_err(|message| cursor.fail(message))?;
     cursor.advance(end - cursor.position);
-    let spaced = build_spaced_regex(&target, &text);
-    let filter = build_filter(target, Test::Regex(regex));
-    Ok(match spaced {
-        Some(spaced) => Filter::Or(vec![filter, spaced]),
-        None => filter,
-    })
-}
-
-/// The parser may give the fields of a text line ASCII spaces. For a regex with a Unicode space between two letters or
-/// digits, this matches such a field if the line has those three characters.
-fn build_spaced_regex(target: &Target, text: &str) -> Option<Filter> {
-    let characters = Vec::from_iter(text.chars());
-    let is_literal = |index: usize| {
-        characters[index].is_alphanumeric() && (index == 0 || characters[index - 1] != '\\')
-    };
-    let index = (1..characters.len().saturating_sub(1))
-        .find(|&index| {
-            is_unicode_space(characters[index]) && is_literal(index - 1) && is_literal(index + 1)
-        })
-        .filter(|_| *target != Target::Raw)?;
-    let logged = format!(
-        "(?i){}",
-        String::from_iter(&characters[index - 1..=index + 1])
-    );
-    let spaced = text.replace(is_unicode_space, " ");
-    let build =
-        |target, text: &str| Some(build_filter(target, Test::Regex(compile_regex(text).ok()?)));
-    Some(Filter::And(vec![
-        build(Target::Raw, &logged)?,
-        build(target.clone(), &spaced)?,
-    ]))
+    Ok(build_filter(target, Test::Regex(regex)))
 }
 
 /// The error names the fault in `text`.

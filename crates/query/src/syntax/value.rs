@@ -142,7 +142,7 @@ fn list_phrase_tests(segments: &[String]) -> Vec<Test> {
         .collect()
 }
 
-pub(super) fn is_unicode_space(character: char) -> bool {
+fn is_unicode_space(character: char) -> bool {
     character.is_whitespace() && !character.is_ascii()
 }
 
