@@ -421,11 +421,13 @@ fn known_issue_1082_single_id_beside_a_labelled_request_id() {
 }
 
 #[test]
-#[should_panic(expected = "INFO c.e.Pay - [0af76519")]
+#[should_panic(expected = "the UUID counts as a tenant")]
 fn known_issue_1082_uuid_after_the_name_of_the_logger() {
     let uuid = "0af76519-16cd-43dd-8448-eb211c80319c";
     let line = format!("2024-03-05 10:00:01.100 INFO c.e.Pay - [{uuid}] charging");
-    check_values("trace_id", &[(&line, uuid)]);
+    let id = get_field(&read_one(&line), "trace_id");
+    assert!(id == uuid || id == "-", "the line has the ID {id}");
+    assert_eq!(id, uuid, "the UUID counts as a tenant");
 }
 
 #[test]
