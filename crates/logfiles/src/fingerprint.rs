@@ -247,7 +247,7 @@ impl Fingerprint {
         static DATE: LazyLock<Regex> = LazyLock::new(|| {
             let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
             let pattern = format!(
-                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.\d{{4}}|(?:19|20)\d\d[01]\d[0-3]\d|\d{{10}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
+                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.(?:\d{{4}}|\d\d \d\d:)|(?:19|20)\d\d[01]\d[0-3]\d|\d{{10}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
             );
             Regex::new(&pattern).expect("the pattern is valid")
         });
@@ -289,6 +289,9 @@ impl Fingerprint {
 
     /// Whether the content is a short text in which each time has a label of its own, as a banner's build and commit dates do.
     pub fn may_be_banner(&self) -> bool {
+        static LEVEL: LazyLock<Regex> = LazyLock::new(|| {
+            Regex::new(r"(?i-u)\b(?:trace|debug|info|notice|warn(?:ing)?|err(?:or)?|crit(?:ical)?|fatal|severe)\b|^\W*[A-Z](?:\W|\d)").expect("the pattern is valid")
+        });
         let (mut rest, mut labels) = (&*self.head, HashSet::default());
         let next_label = || {
             let (start, end) = find_timestamp(rest)?;
@@ -296,7 +299,11 @@ impl Fingerprint {
                 .rsplit(|&byte| byte == b'\n')
                 .next()?;
             Some(Vec::from_iter(
-                prefix.iter().filter(|it| it.is_ascii_alphabetic()),
+                LEVEL
+                    .replace_all(prefix, b"")
+                    .iter()
+                    .copied()
+                    .filter(|it| it.is_ascii_alphabetic()),
             ))
         };
         self.is_short_text()
@@ -486,13 +493,21 @@ fn find_timestamp(head: &[u8]) -> Option<(usize, usize)> {
         Regex::new(r"(?-u):|^(?:1[2-9]|2[01])\d{8}(?:\d{3}){0,3}$|^(?:20\d\d|2\d)(?:0[1-9]|1[0-2])[0-3]\d[0-2]\d[0-5]\d")
             .expect("the pattern is valid")
     });
+    // These times count only on a line that has a long number too, since instances share a minute.
+    static OTHER_TIME: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?m-u)^\[?(?:\d{4}[-/.]\d\d[-/.]\d\d[ T]\d\d:\d\d|@40000000).*\z")
+            .expect("the pattern is valid")
+    });
     let is_size = |text: &[u8]| {
         let number = String::from_utf8_lossy(text).parse::<u64>();
         text.len() == 10 && number.is_ok_and(|number| number.is_multiple_of(1 << 20))
     };
     let mut candidates = CANDIDATE.find_iter(head);
     let start = candidates
-        .find(|it| TIMESTAMP.is_match(it.as_bytes()) && !is_size(it.as_bytes()))?
+        .find(|it| {
+            (TIMESTAMP.is_match(it.as_bytes()) && !is_size(it.as_bytes()))
+                || OTHER_TIME.is_match(&head[..it.end()])
+        })?
         .start();
     Some((start, start + find_timed_line_end(&head[start..])?))
 }

@@ -251,7 +251,7 @@ pub(crate) fn update_identities(
         has_changed |= !contents.iter().all(|(_, file)| is_known(identities, file));
         let (stream_orphans, files) =
             assign_ids(identities, observation, used_ids, retired_ids, comparer);
-        orphan_streams.extend(stream_orphans.iter().map(|orphan| (orphan.id, key)));
+        orphan_streams.extend(stream_orphans.iter().map(|orphan| (orphan.id, key.into())));
         orphans.extend(stream_orphans);
         new_files.extend(files.into_iter().map(|file| (&observation.files, file)));
     }
@@ -262,7 +262,8 @@ pub(crate) fn update_identities(
             .collect();
         let removed = streams
             .extract_if(|key, _| !observed_keys.contains(&**key) && !hidden_streams.contains(key));
-        for (_, stream) in removed {
+        for (key, stream) in removed {
+            orphan_streams.extend(stream.identities.values().map(|it| (it.id, key.clone())));
             orphans.extend(stream.identities.values().cloned());
         }
     }

@@ -12,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
 use std::ffi::OsStr;
+use std::path::Path;
 use std::sync::Arc;
 
 /// From this number of entries, each new one evicts the oldest.
@@ -29,7 +30,7 @@ pub(crate) struct AbsentIdentities {
 struct UnreadableIdentity {
     identity: Identity,
     stream_key: Arc<OsStr>,
-    /// The unreadable files of that stream that may have the content.
+    /// The unreadable files of streams of that name that may have the content.
     candidates: Vec<Stamp>,
 }
 
@@ -84,7 +85,7 @@ impl AbsentIdentities {
         Arc::make_mut(&mut self.unreadable).retain(|entry| entry.identity.id != id);
     }
 
-    /// Adds those `orphans` whose inode `observation` lacks, unless their content alone gives them the same ID, times
+    /// Adds those `orphans` whose inode `observation` lacks or cannot read, unless their content alone gives them the same ID, times
     /// and groups again.
     pub fn add_unlisted(
         &mut self,
@@ -92,8 +93,12 @@ impl AbsentIdentities {
         observation: &Observation,
         groups: &GroupHistory,
     ) {
-        let members = observation.streams.iter().flat_map(|it| &it.files.members);
-        let inodes = LazyCell::new(|| HashSet::from_iter(members.map(|member| member.inode)));
+        let inodes = LazyCell::new(|| {
+            HashSet::from_iter(observation.streams.iter().flat_map(|stream| {
+                let inodes = stream.files.members.iter().map(|member| member.inode);
+                inodes.filter(|&inode| stream.unidentified_files.iter().all(|it| it.inode != inode))
+            }))
+        });
         let max_count = EVICTION_THRESHOLD
             .max(self.unlisted.len())
             .max(orphans.len());
@@ -113,31 +118,39 @@ impl AbsentIdentities {
         }
     }
 
-    /// Keeps those of the earlier entries and of `orphans` whose stream has an unreadable file that may have their
+    /// Keeps those of the earlier entries and of `orphans` whose stream, or one of its name, has an unreadable file that may have their
     /// content. `stream_keys` is by the ID of an orphan.
     pub fn update_unreadable(
         &mut self,
         orphans: &[Identity],
-        stream_keys: &HashMap<u64, &OsStr>,
+        stream_keys: &HashMap<u64, Arc<OsStr>>,
         observation: &Observation,
     ) {
         if self.unreadable.is_empty() && orphans.is_empty() {
             return;
         }
-        let streams = observation.streams.iter();
-        let streams = HashMap::from_iter(streams.map(|it| (it.files.get_key(), it)));
+        // An `olddir` elsewhere is another stream of the same name.
+        let mut files_by_name: HashMap<_, Vec<Stamp>> = HashMap::default();
+        for stream in &observation.streams {
+            for &file in &stream.unidentified_files {
+                files_by_name
+                    .entry(stream.files.get_name())
+                    .or_default()
+                    .push(file);
+            }
+        }
         let entries = Arc::make_mut(&mut self.unreadable);
         entries.extend(orphans.iter().filter_map(|orphan| {
             Some(UnreadableIdentity {
-                stream_key: (*stream_keys.get(&orphan.id)?).into(),
+                stream_key: stream_keys.get(&orphan.id)?.clone(),
                 identity: orphan.clone(),
                 candidates: Vec::new(),
             })
         }));
         entries.retain_mut(|entry| {
             let modified = entry.identity.fingerprint.stamp.modified;
-            let stream = streams.get(&*entry.stream_key);
-            let mut candidates = stream.map_or(Vec::new(), |it| it.unidentified_files.clone());
+            let name = Path::new(&entry.stream_key).file_name().unwrap_or_default();
+            let mut candidates = files_by_name.get(name).cloned().unwrap_or_default();
             candidates
                 .retain(|it| it.modified >= modified.saturating_sub(MODIFICATION_TIME_RESOLUTION));
             // An unreadable directory can hide the candidates.

@@ -308,6 +308,22 @@ fn a_rotation_does_not_take_the_group_of_an_equal_one_that_is_deleted() {
 fn a_file_without_a_rotations_name_inherits_a_group_only_for_dated_events() {
     for (content, expected) in [
         (generate_lines(0..20), ["us/job.log", ""]),
+        (
+            "09.01.27 12:00:00 order 55512345\n".repeat(2),
+            ["us/job.log", ""],
+        ),
+        (
+            "2027-01-09 12:00 card 5551234567890\n".repeat(2),
+            ["us/job.log", ""],
+        ),
+        (
+            "@400000006b40d2c012345abc card 5551234567890\n".repeat(2),
+            ["us/job.log", ""],
+        ),
+        (
+            "INFO 2027-01-09T12:00:00Z a\nWARN 2027-01-09T12:00:01Z b\n".to_owned(),
+            ["us/job.log", ""],
+        ),
         ("card declined\n".repeat(5000), ["", "us/job.log"]),
         (
             "cannot map 4294967296 bytes\n".repeat(2),
@@ -524,4 +540,24 @@ fn a_file_that_no_source_reads_for_a_while_keeps_its_group() {
     assert_views(&directory, &catalog, ["", ""]);
     directory.rename(".hidden", "restored.log");
     assert_views(&directory, &catalog, ["restored.log", ""]);
+}
+
+#[test]
+fn an_unreadable_log_that_is_rotated_to_another_source_keeps_its_group() {
+    for name in ["store/a.log.1", "store/a.log.1.gz"] {
+        let directory = create_logs("pay/a.log store/b.log");
+        let catalog = open_catalog(&directory, &["pay/a.log partner", "store/*"]);
+        directory.wait_for_settled_stamps();
+        catalog.list();
+        match name.ends_with(".gz") {
+            true => directory.compress("pay/a.log", name),
+            false => directory.rename("pay/a.log", name),
+        }
+        let set_mode =
+            |mode| fs::set_permissions(directory.get_path(name), fs::Permissions::from_mode(mode));
+        set_mode(0o000).unwrap();
+        run_without_privileges(|| drop(catalog.list()));
+        set_mode(0o600).unwrap();
+        assert_views(&directory, &catalog, [name, "store/b.log"]);
+    }
 }

@@ -78,10 +78,15 @@ impl Block {
     /// the same line, and may be only the first piece of a split line if it is long.
     #[inline]
     fn get_excess_length(&self, range: Range<u32>) -> u32 {
-        /// CRI-O splits lines at this length, and Docker and containerd at twice as much.
-        const MIN_PIECE_LENGTH: usize = 8 << 10;
+        /// A writer's usual buffer. CRI-O splits lines at twice this length, and Docker and containerd at four times.
+        const MIN_PIECE_LENGTH: usize = 4 << 10;
         match self.has_shared_frames && (2..MIN_PIECE_LENGTH).contains(&range.len()) {
-            true => self.length.saturating_sub(range.len() as u32),
+            true => {
+                // Later pieces lie in the ranges of the events between them, and so raise the mean.
+                let min_length = 2 * (self.length / self.row_count.max(1));
+                self.length
+                    .saturating_sub(min_length.max(range.len() as u32))
+            }
             false => 0,
         }
     }

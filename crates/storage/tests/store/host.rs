@@ -508,3 +508,22 @@ fn log_that_becomes_unreadable_in_a_query_is_not_gone() {
         "an unreadable log is reported as deleted"
     );
 }
+
+#[test]
+fn page_of_interleaved_records_with_short_first_pieces_keeps_its_size() {
+    let node = Node::new(0);
+    let format_record = |index| {
+        let time = format!("2023-11-14T10:00:00.{index:06}Z");
+        let rest = "x".repeat(60_000);
+        format!(
+            "{time} stdout P INFO dump \n{time} stderr F ERROR failed\n{time} stdout F {rest}\n"
+        )
+    };
+    let content = String::from_iter((0..50).map(format_record));
+    write_log(&node.logs.join("app.log"), content.as_bytes());
+    let store = node.open();
+    let snapshot = store.open_snapshot(Arc::default());
+    let (_, keys) = find_lines(&*snapshot, "dump", Window::ALL, 50);
+    let key_count = snapshot.read_line_page(&keys, 0, 600_000).key_count;
+    assert!((1..=10).contains(&key_count), "{key_count} records");
+}
