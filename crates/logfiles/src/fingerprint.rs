@@ -485,7 +485,7 @@ pub(crate) fn find_timed_line_end(head: &[u8]) -> Option<usize> {
 }
 
 /// The start of the first timestamp in `head`, and the end of its line. Unlike in [`find_timed_line_end`], on which IDs
-/// depend, a long number must be a compact date or an epoch time from 2008 to 2039, and no whole number of MiB.
+/// depend, a long number must be a compact date or an epoch time from 2008 to 2039, and no multiple of 64 KiB.
 fn find_timestamp(head: &[u8]) -> Option<(usize, usize)> {
     static CANDIDATE: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"(?-u)\d\d:\d\d:\d\d|\d{10,}").expect("the pattern is valid"));
@@ -500,7 +500,7 @@ fn find_timestamp(head: &[u8]) -> Option<(usize, usize)> {
     });
     let is_size = |text: &[u8]| {
         let number = String::from_utf8_lossy(text).parse::<u64>();
-        text.len() == 10 && number.is_ok_and(|number| number.is_multiple_of(1 << 20))
+        text.len() == 10 && number.is_ok_and(|number| number.is_multiple_of(64 << 10))
     };
     let mut candidates = CANDIDATE.find_iter(head);
     let start = candidates

@@ -17,6 +17,7 @@ use crate::stamp::FileId;
 use foldhash::{HashMap, HashSet};
 use insitu_streams::write_history::WriteHistory;
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ffi::OsStr;
@@ -267,18 +268,23 @@ pub(crate) fn update_identities(
             orphans.extend(stream.identities.values().cloned());
         }
     }
+    let absent_indexes = LazyCell::new(|| absent_identities.index_files());
+    let mut taken_ids = HashSet::default();
     for (files, file) in new_files {
         let may_have_moved = |orphan: &Identity| orphan.may_have_moved_to(file, files, comparer);
         let take_absent_identity = || {
-            let absent = absent_identities.find_identity(file, files, comparer)?;
-            absent_identities.remove_identity(absent.id);
-            let mut identities = streams
-                .values()
-                .flat_map(|stream| stream.identities.values());
-            // A restored copy can have derived the ID again.
-            identities
-                .all(|it| it.id != absent.id || it.fingerprint.has_same_lineage(file.fingerprint))
-                .then_some(absent)
+            let absent = absent_identities.find_identity(
+                &absent_indexes,
+                &taken_ids,
+                file,
+                files,
+                comparer,
+            )?;
+            taken_ids.insert(absent.id);
+            // This file, or a restored copy, can have derived the ID again.
+            let own_id =
+                find_identity(&streams.get(files.get_key())?.identities, file.fingerprint)?.id;
+            (own_id == absent.id || !used_ids.as_ref()?.contains(&absent.id)).then_some(absent)
         };
         if let Some(orphan) =
             take_orphan(&mut orphans, file, may_have_moved, comparer).or_else(take_absent_identity)
@@ -330,6 +336,7 @@ pub(crate) fn update_identities(
             }
         }
     }
+    absent_identities.remove_identities(&taken_ids);
     absent_identities.add_unlisted(&orphans, observation, group_history);
     absent_identities.update_unreadable(&orphans, &orphan_streams, observation);
     retired_ids.extend(

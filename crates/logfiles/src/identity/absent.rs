@@ -7,7 +7,7 @@ use crate::copies::{ContentComparer, MODIFICATION_TIME_RESOLUTION, ObservedFile}
 use crate::discovery::StreamFiles;
 use crate::names::NameRank;
 use crate::observe::Observation;
-use crate::stamp::Stamp;
+use crate::stamp::{FileId, Stamp};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
@@ -40,9 +40,22 @@ impl AbsentIdentities {
         self.unlisted.iter().chain(unreadable).map(|it| it.id)
     }
 
-    /// The identity whose content `file` of `stream` has.
+    pub fn index_files(&self) -> HashMap<FileId, Vec<usize>> {
+        let mut indexes: HashMap<_, Vec<_>> = HashMap::default();
+        for (index, identity) in self.unlisted.iter().enumerate() {
+            indexes
+                .entry(identity.fingerprint.stamp.get_file_id())
+                .or_default()
+                .push(index);
+        }
+        indexes
+    }
+
+    /// The identity outside `taken_ids` whose content `file` of `stream` has. `indexes` is from [`Self::index_files`].
     pub fn find_identity(
         &self,
+        indexes: &HashMap<FileId, Vec<usize>>,
+        taken_ids: &HashSet<u64>,
         file: ObservedFile<'_>,
         stream: &StreamFiles,
         comparer: &impl ContentComparer,
@@ -53,8 +66,7 @@ impl AbsentIdentities {
             // A file that is created within the clock tick of the last change can reuse the inode.
             let is_older =
                 |birth_time| birth_time < earlier.stamp.changed + i64::from(earlier.is_settled);
-            earlier.stamp.get_file_id() == stamp.get_file_id()
-                && earlier.get_used_size() <= file.fingerprint.get_used_size()
+            earlier.get_used_size() <= file.fingerprint.get_used_size()
                 && (comparer.read_birth_time(&file.member.real_path))
                     .map_or(earlier.stamp.modified == stamp.modified, is_older)
         };
@@ -63,15 +75,21 @@ impl AbsentIdentities {
             candidate.get_file_id() == stamp.get_file_id()
                 || (candidate.modified == stamp.modified && file.member.rank != NameRank::Live)
         };
-        let unlisted = self.unlisted.iter().filter(is_same_file).map(|identity| {
-            let mut identity = identity.clone();
-            Arc::make_mut(&mut identity.fingerprint).restore_head(file.fingerprint);
-            identity
-        });
+        let indexes = indexes.get(&stamp.get_file_id()).into_iter().flatten();
+        let unlisted = indexes
+            .map(|&index| &self.unlisted[index])
+            .filter(is_same_file)
+            .map(|identity| {
+                let mut identity = identity.clone();
+                Arc::make_mut(&mut identity.fingerprint).restore_head(file.fingerprint);
+                identity
+            });
         let unreadable = (self.unreadable.iter())
             .filter(|entry| entry.candidates.iter().any(is_candidate))
             .map(|entry| entry.identity.clone());
-        let may_have_moved = |it: &Identity| it.may_have_moved_to(file, stream, comparer);
+        let may_have_moved = |it: &Identity| {
+            !taken_ids.contains(&it.id) && it.may_have_moved_to(file, stream, comparer)
+        };
         take_orphan(
             &mut unlisted.chain(unreadable).collect(),
             file,
@@ -80,9 +98,11 @@ impl AbsentIdentities {
         )
     }
 
-    pub fn remove_identity(&mut self, id: u64) {
-        Arc::make_mut(&mut self.unlisted).retain(|identity| identity.id != id);
-        Arc::make_mut(&mut self.unreadable).retain(|entry| entry.identity.id != id);
+    pub fn remove_identities(&mut self, ids: &HashSet<u64>) {
+        if !ids.is_empty() {
+            Arc::make_mut(&mut self.unlisted).retain(|identity| !ids.contains(&identity.id));
+            Arc::make_mut(&mut self.unreadable).retain(|entry| !ids.contains(&entry.identity.id));
+        }
     }
 
     /// Adds those `orphans` whose inode `observation` lacks or cannot read, unless their content alone gives them the same ID, times

@@ -489,18 +489,15 @@ fn instances_with_equal_output_count_unless_it_has_dated_events() {
             2,
         ),
         ("{\"msg\":\"no memory\",\"time\":1799316061123}\n", 1),
+        (
+            "cannot map 1431830528 bytes\ncannot map 1431830528 bytes\n",
+            2,
+        ),
         ("1799316061.123 started\n1799316062.456 no memory\n", 1),
         ("20270107100101 started\n20270107100102 no memory\n", 1),
         ("Jan  7 10:01:01 started\nJan  7 10:01:02 no memory\n", 1),
     ] {
-        let logs = LogDirectory::new();
-        logs.write("checkout/stderr.log", text);
-        let file = File::open(logs.get_path("checkout/stderr.log")).unwrap();
-        file.set_modified(std::time::UNIX_EPOCH).unwrap();
-        let catalog = logs.open_catalog();
-        list_settled_ids(&logs, &catalog);
-        logs.write("payment/stderr.log", text);
-        assert_eq!(list_ids(&catalog).len(), expected_count, "{text}");
+        assert_eq!(count_equal_instances(text), expected_count, "{text}");
     }
 }
 
@@ -534,14 +531,10 @@ fn listing_known_rotations_without_a_live_file_takes_linear_time() {
     let catalog = logs.open_catalog();
     let measure_cpu_time = || {
         list_settled_ids(&logs, &catalog);
-        let read_clock = || {
-            let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-            Duration::try_from(time).unwrap()
-        };
         let measure_listing = |_| {
-            let start = read_clock();
+            let start = read_cpu_clock();
             catalog.list();
-            read_clock() - start
+            read_cpu_clock() - start
         };
         (0..5).map(measure_listing).min().unwrap()
     };
@@ -577,4 +570,50 @@ fn known_issue_1195_rotation_with_only_a_dated_banner_counts() {
     logs.write("a.log", banner.to_owned() + &generate_lines(0..9));
     let ids = list_ids(&logs.open_catalog());
     assert_eq!(ids.len(), 2, "a run that wrote only its banner is dropped");
+}
+
+/// The number of generations after two instances have written `text`.
+fn count_equal_instances(text: &str) -> usize {
+    let logs = LogDirectory::new();
+    logs.write("checkout/stderr.log", text);
+    let file = File::open(logs.get_path("checkout/stderr.log")).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let catalog = logs.open_catalog();
+    list_settled_ids(&logs, &catalog);
+    logs.write("payment/stderr.log", text);
+    list_ids(&catalog).len()
+}
+
+#[test]
+#[should_panic(expected = "a number passes for a time")]
+fn known_issue_1208_number_in_the_range_of_epoch_times_proves_no_copy() {
+    let count = count_equal_instances(&"cannot load account 1431830529\n".repeat(2));
+    assert_eq!(count, 2, "a number passes for a time");
+}
+
+#[test]
+fn files_that_return_to_a_source_are_listed_in_linear_time() {
+    let logs = LogDirectory::new();
+    for index in 0..12_000 {
+        logs.write(&format!("{index}x.log"), format!("job {index} failed\n"));
+    }
+    let measure_listing = |glob| {
+        let catalog = logs.open_glob_catalog(&[glob]);
+        let start = read_cpu_clock();
+        catalog.list();
+        read_cpu_clock() - start
+    };
+    logs.wait_for_settled_stamps();
+    let max_duration = 4 * measure_listing("*.log");
+    let is_linear = |_| {
+        measure_listing("*.lgo");
+        measure_listing("*.log") < max_duration
+    };
+    // Other processes can only increase the CPU time, so the least of three counts.
+    assert!((0..3).any(is_linear), "over {max_duration:?}");
+}
+
+fn read_cpu_clock() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::try_from(time).unwrap()
 }
