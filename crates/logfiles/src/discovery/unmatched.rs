@@ -8,7 +8,7 @@ use super::{Discovery, Member};
 use crate::names::{self, NameRank};
 use crate::pattern::Component;
 use aho_corasick::AhoCorasick;
-use std::cell::LazyCell;
+use std::cell::{LazyCell, OnceCell};
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::MetadataExt;
@@ -21,7 +21,7 @@ const MAX_ARCHIVE_DEPTH: usize = 4;
 
 impl<'a> Walk<'a> {
     pub fn add_unmatched_rotations(&mut self, previous: &Discovery) {
-        for (selector, parent) in std::mem::take(&mut self.selections) {
+        for (selector, parent) in self.selections.clone() {
             self.add_numbered_stems(selector, &parent, previous);
             self.search_archives(selector, &parent, &parent, 1, previous);
             self.search_olddirs(selector, &parent, previous);
@@ -60,7 +60,7 @@ impl<'a> Walk<'a> {
         parent: &VisitedDirectory,
         previous: &Discovery,
     ) {
-        let stems = LazyCell::new(|| compile_stems(selector, parent));
+        let stems = LazyCell::new(|| compile_stems(selector, parent, previous));
         for entry in &parent.directory.entries {
             let name = entry.get_name();
             if !entry.file_type.is_dir()
@@ -118,6 +118,21 @@ impl<'a> Walk<'a> {
                 .find_stream(&parent.directory.real_path.join(name))
                 .is_some()
         };
+        // The logs whose numbered names are rather those of instances: some are live, or the log is archived without a number.
+        let instance_stems = LazyCell::new(|| {
+            let stems = parent
+                .directory
+                .entries
+                .iter()
+                .filter_map(|it| it.numbered_stem.as_ref());
+            let live_stems = stems
+                .filter(|it| !it.is_rotation)
+                .map(|it| &*it.stream_name);
+            BTreeSet::from_iter(
+                live_stems.chain(child.directory.entries.iter().map(Entry::get_stream_name)),
+            )
+        });
+        let other_selectors = OnceCell::new();
         let mut has_rotation = false;
         for entry in &child.directory.entries {
             let stem = entry.numbered_stem.as_ref().filter(|stem| {
@@ -126,9 +141,24 @@ impl<'a> Walk<'a> {
                     && !parent.directory.has_file(entry.get_stream_name())
             });
             let stem_name = stem.map(|stem| stem.stream_name.as_os_str());
+            let is_selected_by_other = || {
+                let selectors = other_selectors.get_or_init(|| {
+                    let selections = self.selections.iter().filter(|(other, visited)| {
+                        other.source_index != selector.source_index
+                            && [parent, child]
+                                .iter()
+                                .any(|it| it.directory.real_path == visited.directory.real_path)
+                    });
+                    Vec::from_iter(selections.map(|selection| selection.0))
+                });
+                selectors
+                    .iter()
+                    .any(|other| other.file.select_stream(&entry.base_names).is_some())
+            };
             // `*.log` also selects `app-1.log` as a stream of its own.
             let Some(stream_name) = stem_name
                 .filter(|name| parent.directory.has_file(name) || was_live_in_parent(name))
+                .filter(|name| !instance_stems.contains(name) && !is_selected_by_other())
                 .or(selector.file.select_stream(&entry.base_names))
                 .or(stem_name)
                 .filter(|_| entry.file_type.is_file())
@@ -239,13 +269,27 @@ fn list_selected_files<'a>(
     files.filter_map(move |entry| Some((entry, selector.file.select_stream(&entry.base_names)?)))
 }
 
-/// Matches the name of each rotation of a log that `selector` selects in `parent`. `None` without such a log.
-fn compile_stems(selector: Selector<'_>, parent: &VisitedDirectory) -> Option<RotationFilter> {
+/// Matches the name of each rotation of a log that `selector` selects in `parent`, or that `previous` had there.
+/// `None` without such a log.
+fn compile_stems(
+    selector: Selector<'_>,
+    parent: &VisitedDirectory,
+    previous: &Discovery,
+) -> Option<RotationFilter> {
     let mut stream_names =
         BTreeSet::from_iter(list_selected_files(selector, parent).map(|it| it.1));
     if let Component::Literal(name) = selector.file {
         stream_names.insert(name);
     }
+    let directory = &*parent.directory.real_path;
+    let start = (previous.streams).partition_point(|stream| stream.real_path < directory);
+    let paths = previous.streams[start..].iter().map(|it| &it.real_path);
+    let paths = paths.take_while(|path| path.starts_with(directory));
+    stream_names.extend(
+        paths
+            .filter(|path| path.parent() == Some(directory))
+            .filter_map(|path| path.file_name()),
+    );
     let compile_parts = |get_part: fn(&Path) -> Option<&OsStr>| {
         let parts = stream_names
             .iter()

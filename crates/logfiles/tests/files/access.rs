@@ -561,3 +561,32 @@ fn an_unreadable_log_that_is_rotated_to_another_source_keeps_its_group() {
         assert_views(&directory, &catalog, [name, "store/b.log"]);
     }
 }
+
+#[test]
+fn a_glob_takes_no_other_instances_log_for_a_rotation() {
+    for (names, sources, expected) in [
+        (
+            "a.log a-1.log 2027-01/a-3.log",
+            ["b.log partner", "*.log"],
+            ["", "a-1.log a.log"],
+        ),
+        (
+            "a.log old/a.log.1 old/a-3.log",
+            ["b.log partner", "*.log"],
+            ["", "a.log old/a.log.1"],
+        ),
+        (
+            "a.log pay/a1.log",
+            ["pay/*.log partner", "*.log web"],
+            ["pay/a1.log", ""],
+        ),
+        (
+            "a.log 2027-01/a-3.log",
+            ["a-*.log partner", "*.log"],
+            ["", "a.log"],
+        ),
+    ] {
+        let directory = create_logs(names);
+        assert_views(&directory, &open_catalog(&directory, &sources), expected);
+    }
+}

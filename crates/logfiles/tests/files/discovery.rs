@@ -529,3 +529,15 @@ fn a_glob_reads_archived_rotations_with_a_number_in_their_stem() {
         assert_eq!(list_ids(&catalog).len(), expected_count - 1, "{name}");
     }
 }
+
+#[test]
+fn the_first_rotation_into_an_olddir_is_read_without_its_live_file() {
+    let logs = LogDirectory::new();
+    logs.write("app.log", generate_lines(0..9));
+    logs.write("app-error.log", generate_lines(9..20));
+    fs::create_dir(logs.get_path("attic")).unwrap();
+    let catalog = logs.open_glob_catalog(&["*.log"]);
+    let ids = list_ids(&catalog);
+    logs.rename("app-error.log", "attic/app-error.log.1");
+    assert_eq!(list_ids(&catalog), ids);
+}

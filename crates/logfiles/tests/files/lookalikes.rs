@@ -514,9 +514,10 @@ fn unfinished_copy_of_a_long_undated_log_in_an_olddir_adds_nothing() {
         logs.write("store/app.log.1", &content[..4096]);
         catalog.list();
         logs.append("store/app.log.1", &content[4096..]);
-        (start.elapsed() < Duration::from_secs(4)).then(|| list_names(&catalog))
+        let names = list_names(&catalog);
+        (start.elapsed() < Duration::from_secs(4)).then_some(names)
     };
-    let names = std::iter::repeat_with(list_copy).flatten().next();
+    let names = std::iter::repeat_with(list_copy).take(50).flatten().next();
     assert_eq!(names.unwrap(), ["app.log"]);
 }
 

@@ -11,7 +11,7 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 fn append(path: &Path, bytes: &[u8]) {
     let file = OpenOptions::new().create(true).append(true).open(path);
@@ -104,6 +104,15 @@ fn a_long_tail_is_parsed_and_searched_once_by_overlapping_queries() {
 
 #[test]
 fn checksums_read_a_changed_tail_once_and_an_unchanged_one_never() {
+    assert!(
+        (0..10).any(|_| check_tail_reads()),
+        "no attempt ended within a minute"
+    );
+}
+
+/// Returns false if it has taken so long that the index in memory may have expired.
+fn check_tail_reads() -> bool {
+    let start = Instant::now();
     let logs = tempfile::tempdir().unwrap();
     let directory = tempfile::tempdir().unwrap();
     let path = logs.path().join("app.log");
@@ -136,16 +145,18 @@ fn checksums_read_a_changed_tail_once_and_an_unchanged_one_never() {
         time.elapsed().is_ok_and(|age| age.as_millis() < 900)
             && find_lines(&*snapshot, "overheated", Window::ALL, 0).0 == 0
     });
+    wait_until(|| Stamp::read(&path).unwrap().is_settled());
     count_reads();
     let tail_length = fs::metadata(&path).unwrap().len();
     for number in 40_000..40_003 {
-        let byte_count = count_reads();
-        assert!(byte_count < 1 << 20, "unchanged: {byte_count} bytes");
+        let unchanged_bytes = count_reads();
         append_lines(number..number + 1);
-        let byte_count = count_reads();
-        assert!(
-            byte_count < tail_length + (1 << 20),
-            "changed: {byte_count} bytes"
-        );
+        let changed_bytes = count_reads();
+        if start.elapsed().as_secs() >= 59 {
+            return false;
+        }
+        assert!(unchanged_bytes < 1 << 20, "{unchanged_bytes}");
+        assert!(changed_bytes < tail_length + (1 << 20), "{changed_bytes}");
     }
+    true
 }
