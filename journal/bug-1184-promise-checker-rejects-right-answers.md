@@ -15,3 +15,5 @@
 - **Check.** With the corrected oracle and 8 users instead of 3, 219 runs passed, 157 of them with other seeds.
 - **Wrong guess.** Another test's cluster might take a killed agent's port. `insitu local` reserves it.
 - **Cost.** For a lookup that loses a node in the fetch, a wrong `whole` flag is now caught only if the timeline lacks a line.
+- **Not changed.** `properties::random_linked_revisions_are_right_for_their_coverage` failed once at a load average of 250 on 32 cores. A query with `--extract` made steady progress at the low priority, and
+  ended as `truncated` at its 60 s timeout. It takes 0.7 s otherwise (0.3 s in f0cb4ee, which does not report its constant ID).
