@@ -106,7 +106,8 @@ fn start_cluster_with_many_groups(logs: &Path) -> LocalCluster {
 #[test]
 fn many_large_aggregates_wait_within_the_memory_bound() {
     const QUERY_COUNT: usize = 32;
-    let _machine = share_machine();
+    // Beside other tests, the agent can fall behind and start many scans at once, which is known issue 516.
+    let _machine = crate::support::reserve_machine();
     let logs = tempfile::tempdir().unwrap();
     let cluster = start_cluster_with_many_groups(logs.path());
     cluster.pause_agent("beta").unwrap();

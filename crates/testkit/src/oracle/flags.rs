@@ -92,8 +92,11 @@ pub fn check_flags(query: &Query, answer: &Answer) -> Result<()> {
     let may_be_resumed = summary.is_final()
         && !summary.count.exact
         && gaps.all(|gap| gap.round.as_deref() == Some("fetch"));
-    let may_precede_gaps = may_be_resumed || result_count > MAX_SINGLE_PAGE_RESULTS;
     for trace in &answer.traces {
+        // Only such a timeline is compared with the complete logs.
+        let is_verified = trace.whole == Some(true) && !trace.has_unknown_id();
+        let may_precede_gaps =
+            (may_be_resumed && is_verified) || result_count > MAX_SINGLE_PAGE_RESULTS;
         require!(
             trace.whole == Some(false) || !has_gaps || may_precede_gaps,
             Flags,
