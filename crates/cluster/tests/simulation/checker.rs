@@ -4,7 +4,7 @@
 
 use crate::fleet::{Answer, Fleet, SimulatedNode};
 use crate::runtime::START_TIME;
-use crate::store::{Event, Logs, format_trace_id};
+use crate::store::{Event, Logs};
 use insitu_model::ndjson::{format_line_id, write_record};
 use insitu_model::record::Record;
 use insitu_model::request::{Operation, Request};
@@ -12,6 +12,7 @@ use insitu_query::time::HOUR;
 use insitu_testkit::oracle::Timing;
 use insitu_testkit::reference::{WrittenEvent, WrittenFile, WrittenNode};
 use insitu_testkit::{self as testkit, Query, Reference};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub fn check_answer(fleet: &Fleet, request: &Request, answer: &Answer) {
@@ -45,7 +46,8 @@ fn describe_logs(logs: &Logs) -> WrittenNode {
         offset: index as u64,
         time: event.time,
         resolution: 1,
-        trace_ids: vec![format_trace_id(event.trace)],
+        trace_ids: Vec::from_iter(event.format_trace_id()),
+        request_id: event.format_request_id(),
         line_id: format_line_id(&logs.node, logs.get_key(index).id).to_string(),
         ..WrittenEvent::default()
     };
@@ -80,11 +82,30 @@ fn convert_request(request: &Request) -> Query {
     }
 }
 
+/// Makes a line with linked IDs refer to the first trace that has it, as `insitu_client` does.
+fn mark_shared_lines(records: &mut [Record]) {
+    let mut first_traces = BTreeMap::new();
+    for record in records {
+        let Record::Trace(trace) = record else {
+            continue;
+        };
+        for line in &mut trace.events {
+            let Some(ids) = line.ids.as_mut().filter(|ids| ids.may_be_shared) else {
+                continue;
+            };
+            ids.shared_with = first_traces.get(&line.key).cloned();
+            (first_traces.entry(line.key.clone())).or_insert_with(|| trace.trace_id.clone());
+        }
+    }
+}
+
 /// Also checks and removes the padding of each line.
 fn convert_answer(nodes: &[SimulatedNode], request: &Request, answer: &Answer) -> testkit::Answer {
     let summary = Record::Summary(Box::new(answer.summary.clone()));
     let mut ndjson = Vec::new();
-    for record in answer.records.iter().cloned().chain([summary]) {
+    let mut records = answer.records.clone();
+    mark_shared_lines(&mut records);
+    for record in records.into_iter().chain([summary]) {
         write_record(record, request, None, &mut ndjson).unwrap();
     }
     let mut answer = testkit::Answer::parse(str::from_utf8(&ndjson).unwrap(), 0).unwrap();

@@ -10,6 +10,7 @@ mod broad;
 mod checker;
 mod fleet;
 mod limits;
+mod linked_ids;
 mod membership;
 mod network;
 mod operations;

@@ -8,7 +8,7 @@ use insitu_model::record::{ContentFields, EventId, Line, LineKey};
 use insitu_model::store::ParsedEvent;
 use insitu_model::store::*;
 use insitu_query::filter::{Filter, Predicate, Target};
-use insitu_query::ids::{Id, KEY_RANK, LoggedId, Rank};
+use insitu_query::ids::{Id, IdFields, KEY_RANK, LoggedId, Rank};
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution, fingerprint_trace_id};
 use parking_lot::Mutex;
@@ -19,11 +19,17 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 pub const FINGERPRINT_SEED: u64 = 7;
 const RUN_LENGTH: usize = 4_096;
+/// In the default ID fields, which are the only ones that the store supports.
+const SHORT_RANK: Rank = 1;
+const REQUEST_RANK: Rank = 2;
+const TRACES_PER_BATCH: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Event {
     pub time: Micros,
     pub trace: u32,
+    /// An event logs only its 128-bit trace ID, except for these words: `short` has its low half instead, `proxied` has
+    /// the request ID instead, `routed` has both IDs, and `batched` adds the request ID of its batch's first trace.
     pub word: &'static str,
 }
 
@@ -56,12 +62,66 @@ pub fn format_trace_id(trace: u32) -> String {
 /// Traces whose numbers differ by this have the same fingerprint.
 pub const COLLISION_DISTANCE: u32 = 1 << 31;
 
-fn get_fingerprint(event: &Event) -> u64 {
-    fingerprint_trace_id(
-        FINGERPRINT_SEED,
-        format_trace_id(event.trace % COLLISION_DISTANCE).as_bytes(),
-    )
-    .unwrap()
+fn get_fingerprint(id: &str) -> u64 {
+    fingerprint_trace_id(FINGERPRINT_SEED, id.as_bytes()).unwrap()
+}
+
+impl Event {
+    pub fn format_trace_id(&self) -> Option<String> {
+        match self.get_primary_rank() {
+            KEY_RANK => Some(format_trace_id(self.trace)),
+            SHORT_RANK => Some(format_trace_id(self.trace).split_off(16)),
+            _ => None,
+        }
+    }
+
+    pub fn format_request_id(&self) -> Option<String> {
+        let request = match self.word {
+            "proxied" | "routed" => self.trace,
+            "batched" => self.trace - self.trace % TRACES_PER_BATCH,
+            _ => return None,
+        };
+        Some(format_trace_id(request + COLLISION_DISTANCE / 2))
+    }
+
+    pub fn format_primary_id(&self) -> String {
+        (self.format_trace_id().or_else(|| self.format_request_id())).unwrap()
+    }
+
+    fn get_primary_rank(&self) -> Rank {
+        match self.word {
+            "short" => SHORT_RANK,
+            "proxied" => REQUEST_RANK,
+            _ => KEY_RANK,
+        }
+    }
+
+    fn get_primary_id(&self) -> Id {
+        let trace = self.trace % COLLISION_DISTANCE;
+        Id {
+            rank: self.get_primary_rank(),
+            fingerprint: get_fingerprint(&Event { trace, ..*self }.format_primary_id()),
+        }
+    }
+
+    fn visit_ids(&self, visit: impl FnOnce(&[LoggedId<'_>])) {
+        let (primary_id, primary_text) = (self.get_primary_id(), self.format_primary_id());
+        let child_text = (self.format_request_id()).filter(|_| primary_id.rank != REQUEST_RANK);
+        let mut ids = vec![LoggedId {
+            id: primary_id,
+            is_primary: true,
+            text: primary_text.as_bytes(),
+        }];
+        ids.extend(child_text.iter().map(|text| LoggedId {
+            id: Id {
+                rank: REQUEST_RANK,
+                fingerprint: get_fingerprint(text),
+            },
+            is_primary: false,
+            text: text.as_bytes(),
+        }));
+        visit(&ids);
+    }
 }
 
 impl Logs {
@@ -110,7 +170,7 @@ impl Logs {
             resolution: Resolution::Microsecond,
             level: None,
             content: ContentFields {
-                trace_id: Some(&format_trace_id(self.events[index].trace)),
+                trace_id: Some(&self.events[index].format_primary_id()),
                 service: "app",
                 path: "/var/log/app.log",
                 text: &[
@@ -204,11 +264,14 @@ impl Snapshot for StoreSnapshot {
                 .filter(|entry| entry.1 != 0);
             let resolution = Resolution::Microsecond;
             let tuples = matching.map(|(event, steps)| Tuple {
-                fingerprint: get_fingerprint(event),
+                fingerprint: event.get_primary_id().fingerprint,
                 time: event.time,
                 steps,
                 resolution,
-                origin: TupleOrigin::default(),
+                origin: TupleOrigin {
+                    rank: event.get_primary_rank(),
+                    is_same_event: false,
+                },
             });
             let run = TupleRun {
                 position: (index * RUN_LENGTH) as u64,
@@ -309,10 +372,16 @@ impl LinkSnapshot for StoreSnapshot {
     fn bind_fields(&self, _: Arc<QueryFields>) {}
 
     fn get_id_presence(&self, _: Window) -> IdPresence {
-        IdPresence {
-            primary_ranks: 1 << KEY_RANK,
-            child_ranks: 0,
-        }
+        let get_presence = |event: &Event| {
+            let rank = event.get_primary_rank();
+            let is_pair = rank == KEY_RANK && event.format_request_id().is_some();
+            IdPresence {
+                primary_ranks: 1 << rank,
+                child_ranks: u16::from(rank == KEY_RANK) << SHORT_RANK
+                    | u16::from(is_pair) << REQUEST_RANK,
+            }
+        };
+        (self.logs.events.iter().map(get_presence)).fold(IdPresence::default(), IdPresence::unite)
     }
 
     fn read_fact_tuples(
@@ -325,7 +394,25 @@ impl LinkSnapshot for StoreSnapshot {
         self.read_tuples(steps, None, emit);
     }
 
-    fn visit_pairs(&self, _: Rank, _: Option<&[u64]>, _: Window, _: &(dyn Fn(&[Pair]) + Sync)) {}
+    fn visit_pairs(
+        &self,
+        rank: Rank,
+        children: Option<&[u64]>,
+        window: Window,
+        visit: &(dyn Fn(&[Pair]) + Sync),
+    ) {
+        let fields = IdFields::default();
+        let is_requested = |Pair { child, .. }: &Pair| {
+            child.rank == rank
+                && children.is_none_or(|children| children.contains(&child.fingerprint))
+        };
+        for event in (self.logs.events.iter()).filter(|event| window.contains(event.time)) {
+            event.visit_ids(|ids| {
+                let pairs = Pair::list_from_ids(&fields, FINGERPRINT_SEED, ids, event.time);
+                visit(&Vec::from_iter(pairs.filter(is_requested)));
+            });
+        }
+    }
 
     fn visit_events(
         &self,
@@ -336,24 +423,17 @@ impl LinkSnapshot for StoreSnapshot {
     ) {
         let ids: std::collections::HashSet<Id> = ids.iter().copied().collect();
         for (index, event) in self.logs.events.iter().enumerate() {
-            let id = Id {
-                rank: KEY_RANK,
-                fingerprint: get_fingerprint(event),
-            };
-            if window.contains(event.time) && ids.contains(&id) {
-                let text = format_trace_id(event.trace);
-                let _ = visit(&FoundEvent {
-                    time: event.time,
-                    ids: &[LoggedId {
-                        id,
-                        is_primary: true,
-                        text: text.as_bytes(),
-                    }],
-                    parsed: None,
-                    create_line: &|| Line {
-                        steps: self.logs.get_steps(event, steps),
-                        ..self.logs.get_line(index)
-                    },
+            if window.contains(event.time) && ids.contains(&event.get_primary_id()) {
+                event.visit_ids(|ids| {
+                    _ = visit(&FoundEvent {
+                        time: event.time,
+                        ids,
+                        parsed: None,
+                        create_line: &|| Line {
+                            steps: self.logs.get_steps(event, steps),
+                            ..self.logs.get_line(index)
+                        },
+                    })
                 });
             }
         }

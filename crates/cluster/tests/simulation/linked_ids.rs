@@ -1,0 +1,153 @@
+//! Traces with request IDs and 64-bit IDs, while nodes are slow or fail at random points.
+
+use crate::checker::check_answer;
+use crate::fleet::*;
+use crate::random_faults::{FAULTS, PrintOnPanic, choose, draw_request, run_seeds};
+use crate::revisions::{run_with_revisions, with_revisions};
+use crate::store::{Event, format_trace_id};
+use futures::future::{join, join_all};
+use insitu_cluster::Limits;
+use insitu_model::record::Status;
+use insitu_model::request::{Operation, Request};
+use rand::rngs::StdRng;
+use rand::seq::index;
+use rand::{RngExt, SeedableRng};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const TRACE_COUNT: u32 = 100;
+const PATTERNS: [&str; 7] = [
+    "{proxied}",
+    "{error}",
+    "{error} and {proxied}",
+    "{error} and not {proxied}",
+    "{proxied} and not {short}",
+    "{proxied} then {retry}",
+    "{short} or {proxied} times 2",
+];
+
+async fn start_fleet(rng: &mut StdRng, node_count: usize) -> Fleet {
+    let mut events = generate_events(rng.random(), node_count, TRACE_COUNT);
+    for events in &mut events {
+        // A node takes part only in the link rounds for its kinds of IDs.
+        let mut words = vec!["proxied", "routed", "batched", "short"];
+        words.retain(|_| rng.random_bool(0.6));
+        for event in events {
+            if !words.is_empty() && rng.random_bool(0.6) {
+                event.word = choose(rng, &words);
+            }
+        }
+    }
+    let fleet = Fleet::new(rng.random(), events, Limits::default());
+    fleet.start_agents().await
+}
+
+fn draw_linked_request(rng: &mut StdRng) -> Request {
+    let operation = match rng.random_bool(0.3) {
+        true => {
+            let event = Event {
+                time: WINDOW.since,
+                trace: rng.random_range(0..TRACE_COUNT),
+                word: choose(rng, &["ok", "proxied", "short"]),
+            };
+            Operation::Trace {
+                trace_id: event.format_primary_id(),
+            }
+        }
+        false => Operation::Traces {
+            pattern: choose(rng, &PATTERNS).into(),
+            aggregate: None,
+        },
+    };
+    let request = Request {
+        operation,
+        ..draw_request(rng)
+    };
+    match rng.random() {
+        true => with_revisions(request),
+        false => request,
+    }
+}
+
+async fn run_seed(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let node_count = choose(rng, &[4, 6, 9, 14]);
+    let fleet = &start_fleet(rng, node_count).await;
+    let max_latency_ms = choose(rng, &[2, 5, 25]);
+    fleet.switch.state.lock().latency_ms = 1..max_latency_ms;
+    let mut context = format!("{node_count} nodes, latency under {max_latency_ms} ms");
+    if rng.random_bool(0.3) {
+        let node = rng.random_range(0..node_count);
+        context += &format!(", a slow disk on {node}");
+        fleet.slow_down_disk(node, Duration::from_millis(400));
+    }
+    let faulty_count = rng.random_range(0..3);
+    let faulty_nodes = &index::sample(rng, node_count, faulty_count).into_vec();
+    let faults = join_all(faulty_nodes.iter().map(|&node| {
+        let fault = choose(rng, &FAULTS);
+        let start_ms = rng.random_range(0..20 * max_latency_ms);
+        let duration_ms = choose(rng, &[70, 450, 1_500, 5_000]);
+        context += &format!(", {fault:?} on {node} at {start_ms} for {duration_ms} ms");
+        async move {
+            sleep(Duration::from_millis(start_ms)).await;
+            fleet.set_fault(node, fault, true);
+            sleep(Duration::from_millis(duration_ms)).await;
+            fleet.set_fault(node, fault, false);
+        }
+    }));
+    let _guard = PrintOnPanic(&context);
+    let queries = (0..4).map(|_| {
+        let request = draw_linked_request(rng);
+        let coordinator = rng.random_range(0..node_count);
+        async move {
+            let context = format!("{request:?} on {coordinator}");
+            let _guard = PrintOnPanic(&context);
+            let revisions = run_with_revisions(fleet, coordinator, &request).await;
+            let last = revisions.last().unwrap();
+            let losses = last.list_losses();
+            assert!(
+                losses.iter().all(|(node, _)| faulty_nodes.contains(node)),
+                "a healthy node is lost: {losses:?}"
+            );
+            assert!(!faulty_nodes.is_empty() || last.summary.status == Status::Complete);
+        }
+    });
+    join(join_all(queries), faults).await;
+    sleep(Duration::from_secs(12)).await;
+    fleet.assert_idle();
+}
+
+#[test]
+fn linked_answers_are_right_for_their_coverage() {
+    run_seeds(|seed| simulate(run_seed(seed)));
+}
+
+/// So node 1 cannot refuse to fetch a trace that its own logs do not tie to the ID of a lookup.
+#[test]
+fn pair_of_the_coordinator_adds_a_trace_to_a_lookup() {
+    for (word, expected_count) in [("ok", 0), ("batched", 1)] {
+        simulate(async {
+            let build_event = |trace, word| Event {
+                time: WINDOW.since,
+                trace,
+                word,
+            };
+            let events = vec![vec![build_event(1, word)], vec![build_event(1, "error")]];
+            let fleet = Fleet::new(1, events, Limits::default())
+                .start_agents()
+                .await;
+            let trace_id = build_event(0, "proxied").format_primary_id();
+            let request = build_request(Operation::Trace { trace_id }, Some(10));
+            let answer = fleet.run_query(0, &request).await;
+            check_answer(&fleet, &request, &answer);
+            assert_eq!(answer.summary.status, Status::Complete);
+            assert_eq!(answer.list_traces().len(), expected_count);
+            for trace in answer.list_traces() {
+                assert_eq!(
+                    (&trace.trace_id, trace.events.len()),
+                    (&format_trace_id(1), 2)
+                );
+            }
+        });
+    }
+}
