@@ -122,6 +122,14 @@ fn linked_answers_are_right_for_their_coverage() {
     run_seeds(|seed| simulate(run_seed(seed)));
 }
 
+/// In these seeds, all events with the 128-bit ID of a lookup are on a lost node, and other nodes have its low half.
+#[test]
+fn lookup_links_no_low_half_through_a_lost_node() {
+    for seed in [1_654, 3_293] {
+        simulate(run_seed(seed));
+    }
+}
+
 /// So node 1 cannot refuse to fetch a trace that its own logs do not tie to the ID of a lookup.
 #[test]
 fn pair_of_the_coordinator_adds_a_trace_to_a_lookup() {

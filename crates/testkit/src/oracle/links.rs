@@ -125,6 +125,12 @@ impl<'a> Linker<'a> {
         linker
     }
 
+    /// Whether `key` is a 128-bit ID that only events outside the coverage have.
+    pub fn is_uncovered_long_id(&self, key: &TraceKey) -> bool {
+        let keys = self.long_ids.get(get_low_half(key));
+        keys.and_then(|keys| keys.get(key)) == Some(&Inclusion::Forbidden)
+    }
+
     pub fn may_be_constant(&self, id: &RankedId) -> bool {
         self.constants.contains_key(id)
     }

@@ -6,6 +6,7 @@ use super::matches::{KnownTrace, group_traces};
 use super::placeholders::Placeholders;
 use super::{Batch, Case, RankedId};
 use crate::Query;
+use crate::linking::get_low_half;
 use crate::oracle::claims::Claims;
 use anyhow::{Context, Result};
 
@@ -26,9 +27,13 @@ pub fn find_traces<'a>(
         let path = paths
             .map(|path| path.inclusions)
             .reduce(Inclusions::unite)?;
+        // Only an event with a 128-bit ID leads from that ID to the events with its low half.
+        let lacks_pairs =
+            linker.is_uncovered_long_id(trace.key) && readings.iter().any(|id| id.1 == *trace.key);
         let member = trace
             .members
             .iter()
+            .filter(|member| !(lacks_pairs && member.event.has_key(get_low_half(trace.key))))
             .map(|member| member.inclusions)
             .reduce(Inclusions::unite)?;
         Some((trace, path.intersect(member)))
