@@ -336,24 +336,15 @@ pub(super) fn plan_shuffle(
 
 /// Whether to link only the traces of `source_count` tuples, and not all `id_count` IDs. That sends those traces to
 /// `node_count` nodes, which read their events from the log. `is_over_limit` says that a node has too many IDs.
-/// `has_batch_ids` says that some are of a `--link` field, whose values may each have thousands of links.
 pub(super) fn should_link_from_source(
     overrides: &PlanOverrides,
     source_count: u64,
     id_count: u64,
     node_count: usize,
     is_over_limit: bool,
-    has_batch_ids: bool,
 ) -> bool {
-    /// Their links fit in one reply if each has at most 512 parents.
-    const MAX_BATCH_IDS: u64 = 1 << 10;
-    let max_id_count = if has_batch_ids {
-        MAX_BATCH_IDS
-    } else {
-        MAX_COORDINATOR_IDS
-    };
     let ids_per_source = (node_count as u64 / 2).max(MIN_IDS_PER_LINK_SOURCE);
-    let is_cheaper = id_count > max_id_count && source_count <= id_count / ids_per_source;
+    let is_cheaper = id_count > MAX_COORDINATOR_IDS && source_count <= id_count / ids_per_source;
     source_count <= MAX_SOURCE_TUPLES
         && match overrides.semi_join {
             Some(SemiJoin::SortedSet) => true,

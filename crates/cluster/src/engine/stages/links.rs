@@ -88,10 +88,6 @@ pub(super) async fn link_tuples(
     if (selections.by_node.values()).any(|tuples| tuples.keyless_ranks & !key_ranks != 0) {
         pass.manifest.require_all_nodes();
     }
-    let keyless_ranks =
-        (selections.by_node.values()).fold(0, |ranks, tuples| ranks | tuples.keyless_ranks);
-    let has_batch_ids =
-        (fields.list_ranks()).any(|rank| keyless_ranks >> rank & 1 == 1 && !fields.is_root(rank));
     let lists = count_ids(pass, selections, child_ranks).await;
     let id_count = lists.iter().map(|list| list.count).sum();
     let excess_factor = (lists.iter().filter(|list| list.count > list.max_count))
@@ -105,14 +101,7 @@ pub(super) async fn link_tuples(
     let overrides = &pass.request.options.plan;
     let is_over_limit = excess_factor.is_some();
     let is_from_source = selections.can_read_steps(source_steps)
-        && should_link_from_source(
-            overrides,
-            source_count,
-            id_count,
-            node_count,
-            is_over_limit,
-            has_batch_ids,
-        );
+        && should_link_from_source(overrides, source_count, id_count, node_count, is_over_limit);
     if is_over_limit && !is_from_source {
         selections.links.excess_factor = excess_factor;
         return;
