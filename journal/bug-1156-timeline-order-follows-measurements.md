@@ -5,5 +5,5 @@
   With clocks at 0, 100.4 and 0.8 ms and two events 0.1 ms apart, two coordinators gave one order 15 times each, and the third the other order. Its own offsets changed in 2 of 15 answers. Equal clocks gave one order 45 times.
 - **No fix.** The measurements are an input, and both orders agree with them. Coarser rounding only moves the boundary at which a ping changes the result, and then changes it by more. Ordering by logged times is stable, but wrong by the whole skew.
   File order, and parents before children, hold in both orders.
-- **Benchmark.** A repeat must have the same events, in the same order on each node.
+- **Benchmark.** A repeat must have the same events, and only those of different nodes that are within 5 ms may swap.
 - **Test.** `known_issue_1156_near_events_of_two_nodes_have_one_order`.

@@ -14,6 +14,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+/// Agents ping until the round trip is at most 4 ms, and a timeline rounds their offsets to milliseconds.
+const MAX_CLOCK_ERROR: Micros = 5_000;
+
 /// A hash of a line's node and bytes.
 pub type LineDigest = u64;
 
@@ -91,16 +94,40 @@ pub struct TraceDigest {
     pub trace_id: String,
     pub is_truncated: bool,
     pub lines: Vec<LineDigest>,
-    /// A hash of the node of each of `lines`.
-    node_hashes: Vec<u64>,
+    /// For each of `lines`: a hash of its node, and its corrected time since the trace's start.
+    placements: Vec<(u64, Micros)>,
 }
 
 impl TraceDigest {
-    /// Keeps the order of each node's lines. That between nodes follows the measured clocks, which change with each ping.
-    fn sort_by_node(&self) -> (&str, bool, Vec<(&u64, &LineDigest)>) {
-        let mut lines = Vec::from_iter(self.node_hashes.iter().zip(&self.lines));
-        lines.sort_by_key(|(node_hash, _)| **node_hash);
-        (&self.trace_id, self.is_truncated, lines)
+    /// Whether `other` differs at most by swaps of two nodes' lines that are within [`MAX_CLOCK_ERROR`] of each other.
+    fn has_same_timeline(&self, other: &TraceDigest) -> bool {
+        let [own, others] = [self, other].map(|trace| {
+            let mut lines = Vec::from_iter(trace.lines.iter().zip(0..trace.lines.len()));
+            lines.sort_unstable();
+            lines
+                .into_iter()
+                .unzip::<&LineDigest, usize, Vec<&LineDigest>, Vec<usize>>()
+        });
+        if (&self.trace_id, self.is_truncated, own.0)
+            != (&other.trace_id, other.is_truncated, others.0)
+        {
+            return false;
+        }
+        // In the order of `other`, the indexes in `self`. An insertion sort swaps each inverted pair once.
+        let mut indexes = vec![0; own.1.len()];
+        (own.1.into_iter().zip(others.1))
+            .for_each(|(index, other_index)| indexes[other_index] = index);
+        for mut end in 1..indexes.len() {
+            while end > 0 && indexes[end - 1] > indexes[end] {
+                let [first, second] = [end - 1, end].map(|index| self.placements[indexes[index]]);
+                if first.0 == second.0 || (first.1 - second.1).abs() > MAX_CLOCK_ERROR {
+                    return false;
+                }
+                indexes.swap(end - 1, end);
+                end -= 1;
+            }
+        }
+        true
     }
 }
 
@@ -122,8 +149,8 @@ impl Observation {
                     traces.push(TraceDigest {
                         lines: trace.events.iter().map(&mut digest).collect(),
                         is_truncated: trace.is_truncated,
-                        node_hashes: (trace.events.iter())
-                            .map(|line| xxh3_64(line.key.node.as_bytes()))
+                        placements: (trace.events.iter())
+                            .map(|line| (xxh3_64(line.key.node.as_bytes()), line.placement.offset))
                             .collect(),
                         trace_id: trace.trace_id,
                     });
@@ -193,9 +220,10 @@ impl Observation {
     }
 
     pub fn has_same_results(&self, other: &Observation) -> bool {
-        let [traces, other_traces] =
-            [self, other].map(|answer| answer.traces.iter().map(TraceDigest::sort_by_node));
-        (self.count, &self.lines) == (other.count, &other.lines) && traces.eq(other_traces)
+        (self.count, &self.lines, self.traces.len())
+            == (other.count, &other.lines, other.traces.len())
+            && (self.traces.iter().zip(&other.traces))
+                .all(|(own, other)| own.has_same_timeline(other))
     }
 
     /// Generated logs are UTF-8, so every line of `answer` has its `text`.
@@ -258,8 +286,13 @@ impl Observation {
                 .map(|trace| TraceDigest {
                     trace_id: trace.trace_id.clone(),
                     is_truncated: trace.truncated,
-                    node_hashes: (trace.events.iter())
-                        .map(|line| xxh3_64(line.node.as_bytes()))
+                    placements: (trace.events.iter())
+                        .map(|line| {
+                            (
+                                xxh3_64(line.node.as_bytes()),
+                                (line.offset_ms.0 * 1e3) as Micros,
+                            )
+                        })
                         .collect(),
                     lines: digest_lines(&trace.events),
                 })
@@ -322,4 +355,22 @@ pub fn format_traffic(observations: &[&Observation]) -> String {
         format_median(&|observation| observation.index_bytes_read),
         rounds.join("; ")
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_near_lines_of_different_nodes_may_swap() {
+        let build_trace = |lines: [LineDigest; 4]| TraceDigest {
+            trace_id: String::new(),
+            is_truncated: false,
+            lines: lines.into(),
+            placements: vec![(1, 0), (2, 900), (2, 1_000), (1, 50_000)],
+        };
+        let results = [[1, 0, 2, 3], [0, 2, 1, 3], [0, 1, 3, 2], [0, 1, 2, 9]]
+            .map(|lines| build_trace([0, 1, 2, 3]).has_same_timeline(&build_trace(lines)));
+        assert_eq!(results, [true, false, false, false]);
+    }
 }

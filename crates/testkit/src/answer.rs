@@ -23,6 +23,18 @@ pub struct Answer {
     pub earlier_revisions: Vec<Answer>,
 }
 
+/// The corrected time since a timeline's start. It follows the measured clocks, so it is no part of a line's equality.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub struct TimelineOffset(pub f64);
+
+impl PartialEq for TimelineOffset {
+    fn eq(&self, _: &TimelineOffset) -> bool {
+        true
+    }
+}
+
+impl Eq for TimelineOffset {}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
     #[serde(default, skip_serializing_if = "String::is_empty")]
@@ -31,6 +43,8 @@ pub struct Line {
     pub service: String,
     pub path: String,
     pub offset: u64,
+    #[serde(default, skip_serializing)]
+    pub offset_ms: TimelineOffset,
     #[serde(with = "rfc3339")]
     pub time: Micros,
     pub level: Option<String>,
