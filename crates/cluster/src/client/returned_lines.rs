@@ -78,3 +78,55 @@ impl ReturnedLines {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_model::record::{ContentFields, EventId, Line, LineKey};
+
+    fn create_record(generation: u64, text: &[u8]) -> Record {
+        Record::Line(Line {
+            key: LineKey {
+                time: 1,
+                node: "web".into(),
+                id: EventId {
+                    generation,
+                    offset: 0,
+                },
+            },
+            stream: 0,
+            position: 0,
+            resolution: Default::default(),
+            level: None,
+            content: ContentFields {
+                text,
+                ..ContentFields::default()
+            }
+            .into(),
+            parts: Vec::new(),
+            is_unterminated: false,
+            is_last_in_file: false,
+            columns: Default::default(),
+            steps: 0,
+            is_matched: false,
+            is_context: false,
+            duration: None,
+            ids: None,
+            placement: Default::default(),
+        })
+    }
+
+    #[test]
+    #[should_panic(expected = "the edited line of the cursor is returned again")]
+    fn known_issue_1213_edited_line_of_the_cursor_is_returned_once() {
+        let mut returned = ReturnedLines::default();
+        returned.remove_repeated_lines(&mut vec![create_record(2, b"token=abc")]);
+        returned.begin_attempt();
+        let mut records = vec![create_record(1, b"token=REDACTED")];
+        returned.remove_repeated_lines(&mut records);
+        assert!(
+            records.is_empty(),
+            "the edited line of the cursor is returned again"
+        );
+    }
+}
