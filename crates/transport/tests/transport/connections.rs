@@ -117,9 +117,10 @@ async fn delivered_inventory_is_stored_and_retires_a_connected_peer() {
             .await
     };
     assert!(exchange(&peer, Some(&signed)).await.is_err());
-    let credential = server
-        .authority
-        .issue_user_credential("operator", i64::MAX, 0);
+    let credential =
+        server
+            .authority
+            .issue_user_credential(insitu_trust::OPERATOR_USER, i64::MAX, 0);
     let operator = TlsNetwork::for_user(credential.unwrap()).unwrap();
     assert!(exchange(&operator, None).await.unwrap().inventory.serial < 5);
     assert_eq!(exchange(&operator, Some(&signed)).await.unwrap(), signed);
