@@ -269,7 +269,9 @@ impl FileLayout {
         if dated_count > 1 {
             undated_count -= banner_count;
         }
-        self.is_undated = undated_count > dated_count && !has_dated_object;
+        // A timestamp on under a tenth of the lines is a payload's, wherever it stands.
+        self.is_undated =
+            10 * dated_count < line_count || (undated_count > dated_count && !has_dated_object);
         self.has_wrapped_ids = has_wrapped_ids;
         self.request_id_form = IdForm::find_common(&request_ids);
         self.prevalent_names = name_counts.find_prevalent_names();

@@ -558,6 +558,11 @@ fn undated_lines_of_another_logger_hide_no_timestamps() {
         (format!("{other}{pair}{pair}"), true),
         (format!("{pair}{other}{pair}"), false),
         (format!("{other}{pair}"), false),
+        (
+            format!("INFO:shop.client:{object}\n{}", other.repeat(12)),
+            false,
+        ),
+        (format!("{}{pair}{pair}", other.repeat(12)), false),
     ] {
         let time = list_values(&log, "time").pop().unwrap();
         assert_eq!(time == "2024-03-05T10:00:00Z", is_dated, "{log}");

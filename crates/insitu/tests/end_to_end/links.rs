@@ -1006,10 +1006,12 @@ fn check_large_batches(pattern: &str, expected_count: u64) {
         "--stall-timeout=10m",
     ];
     let answer = Fleet::start(&events).run_once(&arguments);
-    assert_eq!(
-        answer.summary["status"], "complete",
-        "the node with the pairs is lost"
-    );
+    let is_over_budget = answer.summary["status"] == "truncated"
+        && answer.summary["coverage"]
+            .to_string()
+            .contains("\"budget\"");
+    assert!(!is_over_budget, "the node with the pairs is lost");
+    assert_eq!(answer.summary["status"], "complete");
     assert_eq!(answer.get_counts().0, expected_count);
 }
 
@@ -1035,6 +1037,7 @@ fn constant_batch_that_no_step_matches_truncates_no_count() {
         "{refunded} and {flushed}",
         "--link=batch_id",
         "--limit=0",
+        "--timeout=10m",
         "--stall-timeout=10m",
     ];
     let answer = Fleet::start(&events).run_once(&arguments);

@@ -141,10 +141,11 @@ impl<'a> Walk<'a> {
                     && !parent.directory.has_file(entry.get_stream_name())
             });
             let stem_name = stem.map(|stem| stem.stream_name.as_os_str());
-            let is_selected_by_other = || {
+            let is_selected_by_other_group = || {
                 let selectors = other_selectors.get_or_init(|| {
                     let selections = self.selections.iter().filter(|(other, visited)| {
-                        other.source_index != selector.source_index
+                        !other.groups.is_empty()
+                            && other.groups != selector.groups
                             && [parent, child]
                                 .iter()
                                 .any(|it| it.directory.real_path == visited.directory.real_path)
@@ -155,10 +156,23 @@ impl<'a> Walk<'a> {
                     .iter()
                     .any(|other| other.file.select_stream(&entry.base_names).is_some())
             };
-            // `*.log` also selects `app-1.log` as a stream of its own.
-            let Some(stream_name) = stem_name
+            let live_name = stem_name
                 .filter(|name| parent.directory.has_file(name) || was_live_in_parent(name))
-                .filter(|name| !instance_stems.contains(name) && !is_selected_by_other())
+                .filter(|_| !is_selected_by_other_group());
+            // It may be a rotation after all, so a source without a group must not open it to everyone.
+            if let Some(name) = live_name.filter(|name| instance_stems.contains(name))
+                && !selector.groups.is_empty()
+            {
+                self.claims.add_rotation(
+                    &child.create_member(entry, name).real_path,
+                    selector.groups,
+                    &parent.locate_stream(selector, name).real_path,
+                    Evidence::Weak,
+                );
+            }
+            // `*.log` also selects `app-1.log` as a stream of its own.
+            let Some(stream_name) = live_name
+                .filter(|name| !instance_stems.contains(name))
                 .or(selector.file.select_stream(&entry.base_names))
                 .or(stem_name)
                 .filter(|_| entry.file_type.is_file())
@@ -280,16 +294,18 @@ fn compile_stems(
         BTreeSet::from_iter(list_selected_files(selector, parent).map(|it| it.1));
     if let Component::Literal(name) = selector.file {
         stream_names.insert(name);
+    } else {
+        let directory = &*parent.directory.real_path;
+        let start = (previous.streams).partition_point(|stream| stream.real_path < directory);
+        let paths = previous.streams[start..].iter().map(|it| &it.real_path);
+        let paths = paths.take_while(|path| path.starts_with(directory));
+        stream_names.extend(
+            paths
+                .filter(|path| path.parent() == Some(directory))
+                .filter_map(|path| path.file_name())
+                .filter(|name| selector.file.matches(name)),
+        );
     }
-    let directory = &*parent.directory.real_path;
-    let start = (previous.streams).partition_point(|stream| stream.real_path < directory);
-    let paths = previous.streams[start..].iter().map(|it| &it.real_path);
-    let paths = paths.take_while(|path| path.starts_with(directory));
-    stream_names.extend(
-        paths
-            .filter(|path| path.parent() == Some(directory))
-            .filter_map(|path| path.file_name()),
-    );
     let compile_parts = |get_part: fn(&Path) -> Option<&OsStr>| {
         let parts = stream_names
             .iter()

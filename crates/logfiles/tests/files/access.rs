@@ -590,3 +590,25 @@ fn a_glob_takes_no_other_instances_log_for_a_rotation() {
         assert_views(&directory, &open_catalog(&directory, &sources), expected);
     }
 }
+
+#[test]
+fn a_numbered_archive_keeps_its_group_beside_a_source_that_selects_everything() {
+    for (sources, expected) in [
+        (["*.log partner", "**/*.log"], ["a.log archive/a-1.log", ""]),
+        (["*.log partner", "*.log"], ["a.log archive/a-1.log", ""]),
+        (
+            ["*.log partner", "*.log partner"],
+            ["a.log archive/a-1.log", ""],
+        ),
+    ] {
+        let directory = create_logs("a.log archive/a-1.log");
+        assert_views(&directory, &open_catalog(&directory, &sources), expected);
+    }
+}
+
+#[test]
+fn an_archive_that_may_be_another_instances_needs_the_group_of_its_log() {
+    let directory = create_logs("a.log archive/a.log.old archive/a-1.log");
+    let catalog = open_catalog(&directory, &["*.log partner", "**/*.log"]);
+    assert_eq!(describe_view(&directory, &catalog, "default"), "gap:");
+}

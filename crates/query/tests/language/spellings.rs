@@ -396,6 +396,15 @@ fn a_unicode_space_in_a_regex_matches_no_ascii_space() {
         &["input~\"Ann\u{a0}Lee\""],
         &["name~\"Ann\u{a0}Lee\""],
     );
+    check_line(
+        "2027-01-07T10:00:00Z INFO name=\"Ann\u{a0}Lee\" city=\"San Jose\" booked",
+        &[],
+        &[
+            "city~\"San\u{a0}Jose\"",
+            "city~\"\u{a0}\"",
+            "city~\"[a-z]\u{a0}\"",
+        ],
+    );
 }
 
 #[test]

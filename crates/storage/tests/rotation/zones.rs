@@ -178,24 +178,37 @@ fn known_issue_1026_empty_log_may_start_in_the_second_pass() {
     );
 }
 
-#[test]
-fn a_late_first_record_is_no_change_of_the_clock() {
+/// Each of `files` has the minutes of its records, and is compressed `delay_minutes` after the last.
+fn list_archived_minutes(files: &[&[i64]], delay_minutes: i64) -> Vec<i64> {
     let mut node = Node::new(false);
     node.timezone = "Europe/Berlin";
-    let files = [[-70, -1], [0, 4], [5, 9], [3, 14], [15, 19]];
     for (number, minutes) in (1..=files.len()).rev().zip(files) {
-        let times = minutes.map(|minute| TRANSITION + minute * MINUTE);
-        let lines =
-            times.map(|time| format!("{} INFO polling\n", format_time(time, node.timezone)));
+        let times = Vec::from_iter(minutes.iter().map(|minute| TRANSITION + minute * MINUTE));
+        let lines = times
+            .iter()
+            .map(|&time| format!("{} INFO polling\n", format_time(time, node.timezone)));
         let path = node.get_log_path(&format!("a.log.{number}.gz"));
         append(
             &path,
-            &crate::support::compress_gzip(lines.concat().as_bytes()),
+            &crate::support::compress_gzip(String::from_iter(lines).as_bytes()),
         );
-        set_modified(&path, times[1]);
+        set_modified(&path, times[times.len() - 1] + delay_minutes * MINUTE);
     }
+    list_minutes(&mut node)
+}
+
+#[test]
+fn a_late_first_record_is_no_change_of_the_clock() {
     assert_eq!(
-        list_minutes(&mut node),
+        list_archived_minutes(&[&[-70, -1], &[0, 4], &[5, 9], &[3, 14], &[15, 19]], 0),
         [-70, -1, 0, 3, 4, 5, 9, 14, 15, 19]
+    );
+}
+
+#[test]
+fn a_short_step_back_after_a_pause_is_the_change_of_the_clock() {
+    assert_eq!(
+        list_archived_minutes(&[&[-75, -61], &[-60, -46], &[-45, -31], &[5, 6, 69]], 60),
+        [-75, -61, -60, -46, -45, -31, 5, 6, 69]
     );
 }
