@@ -26,3 +26,4 @@
 - **A failure of the first test.** On a busy machine it once measured 268 MiB, against 194 to 211 MiB in 12 other runs. Pausing the agent so that 6 or more of its queries start together gives 272 to 307 MiB,
   so that was the open part of this bug. These did not bring that case under the bound: asking for the permit within a batch (246 to 297 MiB; batches are small already), purging at once
   (272 to 295), two running scans (339), four arenas (290), and small or no thread caches (184 to 281). The test keeps its workload and bound, but no longer runs beside other tests.
+  An independent review, run by a model, found that weaker: the old failure was real, and no test now shows scans that start together. That case stays under the bound in some runs, so it cannot be an expected failure.
