@@ -269,9 +269,9 @@ impl FileLayout {
         if dated_count > 1 {
             undated_count -= banner_count;
         }
-        // A timestamp on under a tenth of the lines is a payload's, wherever it stands.
-        self.is_undated =
-            10 * dated_count < line_count || (undated_count > dated_count && !has_dated_object);
+        // One or two timestamps among many more lines are those of payloads, wherever they stand.
+        let has_rare_times = dated_count < 3 && 10 * dated_count < line_count;
+        self.is_undated = has_rare_times || (undated_count > dated_count && !has_dated_object);
         self.has_wrapped_ids = has_wrapped_ids;
         self.request_id_form = IdForm::find_common(&request_ids);
         self.prevalent_names = name_counts.find_prevalent_names();

@@ -139,6 +139,11 @@ impl IdPresence {
         self.primary_ranks & self.child_ranks
     }
 
+    /// Whether some event needs a pair to be in the trace of a key, even if no node that has answered has one.
+    pub fn has_keyless_events(self) -> bool {
+        self.primary_ranks & !(1 << insitu_query::ids::KEY_RANK) != 0
+    }
+
     /// The presence in both sets of events.
     pub fn unite(self, other: IdPresence) -> IdPresence {
         IdPresence {

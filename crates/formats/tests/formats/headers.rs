@@ -558,6 +558,7 @@ fn undated_lines_of_another_logger_hide_no_timestamps() {
         (format!("{other}{pair}{pair}"), true),
         (format!("{pair}{other}{pair}"), false),
         (format!("{other}{pair}"), false),
+        (other.repeat(20) + &pair.repeat(3), true),
         (
             format!("INFO:shop.client:{object}\n{}", other.repeat(12)),
             false,

@@ -462,10 +462,24 @@ fn buckets_are_partial_if_no_selected_node_answers() {
 
 #[test]
 fn buckets_of_traces_are_partial_within_the_margin_of_a_gap() {
+    assert_eq!(list_partial_flags_after_a_gap(""), [true, false, false]);
+}
+
+#[test]
+fn buckets_of_linked_traces_are_partial_within_two_margins_of_a_gap() {
+    let proxy_log = "2026-06-02T04:30:00Z INFO work request_id=3333333333333333ccccccccccccccc3\n";
+    assert_eq!(list_partial_flags_after_a_gap(proxy_log)[..2], [true, true]);
+}
+
+/// The flags of the rows of the matches 30, 90 and 120 minutes after a gap.
+fn list_partial_flags_after_a_gap(proxy_log: &str) -> Vec<bool> {
     let _machine = share_machine();
     let mut logs = ScriptedLogs::new(&NODES).unwrap();
     // The gap of a file ends 14 hours after its modification time.
-    for (trace, minutes) in [14 * 60 + 30, 16 * 60].into_iter().enumerate() {
+    for (trace, minutes) in [14 * 60 + 30, 15 * 60 + 30, 16 * 60]
+        .into_iter()
+        .enumerate()
+    {
         logs.add_event("alpha", FLEET_START + minutes * 60 * SECOND, trace, "end");
     }
     logs.write_files().unwrap();
@@ -473,6 +487,7 @@ fn buckets_of_traces_are_partial_within_the_margin_of_a_gap() {
         .get_log_path("alpha")
         .with_file_name("worker.log.1.lz4");
     fs::write(&path, b"\x04\x22\x4d\x18\x64\x40\xa7\0\0\0\0").unwrap();
+    fs::write(path.with_file_name("proxy.log"), proxy_log).unwrap();
     let modified = std::time::UNIX_EPOCH + Duration::from_micros(FLEET_START as u64);
     fs::File::open(path)
         .unwrap()
@@ -486,5 +501,5 @@ fn buckets_of_traces_are_partial_within_the_margin_of_a_gap() {
         .iter()
         .filter(|row| row.count > 0)
         .map(|row| row.partial);
-    assert_eq!(Vec::from_iter(flags), [true, false]);
+    flags.collect()
 }

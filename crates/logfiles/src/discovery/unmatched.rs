@@ -8,7 +8,7 @@ use super::{Discovery, Member};
 use crate::names::{self, NameRank};
 use crate::pattern::Component;
 use aho_corasick::AhoCorasick;
-use std::cell::{LazyCell, OnceCell};
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::MetadataExt;
@@ -132,7 +132,22 @@ impl<'a> Walk<'a> {
                 live_stems.chain(child.directory.entries.iter().map(Entry::get_stream_name)),
             )
         });
-        let other_selectors = OnceCell::new();
+        let has_numbered_stem = child
+            .directory
+            .entries
+            .iter()
+            .any(|it| it.numbered_stem.is_some());
+        let selections = if has_numbered_stem {
+            &self.selections[..]
+        } else {
+            &[]
+        };
+        let other_selections = Vec::from_iter(selections.iter().filter_map(|(other, visited)| {
+            let is_in =
+                |it: &VisitedDirectory| it.directory.real_path == visited.directory.real_path;
+            (other.groups != selector.groups && (is_in(parent) || is_in(child)))
+                .then(|| (*other, is_in(parent)))
+        }));
         let mut has_rotation = false;
         for entry in &child.directory.entries {
             let stem = entry.numbered_stem.as_ref().filter(|stem| {
@@ -141,27 +156,28 @@ impl<'a> Walk<'a> {
                     && !parent.directory.has_file(entry.get_stream_name())
             });
             let stem_name = stem.map(|stem| stem.stream_name.as_os_str());
-            let is_selected_by_other_group = || {
-                let selectors = other_selectors.get_or_init(|| {
-                    let selections = self.selections.iter().filter(|(other, visited)| {
-                        !other.groups.is_empty()
-                            && other.groups != selector.groups
-                            && [parent, child]
-                                .iter()
-                                .any(|it| it.directory.real_path == visited.directory.real_path)
-                    });
-                    Vec::from_iter(selections.map(|selection| selection.0))
-                });
-                selectors
-                    .iter()
-                    .any(|other| other.file.select_stream(&entry.base_names).is_some())
+            // The sources with other groups that select the file as a log of its own.
+            let list_rivals = || {
+                (other_selections.iter().map(|selection| selection.0))
+                    .filter(|other| other.file.select_stream(&entry.base_names).is_some())
+            };
+            let selects_live_file = |rival: Selector<'_>, name: &OsStr| {
+                other_selections.iter().any(|&(other, is_in_parent)| {
+                    is_in_parent
+                        && other.source_index == rival.source_index
+                        && other.file.matches(name)
+                })
             };
             let live_name = stem_name
                 .filter(|name| parent.directory.has_file(name) || was_live_in_parent(name))
-                .filter(|_| !is_selected_by_other_group());
-            // It may be a rotation after all, so a source without a group must not open it to everyone.
+                .filter(|name| {
+                    list_rivals()
+                        .all(|rival| rival.groups.is_empty() || selects_live_file(rival, name))
+                });
+            // It may be a rotation after all, so no rival may open it to users who lack the group.
             if let Some(name) = live_name.filter(|name| instance_stems.contains(name))
                 && !selector.groups.is_empty()
+                && list_rivals().next().is_some()
             {
                 self.claims.add_rotation(
                     &child.create_member(entry, name).real_path,
@@ -297,14 +313,16 @@ fn compile_stems(
     } else {
         let directory = &*parent.directory.real_path;
         let start = (previous.streams).partition_point(|stream| stream.real_path < directory);
-        let paths = previous.streams[start..].iter().map(|it| &it.real_path);
-        let paths = paths.take_while(|path| path.starts_with(directory));
-        stream_names.extend(
-            paths
-                .filter(|path| path.parent() == Some(directory))
-                .filter_map(|path| path.file_name())
-                .filter(|name| selector.file.matches(name)),
-        );
+        let streams = (previous.streams[start..].iter())
+            .take_while(|stream| stream.real_path.starts_with(directory))
+            .filter(|stream| stream.real_path.parent() == Some(directory));
+        stream_names.extend(streams.filter_map(|stream| {
+            let name = stream.real_path.file_name()?;
+            let mut names = stream.members.iter().map(Member::get_name).chain([name]);
+            names
+                .any(|name| selector.file.matches(name))
+                .then_some(name)
+        }));
     }
     let compile_parts = |get_part: fn(&Path) -> Option<&OsStr>| {
         let parts = stream_names

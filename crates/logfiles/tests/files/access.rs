@@ -612,3 +612,32 @@ fn an_archive_that_may_be_another_instances_needs_the_group_of_its_log() {
     let catalog = open_catalog(&directory, &["*.log partner", "**/*.log"]);
     assert_eq!(describe_view(&directory, &catalog, "default"), "gap:");
 }
+
+#[test]
+fn a_numbered_archive_needs_all_groups_of_its_live_file() {
+    let directory = create_logs("a.log archive/a-1.log");
+    let catalog = open_catalog(&directory, &["*.log partner", "**/*.log web"]);
+    let view = describe_view(&directory, &catalog, "web");
+    assert!(!view.contains("a-1.log"), "{view}");
+}
+
+#[test]
+fn sources_of_one_group_contest_no_archive() {
+    let directory = create_logs("a.log 2027-01-08/a.log 2027-01-08/a-3.log");
+    let catalog = open_catalog(&directory, &["a-3.log partner", "*.log partner"]);
+    let view = describe_view(&directory, &catalog, "partner");
+    assert!(
+        view.contains("2027-01-08/a-3.log") && !view.contains("gap"),
+        "{view}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the live log needs the group of its namesake")]
+fn known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group() {
+    let directory = create_logs("a.log jobs/a1.log");
+    let catalog = open_catalog(&directory, &["*.log partner", "jobs/*.log"]);
+    let view = describe_view(&directory, &catalog, "default");
+    assert_ne!(view, "gap:", "the live log needs the group of its namesake");
+    assert_eq!(view, "jobs/a1.log");
+}

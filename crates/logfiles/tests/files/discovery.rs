@@ -541,3 +541,14 @@ fn the_first_rotation_into_an_olddir_is_read_without_its_live_file() {
     logs.rename("app-error.log", "attic/app-error.log.1");
     assert_eq!(list_ids(&catalog), ids);
 }
+
+#[test]
+fn the_first_dated_file_in_an_olddir_is_read() {
+    let logs = LogDirectory::new();
+    logs.write("app-2027-01-08.log", generate_lines(0..9));
+    fs::create_dir(logs.get_path("attic")).unwrap();
+    let catalog = logs.open_glob_catalog(&["app-*.log"]);
+    let ids = list_ids(&catalog);
+    logs.rename("app-2027-01-08.log", "attic/app-2027-01-08.log");
+    assert_eq!((list_ids(&catalog), ids.len()), (ids.clone(), 1));
+}

@@ -43,13 +43,14 @@ pub fn choose_pass(
         other.format = scan_cache.get_format(&other, segments, work);
         other
     };
-    // A file whose first record is late steps back by under half the shift, and its next record is past the end of its predecessor.
+    // A file whose first record is late steps back by under half the shift, and its next record is about at the end of its predecessor.
     let starts_late = |files: [&Arc<Generation>; 2], start: Micros| {
         let is_past_hour = |time| content.format.find_second_pass(time).is_none();
         let previous_end = find_last_time(&open_content(files[0]), is_past_hour, work)?;
         let next = find_last_time(&open_content(files[1]), |time| time != start, work)?;
         Ok::<_, ReadError>(
-            previous_end < Some(start + (second - first) / 2) && next >= previous_end,
+            previous_end < Some(start + (second - first) / 2)
+                && next >= previous_end.map(|end| end - MINUTE),
         )
     };
     // The clock goes back only once.

@@ -203,6 +203,10 @@ fn a_late_first_record_is_no_change_of_the_clock() {
         list_archived_minutes(&[&[-70, -1], &[0, 4], &[5, 9], &[3, 14], &[15, 19]], 0),
         [-70, -1, 0, 3, 4, 5, 9, 14, 15, 19]
     );
+    assert_eq!(
+        list_archived_minutes(&[&[-70, -1], &[0, 4], &[5, 9], &[3, 8, 14], &[15, 19]], 0),
+        [-70, -1, 0, 3, 4, 5, 8, 9, 14, 15, 19]
+    );
 }
 
 #[test]

@@ -65,6 +65,10 @@ fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
         // A budget gives all nodes a later start, with its own lookback and margin.
         for gap in gaps.filter(|gap| gap.reason != GapReason::Budget) {
             gap.window = (gap.window).widen(options.margin, options.margin.max(options.lookback));
+            // A pair may lie another margin away from the event that it links.
+            if pass.manifest.get_id_presence().has_keyless_events() {
+                gap.window = gap.window.widen(options.margin, options.margin);
+            }
         }
     }
     coverage

@@ -11,7 +11,6 @@ use super::timelines::{build_matcher, emit_winners};
 use crate::engine::pass::Pass;
 use crate::timelines::Matcher;
 use insitu_model::aggregate::AggregateSpec;
-use insitu_query::ids::KEY_RANK;
 
 /// The first page of a pattern's matches, and what further pages and the fetch need.
 pub(super) struct Joined {
@@ -25,7 +24,7 @@ pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
     let pattern = pass.session.leaf.statement.get_pattern()?;
     let counted = count_tuples(pass).await;
     // No pair matters if all lines of the timelines have the key.
-    if pass.manifest.get_id_presence().primary_ranks & !(1 << KEY_RANK) == 0 {
+    if !pass.manifest.get_id_presence().has_keyless_events() {
         (pass.manifest).exclude_retired_outside(pass.session.leaf.get_timeline_window());
     }
     let (selections, page) = join_counted(pass, pattern, counted).await;

@@ -1,0 +1,7 @@
+# Bug 1227: a numbered log of an ungrouped source needs its namesake's group (open)
+
+- **Found by** the independent test of the last repairs, run by a model.
+- **Symptom.** `*.log` has a group and `worker.log`; `jobs/*.log` has none and the live `jobs/worker1.log`. A user without the group gets a gap. f0cb4ee returned the lines.
+- **Cause.** The fix of 1216. By names and sources, this layout equals that of a rotation of `worker.log` in the `olddir` `jobs`.
+- **Not undone.** The other choice shows a group's rotation to everyone, as `complete`. No other fix was tried.
+- **Test.** `known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group`.
