@@ -49,7 +49,8 @@ impl TimelineNotes {
             resume.lost.first_total,
         );
         // The gap of a lost node stands for its own matches, but also makes those of other nodes uncertain.
-        let has_lost_matches = summary.status == Status::Partial && !request.options.only_certain;
+        let has_lost_matches = (summary.status == Status::Partial || has_uncounted_node(summary))
+            && !request.options.only_certain;
         let counted_total = summary.count.total;
         let mut truncate = |reason: &str| {
             if summary.status != Status::Truncated {
@@ -108,8 +109,7 @@ impl TimelineNotes {
         }
         summary.returned = self.trace_count;
         if self.trace_count > summary.count.total {
-            let mut nodes = summary.coverage.nodes.iter();
-            match nodes.any(|node| node.status == NodeStatus::Partial && node.ranges.is_empty()) {
+            match has_uncounted_node(summary) {
                 true => summary.notices.push(
                     "the query was resumed without a node, so its count and rows lack some of the returned traces".into(),
                 ),
@@ -127,6 +127,12 @@ impl TimelineNotes {
             ));
         }
     }
+}
+
+/// Whether an earlier coordinator had a node that the last one has not counted.
+fn has_uncounted_node(summary: &Summary) -> bool {
+    let mut nodes = summary.coverage.nodes.iter();
+    nodes.any(|node| node.status == NodeStatus::Partial && node.ranges.is_empty())
 }
 
 /// `resume` describes the records before `summary`. With `lacks_matches`, they lack a trace that the last
@@ -197,13 +203,13 @@ fn convert_refusal(summary: &mut Summary, request: &Request, resume: &Resume) {
 mod tests {
     use super::*;
     use crate::protocol::{Cursor, Losses};
-    use insitu_model::coverage::Coverage;
+    use insitu_model::coverage::{Coverage, NodeCoverage};
     use insitu_model::record::{Count, Stats};
     use insitu_model::request::Options;
     use insitu_query::time::{HOUR, Window};
 
-    #[test]
-    fn a_refusal_after_the_first_record_is_a_truncation() {
+    /// A query with a limit of 10, which is resumed after 10 traces.
+    fn build_resumed_query(status: Status) -> (Request, Resume, Summary) {
         let operation = Operation::Traces {
             pattern: "{a}".into(),
             aggregate: None,
@@ -231,10 +237,10 @@ mod tests {
             lost: Losses::default(),
             returned_matches: None,
         };
-        let mut summary = Summary {
+        let summary = Summary {
             revision: 1,
             is_final: true,
-            status: Status::Refused,
+            status,
             reason: None,
             retry_after_ms: None,
             count: Count::default(),
@@ -252,6 +258,38 @@ mod tests {
             stats: Stats::default(),
             plan: None,
         };
+        (request, resume, summary)
+    }
+
+    #[test]
+    fn a_truncated_count_has_no_matches_of_a_node_without_ranges() {
+        let (mut request, mut resume, mut summary) = build_resumed_query(Status::Truncated);
+        (
+            request.options.limit,
+            resume.lost.first_total,
+            summary.count.total,
+        ) = (None, 26, 20);
+        summary.coverage.nodes.push(NodeCoverage {
+            node: "gateway".into(),
+            status: NodeStatus::Partial,
+            reason: None,
+            ranges: Vec::new(),
+            gaps: Vec::new(),
+            services: Vec::new(),
+            assumed: Vec::new(),
+            last_seen: None,
+        });
+        let notes = TimelineNotes {
+            trace_count: 20,
+            ..TimelineNotes::default()
+        };
+        notes.amend_resumed_summary(&mut summary, &request, &resume, true);
+        assert_eq!(summary.count.total, 20);
+    }
+
+    #[test]
+    fn a_refusal_after_the_first_record_is_a_truncation() {
+        let (request, resume, mut summary) = build_resumed_query(Status::Refused);
         amend_summary(&mut summary, &request, &resume, false);
         assert_eq!((summary.status, summary.returned), (Status::Truncated, 10));
     }

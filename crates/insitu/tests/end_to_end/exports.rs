@@ -266,3 +266,45 @@ fn line_whose_id_names_one_of_its_two_traces_is_written_once() {
     let ndjson = String::from_utf8(command.output().unwrap().stdout).unwrap();
     assert_eq!(ndjson.matches("msg=proxied").count(), 1, "{ndjson}");
 }
+
+/// A caller passes its trace ID as the request ID of a new trace, so the proxy's line is only in that one.
+#[test]
+#[should_panic(expected = "a line is in the wrong trace")]
+fn known_issue_1223_line_stays_out_of_a_trace_after_its_pair_is_lost() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let write_log = |node: &str, format_message: &dyn Fn(String) -> String| {
+        let format_line = |index: i64| {
+            let message = format_message(format!("4bf92f3577b34da6a3ce929d{index:08x}"));
+            format!(
+                "{} INFO {message}\n",
+                format_time(FLEET_START + index * MILLISECOND)
+            )
+        };
+        std::fs::create_dir(logs.path().join(node)).unwrap();
+        let text = String::from_iter((0..12_000).map(format_line));
+        std::fs::write(logs.path().join(node).join("app.log"), text).unwrap();
+    };
+    let padding = "x".repeat(2_000);
+    write_log("checkout", &|id| {
+        format!("failed trace_id={id} padding={padding}")
+    });
+    write_log("stock", &|id| {
+        format!("received trace_id=5{} request_id={id}", &id[1..])
+    });
+    write_log("proxy", &|id| format!("proxied request_id={id}"));
+    let mut cluster = start_cluster(logs.path());
+    let client = cluster
+        .client
+        .with_coordinators(&["checkout".into()])
+        .unwrap();
+    let answer = run_export(&client, &Query::traces("{failed}", ALL_TIME), || {
+        cluster.kill_agent("stock").unwrap()
+    });
+    assert_eq!(answer.traces.len(), 12_000);
+    let mut lines = answer.get_all_lines();
+    assert!(
+        lines.all(|line| line.node != "proxy"),
+        "a line is in the wrong trace"
+    );
+}

@@ -641,3 +641,12 @@ fn known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group() {
     assert_ne!(view, "gap:", "the live log needs the group of its namesake");
     assert_eq!(view, "jobs/a1.log");
 }
+
+#[test]
+#[should_panic(expected = "the archive has no group")]
+fn known_issue_1230_numbered_archive_without_its_live_file_keeps_its_group() {
+    let directory = create_logs("archive/a-1.log");
+    let catalog = open_catalog(&directory, &["*.log partner", "**/*.log"]);
+    let view = describe_view(&directory, &catalog, "default");
+    assert_ne!(view, "archive/a-1.log", "the archive has no group");
+}
