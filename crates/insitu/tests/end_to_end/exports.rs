@@ -298,9 +298,11 @@ fn known_issue_1223_line_stays_out_of_a_trace_after_its_pair_is_lost() {
         .client
         .with_coordinators(&["checkout".into()])
         .unwrap();
-    let answer = run_export(&client, &Query::traces("{failed}", ALL_TIME), || {
-        cluster.kill_agent("stock").unwrap()
-    });
+    let answer = run_export(
+        &client,
+        &Query::traces("{failed}", ALL_TIME).with_limit(None),
+        || cluster.kill_agent("stock").unwrap(),
+    );
     assert_eq!(answer.traces.len(), 12_000);
     let mut lines = answer.get_all_lines();
     assert!(
