@@ -21,11 +21,22 @@ const MAX_ARCHIVE_DEPTH: usize = 4;
 
 impl<'a> Walk<'a> {
     pub fn add_unmatched_rotations(&mut self, previous: &Discovery) {
-        for (selector, parent) in self.selections.clone() {
+        let selections = self.selections.clone();
+        (self.selections)
+            .sort_by(|left, right| left.1.directory.real_path.cmp(&right.1.directory.real_path));
+        for (selector, parent) in selections {
             self.add_numbered_stems(selector, &parent, previous);
             self.search_archives(selector, &parent, &parent, 1, previous);
             self.search_olddirs(selector, &parent, previous);
         }
+    }
+
+    /// Those that select files in `visited`. It needs the `selections` sorted by their real paths.
+    fn list_selectors(&self, visited: &VisitedDirectory) -> impl Iterator<Item = Selector<'a>> {
+        let path = &visited.directory.real_path;
+        let start = (self.selections).partition_point(|it| it.1.directory.real_path < *path);
+        let selections = self.selections[start..].iter();
+        selections.map_while(move |it| (it.1.directory.real_path == *path).then_some(it.0))
     }
 
     /// Searches the archive directories in `current`, which are `depth` levels below `parent`.
@@ -132,22 +143,14 @@ impl<'a> Walk<'a> {
                 live_stems.chain(child.directory.entries.iter().map(Entry::get_stream_name)),
             )
         });
-        let has_numbered_stem = child
-            .directory
-            .entries
-            .iter()
-            .any(|it| it.numbered_stem.is_some());
-        let selections = if has_numbered_stem {
-            &self.selections[..]
-        } else {
-            &[]
-        };
-        let other_selections = Vec::from_iter(selections.iter().filter_map(|(other, visited)| {
-            let is_in =
-                |it: &VisitedDirectory| it.directory.real_path == visited.directory.real_path;
-            (other.groups != selector.groups && (is_in(parent) || is_in(child)))
-                .then(|| (*other, is_in(parent)))
-        }));
+        let other_selections =
+            Vec::from_iter([(parent, true), (child, false)].into_iter().flat_map(
+                |(visited, is_in_parent)| {
+                    self.list_selectors(visited)
+                        .filter(|other| other.groups != selector.groups)
+                        .map(move |other| (other, is_in_parent))
+                },
+            ));
         let mut has_rotation = false;
         for entry in &child.directory.entries {
             let stem = entry.numbered_stem.as_ref().filter(|stem| {
@@ -163,9 +166,7 @@ impl<'a> Walk<'a> {
             };
             let selects_live_file = |rival: Selector<'_>, name: &OsStr| {
                 other_selections.iter().any(|&(other, is_in_parent)| {
-                    is_in_parent
-                        && other.source_index == rival.source_index
-                        && other.file.matches(name)
+                    is_in_parent && other.groups == rival.groups && other.file.matches(name)
                 })
             };
             let live_name = stem_name
@@ -174,10 +175,10 @@ impl<'a> Walk<'a> {
                     list_rivals()
                         .all(|rival| rival.groups.is_empty() || selects_live_file(rival, name))
                 });
-            // It may be a rotation after all, so no rival may open it to users who lack the group.
+            // It may be a rotation after all, so no other source may open it to users who lack the group.
             if let Some(name) = live_name.filter(|name| instance_stems.contains(name))
                 && !selector.groups.is_empty()
-                && list_rivals().next().is_some()
+                && !other_selections.is_empty()
             {
                 self.claims.add_rotation(
                     &child.create_member(entry, name).real_path,

@@ -650,3 +650,19 @@ fn known_issue_1230_numbered_archive_without_its_live_file_keeps_its_group() {
     let view = describe_view(&directory, &catalog, "default");
     assert_ne!(view, "archive/a-1.log", "the archive has no group");
 }
+
+#[test]
+fn a_source_of_only_the_live_file_opens_no_numbered_archive() {
+    let directory = create_logs("a.log archive/a.log.1 archive/a-1.log");
+    let catalog = open_catalog(&directory, &["*.log partner", "a.log"]);
+    let view = describe_view(&directory, &catalog, "default");
+    assert!(!view.contains("a-1.log"), "{view}");
+}
+
+#[test]
+fn two_sources_of_another_group_open_no_numbered_archive() {
+    let directory = create_logs("a.log archive/a-1.log");
+    let sources = ["*.log partner", "*.log web", "archive/*.log web"];
+    let view = describe_view(&directory, &open_catalog(&directory, &sources), "web");
+    assert!(!view.contains("a-1.log"), "{view}");
+}
