@@ -5,4 +5,3 @@
 - **Cause.** The fix of 1216. By names and sources, this layout equals that of a rotation of `worker.log` in the `olddir` `jobs`.
 - **Not undone.** The other choice shows a group's rotation to everyone, as `complete`. No other fix was tried.
 - **Test.** `known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group`.
-- **Bug 1232** is the same for a source of the whole directory with another group, since the fix of 1225.
