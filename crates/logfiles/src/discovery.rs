@@ -3,6 +3,7 @@
 mod claims;
 mod directory;
 mod failures;
+mod possible_rotations;
 mod unmatched;
 mod walk;
 

@@ -68,6 +68,13 @@ impl Entry {
     pub fn get_stream_name(&self) -> &OsStr {
         &self.base_names[self.base_names.len() - 1]
     }
+
+    /// `depth` counts the levels below the directory of the logs.
+    pub fn is_archive_directory(&self, depth: usize) -> bool {
+        let name = self.get_name();
+        !self.file_type.is_file()
+            && (names::is_archive_directory(name) || names::is_date_directory(name, depth > 1))
+    }
 }
 
 impl Directory {

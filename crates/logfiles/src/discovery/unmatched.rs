@@ -29,14 +29,7 @@ impl<'a> Walk<'a> {
             self.search_archives(selector, &parent, &parent, 1, previous);
             self.search_olddirs(selector, &parent, previous);
         }
-    }
-
-    /// Those that select files in `visited`. It needs the `selections` sorted by their real paths.
-    fn list_selectors(&self, visited: &VisitedDirectory) -> impl Iterator<Item = Selector<'a>> {
-        let path = &visited.directory.real_path;
-        let start = (self.selections).partition_point(|it| it.1.directory.real_path < *path);
-        let selections = self.selections[start..].iter();
-        selections.map_while(move |it| (it.1.directory.real_path == *path).then_some(it.0))
+        self.claim_possible_olddirs(previous);
     }
 
     /// Searches the archive directories in `current`, which are `depth` levels below `parent`.
@@ -49,7 +42,7 @@ impl<'a> Walk<'a> {
         previous: &Discovery,
     ) {
         for entry in &current.directory.entries {
-            if !is_archive(entry, depth) {
+            if !entry.is_archive_directory(depth) {
                 continue;
             }
             let path = current.path.join(entry.get_name());
@@ -57,6 +50,13 @@ impl<'a> Walk<'a> {
                 && let Some(child) = self.read_directory(selector, &path)
             {
                 self.add_archived_files(selector, parent, &child, true, previous);
+                self.claim_possible_rotations(
+                    selector,
+                    &parent.directory,
+                    &child.directory,
+                    true,
+                    previous,
+                );
                 if depth < MAX_ARCHIVE_DEPTH {
                     self.search_archives(selector, parent, &child, depth + 1, previous);
                 }
@@ -75,7 +75,7 @@ impl<'a> Walk<'a> {
         for entry in &parent.directory.entries {
             let name = entry.get_name();
             if !entry.file_type.is_dir()
-                || is_archive(entry, 1)
+                || entry.is_archive_directory(1)
                 || name == LOST_AND_FOUND
                 || name.as_encoded_bytes().starts_with(b".")
             {
@@ -143,14 +143,7 @@ impl<'a> Walk<'a> {
                 live_stems.chain(child.directory.entries.iter().map(Entry::get_stream_name)),
             )
         });
-        let other_selections =
-            Vec::from_iter([(parent, true), (child, false)].into_iter().flat_map(
-                |(visited, is_in_parent)| {
-                    self.list_selectors(visited)
-                        .filter(|other| other.groups != selector.groups)
-                        .map(move |other| (other, is_in_parent))
-                },
-            ));
+        let rivals = self.find_rivals(selector, &parent.directory, &child.directory);
         let mut has_rotation = false;
         for entry in &child.directory.entries {
             let stem = entry.numbered_stem.as_ref().filter(|stem| {
@@ -159,34 +152,13 @@ impl<'a> Walk<'a> {
                     && !parent.directory.has_file(entry.get_stream_name())
             });
             let stem_name = stem.map(|stem| stem.stream_name.as_os_str());
-            // The sources with other groups that select the file as a log of its own.
-            let list_rivals = || {
-                (other_selections.iter().map(|selection| selection.0))
-                    .filter(|other| other.file.select_stream(&entry.base_names).is_some())
-            };
-            let selects_live_file = |rival: Selector<'_>, name: &OsStr| {
-                other_selections.iter().any(|&(other, is_in_parent)| {
-                    is_in_parent && other.groups == rival.groups && other.file.matches(name)
-                })
-            };
             let live_name = stem_name
                 .filter(|name| parent.directory.has_file(name) || was_live_in_parent(name))
                 .filter(|name| {
-                    list_rivals()
-                        .all(|rival| rival.groups.is_empty() || selects_live_file(rival, name))
+                    rivals
+                        .list_owners(entry, name)
+                        .all(|it| it.groups.is_empty())
                 });
-            // It may be a rotation after all, so no other source may open it to users who lack the group.
-            if let Some(name) = live_name.filter(|name| instance_stems.contains(name))
-                && !selector.groups.is_empty()
-                && !other_selections.is_empty()
-            {
-                self.claims.add_rotation(
-                    &child.create_member(entry, name).real_path,
-                    selector.groups,
-                    &parent.locate_stream(selector, name).real_path,
-                    Evidence::Weak,
-                );
-            }
             // `*.log` also selects `app-1.log` as a stream of its own.
             let Some(stream_name) = live_name
                 .filter(|name| !instance_stems.contains(name))
@@ -283,12 +255,6 @@ impl<'a> Walk<'a> {
         );
         self.add_member(selector, location, member);
     }
-}
-
-fn is_archive(entry: &Entry, depth: usize) -> bool {
-    let name = entry.get_name();
-    !entry.file_type.is_file()
-        && (names::is_archive_directory(name) || names::is_date_directory(name, depth > 1))
 }
 
 /// The files that `selector` selects in `parent`, each with the name of its stream.

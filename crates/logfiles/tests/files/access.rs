@@ -643,12 +643,66 @@ fn known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group() {
 }
 
 #[test]
+fn a_possible_rotation_needs_its_group_although_only_another_source_reads_it() {
+    for names in [
+        "archive/a-1.log",
+        "archive/a1.log",
+        "archive/a.log",
+        "2027/01/07/a-1.log",
+        "history/a-1.log",
+        "history/a.log.1",
+        "history/a-1.log a.log",
+        "history/a.log a.log",
+        "kept/a-1.log a.log",
+        "kept/a-1.log a.log.1",
+    ] {
+        for sources in [["*.log partner", "**/*.log"], ["", "*.log partner"]] {
+            let directory = create_logs(names);
+            let catalog = open_catalog(&directory, &sources);
+            let [partner, default, both] = ["partner", "default", "partner,default"]
+                .map(|groups| describe_view(&directory, &catalog, groups));
+            assert_eq!(default, "gap:", "{names}");
+            assert!(partner.ends_with("gap:"), "{names}: {partner}");
+            assert_eq!(
+                BTreeSet::from_iter(both.split(' ')),
+                names.split(' ').collect()
+            );
+        }
+    }
+}
+
+#[test]
+fn a_rotation_that_only_a_literal_source_reads_has_the_group_of_its_absent_live_file() {
+    let directory = create_logs("kept/a.log.1");
+    let catalog = open_catalog(&directory, &["*.log partner", "a.log"]);
+    assert_views(&directory, &catalog, ["kept/a.log.1", ""]);
+}
+
+#[test]
+fn a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation() {
+    for (names, source) in [
+        ("jobs/b-1.log jobs/b-20270107.log", ""),
+        ("jobs/a-1.log jobs/a.log jobs/a.log.1", ""),
+        ("archiver/b.log archiver/b.log.1", ""),
+        ("db-backup/b-20270107.log", "db-backup/*.log"),
+        ("backup/b.log", "backup"),
+        ("2027-01-07/b.log", "*/*.log"),
+        ("jobs/a-1.log", "jobs/a-1.log"),
+        ("jobs/a-1.log jobs/a1.log", "jobs/*.log default"),
+    ] {
+        let directory = create_logs(&format!("a.log {names}"));
+        let catalog = open_catalog(&directory, &["*.log partner", source]);
+        assert_views(&directory, &catalog, ["a.log", names]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the archive has no group")]
-fn known_issue_1230_numbered_archive_without_its_live_file_keeps_its_group() {
-    let directory = create_logs("archive/a-1.log");
+fn known_issue_1230_rotation_in_a_neutral_directory_without_its_live_file_keeps_its_group() {
+    let directory = create_logs("kept/a-1.log");
     let catalog = open_catalog(&directory, &["*.log partner", "**/*.log"]);
     let view = describe_view(&directory, &catalog, "default");
-    assert_ne!(view, "archive/a-1.log", "the archive has no group");
+    assert_ne!(view, "kept/a-1.log", "the archive has no group");
 }
 
 #[test]
