@@ -147,9 +147,13 @@ fn remove_added_extensions(entries: &mut [Entry], file_names: &HashSet<OsString>
 fn find_numbered_stems(path: &Path, entries: &mut [Entry], file_names: &HashSet<OsString>) {
     let is_rotated = |entry: &&Entry| {
         let name = names::strip_compression(entry.get_name());
-        entry.base_names.len() > 1
-            && name.strip_suffix(b".br").unwrap_or(name)
-                != entry.get_stream_name().as_encoded_bytes()
+        // logrotate's `renamecopy` renames a live `app-2.log` to `app-2.log.tmp`, which is no archive of `app.log`.
+        let is_temporary =
+            entry.base_names.len() == 2 && entry.get_name().as_encoded_bytes().ends_with(b".tmp");
+        is_temporary
+            || (entry.base_names.len() > 1
+                && name.strip_suffix(b".br").unwrap_or(name)
+                    != entry.get_stream_name().as_encoded_bytes())
     };
     let rotated_streams: HashSet<_> = entries
         .iter()

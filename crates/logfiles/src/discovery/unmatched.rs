@@ -8,6 +8,7 @@ use super::{Discovery, Member};
 use crate::names::{self, NameRank};
 use crate::pattern::Component;
 use aho_corasick::AhoCorasick;
+use foldhash::HashMap;
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
@@ -144,8 +145,12 @@ impl<'a> Walk<'a> {
             )
         });
         let rivals = self.find_rivals(selector, &parent.directory, &child.directory);
+        let moved_logs = self.find_moved_logs(selector, parent, child, is_archive, previous);
+        let has_live_file =
+            |name: &OsStr| child.directory.has_file(name) && !moved_logs.contains_key(name);
         let mut has_rotation = false;
         for entry in &child.directory.entries {
+            let moved_name = moved_logs.get(entry.get_stream_name()).copied();
             let stem = entry.numbered_stem.as_ref().filter(|stem| {
                 (stem.is_rotation || stem.is_being_archived || is_archive)
                     && selector.selects_stem(stem)
@@ -160,8 +165,8 @@ impl<'a> Walk<'a> {
                         .all(|it| it.groups.is_empty())
                 });
             // `*.log` also selects `app-1.log` as a stream of its own.
-            let Some(stream_name) = live_name
-                .filter(|name| !instance_stems.contains(name))
+            let Some(stream_name) = moved_name
+                .or(live_name.filter(|name| !instance_stems.contains(name)))
                 .or(selector.file.select_stream(&entry.base_names))
                 .or(stem_name)
                 .filter(|_| entry.file_type.is_file())
@@ -171,10 +176,11 @@ impl<'a> Walk<'a> {
             let is_live_in_parent =
                 parent.directory.has_file(stream_name) || selector.file.is_literal(stream_name);
             let is_rotation = match is_archive {
+                _ if moved_name.is_some() => true,
                 true => is_live_in_parent || entry.get_name() != stream_name,
                 false => {
                     (is_live_in_parent || was_live_in_parent(stream_name))
-                        && !child.directory.has_file(stream_name)
+                        && !has_live_file(stream_name)
                 }
             };
             if is_rotation {
@@ -194,6 +200,38 @@ impl<'a> Walk<'a> {
             }
         }
         has_rotation
+    }
+
+    /// The files in `child` that have a live file's name, no source yet, and an inode that `previous` had in a stream of
+    /// `parent`. Maps the name of each to the name of that stream.
+    fn find_moved_logs<'b>(
+        &self,
+        selector: Selector<'a>,
+        parent: &VisitedDirectory,
+        child: &'b VisitedDirectory,
+        is_archive: bool,
+        previous: &Discovery,
+    ) -> HashMap<&'b OsStr, &'b OsStr> {
+        let may_keep_name =
+            is_archive || child.path.file_name().is_some_and(names::suggests_archive);
+        let find_stream = |entry: &'b Entry| {
+            let own_name = entry.get_name();
+            let stem_name = (entry.numbered_stem.as_ref())
+                .filter(|stem| selector.selects_stem(stem) && !parent.directory.has_file(own_name))
+                .map(|stem| stem.stream_name.as_os_str())
+                .filter(|name| !child.directory.has_file(name));
+            let kept_name = (may_keep_name && selector.file.matches(own_name)).then_some(own_name);
+            let name = kept_name.into_iter().chain(stem_name).find(|name| {
+                let member = child.create_member(entry, name);
+                !self.claimed_files.contains(&member.real_path)
+                    && previous.has_member(&parent.directory.real_path.join(name), &member)
+            })?;
+            Some((own_name, name))
+        };
+        (child.directory.entries.iter())
+            .filter(|entry| entry.file_type.is_file() && entry.base_names.len() == 1)
+            .filter_map(find_stream)
+            .collect()
     }
 
     /// A file that may be a rotation or the log of another instance is reported as skipped.

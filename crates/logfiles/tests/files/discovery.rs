@@ -1,8 +1,10 @@
 //! What else a log directory holds, and which of it becomes a stream or a problem.
 
+use crate::access::create_logs;
 use crate::support::*;
 use insitu_logfiles::{Catalog, MAX_FILE_COUNT, SourcePaths};
 use rustix::fs::{CWD, FileType, Mode};
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
@@ -551,4 +553,88 @@ fn the_first_dated_file_in_an_olddir_is_read() {
     let ids = list_ids(&catalog);
     logs.rename("app-2027-01-08.log", "attic/app-2027-01-08.log");
     assert_eq!((list_ids(&catalog), ids.len()), (ids.clone(), 1));
+}
+
+#[test]
+fn a_log_that_is_moved_into_an_archive_directory_is_read() {
+    for (name, new_name) in [
+        ("app-2.log", "attic/app-2.log"),
+        ("app-2.log", "archive/app-2.log"),
+        ("app.log", "attic/app.log"),
+        ("app.log", "2027-01-07/app.log"),
+        ("web.log", "kept/web-1.log"),
+        ("app.log", "archive/app-1.log"),
+    ] {
+        for glob in ["*.log", name] {
+            let logs = create_logs("app.log app-2.log app-3.log web.log");
+            fs::create_dir(logs.get_path(new_name).parent().unwrap()).unwrap();
+            let list_id_set = || BTreeSet::from_iter(list_ids(&logs.open_glob_catalog(&[glob])));
+            let ids = list_id_set();
+            logs.rename(name, new_name);
+            for _ in 0..2 {
+                assert_eq!(list_id_set(), ids, "{glob}, {new_name}");
+            }
+            let archive = compress_gzip(fs::read(logs.get_path(new_name)).unwrap());
+            logs.write(&format!("{new_name}.gz"), archive);
+            assert_eq!(list_id_set(), ids, "{glob}, {new_name} beside its archive");
+            logs.remove(new_name);
+            for _ in 0..2 {
+                assert_eq!(list_id_set(), ids, "{glob}, {new_name}.gz");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_moved_live_file_hides_no_rotation_in_its_olddir() {
+    let logs = create_logs("attic/app.log.1 app.log");
+    let catalog = logs.open_glob_catalog(&["app.log"]);
+    catalog.list();
+    logs.rename("app.log", "attic/app.log");
+    logs.write("app.log", generate_lines(40..60));
+    assert_content(&catalog, &generate_lines(0..60));
+}
+
+#[test]
+fn a_log_that_is_moved_into_another_directory_leaves_its_source() {
+    let logs = create_logs("app.log quarantine/other.log");
+    let catalog = logs.open_glob_catalog(&["*.log"]);
+    catalog.list();
+    logs.rename("app.log", "quarantine/app.log");
+    assert!(list_ids(&catalog).is_empty());
+}
+
+#[test]
+fn renamecopy_into_an_olddir_repeats_no_log_of_several_instances() {
+    for directory in ["old", "attic"] {
+        for globs in [&["*.log"][..], &[""], &["app.log", "app-2.log"]] {
+            for name in ["app.log", "app-2.log"] {
+                for first_listed_step in 0..4 {
+                    let logs = create_logs("app.log app-2.log");
+                    let catalog = logs.open_glob_catalog(globs);
+                    let ids = BTreeSet::from_iter(list_ids(&catalog));
+                    let (temporary, copy) =
+                        (format!("{name}.tmp"), format!("{directory}/{name}.1"));
+                    let content = fs::read(logs.get_path(name)).unwrap();
+                    let steps: [&dyn Fn(); 6] = [
+                        &|| logs.rename(name, &temporary),
+                        &|| logs.write(&copy, &content[..1500]),
+                        &|| logs.append(&copy, &content[1500..]),
+                        &|| logs.remove(&temporary),
+                        &|| logs.write(name, ""),
+                        &|| logs.compress(&copy, &format!("{copy}.gz")),
+                    ];
+                    for (index, run_step) in steps.iter().enumerate() {
+                        run_step();
+                        if index < first_listed_step {
+                            continue;
+                        }
+                        let actual = BTreeSet::from_iter(list_ids(&catalog));
+                        assert_eq!(actual, ids, "{globs:?}, {copy}, step {index}");
+                        assert_eq!(catalog.list().streams.len(), 2, "{globs:?}, {copy}");
+                    }
+                }
+            }
+        }
+    }
 }
