@@ -3,5 +3,5 @@
 - **Found by** the independent test of the last repairs, run by a model.
 - **Symptom.** The directory has one group, and `*.log` with `worker.log` another. A user of only the first gets a gap instead of the live `jobs/worker1.log`. f0cb4ee returned the lines.
 - **Cause.** The fix of 1225, for the reason of issue 1227.
-- **Not undone,** since that reopens the leak. No other fix was tried.
+- **Not undone,** since that reopens the leak. The entry of 1227 shows that the layout is ambiguous.
 - **Test.** That of 1227 shows the cause with a source that has no group.
