@@ -1,11 +1,15 @@
-# Bug 1138: the links of large batches lose a healthy node
+# Bug 1138: the links of large batches lost a healthy node
 
 **Found by** the independent test of the record of requests, run by a model.
 
-**Symptom.** `{refunded} and {flushed} --link batch_id` is `truncated` with a count of 0, over 12,000 batches of 50 requests.
+**Symptom.** `{refunded} and {flushed} --link batch_id` was `truncated` with a count of 0, over 12,000 batches of 50 requests.
 
-**Cause.** The planner counts IDs, but the limit of a reply is 524,288 links.
+**Cause.** The planner counts IDs, but the limit of a reply is 524,288 links. A node that refused its reply left the query.
 
-**It is open.** Using the plan for a rare step from 1,024 IDs on fixed this case, and was undone because it caused bug 1215. A retry with another plan was not tried: a refused reply removes its node from the pass.
+**Fix.** Before the join, such a node sends an empty frame instead, which relays of any release pass on. The coordinator then links the IDs on owners, planned for 4 million links. It does the same if the replies together exceed its own limit.
 
-**Test.** `known_issue_1138_large_batches_beside_a_rare_step` and `known_issue_1138_large_batches_without_a_rare_step`.
+**Failed attempt.** Using the plan for a rare step from 1,024 IDs on caused bug 1215.
+
+**Cost.** Such a query reads its pairs twice. A node that runs f0cb4ee still refuses. The links must fit the memory that docs/linked-ids.md states.
+
+**Test.** `large_batches_are_linked_beside_a_rare_step` and `large_batches_are_linked_without_a_rare_step`.

@@ -413,6 +413,11 @@ impl Calls {
         state
     }
 
+    /// Whether `node` has finished a call of any pass.
+    pub fn has_answered(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_answered
+    }
+
     pub fn has_news(&self, node: NodeIndex) -> bool {
         self.nodes[node as usize].has_news
     }

@@ -24,7 +24,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
-/// Aggregates that reach their deadline together merge their results in turn, for this long.
+/// Aggregates that reach their deadline together merge their results in turn, for this long after the last may
+/// have held its memory for a repeated scan.
 const LATE_MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Sends the revisions of the query of `session` to `output`. Dropping the future ends the query on every node.
@@ -133,7 +134,7 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
     };
     let wait = run_with(memory.wait_for_memory(), receive_updates);
     let wait_until_overdue = async {
-        context.wait_until_due().await;
+        context.wait_for_repeated_scan_timeout().await;
         sleep(LATE_MEMORY_TIMEOUT).await;
     };
     let result = run_until(wait, wait_until_overdue).await;

@@ -10,7 +10,7 @@ use crate::agent::admission::Reservation;
 use crate::agent::aggregate_memory::AggregateMemory;
 use crate::agent::session::Session;
 use crate::liveness::Contact;
-use crate::liveness::timeouts::LATE_ROUND_TIMEOUT;
+use crate::liveness::timeouts::{LATE_ROUND_TIMEOUT, REPEATED_SCAN_TIMEOUT};
 use crate::protocol::{Cursor, FEATURE_LEVEL, Frame, Losses, NodeIndex, Resume, ToClient};
 use crate::runtime::{run_until, to_duration};
 use crate::timelines::TimelinePage;
@@ -20,7 +20,7 @@ use insitu_model::record::{self, Count, Progress, Record, Status, Summary};
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -43,6 +43,8 @@ pub(super) struct Context<'a> {
     interrupt: CancellationToken,
     /// An export has none, since each node's stall timeout bounds its time without progress.
     deadline: Option<Instant>,
+    /// When a wait first met the deadline or the interrupt.
+    due_time: OnceLock<Instant>,
     last_progress: Mutex<Instant>,
     first_page_divisor: usize,
     /// The fingerprints of each fetch that a later pass may use again.
@@ -105,6 +107,7 @@ impl<'a> Context<'a> {
             deadline: options
                 .limit
                 .map(|_| started + to_duration(options.timeout)),
+            due_time: OnceLock::new(),
             last_progress: Mutex::new(started),
             first_page_divisor: count_page_divisor(session),
             fetched_sets: Mutex::default(),
@@ -127,6 +130,13 @@ impl<'a> Context<'a> {
             }
             None => self.interrupt.cancelled().await,
         }
+        self.due_time.get_or_init(Instant::now);
+    }
+
+    /// Returns [`REPEATED_SCAN_TIMEOUT`] after the query became due, however late it is called.
+    pub async fn wait_for_repeated_scan_timeout(&self) {
+        self.wait_until_due().await;
+        sleep_until(*self.due_time.get_or_init(Instant::now) + REPEATED_SCAN_TIMEOUT).await;
     }
 
     /// Returns when a round after the first one must end.

@@ -273,12 +273,14 @@ impl Pass<'_> {
                 false => context.wait_until_overdue().await,
             }
         });
+        let mut late_end = pin!(context.wait_for_repeated_scan_timeout());
+        let mut is_late = false;
         let mut last_probe = started;
         let mut last_responsive = started;
         let mut last_node = None;
         while !self.aggregate_memory.is_exhausted() {
             let round_wait = get_round_wait(self, unanswered.len());
-            if self.rule == CutRule::Complete && expected.len() < unanswered.len() {
+            if self.rule == CutRule::Complete && !is_late && expected.len() < unanswered.len() {
                 // A node that had stalled when the round started may have recovered.
                 let skipped = unanswered
                     .values()
@@ -325,7 +327,16 @@ impl Pass<'_> {
             }
             let reply = tokio::select! {
                 biased;
-                () = &mut end => break,
+                () = &mut end, if !is_late => {
+                    if !is_first || !self.aggregate_memory.has_waited() {
+                        break;
+                    }
+                    // These nodes had finished in time, and the query has discarded their replies.
+                    expected.retain(|&node, _| self.calls.has_answered(node));
+                    is_late = true;
+                    None
+                }
+                () = &mut late_end, if is_late => break,
                 reply = self.calls.receive_update() => reply,
                 () = sleep(MIN_POLL_PERIOD) => None,
             };

@@ -83,3 +83,5 @@ pub const KEEPALIVE_PERIOD: Duration = Duration::from_secs(4);
 pub const ABANDONED_OWNER_TIMEOUT: Duration = Duration::from_secs(2);
 /// So does a coordinator whose client has not taken a message for this long.
 pub const BLOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// After the deadline or an interrupt, a node has this long to repeat a finished scan whose reply nobody could keep.
+pub const REPEATED_SCAN_TIMEOUT: Duration = Duration::from_secs(5);

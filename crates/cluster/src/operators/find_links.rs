@@ -22,8 +22,10 @@ pub(crate) struct FindLinks<const IS_FOR_FETCH: bool> {
     pub window: Window,
     /// A node that holds this link set adds its links, since their pairs may be on a lost node.
     pub link_set: Option<u64>,
+    /// The caller can do without these links, so a node that has too many sends an empty frame and stays in the query.
+    pub has_fallback: bool,
 }
-tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window, 3: link_set });
+tag_struct!(impl[const IS_FOR_FETCH: bool] FindLinks<IS_FOR_FETCH> { 1: request, 2: window, 3: link_set, 4: has_fallback });
 
 impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     const TAG: u32 = if IS_FOR_FETCH { 34 } else { 33 };
@@ -52,6 +54,12 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
                 return Err(GapReason::Version);
             }
             let output = answer_request(&*leaf.get_snapshot(), context, &operator.request);
+            if output.is_err() && operator.has_fallback {
+                return Ok(Reply {
+                    output: LinkReply::default(),
+                    frames: vec![Frame::new(leaf.node, FrameKind::Binary, Vec::new())],
+                });
+            }
             let mut output = output.map_err(|_| GapReason::Budget)?;
             if let Some(id) = operator.link_set {
                 (output.links).extend(leaf.find_held_links(id, range, &operator.request));

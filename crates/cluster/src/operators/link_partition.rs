@@ -196,6 +196,7 @@ impl Owner<'_> {
                     request,
                     window,
                     link_set: None,
+                    has_fallback: false,
                 };
                 let reply = self.pull(operator, targets).await?;
                 (reply.output, reply.frames)

@@ -145,16 +145,21 @@ fn aggregates_that_cannot_all_finish_in_time_are_truncated() {
 /// A node can keep all five replies, and the coordinator cannot hold all five results.
 #[test]
 fn aggregates_that_reach_their_timeout_together_keep_the_finished_nodes() {
-    check_coverage_at_timeout(5);
+    check_coverage_at_timeout(5, Duration::ZERO);
+}
+
+#[test]
+fn nodes_repeat_the_scans_whose_replies_were_discarded_at_the_timeout() {
+    check_coverage_at_timeout(12, Duration::from_millis(300));
 }
 
 #[test]
 #[should_panic(expected = "a finished node is lost")]
-fn known_issue_1132_many_aggregates_keep_the_finished_nodes_at_their_timeout() {
-    check_coverage_at_timeout(12);
+fn known_issue_1132_many_long_aggregates_keep_the_finished_nodes_at_their_timeout() {
+    check_coverage_at_timeout(12, Duration::from_secs(6));
 }
 
-fn check_coverage_at_timeout(query_count: usize) {
+fn check_coverage_at_timeout(query_count: usize, scan_duration: Duration) {
     simulate(async {
         let fleet = Fleet::new(
             1,
@@ -176,9 +181,11 @@ fn check_coverage_at_timeout(query_count: usize) {
         )
         .start_agents()
         .await;
-        fleet.slow_down_scans(3, Duration::from_secs(30));
+        let timeout = Duration::from_secs(5) + scan_duration * query_count as u32;
+        (0..3).for_each(|node| fleet.slow_down_scans(node, scan_duration));
+        fleet.slow_down_scans(3, 6 * timeout);
         let mut request = build_large_request();
-        request.options.timeout = 5 * SECOND;
+        request.options.timeout = timeout.as_micros() as i64;
         for answer in join_all((0..query_count).map(|_| fleet.run_query(0, &request))).await {
             assert_eq!(
                 answer.list_losses(),

@@ -1046,13 +1046,37 @@ fn constant_batch_that_no_step_matches_truncates_no_count() {
 }
 
 #[test]
-#[should_panic(expected = "the node with the pairs is lost")]
-fn known_issue_1138_large_batches_beside_a_rare_step() {
+fn large_batches_are_linked_beside_a_rare_step() {
     check_large_batches("{refunded} and {flushed}", 1);
 }
 
 #[test]
-#[should_panic(expected = "the node with the pairs is lost")]
-fn known_issue_1138_large_batches_without_a_rare_step() {
+fn large_batches_are_linked_without_a_rare_step() {
     check_large_batches("{flushed}", 500);
+}
+
+/// Each node's 360,000 links fit its reply, and lie too far from the equal ones of the other nodes to be merged.
+#[test]
+fn pairs_that_nodes_repeat_beyond_the_margin_are_linked() {
+    let batches = String::from_iter((0..900).map(|batch| format!(" batch_id=B-{batch}")));
+    let format_line =
+        |trace: u32| format!("INFO enqueued trace_id={trace:08x}{}{batches}", &T[8..]);
+    let lines = Vec::from_iter((1..=400).map(format_line));
+    let flushed = format!("INFO flushed{batches}");
+    let mut events = vec![("worker", 0, &flushed[..])];
+    for (node, minute) in [("shop", 0), ("stock", 10), ("billing", 20)] {
+        events.extend(lines.iter().map(|line| (node, minute, &line[..])));
+    }
+    let arguments = [
+        "traces",
+        "{flushed}",
+        "--link=batch_id",
+        "--margin=1m",
+        "--limit=0",
+        "--timeout=10m",
+        "--stall-timeout=10m",
+    ];
+    let answer = Fleet::start(&events).run_once(&arguments);
+    assert_eq!(answer.summary["status"], "complete");
+    assert_eq!(answer.get_counts(), (400, 400));
 }

@@ -38,6 +38,8 @@ const LINKS_PER_ROUND: usize = 1 << 17;
 const MAX_ROUND_GROWTH_FACTOR: usize = 8;
 /// That search is given up at the first constant, or past this many links.
 const MAX_SOURCE_LINKS: usize = 1 << 20;
+/// Once the links have exceeded the limit of a round, the owners are planned for this many.
+const FALLBACK_LINK_COUNT: u64 = 4_000_000;
 
 /// What the link rounds of a pass have found.
 #[derive(Clone, Default)]
@@ -115,7 +117,7 @@ pub(super) async fn link_tuples(
     );
     let unlinked = (!unsearched_sources.is_empty()).then(|| selections.clone());
     pass.manifest.deferred_constant = unlinked.is_some().then_some(false);
-    let result = if is_from_source {
+    let mut result = if is_from_source {
         pass.summary.decisions.push(Decision::LinkFromSource {
             id_count,
             source_count,
@@ -129,10 +131,23 @@ pub(super) async fn link_tuples(
             shuffle,
         });
         match shuffle {
-            None => link_on_coordinator(pass, selections, lists).await,
+            None => link_on_coordinator(pass, selections, lists.clone()).await,
             Some(shuffle) => link_on_owners(pass, selections, &lists, shuffle).await,
         }
     };
+    // The planner knows only the number of IDs, and each may have thousands of links.
+    if result == Err(GapReason::Budget)
+        && !is_over_limit
+        && id_count < FALLBACK_LINK_COUNT
+        && let Some(shuffle) = plan_link_shuffle(overrides, FALLBACK_LINK_COUNT, node_count)
+    {
+        pass.summary.decisions.push(Decision::Link {
+            id_count,
+            node_count: nodes.len(),
+            shuffle: Some(shuffle),
+        });
+        result = link_on_owners(pass, selections, &lists, shuffle).await;
+    }
     if let (Some(true), Some(unlinked), Ok(())) =
         (pass.manifest.deferred_constant.take(), unlinked, result)
         && may_match_have_constant(pass, unlinked, &unsearched_sources).await
@@ -419,12 +434,17 @@ async fn gather_links<const IS_FOR_FETCH: bool>(
             request,
             window,
             link_set,
+            has_fallback: !IS_FOR_FETCH,
         };
         let reply = pass.gather(operator, targets).await;
         if link_set.is_some() || !needs_held_links(pass) {
             break reply;
         }
     };
+    // See `FindLinks::has_fallback`.
+    if reply.frames.iter().any(|frame| frame.bytes.is_empty()) {
+        return Err(GapReason::Budget);
+    }
     let sources = reply.frames.iter().map(|frame| frame.header.node).collect();
     Ok((
         decode_link_frames(reply.output, &reply.frames, |_| true)?,
