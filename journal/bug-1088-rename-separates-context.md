@@ -2,6 +2,6 @@
 
 - **Found by** the independent test of the changed tests, run by a model.
 - **Cause.** Context crosses only the rotations of one stream, and the new name began another. No content was lost, so the result was `complete`.
-- **Fix.** Neighbours of the first snapshot that are now in two streams are a `gone` gap.
-- **Test.** `resumption::rename_that_separates_a_match_from_its_context_is_a_gap`.
-- **Limit.** The line is not returned: joining the streams again could cross access groups. A node that has restarted lacks the first list, and notices the rename only if one of the two files has no match (`known_issue_1088_restarted_node_misses_a_rename_that_separates_context`).
+- **First fix.** Neighbours of the first snapshot that are now in two streams are a `gone` gap. A restarted node lacked the first list, and stayed `complete`.
+- **Fix.** The saved bounds name each generation's stream, and the reopened snapshot moves it back there, so the line is returned. That crosses no access group, since the listing is already limited to the user's files. If the bounds or the stream are gone, the gap remains: the digest has the number of streams, which a restarted node compares.
+- **Test.** `resumption::renamed_log_keeps_the_context_in_its_rotation` and `resumption::rename_that_separates_a_match_from_its_context_is_a_gap_without_bounds`.

@@ -230,6 +230,8 @@ pub struct SnapshotFile {
     pub stream_index: u32,
     /// Uncompressed. `None` for an archive that was never read to its end.
     pub length: Option<u64>,
+    /// See [`GenerationBound::is_settled`].
+    pub is_settled: bool,
     /// The times of its events, as far as they are known.
     pub window: Window,
     /// Some call has matched one of its events.
@@ -247,6 +249,8 @@ pub struct GenerationBound {
     pub is_settled: bool,
     /// A file that has taken the place of a lost generation, as after `sed -i`, is read whole.
     pub path_hash: u64,
+    /// Of its stream's path. A generation that a rename has moved to another stream is read as a part of this one.
+    pub stream_hash: u64,
 }
 
 /// The size of a file, and a hash of its last bytes.

@@ -17,6 +17,7 @@ use insitu_logfiles::{Generation, Listing, Stream};
 use insitu_model::store::{SnapshotBounds, Work};
 use insitu_query::filter::SourceFields;
 use insitu_query::time::{Window, get_current_time};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use xxhash_rust::xxh3::xxh3_64;
@@ -75,7 +76,7 @@ impl SegmentUse {
 }
 
 impl LogFile {
-    fn get_stream(&self) -> &Stream {
+    pub fn get_stream(&self) -> &Stream {
         &self.listing.streams[self.stream_index as usize]
     }
 
@@ -269,8 +270,8 @@ impl Layout {
     }
 }
 
-pub fn hash_path(generation: &Generation) -> u64 {
-    xxh3_64(generation.path.as_os_str().as_encoded_bytes())
+pub fn hash_path(path: &Path) -> u64 {
+    xxh3_64(path.as_os_str().as_encoded_bytes())
 }
 
 fn apply_bounds(listing: &mut Listing, bounds: &SnapshotBounds) {
@@ -284,13 +285,30 @@ fn apply_bounds(listing: &mut Listing, bounds: &SnapshotBounds) {
     let limit_generation = |generation: &Arc<Generation>| match bounds.get(&generation.id) {
         Some(bound) => Some(generation.limit_length(bound.length)),
         None => lost_paths
-            .contains(&hash_path(generation))
+            .contains(&hash_path(&generation.path))
             .then(|| generation.clone()),
     };
     for stream in &mut listing.streams {
         stream.generations = Vec::from_iter(stream.generations.iter().filter_map(limit_generation));
     }
+    restore_streams(&mut listing.streams, bounds);
     (listing.streams).retain(|stream| !stream.generations.is_empty());
+}
+
+/// Moves each generation to the stream that it has in `bounds`, if its source still has that stream.
+fn restore_streams(streams: &mut [Stream], bounds: &SnapshotBounds) {
+    let keys = (streams.iter()).map(|stream| (stream.source_index, hash_path(&stream.path)));
+    let stream_indexes = HashMap::from_iter(keys.zip(0..));
+    for index in 0..streams.len() {
+        let stream = &mut streams[index];
+        let (source_index, stream_hash) = (stream.source_index, hash_path(&stream.path));
+        for generation in std::mem::take(&mut stream.generations) {
+            let first_index = (bounds.get(&generation.id))
+                .filter(|bound| bound.stream_hash != stream_hash)
+                .and_then(|bound| stream_indexes.get(&(source_index, bound.stream_hash)));
+            (streams[*first_index.unwrap_or(&index)].generations).push(generation);
+        }
+    }
 }
 
 /// The same `files`, with the extents that the index has got since they were listed.

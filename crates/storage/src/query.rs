@@ -285,11 +285,13 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn get_bounds(&self) -> SnapshotBounds {
-        SnapshotBounds::from_iter(self.files.iter().map(|LogFile { content, .. }| {
+        SnapshotBounds::from_iter(self.files.iter().map(|file| {
+            let content = &file.content;
             let bound = GenerationBound {
                 length: content.generation.length,
                 is_settled: content.is_settled,
-                path_hash: hash_path(&content.generation),
+                path_hash: hash_path(&content.generation.path),
+                stream_hash: hash_path(&file.get_stream().path),
             };
             (content.generation.id, bound)
         }))

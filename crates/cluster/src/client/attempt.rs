@@ -3,12 +3,14 @@
 use super::ClientState;
 use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use crate::liveness::{Signal, watch};
-use crate::protocol::{FileOwner, Frame, FromClient, Hello, Losses, ToClient, Wire, WireError};
+use crate::protocol::{
+    FileLength, FileOwner, Frame, FromClient, Hello, Losses, ToClient, Wire, WireError,
+};
 use crate::timelines::{PageLines, ReceivedLines, TimelinePage};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use insitu_model::record::{Progress, Record};
+use insitu_model::record::{LineKey, Progress, Record};
 use std::sync::Arc;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -20,6 +22,10 @@ pub(super) enum Event {
     Lost(Losses),
     /// See [`ToClient::PrecedingMatches`].
     PrecedingMatches(Vec<[u8; 8]>),
+    /// See [`ToClient::FileLengths`].
+    FileLengths(Vec<(String, Vec<FileLength>)>),
+    /// See [`ToClient::PrecedingLines`].
+    PrecedingLines(Vec<LineKey>),
     /// A part of a large message, or a frame.
     Part,
     Records(Vec<Record>),
@@ -117,6 +123,8 @@ impl Connection {
             ToClient::PrecedingMatches(matches) => {
                 return Ok(Some(Event::PrecedingMatches(matches)));
             }
+            ToClient::FileLengths(lengths) => return Ok(Some(Event::FileLengths(lengths))),
+            ToClient::PrecedingLines(keys) => return Ok(Some(Event::PrecedingLines(keys))),
             ToClient::Records(records) => return Ok(Some(Event::Records(records))),
             ToClient::Timelines(page) => {
                 let lines = self.lines.take_lines(&page);

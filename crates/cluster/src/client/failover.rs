@@ -169,6 +169,15 @@ impl Failover {
                 let held = &mut self.race.attempts[index].key.held;
                 self.delivery.check_preceding_matches(matches, held);
             }
+            Event::FileLengths(lengths) => {
+                let index = self.accept_sign_of_life(index);
+                self.race.attempts[index].key.held.file_lengths = lengths;
+            }
+            Event::PrecedingLines(keys) => {
+                let index = self.accept_sign_of_life(index);
+                let held = &mut self.race.attempts[index].key.held;
+                self.delivery.count_preceding_lines(keys, held);
+            }
             Event::Connected => self.accept_connection(index),
             Event::Rejected(cause) => {
                 self.rejection_count += 1;
@@ -308,6 +317,7 @@ impl Failover {
                 owners: self.file_owners.clone(),
                 may_restart: self.sharing_restart_count < MAX_SHARING_RESTARTS,
             },
+            checks_lines: true,
             required_level: get_required_level(&request),
             request,
             resume: self.delivery.resume.clone().map(Box::new),

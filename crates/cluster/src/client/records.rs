@@ -1,12 +1,13 @@
 //! Decides which of a coordinator's records the user gets now, and where another coordinator would resume.
 
 use super::best_revision::BestRevision;
-use super::returned_lines::ReturnedLines;
+use super::returned_lines::{PrecedingCounts, ReturnedLines};
 use super::returned_traces::{ResumeCheck, ReturnedTraces};
 use super::summary::{TimelineNotes, amend_summary};
-use crate::protocol::{Cursor, Losses, MatchRange, Resume};
+use crate::protocol::{Cursor, FileLength, Losses, MatchRange, Resume};
 use crate::statement::has_revisions;
-use insitu_model::record::{Record, Status, Summary, Trace};
+use insitu_model::coverage::GapReason;
+use insitu_model::record::{LineKey, Record, Status, Summary, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 
@@ -29,9 +30,12 @@ pub(super) struct Held {
     /// The records that no cursor can resume after, which wait for their summary.
     records: Vec<Record>,
     pub lost: Losses,
+    pub file_lengths: Vec<(String, Vec<FileLength>)>,
     resume_check: ResumeCheck,
-    /// Whether an earlier attempt has delivered records. `None` until this one has any.
-    is_resumed: Option<bool>,
+    preceding_counts: PrecedingCounts,
+    has_records: bool,
+    /// That of the earlier attempts' records, once this one `has_records`.
+    first_cursor: Option<Cursor>,
 }
 
 impl Delivery {
@@ -51,6 +55,10 @@ impl Delivery {
     pub fn check_preceding_matches(&self, matches: Vec<[u8; 8]>, held: &mut Held) {
         let fingerprints = matches.into_iter().map(u64::from_le_bytes);
         (self.returned_traces).check_matches(fingerprints, &mut held.resume_check);
+    }
+
+    pub fn count_preceding_lines(&self, keys: Vec<LineKey>, held: &mut Held) {
+        (self.returned_lines).count_preceding_lines(keys, &mut held.preceding_counts);
     }
 
     /// Like [`Delivery::accept_records`], for one page of `traces` with their fingerprints. Drops those of earlier pages.
@@ -82,11 +90,21 @@ impl Delivery {
         mut records: Vec<Record>,
         held: &mut Held,
     ) -> Vec<Record> {
-        if held.is_resumed.is_none() {
-            held.is_resumed = Some(self.resume.is_some());
-            self.returned_lines.begin_attempt();
+        if !std::mem::replace(&mut held.has_records, true) {
+            held.first_cursor = self.resume.as_ref().map(|resume| resume.cursor.clone());
+            match self.resume {
+                Some(_) => self.returned_lines.begin_resumption(),
+                None => {
+                    self.returned_lines = ReturnedLines::new(std::mem::take(&mut held.file_lengths))
+                }
+            }
         }
         if !has_revisions(request) {
+            if let Some(Cursor::Line(cursor)) = &held.first_cursor
+                && (held.lost.gaps.iter()).any(|(_, gap)| gap.reason == GapReason::Gone)
+            {
+                self.returned_lines.remove_edited_ties(&mut records, cursor);
+            }
             self.returned_lines.remove_repeated_lines(&mut records);
         }
         match records.last() {
@@ -123,11 +141,12 @@ impl Delivery {
             let is_cut_early =
                 request.options.limit == Some(sent_count) && resume.returned_count < sent_count;
             amend_summary(summary, request, resume, has_skipped_trace || is_cut_early);
-            if held.is_resumed == Some(true) {
+            if held.first_cursor.is_some() {
                 // A coordinator of an earlier release does not name its query.
                 let is_checked = held.lost.query_id != 0;
                 notes.amend_resumed_summary(summary, request, resume, is_checked);
-                self.returned_lines.amend_summary(summary, resume);
+                self.returned_lines
+                    .amend_summary(summary, resume, &held.preceding_counts);
             }
         }
     }

@@ -1,20 +1,30 @@
-//! Remembers the first lines that an export has returned, so that a resumption repeats none.
+//! Remembers the first lines that an export has returned, so that a resumption repeats none, and skips none
+//! without a flag.
 //!
 //! The cursor is a time. A line without a timestamp gets another time if its node loses its write times, and can so
-//! move behind the cursor.
+//! move past the cursor in either direction.
 
-use crate::protocol::Resume;
+use super::summary::MISSING_LINES_REASON;
+use crate::protocol::{FileLength, Resume};
 use compact_str::CompactString;
 use foldhash::HashMap;
-use insitu_model::record::{Record, Status, Summary};
+use insitu_model::coverage::NodeStatus;
+use insitu_model::record::{LineKey, Record, Status, Summary};
 
 /// Each takes 8 bytes.
 const MAX_LINE_COUNT: u64 = 1_000_000;
 
+/// A node and a generation.
+type FileKey = (CompactString, u64);
+
+/// The matches of the first snapshots that a resuming coordinator has ahead of the cursor.
+pub(super) type PrecedingCounts = HashMap<FileKey, u64>;
+
 #[derive(Default)]
 pub(super) struct ReturnedLines {
-    /// By node and generation.
-    files: HashMap<(CompactString, u64), FileOffsets>,
+    /// Of the first snapshots, by node and generation. A node with too many files is absent.
+    first_lengths: HashMap<CompactString, HashMap<u64, FileLength>>,
+    files: HashMap<FileKey, FileOffsets>,
     /// With those that are not remembered.
     line_count: u64,
     /// The value of `line_count` at the last resumption.
@@ -26,15 +36,71 @@ struct FileOffsets {
     offsets: Vec<u64>,
     /// So many leading `offsets` were returned before the last resumption, and are sorted.
     earlier_count: usize,
+    match_count: u64,
+    /// The value of `match_count` at the last resumption.
+    earlier_match_count: u64,
 }
 
 impl ReturnedLines {
-    pub fn begin_attempt(&mut self) {
+    pub fn new(first_lengths: Vec<(String, Vec<FileLength>)>) -> ReturnedLines {
+        let index_files = |(node, files): (String, Vec<FileLength>)| {
+            let files = files.into_iter().map(|file| (file.generation, file));
+            (node.into(), files.collect())
+        };
+        ReturnedLines {
+            first_lengths: first_lengths.into_iter().map(index_files).collect(),
+            ..ReturnedLines::default()
+        }
+    }
+
+    pub fn begin_resumption(&mut self) {
         self.earlier_line_count = self.line_count;
         for file in self.files.values_mut() {
             file.offsets.sort_unstable();
             file.earlier_count = file.offsets.len();
+            file.earlier_match_count = file.match_count;
         }
+    }
+
+    /// Adds those of `keys` that lie within the first snapshots to `counts`.
+    pub fn count_preceding_lines(&self, keys: Vec<LineKey>, counts: &mut PrecedingCounts) {
+        for LineKey { node, id, .. } in keys {
+            if let Some(files) = self.first_lengths.get(&node)
+                && let Some(file) = files.get(&id.generation)
+                && file.length.is_none_or(|length| id.offset < length)
+            {
+                *counts.entry((node, id.generation)).or_default() += 1;
+            }
+        }
+    }
+
+    /// Whether a node that is `complete` in `summary` has more matches ahead of the cursor than were returned.
+    fn has_skipped_line(&self, summary: &Summary, counts: &PrecedingCounts) -> bool {
+        counts.iter().any(|(key @ (name, generation), &count)| {
+            let returned_count = self
+                .files
+                .get(key)
+                .map_or(0, |file| file.earlier_match_count);
+            // A line that was being written was no event of the first snapshot.
+            let fragment_count = u64::from(!self.first_lengths[name][generation].is_settled);
+            count > returned_count + fragment_count
+                && (summary.coverage.nodes.iter())
+                    .any(|node| node.node == *name && node.status == NodeStatus::Complete)
+        })
+    }
+
+    /// Removes from `records` the lines with the time and the node of `cursor` whose file is not of the first snapshot.
+    /// Only IDs order those lines, and an edit such as `sed -i` gives returned lines new ones.
+    pub fn remove_edited_ties(&self, records: &mut Vec<Record>, cursor: &LineKey) {
+        let Some(first_files) = self.first_lengths.get(&cursor.node) else {
+            return;
+        };
+        records.retain(|record| {
+            record.as_line().is_none_or(|line| {
+                (line.key.time, &line.key.node) != (cursor.time, &cursor.node)
+                    || first_files.contains_key(&line.key.id.generation)
+            })
+        });
     }
 
     /// Removes the lines of earlier attempts from `records`, and remembers the others.
@@ -52,13 +118,19 @@ impl ReturnedLines {
                 return false;
             }
             self.line_count += 1;
+            file.match_count += u64::from(!line.is_context);
             (file.offsets).extend((self.line_count <= MAX_LINE_COUNT).then_some(id.offset));
             true
         });
     }
 
     /// Takes the removed lines out of the `summary` of a resumed search, whose records `resume` describes.
-    pub fn amend_summary(&self, summary: &mut Summary, resume: &Resume) {
+    pub fn amend_summary(
+        &self,
+        summary: &mut Summary,
+        resume: &Resume,
+        preceding_counts: &PrecedingCounts,
+    ) {
         let first_total = resume.lost.first_total;
         if summary.returned > resume.returned_count {
             if summary.count.total == summary.returned {
@@ -66,6 +138,10 @@ impl ReturnedLines {
                 summary.count.certain = summary.count.total;
             }
             summary.returned = resume.returned_count;
+        }
+        if summary.status != Status::Truncated && self.has_skipped_line(summary, preceding_counts) {
+            (summary.status, summary.count.exact) = (Status::Truncated, false);
+            summary.reason = Some(MISSING_LINES_REASON.into());
         }
         if self.earlier_line_count > MAX_LINE_COUNT
             && resume.returned_count > first_total
@@ -76,57 +152,5 @@ impl ReturnedLines {
                 "the query was resumed after over {MAX_LINE_COUNT} lines and has more than were counted, so some may be repeated"
             ));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use insitu_model::record::{ContentFields, EventId, Line, LineKey};
-
-    fn create_record(generation: u64, text: &[u8]) -> Record {
-        Record::Line(Line {
-            key: LineKey {
-                time: 1,
-                node: "web".into(),
-                id: EventId {
-                    generation,
-                    offset: 0,
-                },
-            },
-            stream: 0,
-            position: 0,
-            resolution: Default::default(),
-            level: None,
-            content: ContentFields {
-                text,
-                ..ContentFields::default()
-            }
-            .into(),
-            parts: Vec::new(),
-            is_unterminated: false,
-            is_last_in_file: false,
-            columns: Default::default(),
-            steps: 0,
-            is_matched: false,
-            is_context: false,
-            duration: None,
-            ids: None,
-            placement: Default::default(),
-        })
-    }
-
-    #[test]
-    #[should_panic(expected = "the edited line of the cursor is returned again")]
-    fn known_issue_1213_edited_line_of_the_cursor_is_returned_once() {
-        let mut returned = ReturnedLines::default();
-        returned.remove_repeated_lines(&mut vec![create_record(2, b"token=abc")]);
-        returned.begin_attempt();
-        let mut records = vec![create_record(1, b"token=REDACTED")];
-        returned.remove_repeated_lines(&mut records);
-        assert!(
-            records.is_empty(),
-            "the edited line of the cursor is returned again"
-        );
     }
 }

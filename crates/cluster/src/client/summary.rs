@@ -5,6 +5,9 @@ use insitu_model::coverage::{NodeStatus, Round};
 use insitu_model::record::{Certainty, Count, Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
 
+pub(super) const MISSING_LINES_REASON: &str =
+    "the query was resumed, and lacks lines that were on disk when it started";
+
 /// What only the client knows of a revision's traces, since it builds them.
 #[derive(Default)]
 pub(super) struct TimelineNotes {
@@ -69,16 +72,23 @@ impl TimelineNotes {
         if !is_checked {
             truncate(Resume::UNCHECKED_REASON);
         }
+        // The first count may include ranges that a `partial` node no longer has.
+        let has_first_ranges =
+            (summary.coverage.nodes.iter()).all(|node| node.status != NodeStatus::Partial);
         let count = &mut summary.count;
-        if lacks_traces && count.total < first_total {
+        count.exact &= is_checked && !(lacks_traces && count.total < first_total);
+        if lacks_traces && count.total < first_total && has_first_ranges {
             let missing_count = first_total - std::mem::replace(&mut count.total, first_total);
             match request.options.only_certain {
                 true => count.certain += missing_count,
                 false => count.possible += missing_count,
             }
-            count.exact = false;
+            if request.operation.get_aggregate().is_some() {
+                summary.notices.push(
+                    "the query was resumed, and its rows lack some of the counted matches".into(),
+                );
+            }
         }
-        count.exact &= is_checked;
         self.adjust_certainty(count);
     }
 
@@ -135,7 +145,7 @@ fn has_uncounted_node(summary: &Summary) -> bool {
     nodes.any(|node| node.status == NodeStatus::Partial && node.ranges.is_empty())
 }
 
-/// `resume` describes the records before `summary`. With `lacks_matches`, they lack a trace that the last
+/// `resume` describes the records before `summary`. With `lacks_matches`, they lack a match that the last
 /// coordinator counts among its results.
 pub(super) fn amend_summary(
     summary: &mut Summary,
@@ -153,11 +163,11 @@ pub(super) fn amend_summary(
                 "the query was resumed or lost a node, and the order of the matches changed after the first were returned",
             )
         }
-        _ => None,
+        _ => lacks_matches.then_some(MISSING_LINES_REASON),
     };
     let truncation = truncation.or_else(|| {
         (summary.status == Status::Complete && has_known_loss(request, resume))
-            .then_some("the query was resumed, and lacks lines that were on disk when it started")
+            .then_some(MISSING_LINES_REASON)
     });
     if let Some(reason) = truncation.filter(|_| summary.status != Status::Truncated) {
         summary.status = Status::Truncated;

@@ -8,7 +8,7 @@ mod resumption;
 use super::plan::NodeScope;
 use crate::agent::session::Session;
 use crate::protocol::{
-    BASE_LEVEL, FeatureLevel, FileDigest, LeafReport, Loss, NodeIndex, VALUE_LEVEL,
+    BASE_LEVEL, FeatureLevel, FileDigest, FileLength, LeafReport, Loss, NodeIndex, VALUE_LEVEL,
 };
 use crate::statement::{get_timeline_window, is_administrative};
 use insitu_join::{ClockOffset, OffsetPeriod};
@@ -70,6 +70,8 @@ struct NodeState {
     earlier_gaps: Vec<Gap>,
     assumed: BTreeSet<String>,
     file_digest: Option<FileDigest>,
+    file_lengths: Vec<FileLength>,
+    lacks_file_list: bool,
 }
 
 impl Manifest {
@@ -305,6 +307,8 @@ impl Manifest {
         state.clock_offset.clone_from(&report.clock_offset);
         state.ids = report.ids;
         state.file_digest = report.file_digest;
+        state.file_lengths = std::mem::take(&mut report.file_lengths);
+        state.lacks_file_list = report.lacks_file_list;
         let level = self
             .min_feature_level
             .get_or_insert(self.session.agent.config.feature_level);

@@ -4,7 +4,7 @@
 //! names each lost file. Without the list, as after a restart, the digest alone must show that no file is lost.
 
 use super::Leaf;
-use crate::protocol::{Cursor, FileDigest};
+use crate::protocol::{Cursor, FileDigest, FileLength, LeafReport};
 use crate::statement::has_revisions;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
@@ -22,6 +22,9 @@ const MAX_LIST_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 /// The lists of queries with a `limit` up to this are not kept, so that they do not evict those of exports.
 const MAX_UNLISTED_LIMIT: u64 = 1_000;
+/// The nodes of a search share this many [`FileLength`]s, or as many as its `limit`.
+const MAX_FLEET_LENGTH_COUNT: u64 = 1 << 18;
+const MIN_NODE_LENGTH_COUNT: u64 = 16;
 /// The generations that a node without the list adds up while it looks for the files of a digest.
 const MAX_SEARCH_STEPS: usize = 1 << 22;
 
@@ -69,9 +72,10 @@ fn measure_list(files: &[SnapshotFile]) -> usize {
 }
 
 impl Leaf {
-    /// The digest of the files that the result depends on, once the first round has read `window`. `None` if no
-    /// later coordinator can need it.
-    pub(super) fn record_files(&self, window: Window) -> Option<FileDigest> {
+    /// Describes in `report` the files that the result depends on, once the first round has read `window`, unless no
+    /// later coordinator can need them.
+    pub(super) fn record_files(&self, window: Window, report: &mut LeafReport) {
+        report.lacks_file_list = matches!(self.find_first_files(), Some((_, None)));
         let limit = self.request.options.limit;
         let has_cursor = matches!(
             self.request.operation,
@@ -79,19 +83,38 @@ impl Leaf {
         );
         if !has_cursor || limit == Some(0) || has_revisions(&self.request) || self.resume.is_some()
         {
-            return None;
+            return;
         }
         let mut files = self.list_result_files();
         files.retain(|file| file.has_matches || file.window.overlaps(window));
         let digest = FileDigest {
             bounds_hash: *self.bounds_hash.get_or_init(|| self.save_bounds()),
+            stream_count: count_streams(&files),
             ..compute_digest(&files)
         };
+        report.file_digest = Some(digest);
+        let max_length_count = limit.unwrap_or(u64::MAX).min(MAX_FLEET_LENGTH_COUNT)
+            / u64::from(self.start.parameters.node_count.max(1));
+        if matches!(self.request.operation, Operation::Search { .. })
+            && digest.file_count <= max_length_count.max(MIN_NODE_LENGTH_COUNT)
+        {
+            report.file_lengths = Vec::from_iter(files.iter().map(|file| FileLength {
+                generation: file.generation,
+                length: file.length,
+                is_settled: file.is_settled,
+            }));
+        }
         if !files.is_empty() && limit.is_none_or(|limit| limit > MAX_UNLISTED_LIMIT) {
             let key = (self.statement.groups.clone(), digest);
             self.agent.file_lists.insert_list(key, files.into());
         }
-        Some(digest)
+    }
+
+    /// In a resumed query, the digest of the first snapshot, and its list if the node still has that.
+    fn find_first_files(&self) -> Option<(FileDigest, Option<FileList>)> {
+        let digest = *self.resume.as_ref()?.lost.file_digests.get(&self.node)?;
+        let key = (self.statement.groups.clone(), digest);
+        Some((digest, self.agent.file_lists.get_list(&key)))
     }
 
     /// In a resumed query, the `gone` gaps within `window` of the content that its remaining records lack.
@@ -100,7 +123,7 @@ impl Leaf {
         let Some(resume) = &self.resume else {
             return Vec::new();
         };
-        let Some(&digest) = resume.lost.file_digests.get(&self.node) else {
+        let Some((digest, first_files)) = self.find_first_files() else {
             return Vec::new();
         };
         let build_gap = |window, path| {
@@ -112,15 +135,15 @@ impl Leaf {
             detail: Some("a log was deleted, replaced or moved from its rotations before the query was resumed".into()),
         }
         };
-        let key = (self.statement.groups.clone(), digest);
-        let Some(first_files) = self.agent.file_lists.get_list(&key) else {
-            let is_lost = !contains_digest(self.list_result_files(), digest, window);
-            return Vec::from_iter(is_lost.then(|| build_gap(window, None)));
-        };
         let has_context = matches!(
             self.request.operation,
             Operation::Search { context: 1.., .. }
         );
+        let Some(first_files) = first_files else {
+            let is_lost = find_digest_files(self.list_result_files(), digest, window)
+                .is_none_or(|files| has_context && count_streams(&files) > digest.stream_count);
+            return Vec::from_iter(is_lost.then(|| build_gap(window, None)));
+        };
         let files = match is_scan_finished && !has_context {
             true => self.list_result_files(),
             false => self.get_snapshot().list_files(),
@@ -208,12 +231,18 @@ fn list_separated_files(first_files: &[SnapshotFile], files: &[SnapshotFile]) ->
     pairs.flatten().map(|file| file.generation).collect()
 }
 
+fn count_streams(files: &[SnapshotFile]) -> u64 {
+    HashSet::<u32>::from_iter(files.iter().map(|file| file.stream_index)).len() as u64
+}
+
+/// Without `bounds_hash` and `stream_count`.
 fn compute_digest<'a>(files: impl IntoIterator<Item = &'a SnapshotFile>) -> FileDigest {
     let mut digest = FileDigest {
         file_count: 0,
         generation_sum: 0,
         byte_count: 0,
         bounds_hash: None,
+        stream_count: 0,
     };
     for file in files {
         digest.file_count += 1;
@@ -223,37 +252,41 @@ fn compute_digest<'a>(files: impl IntoIterator<Item = &'a SnapshotFile>) -> File
     digest
 }
 
-/// Whether some of `files` are those of `digest`, which a query of `window` has recorded.
+/// The subset of `files` that has `digest`, which a query of `window` has recorded.
 ///
 /// The others are most likely outside `window`, or were created or written last.
-fn contains_digest(mut files: Vec<SnapshotFile>, digest: FileDigest, window: Window) -> bool {
-    let Some(extra_count) = files.len().checked_sub(digest.file_count as usize) else {
-        return false;
-    };
+fn find_digest_files(
+    mut files: Vec<SnapshotFile>,
+    digest: FileDigest,
+    window: Window,
+) -> Option<Vec<SnapshotFile>> {
+    let extra_count = files.len().checked_sub(digest.file_count as usize)?;
     let total = compute_digest(&files);
     let extra_sum = total.generation_sum.wrapping_sub(digest.generation_sum);
     let has_unknown_length = files.iter().any(|file| file.length.is_none());
     let is_inside = |file: &SnapshotFile| file.has_matches || file.window.overlaps(window);
     let time_getters: [fn(Window) -> Micros; 2] = [|times| times.since, |times| times.until];
-    time_getters.into_iter().any(|get_time| {
+    time_getters.into_iter().find_map(|get_time| {
         files.sort_by_key(|file| (is_inside(file), Reverse(get_time(file.window))));
-        find_subset(&files, extra_count, extra_sum).is_some_and(|extra| {
-            has_unknown_length || total.byte_count - extra.byte_count >= digest.byte_count
-        })
+        let extra_indexes = find_subset(&files, extra_count, extra_sum)?;
+        let indexes = (0..files.len()).filter(|index| extra_indexes.binary_search(index).is_err());
+        let subset = Vec::from_iter(indexes.map(|index| files[index].clone()));
+        (has_unknown_length || compute_digest(&subset).byte_count >= digest.byte_count)
+            .then_some(subset)
     })
 }
 
-/// The digest of `file_count` of `files` that have `generation_sum`. The subsets of the leading files are tried first.
+/// The ascending indexes of `file_count` of `files` that have `generation_sum`. The subsets of the leading files are tried first.
 fn find_subset(
     files: &[SnapshotFile],
     file_count: usize,
     generation_sum: u64,
-) -> Option<FileDigest> {
+) -> Option<Vec<usize>> {
     let mut indexes = Vec::from_iter(0..file_count);
     for _ in 0..=MAX_SEARCH_STEPS / file_count.max(1) {
         let subset = compute_digest(indexes.iter().map(|&index| &files[index]));
         if subset.generation_sum == generation_sum {
-            return Some(subset);
+            return Some(indexes);
         }
         let can_advance = |&position: &usize| {
             indexes[position] + 1 < indexes.get(position + 1).copied().unwrap_or(files.len())

@@ -370,7 +370,7 @@ impl<O: Operator> Scan<O> {
         for (_, report) in &mut block.reports {
             report.frontier = frontier;
             report.files = leaf.build_file_report(result_window);
-            report.file_digest = leaf.record_files(result_window);
+            leaf.record_files(result_window, report);
             report.ids = leaf.get_id_presence(Window {
                 since: frontier.unwrap_or(Micros::MIN),
                 until: Micros::MAX,

@@ -175,6 +175,10 @@ pub(crate) struct LeafReport {
     pub file_digest: Option<FileDigest>,
     /// Only the first round of a scan has it.
     pub files: FileReport,
+    /// Only the first round of a search has it, with `file_digest`, unless that has too many files.
+    pub file_lengths: Vec<FileLength>,
+    /// The query is resumed, and the node lacks the list of its first files, as after a restart.
+    pub lacks_file_list: bool,
 }
 tag_struct!(LeafReport {
     1: store,
@@ -184,6 +188,8 @@ tag_struct!(LeafReport {
     5: feature_level,
     6: file_digest,
     7: files,
+    8: file_lengths,
+    9: lacks_file_list,
 });
 
 /// Identifies the files of one node's snapshot that a result depends on.
@@ -196,12 +202,30 @@ pub(crate) struct FileDigest {
     pub byte_count: u64,
     /// Names the bounds of the whole snapshot, if the node has saved them.
     pub bounds_hash: Option<u64>,
+    /// The number of their streams.
+    pub stream_count: u64,
 }
 tag_struct!(FileDigest {
     1: file_count,
     2: generation_sum,
     3: byte_count,
     4: bounds_hash,
+    5: stream_count,
+});
+
+/// Where the first snapshot of a search ends in one file of its [`FileDigest`].
+#[derive(Clone, Copy)]
+pub(crate) struct FileLength {
+    pub generation: u64,
+    /// `None` for an archive that was never read to its end.
+    pub length: Option<u64>,
+    /// A last line without a newline is an event.
+    pub is_settled: bool,
+}
+tag_struct!(FileLength {
+    1: generation,
+    2: length,
+    3: is_settled,
 });
 
 /// In increasing order of silence. None is permanent: a node that answers again is responsive.

@@ -12,8 +12,8 @@ mod sharing;
 mod wire;
 
 pub(crate) use call::{
-    Block, Call, CallMode, Delegation, FileDigest, LeafReport, Liveness, RouteFailure, Target,
-    Task, Update, Usage,
+    Block, Call, CallMode, Delegation, FileDigest, FileLength, LeafReport, Liveness, RouteFailure,
+    Target, Task, Update, Usage,
 };
 pub(crate) use codec::{Value, decode, encode, tag_enum, tag_struct};
 pub(crate) use features::RESUMPTION_LEVEL;
@@ -98,6 +98,8 @@ pub(crate) struct Query {
     /// The public key of the query's permits.
     pub permit_key: Bytes,
     pub sharing: FileSharing,
+    /// The client accepts [`ToClient::FileLengths`] and [`ToClient::PrecedingLines`].
+    pub checks_lines: bool,
 }
 tag_struct!(Query {
     1: id,
@@ -107,6 +109,7 @@ tag_struct!(Query {
     5: coordinator,
     6: permit_key,
     7: sharing,
+    8: checks_lines,
 });
 
 /// Continues a result whose first records came from another coordinator.
@@ -231,6 +234,10 @@ pub(crate) enum ToClient {
     Saturated,
     /// Several nodes read one file. The client must start the query again with these [`FileSharing::owners`].
     FileOwners(Vec<FileOwner>),
+    /// Before the first records of a search, the [`LeafReport::file_lengths`] by node name.
+    FileLengths(Vec<(String, Vec<FileLength>)>),
+    /// In a resumed search, some of the matches that are not behind the cursor, of the nodes that may have restarted.
+    PrecedingLines(Vec<LineKey>),
 }
 tag_enum!(ToClient {
     1: Heartbeat,
@@ -249,6 +256,8 @@ tag_enum!(ToClient {
     11: PrecedingMatches(value),
     12: Saturated,
     13: FileOwners(value),
+    14: FileLengths(value),
+    15: PrecedingLines(value),
 });
 
 /// What a coordinator queues for its client.

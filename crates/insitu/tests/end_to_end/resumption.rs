@@ -5,7 +5,8 @@ use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::{Certainty, Status};
 use insitu_testkit::time::{HOUR, MILLISECOND, format_time};
 use insitu_testkit::{Answer, LocalCluster, Query, ScriptedLogs, wait_until};
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
+use std::collections::HashSet;
 use std::fs;
 use std::io::Write;
 use std::ops::Range;
@@ -313,7 +314,7 @@ fn later_page_of_an_export_has_only_counted_matches() {
     let finished_ids = (0..TRACE_COUNT)
         .step_by(10)
         .map(ScriptedLogs::format_trace_id);
-    let finished_ids = std::collections::HashSet::<String>::from_iter(finished_ids);
+    let finished_ids = HashSet::<String>::from_iter(finished_ids);
     assert!(!(answer.traces.iter()).any(|trace| finished_ids.contains(&trace.trace_id)));
     let match_count = TRACE_COUNT - finished_ids.len();
     assert_eq!(answer.summary.count.total, match_count as u64);
@@ -524,8 +525,11 @@ fn resumed_export_that_lacks_counted_matches_is_truncated() {
         cluster.kill_agent(coordinator.as_str().unwrap()).unwrap();
     });
     let summary = &answer.summary;
-    assert!(answer.traces.len() == LINE_COUNT || summary.status == Status::Truncated);
-    assert_eq!(summary.count.total, LINE_COUNT as u64);
+    assert_eq!(
+        (summary.status, summary.count.total, summary.count.exact),
+        (Status::Truncated, 0, false)
+    );
+    assert!((summary.notices.concat()).contains("count and rows lack some of the returned traces"));
 }
 
 #[test]
@@ -742,17 +746,26 @@ fn restarted_node_without_bounds_completes_an_export_of_unchanged_logs() {
 }
 
 #[test]
-fn rename_that_separates_a_match_from_its_context_is_a_gap() {
-    check_context_after_rename("first");
+fn renamed_log_keeps_the_context_in_its_rotation() {
+    for coordinator in ["first", "data"] {
+        let answer = resume_after_rename(coordinator, |_| ());
+        assert_eq!(
+            (answer.context_lines.len(), answer.summary.status),
+            (2, Status::Complete),
+            "on {coordinator}"
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "a context line is missing without a gap")]
-fn known_issue_1088_restarted_node_misses_a_rename_that_separates_context() {
-    check_context_after_rename("data");
+fn rename_that_separates_a_match_from_its_context_is_a_gap_without_bounds() {
+    for coordinator in ["first", "data"] {
+        let answer = resume_after_rename(coordinator, remove_snapshot_bounds);
+        assert_eq!(answer.summary.status, Status::Partial, "on {coordinator}");
+    }
 }
 
-fn check_context_after_rename(coordinator: &str) {
+fn resume_after_rename(coordinator: &str, change_state: fn(&LocalCluster)) -> Answer {
     let _machine = share_machine();
     let logs = Logs::new();
     logs.append_lines("app.log", 0..2 * LINE_COUNT, "request");
@@ -760,12 +773,10 @@ fn check_context_after_rename(coordinator: &str) {
     logs.append_lines("quiet.log.1", 2..6, "other");
     logs.append_lines("quiet.log", 6..7, "request");
     let query = build_search().with_arguments(&["-C", "1"]);
-    let rename_log = || fs::rename(logs.get_path("quiet.log"), logs.get_path("saved.log")).unwrap();
-    let answer = logs.resume_query(&query, coordinator, rename_log);
-    assert!(
-        answer.context_lines.len() == 2 || answer.summary.status == Status::Partial,
-        "a context line is missing without a gap"
-    );
+    logs.resume_beside_cluster(&query, coordinator, |cluster| {
+        change_state(cluster);
+        fs::rename(logs.get_path("quiet.log"), logs.get_path("saved.log")).unwrap();
+    })
 }
 
 #[test]
@@ -788,18 +799,21 @@ fn resume_without_second(logs: &Logs, query: &Query) -> Answer {
     let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
     let running = start_query(&client, query);
     let pid = running.get_pid();
-    running.finish_after_first_record(|| {
-        kill_process(pid, Signal::STOP).unwrap();
-        cluster.kill_agent("first").unwrap();
-        cluster.kill_agent("second").unwrap();
-        cluster.restart_agent("first").unwrap();
-        let is_ready = || {
-            Ok(client.run(&["search", "*", "--limit=0"])?.exit_code
-                == Status::Partial.get_exit_code())
-        };
-        wait_until("`first` answers", WAIT_TIMEOUT, is_ready).unwrap();
-        kill_process(pid, Signal::CONT).unwrap();
-    })
+    running.finish_after_first_record(|| restart_first_without_second(&mut cluster, pid))
+}
+
+/// The client with `pid` is suspended meanwhile.
+fn restart_first_without_second(cluster: &mut LocalCluster, pid: Pid) {
+    kill_process(pid, Signal::STOP).unwrap();
+    cluster.kill_agent("first").unwrap();
+    cluster.kill_agent("second").unwrap();
+    cluster.restart_agent("first").unwrap();
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    let is_ready = || {
+        Ok(client.run(&["search", "*", "--limit=0"])?.exit_code == Status::Partial.get_exit_code())
+    };
+    wait_until("`first` answers", WAIT_TIMEOUT, is_ready).unwrap();
+    kill_process(pid, Signal::CONT).unwrap();
 }
 
 #[test]
@@ -820,6 +834,64 @@ fn count_of_a_resumed_export_stands_for_the_nodes_with_ranges() {
             "{query}"
         );
     }
+}
+
+#[test]
+fn count_of_a_truncated_certain_export_agrees_with_its_ranges_and_rows() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("../second/app.log", 0..10, "request");
+    logs.append_lines("app.log", 10..LINE_COUNT + 10, "request");
+    let query = Query::traces("{request}", ALL_TIME).with_limit(None);
+    let answer = resume_without_second(&logs, &query.with_arguments(&["--certain", "--by=node"]));
+    let summary = &answer.summary;
+    assert!(
+        (summary.coverage.nodes.iter())
+            .all(|node| node.ranges.is_empty() == (node.node == "second"))
+    );
+    let row_total: u64 = answer.rows.iter().map(|row| row.count).sum();
+    assert_eq!(
+        (summary.status, summary.count.total, row_total),
+        (Status::Truncated, LINE_COUNT as u64, LINE_COUNT as u64)
+    );
+}
+
+/// The first resumption gives the restarted `second` a `gone` gap without a path, and the next one loses that node.
+#[test]
+fn count_of_a_search_that_is_resumed_twice_stands_for_the_nodes_with_ranges() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("../second/batch.log", 0..10, "request");
+    logs.append_lines("../second/app.log", 10..10 * LINE_COUNT, "request");
+    let mut cluster = start_cluster(logs.0.path());
+    // No count includes `data`, which is down for the first coordinator.
+    logs.append_lines("app.log", 0..5, "request");
+    cluster.kill_agent("data").unwrap();
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    let running = start_query(&client, &build_search());
+    let pid = running.get_pid();
+    let answer = running.finish_with_reader(|read_records| {
+        read_records(1);
+        kill_process(pid, Signal::STOP).unwrap();
+        for node in ["first", "second"] {
+            cluster.kill_agent(node).unwrap();
+        }
+        fs::remove_file(logs.get_path("../second/batch.log")).unwrap();
+        for node in ["data", "second", "first"] {
+            cluster.restart_agent(node).unwrap();
+        }
+        cluster.wait_until_complete().unwrap();
+        kill_process(pid, Signal::CONT).unwrap();
+        read_records(5 * LINE_COUNT);
+        restart_first_without_second(&mut cluster, pid);
+    });
+    let nodes = answer.summary.coverage.nodes.iter();
+    let covered = nodes.filter(|node| !node.ranges.is_empty());
+    assert_eq!(
+        Vec::from_iter(covered.map(|node| &node.node)),
+        ["first", "second"]
+    );
+    assert_eq!(answer.summary.count.total, 10 * LINE_COUNT as u64);
 }
 
 #[test]
@@ -849,7 +921,7 @@ fn resumed_export_counts_the_certain_matches_of_its_first_coordinator() {
 
 /// Resumes a search on `data`. While that is down, the time of its undated line changes from the first of `times_ms` to
 /// the second, and it logs `late_count` old lines.
-fn resume_beside_undated_line(times_ms: [usize; 2], late_count: usize) -> Answer {
+fn resume_beside_undated_line(query: &Query, times_ms: [usize; 2], late_count: usize) -> Answer {
     let _machine = share_machine();
     let logs = Logs::new();
     logs.append_lines("app.log", 0..2 * LINE_COUNT, "request");
@@ -861,7 +933,7 @@ fn resume_beside_undated_line(times_ms: [usize; 2], late_count: usize) -> Answer
         file.set_modified(std::time::UNIX_EPOCH + age).unwrap();
     };
     set_time(times_ms[0]);
-    logs.resume_beside_cluster(&build_search(), "data", |cluster| {
+    logs.resume_beside_cluster(query, "data", |cluster| {
         // They have the first time if the agent has saved it.
         let directory = cluster.get_node_directory("data");
         fs::remove_dir_all(directory.join("files")).ok();
@@ -878,7 +950,7 @@ fn count_undated_lines(answer: &Answer) -> usize {
 
 #[test]
 fn undated_line_that_moves_behind_the_cursor_is_not_repeated() {
-    let answer = resume_beside_undated_line([3 * LINE_COUNT, 0], 0);
+    let answer = resume_beside_undated_line(&build_search(), [3 * LINE_COUNT, 0], 0);
     let (summary, expected_count) = (&answer.summary, 2 * LINE_COUNT as u64 + 1);
     assert_eq!(count_undated_lines(&answer), 1);
     assert_eq!(
@@ -887,23 +959,62 @@ fn undated_line_that_moves_behind_the_cursor_is_not_repeated() {
     );
 }
 
-fn check_undated_line_ahead_of_cursor(late_count: usize) {
-    let answer = resume_beside_undated_line([0, 3 * LINE_COUNT], late_count);
-    assert!(
-        count_undated_lines(&answer) == 1 || answer.summary.status == Status::Truncated,
-        "the undated line is missing without a flag"
+#[test]
+fn undated_line_that_moves_ahead_of_the_cursor_truncates_the_result() {
+    for (limit, late_count) in [(None, 0), (None, 1), (Some(2 * LINE_COUNT - 10), 0)] {
+        let query = build_search().with_limit(limit);
+        let answer = resume_beside_undated_line(&query, [100, 3 * LINE_COUNT], late_count);
+        assert!(
+            count_undated_lines(&answer) == 1 || answer.summary.status == Status::Truncated,
+            "the undated line is missing without a flag: {query}, late_count: {late_count}"
+        );
+    }
+}
+
+#[test]
+fn undated_line_that_stays_ahead_of_the_cursor_truncates_nothing() {
+    let answer = resume_beside_undated_line(&build_search(), [3 * LINE_COUNT, 4 * LINE_COUNT], 1);
+    assert_eq!(
+        (count_undated_lines(&answer), answer.summary.status),
+        (1, Status::Complete)
     );
 }
 
+/// All lines have one time, so the cursor lies among equal times. Each edit is the reverse of the other, so one of them
+/// gives the log a lesser ID.
 #[test]
-fn undated_line_that_moves_ahead_of_the_cursor_truncates_the_result() {
-    check_undated_line_ahead_of_cursor(0);
-}
-
-#[test]
-#[should_panic(expected = "the undated line is missing without a flag")]
-fn known_issue_1157_late_line_hides_an_undated_line_ahead_of_the_cursor() {
-    check_undated_line_ahead_of_cursor(1);
+fn resumed_search_repeats_no_line_of_an_edited_log() {
+    let _machine = share_machine();
+    for coordinator in ["first", "data"] {
+        let logs = Logs::new();
+        let replace_log = |token: &str| {
+            let message = format!("request {token} {}", "padding ".repeat(20));
+            let lines =
+                (0..2 * LINE_COUNT).map(|index| format_line(index.min(10), index, &message));
+            let copy = logs.0.path().join("copy");
+            fs::write(&copy, String::from_iter(lines)).unwrap();
+            fs::rename(copy, logs.get_path("app.log")).unwrap();
+        };
+        for [old_token, new_token] in [["abc", "REDACTED"], ["REDACTED", "abc"]] {
+            replace_log(old_token);
+            let answer = logs.resume_query(&build_search(), coordinator, || replace_log(new_token));
+            let texts = answer.lines.iter().filter_map(|line| line.text.as_ref());
+            let events =
+                HashSet::<String>::from_iter(texts.map(|text| {
+                    text.replace(&format!(" {new_token} "), &format!(" {old_token} "))
+                }));
+            assert_eq!(answer.lines.len(), events.len(), "on {coordinator}");
+            assert_eq!(answer.lines.last().unwrap().time, FLEET_START);
+            assert_eq!(
+                (
+                    answer.summary.returned,
+                    answer.summary.count.total,
+                    answer.summary.status
+                ),
+                (events.len() as u64, 2 * LINE_COUNT as u64, Status::Partial)
+            );
+        }
+    }
 }
 
 #[test]

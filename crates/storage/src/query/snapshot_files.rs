@@ -18,6 +18,7 @@ impl NodeSnapshot {
             path: generation.path.to_string_lossy().into_owned(),
             stream_index: file.stream_index,
             length: generation.length,
+            is_settled: file.content.is_settled,
             window,
             has_matches: file.has_matches.load(Ordering::Relaxed),
         }

@@ -1,7 +1,7 @@
 //! The part of a manifest that the client carries to the coordinator that resumes its query.
 
 use super::{Manifest, NodeState, build_gap, is_retention_gap};
-use crate::protocol::{Loss, Losses, NodeIndex, RESUMPTION_LEVEL};
+use crate::protocol::{FileLength, Loss, Losses, NodeIndex, RESUMPTION_LEVEL};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_query::time::Window;
@@ -33,6 +33,19 @@ impl Manifest {
         losses
     }
 
+    /// By the name of each node that has reported any.
+    pub fn take_file_lengths(&mut self) -> Vec<(String, Vec<FileLength>)> {
+        (self.nodes.iter_mut().zip(self.session.get_nodes()))
+            .filter(|(state, _)| !state.file_lengths.is_empty())
+            .map(|(state, node)| (node.name.clone(), std::mem::take(&mut state.file_lengths)))
+            .collect()
+    }
+
+    /// See [`crate::protocol::LeafReport::lacks_file_list`].
+    pub fn lacks_file_list(&self, node: NodeIndex) -> bool {
+        (self.nodes.get(node as usize)).is_some_and(|state| state.lacks_file_list)
+    }
+
     /// Whether the query is resumed, and some node cannot tell what it has lost since the first coordinator's snapshot.
     pub fn has_unchecked_node(&self) -> bool {
         let Some(resume) = &self.session.query.resume else {
@@ -60,10 +73,9 @@ impl Manifest {
         let lost = Vec::from_iter((0..).zip(&mut self.nodes).filter(is_lost));
         let has_known_ranges = lost.iter().all(|(node, state)| {
             resume.lost.file_digests.contains_key(node)
-                && state
-                    .earlier_gaps
-                    .iter()
-                    .all(|gap| gap.path.is_some() || gap.round.is_some())
+                && state.earlier_gaps.iter().all(|gap| {
+                    gap.path.is_some() || gap.round.is_some() || gap.reason == GapReason::Gone
+                })
         });
         for (_, state) in lost.into_iter().filter(|_| has_known_ranges) {
             state.snapshot_time = Some(resume.started);

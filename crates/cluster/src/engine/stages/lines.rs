@@ -6,7 +6,7 @@ use crate::engine::pass::Pass;
 use crate::engine::plan::NodeScope;
 use crate::operators::count_lines::{CountLines, LineCounts};
 use crate::operators::find_lines::{CompactKey, FindLines, KeyPage};
-use crate::protocol::{Cursor, NodeIndex};
+use crate::protocol::{Cursor, NodeIndex, ToClient};
 use insitu_model::record::LineKey;
 use insitu_query::Micros;
 use insitu_trust::Node;
@@ -41,6 +41,14 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
     };
     let first = pass.scan(operator).await.output;
     accept_line_counts(pass, &first.counts);
+    if pass.session.query.checks_lines {
+        let lengths = pass.manifest.take_file_lengths();
+        if let Some(cursor) = &cursor {
+            send_preceding_lines(pass, &first.counts, cursor).await;
+        } else if !lengths.is_empty() {
+            pass.context.send(ToClient::FileLengths(lengths)).await;
+        }
+    }
     let mut pager = LinePager::new(pass, context);
     let mut is_running = match &cursor {
         Some(cursor) if context > 0 => {
@@ -72,6 +80,46 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
     }
 }
 
+/// Lets the client check that it has the matches ahead of `cursor`. A node that has restarted may have lost its write
+/// times, and then dates a line without a timestamp later.
+async fn send_preceding_lines(pass: &mut Pass<'_>, counts: &LineCounts, cursor: &LineKey) {
+    let nodes = pass.session.get_nodes();
+    let mut buffers = create_key_buffers(pass, counts, Some(create_max_key(cursor)), u64::MAX);
+    buffers.retain(|&node, _| pass.manifest.lacks_file_list(node));
+    while !buffers.is_empty() && pass.may_start_page() {
+        let keys = find_preceding_keys(pass, &mut buffers, cursor).await;
+        let keys = Vec::from_iter(keys.iter().map(|key| key.expand(nodes)));
+        pass.context.send(ToClient::PrecedingLines(keys)).await;
+    }
+}
+
+/// A key above that of every line.
+fn create_max_key(cursor: &LineKey) -> CompactKey {
+    CompactKey {
+        time: Micros::MAX,
+        ..CompactKey::new(0, cursor, 0)
+    }
+}
+
+/// The next page of keys down to the last returned match. It clears `buffers` once it has reached that match.
+async fn find_preceding_keys(
+    pass: &mut Pass<'_>,
+    buffers: &mut BTreeMap<NodeIndex, KeyBuffer>,
+    cursor: &LineKey,
+) -> Vec<CompactKey> {
+    let (nodes, resume) = (pass.session.get_nodes(), &pass.session.query.resume);
+    let returned = resume.as_ref().and_then(|it| it.returned_matches.as_ref());
+    let oldest = returned.map_or(cursor, |returned| &returned.oldest);
+    refill_key_buffers(pass, buffers).await;
+    let mut keys = take_ordered_keys(buffers, nodes);
+    let preceding_count = keys.partition_point(|key| key.expand(nodes) >= *oldest);
+    if preceding_count < keys.len() {
+        keys.truncate(preceding_count);
+        buffers.clear();
+    }
+    keys
+}
+
 /// Reads the matches that earlier coordinators have returned again. Only their context tells which lines the user has,
 /// and which were deferred. Returns whether it did so in time.
 async fn replay_matches(
@@ -80,36 +128,25 @@ async fn replay_matches(
     cursor: &LineKey,
     pager: &mut LinePager<'_>,
 ) -> bool {
-    let (nodes, resume) = (pass.session.get_nodes(), &pass.session.query.resume);
+    let resume = &pass.session.query.resume;
     let returned = resume.as_ref().and_then(|it| it.returned_matches.as_ref());
     let newest = returned.and_then(|returned| {
         let node = find_node(&pass.session.inventory, &returned.newest.node)?;
         Some(CompactKey::new(node, &returned.newest, 0))
     });
-    let mut before = newest.unwrap_or(CompactKey {
-        time: Micros::MAX,
-        ..CompactKey::new(0, cursor, 0)
-    });
+    let mut before = newest.unwrap_or(create_max_key(cursor));
     before.id.offset += 1;
-    let oldest = returned.map_or(cursor, |returned| &returned.oldest);
     let returned_count = pass.summary.returned_count;
     let mut buffers = create_key_buffers(pass, counts, Some(before), returned_count);
     let mut replayed_count = 0;
     while !buffers.is_empty() {
-        refill_key_buffers(pass, &mut buffers).await;
-        let mut keys = take_ordered_keys(&mut buffers, nodes);
-        let returned_length = keys.partition_point(|key| key.expand(nodes) >= *oldest);
-        let is_last = returned_length < keys.len();
-        keys.truncate(returned_length);
+        let keys = find_preceding_keys(pass, &mut buffers, cursor).await;
         replayed_count += keys.len() as u64;
         if replayed_count > returned_count {
             pass.truncate("the query was resumed, and a node could not tell new matches from returned ones, so context lines may be missing");
         }
         if !pager.replay_lines(pass, &keys).await || !pass.may_start_page() {
             return false;
-        }
-        if is_last {
-            break;
         }
     }
     true
