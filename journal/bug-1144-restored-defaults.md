@@ -6,8 +6,10 @@
 
 **Cause.** The fix of bug 916 refused only an absent `defaults.toml`. The inventory has no sources, so no agent shows that the file is outdated.
 
-**Fix.** `node pull`, and the first command in a copy that an agent answers, mark the file. `node add` then asks for `init`.
+**Fix.** `node pull`, and each command in a copy, mark the file. `node add` then asks for `init`.
 
-**Test.** `node_is_not_added_with_the_defaults_of_a_backup`.
+At first only a copy that an agent answered was marked. Deleting `copy-marker` while the fleet was down then brought the bug back, since a new group needs no new inventory.
+
+**Tests.** `node_is_not_added_with_the_defaults_of_a_backup`, `restored_directory_signs_no_inventory_while_no_agent_answers`.
 
 **Cost.** A directory that was only moved also needs `init` once, or the deletion of `restored`.

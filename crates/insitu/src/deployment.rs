@@ -17,6 +17,7 @@ use crate::config::{AgentFile, ConfigText, SharedSettings};
 use crate::copy_marker::{get_marker_path, is_copy, renew_marker};
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
+use insitu_query::filter::CANONICAL_FIELDS;
 use insitu_query::time::HOUR;
 use insitu_trust::{
     Authority, Credential, Inventory, Node, OPERATOR_USER, Revocations, Role, SignedInventory,
@@ -109,8 +110,7 @@ impl Deployment {
 
     /// Creates an authority and an empty inventory, unless `directory` has either.
     pub fn open_or_create(directory: &Path) -> anyhow::Result<Deployment> {
-        std::fs::create_dir_all(directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
+        create_directory(directory)?;
         let lock = lock_directory(directory)?;
         let (authority_path, inventory_path) = (
             directory.join(AUTHORITY_FILE_NAME),
@@ -134,6 +134,12 @@ impl Deployment {
                 true,
             )?;
             write_atomically(&inventory_path, signed.as_bytes(), Visibility::Public, true)?;
+            // Without these two, a directory with nodes counts as a backup or as one of an earlier release.
+            create_directory(&directory.join(USERS_DIRECTORY_NAME))?;
+            let groups_path = directory.join(USER_GROUPS_FILE_NAME);
+            if !groups_path.try_exists()? {
+                write_if_changed(&groups_path, "")?;
+            }
             std::fs::rename(new_authority_path, &authority_path)
                 .with_context(|| format!("cannot write {}", authority_path.display()))?;
         }
@@ -162,17 +168,14 @@ impl Deployment {
         if deployment.inventory.serial > 0 && !directory.join(USERS_DIRECTORY_NAME).try_exists()? {
             deployment.mark_restored()?;
         }
-        if deployment.inventory.serial > 0
-            && !directory.join(USER_GROUPS_FILE_NAME).try_exists()?
-            && !deployment.is_restored()?
-        {
+        if deployment.inventory.serial > 0 && !deployment.is_restored()? {
             deployment.record_existing_users()?;
         }
         Ok(deployment)
     }
 
-    /// Migrates a directory of an earlier release, which kept no record of a restore or of a removed user. If a source
-    /// has a group, a user that the directory lacks may thus be a limited one.
+    /// Records the credentials that an earlier release has issued. It kept no record of a restore or of a removed user.
+    /// If a source has a group, a user that its directory lacks may thus be a limited one.
     fn record_existing_users(&self) -> anyhow::Result<()> {
         let has_group = |node: &Node| {
             let path = self
@@ -183,10 +186,17 @@ impl Deployment {
             let mut sources = sources.iter().filter_map(toml::Value::as_array).flatten();
             sources.any(|source| source.get("group").is_some())
         };
-        let mut records = BTreeMap::new();
+        let is_migration = !self.directory.join(USER_GROUPS_FILE_NAME).try_exists()?;
+        // The commands that need the records report damaged ones, and `node pull` replaces them.
+        let Ok(mut records) = self.read_user_records() else {
+            return Ok(());
+        };
         for entry in self.directory.join(USERS_DIRECTORY_NAME).read_dir()? {
+            let directory = entry?.path();
             if let Ok(credential) =
-                Credential::load(&entry?.path().join(CREDENTIAL_FILE_NAME), Role::User)
+                Credential::load(&directory.join(CREDENTIAL_FILE_NAME), Role::User)
+                && (directory.ends_with(&credential.identity.name)
+                    || !records.contains_key(&credential.identity.name))
             {
                 let groups = credential.get_groups();
                 records.insert(
@@ -198,7 +208,7 @@ impl Deployment {
                 );
             }
         }
-        if self.inventory.list_active_nodes().any(has_group) {
+        if is_migration && self.inventory.list_active_nodes().any(has_group) {
             self.mark_restored()?;
         }
         write_if_changed(
@@ -245,20 +255,27 @@ impl Deployment {
             if self.inventory.serial > 0 && !users_directory.try_exists()? {
                 write_if_changed(&marker_path, "")?;
                 // From now on, a missing marker is one that the operator has deleted.
-                std::fs::create_dir(&users_directory)
-                    .with_context(|| format!("cannot create {}", users_directory.display()))?;
+                create_directory(&users_directory)?;
             } else {
                 renew_marker(&self.directory)?;
             }
         }
         if is_copy(&self.directory) {
             self.mark_restored()?;
-            if is_verified {
-                self.mark_defaults_outdated()?;
-            }
+            self.mark_defaults_outdated()?;
             self.is_unverified_copy = !is_verified;
             self.record_change()?;
         }
+        Ok(())
+    }
+
+    fn refuse_unverified_copy(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.is_unverified_copy,
+            "--dir is a copy, such as a backup, and no agent answers to show that it is up to date; start an agent, \
+                 or delete {} if no inventory was signed since the copy was made",
+            get_marker_path(&self.directory).display()
+        );
         Ok(())
     }
 
@@ -318,17 +335,27 @@ impl Deployment {
         let is_changed = self.inventory != *self.published.inventory
             || self.revocations != self.published.revocations;
         if is_changed {
-            ensure!(
-                !self.is_unverified_copy,
-                "--dir is a copy, such as a backup, and no agent answers to show that it is up to date; start an agent, \
-                 or delete {} if no inventory was signed since the copy was made",
-                get_marker_path(&self.directory).display()
-            );
+            self.refuse_unverified_copy()?;
+            self.warn_of_canonical_labels();
             self.inventory.serial += 1;
             self.published = self.sign_inventory();
         }
         self.write_inventory()?;
         Ok(is_changed)
+    }
+
+    /// Warns of each label with a canonical field's name that the published inventory lacks.
+    fn warn_of_canonical_labels(&self) {
+        for (name, _) in CANONICAL_FIELDS {
+            let has_label = |inventory: &Inventory| {
+                (inventory.list_active_nodes()).any(|node| node.labels.contains_key(name))
+            };
+            if has_label(&self.inventory) && !has_label(&self.published.inventory) {
+                eprintln!(
+                    "warning: the filter {name}:VALUE does not test the label {name:?}; write .{name}:VALUE for that"
+                );
+            }
+        }
     }
 
     /// Takes over `signed`. If an inventory with `discarded_serial` conflicts with it, it is signed again under a
@@ -455,6 +482,12 @@ impl Deployment {
         Ok(None)
     }
 
+    /// Whether the directory has the user's files or record.
+    pub fn has_user(&self, name: &str) -> anyhow::Result<bool> {
+        Ok(self.get_user_directory(name).try_exists()?
+            || self.read_user_records()?.contains_key(name))
+    }
+
     fn is_restored(&self) -> std::io::Result<bool> {
         self.directory.join(RESTORED_FILE_NAME).try_exists()
     }
@@ -527,6 +560,7 @@ impl Deployment {
     }
 
     pub(crate) fn read_shared_settings(&self) -> anyhow::Result<SharedSettings> {
+        self.refuse_unverified_copy()?;
         let defaults = std::fs::read_to_string(self.directory.join(DEFAULTS_FILE_NAME));
         ensure!(
             !self.is_restored()? || defaults.is_ok_and(|text| !text.starts_with(OUTDATED_COMMENT)),
@@ -592,6 +626,11 @@ impl Deployment {
                 && credential.identity.check_expiry(get_current_time()).is_ok()
         })
     }
+}
+
+fn create_directory(directory: &Path) -> anyhow::Result<()> {
+    std::fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))
 }
 
 fn lock_directory(directory: &Path) -> anyhow::Result<File> {

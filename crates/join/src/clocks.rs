@@ -201,6 +201,27 @@ impl Clocks {
         low.saturating_sub(high) > self.skew
     }
 
+    /// Whether some clock was measured further behind the reference clock than the bound.
+    pub fn has_lagging_clock(&self) -> bool {
+        let mut periods = (self.offsets.iter().flatten()).flat_map(|offset| &offset.periods);
+        periods.any(|period| self.get_lag(period) > 0)
+    }
+
+    /// The event's time, plus what its clock was behind the reference clock if that exceeds the bound.
+    pub(crate) fn add_lag(&self, event: &TraceEvent) -> Micros {
+        let period = self.find_nearest_period(event.node, event.time);
+        (event.time).saturating_add(period.map_or(0, |period| self.get_lag(period)))
+    }
+
+    fn get_lag(&self, period: &OffsetPeriod) -> Micros {
+        let lag = period.high.saturating_neg();
+        if lag > self.skew { lag } else { 0 }
+    }
+
+    fn find_nearest_period(&self, node: u32, time: Micros) -> Option<&OffsetPeriod> {
+        (self.offsets.get(node as usize)?.as_ref())?.find_nearest_period(time)
+    }
+
     /// The largest difference between two clocks that any test allows for.
     pub(crate) fn get_max_skew(&self) -> Micros {
         let offsets = self
@@ -248,8 +269,7 @@ impl Clocks {
 
     /// What a timeline knows of the clock of `node` at `time`.
     pub fn get_node_clock(&self, node: Option<u32>, time: Micros) -> NodeClock {
-        let offset = node.and_then(|node| self.offsets.get(node as usize)?.as_ref());
-        let period = offset.and_then(|offset| offset.find_nearest_period(time));
+        let period = node.and_then(|node| self.find_nearest_period(node, time));
         let is_covered = period.is_some_and(|period| period.window.contains(time));
         NodeClock::new(
             period.map(|period| (period.low, period.high)),

@@ -42,7 +42,7 @@ pub struct MatchContext<'a> {
     pub pattern: &'a Pattern,
     /// The range of a result's match time.
     pub window: Window,
-    /// An absence is not certain in a trace with a later match time, since the request may still be running.
+    /// By the reference clock. An absence is not certain in a trace with a later match time, since the request may still be running.
     pub settled_until: Micros,
     /// A node is known to be missing or partial, so no absence is certain, and none excludes a trace.
     pub has_gaps: bool,
@@ -221,6 +221,7 @@ pub(crate) struct Evaluator<'a> {
     /// The steps that are not negated.
     positive_steps: StepMask,
     max_skew: Micros,
+    has_lagging_clock: bool,
     /// The clocks without their measurements.
     bound: Clocks,
     /// Set while a negated expression is evaluated by `bound` alone.
@@ -241,6 +242,7 @@ impl<'a> Evaluator<'a> {
             context,
             positive_steps,
             max_skew: context.clocks.get_max_skew(),
+            has_lagging_clock: context.clocks.has_lagging_clock(),
             bound: Clocks {
                 skew: context.clocks.skew,
                 offsets: Vec::new(),
@@ -261,7 +263,8 @@ impl<'a> Evaluator<'a> {
             events.sort_unstable();
         }
         self.witness.clear();
-        let is_settled = match_time <= self.context.settled_until;
+        let is_settled = match_time <= self.context.settled_until
+            && (!self.has_lagging_clock || self.is_settled_with_lag(events));
         let outcome = self.evaluate_expression(&self.context.pattern.root, events, is_settled)?;
         if outcome == Outcome::Certain
             && (self.has_unpaired_duration || events.iter().any(|event| event.is_unpaired))
@@ -269,6 +272,14 @@ impl<'a> Evaluator<'a> {
             return Some((Outcome::UnpairedRequest, match_time));
         }
         Some((outcome, match_time))
+    }
+
+    /// A clock that is behind makes its node's events seem older than they are.
+    #[cold]
+    fn is_settled_with_lag(&self, events: &[TraceEvent]) -> bool {
+        (events.iter())
+            .filter(|event| event.steps & self.positive_steps != 0)
+            .all(|event| self.context.clocks.add_lag(event) <= self.context.settled_until)
     }
 
     /// Like [`Self::evaluate`], for a subset of a trace's events that has the latest one of each step. The subset

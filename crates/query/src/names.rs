@@ -3,6 +3,8 @@
 //! Two names are spellings of each other if they differ only in ASCII letter case, a leading `@`, and the
 //! separators `_`, `-` and `.` after their first character: `order_id`, `orderId` and `Order-ID`.
 
+use std::collections::BTreeMap;
+
 #[inline]
 fn is_separator(byte: &u8) -> bool {
     matches!(byte, b'_' | b'-' | b'.')
@@ -38,4 +40,11 @@ pub fn is_same_name(logged: &[u8], name: &str) -> bool {
 pub fn is_within_name(logged: &[u8], name: &str) -> bool {
     is_same_name(logged, name)
         || strip_name(logged, name.as_bytes()).is_some_and(|rest| rest.starts_with(b"."))
+}
+
+/// The value of the label `name`, in that spelling or else in any.
+pub fn find_label<'a>(labels: &'a BTreeMap<String, String>, name: &str) -> Option<&'a String> {
+    let find_spelling = || (labels.iter()).find(|(label, _)| is_same_name(label.as_bytes(), name));
+    let label = labels.get_key_value(name).or_else(find_spelling);
+    label.map(|(_, value)| value)
 }

@@ -11,6 +11,7 @@ use insitu_model::causes::{Analysis, MAX_SAMPLE_SIZE};
 use insitu_model::request::{Operation, PlanOverrides, Request, SemiJoin};
 use insitu_query::Micros;
 use insitu_query::filter::{Predicate, Target};
+use insitu_query::names::find_label;
 use insitu_query::pattern::StepMask;
 use insitu_trust::Node;
 
@@ -125,8 +126,8 @@ pub(super) fn plan_query(
 fn is_selected(statement: &Statement, node: &Node) -> bool {
     let mut decide = |Predicate { target, test }: &Predicate| {
         let value = match target {
-            Target::Named(name) => node.labels.get(name),
-            Target::Service => node.labels.get("service"),
+            Target::Named(name) => find_label(&node.labels, name),
+            Target::Service => find_label(&node.labels, "service"),
             Target::Node | Target::AnyValue => Some(&node.name),
             _ => None,
         };

@@ -2,7 +2,7 @@
 
 use super::build_store_config;
 use super::logging::Logger;
-use crate::config::{AgentFile, ConfigText, LimitsTable};
+use crate::config::{AgentFile, LimitsTable};
 use anyhow::{Context, ensure};
 use insitu_cluster::Limits;
 use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
@@ -131,7 +131,7 @@ impl Reloader {
         Ok(Reloader {
             store: Arc::new(ReloadableStore(RwLock::new(Arc::new(store)))),
             path: path.to_owned(),
-            values: read_values(path)?,
+            values: flatten_values(config),
             node: node.clone(),
             applied_config: config.clone(),
             trust,
@@ -179,7 +179,7 @@ impl Reloader {
 
     fn reload(&mut self) -> anyhow::Result<()> {
         let mut config = AgentFile::load(&self.path)?;
-        let values = read_values(&self.path)?;
+        let values = flatten_values(&config);
         self.trust.reload_inventory()?;
         let inventory = self.trust.get_inventory();
         let node = inventory
@@ -243,10 +243,10 @@ fn is_listed(key: &str, keys: &[&str]) -> bool {
             .is_some_and(|(table, _)| keys.contains(&table))
 }
 
-/// The values of the config at `path`, with those of its tables under dotted keys.
-fn read_values(path: &Path) -> anyhow::Result<BTreeMap<String, toml::Value>> {
+/// The values of `config`, with those of its tables under dotted keys.
+fn flatten_values(config: &AgentFile) -> BTreeMap<String, toml::Value> {
     let mut values = BTreeMap::new();
-    for (key, value) in ConfigText::read(path)?.parse::<toml::Table>()? {
+    for (key, value) in config.table.clone() {
         match value {
             toml::Value::Table(table) => {
                 values.extend(
@@ -258,5 +258,5 @@ fn read_values(path: &Path) -> anyhow::Result<BTreeMap<String, toml::Value>> {
             value => drop(values.insert(key, value)),
         }
     }
-    Ok(values)
+    values
 }

@@ -86,7 +86,7 @@ pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
             let directory = deployment.get_user_directory(&name);
             let path = directory.display();
             ensure!(
-                force || directory.try_exists()?,
+                force || deployment.has_user(&name)?,
                 "{path} does not exist: check the name, or pass --force"
             );
             deployment.revoke_user(name);

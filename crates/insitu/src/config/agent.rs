@@ -45,6 +45,9 @@ pub struct AgentFile {
     pub source: Vec<SourceTable>,
     pub index: IndexTable,
     pub limits: LimitsTable,
+    /// The same keys as [`AgentFile::load`] read them, for a reload to compare.
+    #[serde(skip)]
+    pub table: toml::Table,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -81,6 +84,7 @@ impl Default for AgentFile {
             source: Vec::new(),
             index: IndexTable::default(),
             limits: LimitsTable::default(),
+            table: toml::Table::new(),
         }
     }
 }
@@ -102,6 +106,7 @@ impl AgentFile {
     pub fn load(path: &Path) -> anyhow::Result<AgentFile> {
         let text = ConfigText::read(path)?;
         let (mut file, directory): (AgentFile, _) = (text.parse()?, text.get_directory()?);
+        file.table = text.parse()?;
         file.check_sources()
             .map_err(|error| error.context(path.display().to_string()))?;
         let log_directory = file.log_directory.get_or_insert_default();

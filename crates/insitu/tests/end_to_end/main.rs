@@ -3,6 +3,7 @@
 mod broad;
 mod cause_routes;
 mod causes;
+mod certainty;
 mod check;
 mod context_lines;
 mod coverage;

@@ -1,7 +1,7 @@
 //! The values of an event that a field name stands for.
 
 use crate::extract::ExtractedField;
-use crate::names::is_same_name;
+use crate::names::{find_label, is_same_name};
 use insitu_formats::{Event, Role};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,13 +77,7 @@ impl Target {
             Target::Service => Some(source.service.as_bytes()),
             Target::Node => Some(source.node.as_bytes()),
             Target::Path => Some(source.path.as_bytes()),
-            Target::Named(name) => {
-                let mut labels = source.labels.iter();
-                let find_spelling =
-                    || labels.find(|(label, _)| is_same_name(label.as_bytes(), name));
-                let label = source.labels.get_key_value(name).or_else(find_spelling);
-                label.map(|(_, value)| value.as_bytes())
-            }
+            Target::Named(name) => find_label(&source.labels, name).map(String::as_bytes),
             _ => None,
         }
     }

@@ -205,12 +205,15 @@ fn plan_presence(
         .get_aggregate()
         .and_then(|spec| spec.step);
     let estimate = pass.context.early_revisions.lock().estimate;
+    // Whether an absence has settled then depends on each tuple's node and time, which a set lacks.
+    let needs_times = pattern.steps.iter().any(|step| step.is_negated)
+        && (build_matcher(pass, selections.key.since, None).clocks).has_lagging_clock();
     let case = PresenceCase {
         shuffle,
         tuple_count: selections.count_tuples(),
         sender_count: selections.by_node.len() as u64,
         bucket_count: step.map_or(1, |step| (length / step.max(1)).unsigned_abs()),
-        winner_count,
+        winner_count: winner_count.filter(|_| !needs_times),
         estimated_match_count: (estimate.filter(|_| !pass.manifest.is_narrowed()))
             .map(|estimate| estimate.low),
     };

@@ -329,3 +329,41 @@ fn reload_of_a_changed_address_asks_for_a_restart() {
     );
     reload_config(&installation, config, r#""keys":"address""#);
 }
+
+#[test]
+fn labels_select_the_same_nodes_in_a_filter_and_in_the_nodes_flag() {
+    let mut installation = Installation::create(&["a"]);
+    let path = installation.get_path("inventory.toml");
+    let labels = "labels = { service = 'payment', DeployEnv = 'prod' }";
+    fs::write(&path, fs::read_to_string(&path).unwrap() + labels).unwrap();
+    assert_output(&installation.run_init(), 0, "write .service:VALUE");
+    installation.deploy_node("a");
+    let counts = [".service:payment", "deploy_env:prod"].map(|filter| {
+        let arguments = ["search", filter, "--nodes", filter, "--since=all"];
+        let answer = installation.admin.run_ndjson(&arguments).unwrap();
+        answer.summary.count.total as usize
+    });
+    assert_eq!(counts, [LINES_PER_NODE; 2]);
+}
+
+#[test]
+fn reload_applies_a_config_that_was_installed_during_the_start() {
+    let mut installation = Installation::start(&["a"]);
+    installation.stop_agent("a");
+    let [path, new_path] = ["a/agent.toml", "a/new.toml"].map(|name| installation.get_path(name));
+    let config = fs::read_to_string(&path).unwrap();
+    let new_config = format!("{config}[labels]\ntier = 'gold'\n");
+    fs::write(&new_path, &new_config).unwrap();
+    // The agent's first read of a FIFO ends only after the rename.
+    fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, 0o600.into()).unwrap();
+    let writer = std::thread::spawn(move || {
+        let mut fifo = fs::File::create(&path).unwrap();
+        fs::rename(new_path, path).unwrap();
+        std::io::Write::write_all(&mut fifo, config.as_bytes()).unwrap();
+    });
+    installation.start_agent("a");
+    writer.join().unwrap();
+    reload_config(&installation, new_config, "reloaded the config");
+    assert_eq!(count_lines(&installation, "tier:gold"), LINES_PER_NODE);
+}

@@ -99,5 +99,54 @@ fn restored_directory_signs_no_inventory_while_no_agent_answers() {
     );
     assert_output(&installation.run_operator_command(&add), 1, "copy-marker");
     std::fs::remove_file(installation.get_path("cluster/copy-marker")).unwrap();
+    // A source can have got a group without a new inventory.
+    assert_output(&installation.run_operator_command(&add), 1, "insitu init");
+    assert_output(&installation.run_init(), 0, "");
     assert_output(&installation.run_operator_command(&add), 0, "");
+}
+
+#[test]
+fn directory_of_an_interrupted_first_init_is_no_backup() {
+    for blocked_path in ["nodes/a/agent.toml", "defaults.toml"] {
+        let installation = Installation::create(&["a"]);
+        let path = installation.get_path("inventory.toml");
+        let source = "[[node.source]]\npaths = ['vault.log']\ngroup = 'payments'\n";
+        fs::write(&path, fs::read_to_string(&path).unwrap() + source).unwrap();
+        fs::remove_dir_all(installation.get_path("cluster")).unwrap();
+        // A directory in place of a file ends `init` after it has signed the inventory.
+        let blocked_path = installation.get_path("cluster").join(blocked_path);
+        fs::create_dir_all(&blocked_path).unwrap();
+        assert_output(&installation.run_init(), 1, "");
+        fs::remove_dir(blocked_path).unwrap();
+        let init = installation.run_init();
+        assert_output(&init, 0, "inventory 1 has 1 nodes and is unchanged");
+        let addition = installation.run_operator_command(&["user", "add", "bob"]);
+        assert_output(&addition, 0, "");
+    }
+}
+
+#[test]
+fn limit_that_an_earlier_release_gave_outlives_the_users_directory() {
+    let installation = Installation::start(&["a"]);
+    let run_user_command = |arguments: &[&str], expected: &str| {
+        let output = installation.run_operator_command(&[&["user"], arguments].concat());
+        assert_output(&output, 0, expected);
+    };
+    run_user_command(&["add", "bob"], "");
+    installation.copy_directory("cluster/users/bob", "cluster/users/bob.old");
+    // An earlier release does not update this file.
+    let path = installation.get_path("cluster/user-groups.toml");
+    let records = fs::read(&path).unwrap();
+    for name in ["ann", "bob"] {
+        run_user_command(&["add", name, "--groups=web"], "");
+    }
+    fs::write(path, records).unwrap();
+    run_user_command(&["add", "carol"], "");
+    for name in ["ann", "bob"] {
+        let directory = installation.get_path("cluster/users").join(name);
+        fs::remove_dir_all(&directory).unwrap();
+        run_user_command(&["add", name], "in the groups web");
+        fs::remove_dir_all(&directory).unwrap();
+        run_user_command(&["revoke", name], "");
+    }
 }
