@@ -82,6 +82,26 @@ pub struct Nesting {
     pub depth: u8,
     /// The number of leading components that the path has in common with that of the previous field in an array.
     pub shared_depth: u8,
+    /// The field is an element of one of [`Event::sparse_arrays`].
+    pub is_in_sparse_array: bool,
+}
+
+impl Nesting {
+    /// Whether the field has a position in an array that the order of the fields does not show.
+    #[inline(always)]
+    pub fn has_position(self) -> bool {
+        (self.depth > 0) | self.is_in_sparse_array
+    }
+}
+
+/// An array of scalars, of which some but not all are `null`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SparseArray<'a> {
+    pub first_field_index: usize,
+    /// The number of elements, `null` included.
+    pub length: usize,
+    /// The index in the array of each of its fields, which are adjacent.
+    pub indexes: &'a [u32],
 }
 
 /// The syntax that an event was recognised as.
@@ -145,6 +165,8 @@ pub struct Event<'a> {
     pub parent_span_id: Option<&'a [u8]>,
     /// See [`Event::fields`].
     pub fields: &'a [Field<'a>],
+    /// In the order of `fields`.
+    pub sparse_arrays: &'a [SparseArray<'a>],
     /// Set if the event was recognised as a variation of an earlier one, so that a consumer can reuse its work.
     pub skeleton: Option<&'a Skeleton>,
     /// The columns that the last header before the event names, unless they are the file's initial ones. A reader of

@@ -55,7 +55,8 @@ mod time;
 pub use context::{CONTEXT_BYTES, FileContext};
 pub use escape::{strip_color, strip_escaped_color, unescape};
 pub use event::{
-    EnvelopeFormat, Event, Field, LineFormat, Micros, Nesting, Resolution, Role, TimeSource,
+    EnvelopeFormat, Event, Field, LineFormat, Micros, Nesting, Resolution, Role, SparseArray,
+    TimeSource,
 };
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use id::key::{fingerprint_trace_id, list_id_literals, normalize_trace_id};

@@ -440,6 +440,7 @@ fn emit_event(
         span_id: canonical.span_id,
         parent_span_id: canonical.parent_span_id,
         fields,
+        sparse_arrays: &record.sparse_arrays,
         skeleton,
         columns: clock.state.columns.as_ref(),
     });

@@ -173,6 +173,7 @@ impl Skeleton {
         } = *record;
         let fields = &record.fields[envelope_field_count..];
         if record.depends_on_digits
+            || !record.sparse_arrays.is_empty()
             || fields.len() > MAX_FIELD_COUNT
             || !canonical.is_self_contained()
         {

@@ -10,3 +10,4 @@ pub mod ltsv;
 mod nesting;
 pub mod otlp;
 pub mod quoted_object;
+mod sparse_array;

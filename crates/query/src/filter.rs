@@ -3,6 +3,7 @@
 mod display;
 mod elements;
 mod line;
+mod listed_records;
 mod literals;
 mod pairing;
 mod range;

@@ -8,7 +8,7 @@ use crate::fields::rank::{Origin, Rank, priority};
 use crate::id::form::IdForm;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::time::timestamp::Timestamp;
-use crate::{EnvelopeFormat, Field, Level, LineFormat, Nesting, Role};
+use crate::{EnvelopeFormat, Field, Level, LineFormat, Nesting, Role, SparseArray};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 
@@ -55,6 +55,7 @@ pub struct Record<'a> {
     pub fields: ArenaVec<'a, Field<'a>>,
     /// Stands for `fields` if that is empty, which saves copying the fields that a skeleton has created.
     pub skeleton_fields: &'a [Field<'a>],
+    pub sparse_arrays: ArenaVec<'a, SparseArray<'a>>,
     pub canonical: Canonical<'a>,
     /// Further trace IDs, which may repeat. Each counts unless the first trace ID outranks it.
     pub more_trace_ids: ArenaVec<'a, (&'a [u8], Rank)>,
@@ -87,6 +88,7 @@ impl<'a> Record<'a> {
             names,
             fields: ArenaVec::with_capacity_in(32, arena),
             skeleton_fields: &[],
+            sparse_arrays: ArenaVec::new_in(arena),
             canonical: Canonical::default(),
             more_trace_ids: ArenaVec::new_in(arena),
             suppliers: Suppliers::default(),
@@ -172,6 +174,7 @@ impl<'a> Record<'a> {
 
     pub fn restore(&mut self, checkpoint: Checkpoint<'a>) {
         self.fields.truncate(checkpoint.field_count);
+        (self.sparse_arrays).retain(|array| array.first_field_index < checkpoint.field_count);
         self.more_trace_ids.truncate(checkpoint.trace_id_count);
         (self.canonical, self.suppliers) = (checkpoint.canonical, checkpoint.suppliers);
         // A removed field may have taken the role of an earlier one.

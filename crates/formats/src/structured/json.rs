@@ -9,6 +9,7 @@ use crate::fields::record::Record;
 use crate::limits::{MAX_ARRAY_FIELD_COUNT, MAX_JSON_DEPTH, MAX_NAME_BYTES, MIN_ARRAY_LENGTH};
 use crate::scan::{find_any, find_closing_quote};
 use crate::structured::json_scanner::{Scalar, Scanner, find_literal_end};
+use crate::structured::sparse_array::ElementIndexes;
 use bumpalo::Bump;
 use std::ops::Range;
 
@@ -253,7 +254,7 @@ impl<'r, 'a> Flattener<'r, 'a> {
             })?;
         } else {
             let outer_depth = self.nesting.depth;
-            let mut length = 0;
+            let (mut length, mut indexes) = (0, ElementIndexes::new(self.record));
             scanner.take_array(|scanner| {
                 length += 1;
                 if length > MIN_ARRAY_LENGTH && self.record.fields.len() >= MAX_ARRAY_FIELD_COUNT {
@@ -261,8 +262,11 @@ impl<'r, 'a> Flattener<'r, 'a> {
                 }
                 let is_container = matches!(scanner.peek()?, b'{' | b'[');
                 self.nesting.start_element(outer_depth, is_container);
-                self.add_value(scanner, key, depth)
+                self.add_value(scanner, key, depth)?;
+                indexes.end_element(self.record);
+                Some(())
             })?;
+            indexes.end_array(self.record, key.name, outer_depth);
             self.nesting.end_array(outer_depth);
         }
         Some(scanner.index)

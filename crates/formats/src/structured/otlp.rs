@@ -8,6 +8,7 @@ use crate::limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES};
 use crate::parse;
 use crate::structured::json::join_name;
 use crate::structured::json_scanner::{Scalar, Scanner};
+use crate::structured::sparse_array::ElementIndexes;
 use crate::{LineFormat, Nesting, Role};
 use std::ops::Range;
 
@@ -147,11 +148,14 @@ fn add_value<'a>(
         depth < MAX_JSON_DEPTH && name.len() <= MAX_NAME_BYTES && !record.is_full();
     match scanner.peek()? {
         b'[' if is_within_limits => {
-            let outer_depth = nesting.depth;
+            let (outer_depth, mut indexes) = (nesting.depth, ElementIndexes::new(record));
             scanner.take_array(|scanner| {
                 nesting.start_element(outer_depth, is_container(*scanner));
-                add_value(record, scanner, name, depth + 1, nesting)
+                add_value(record, scanner, name, depth + 1, nesting)?;
+                indexes.end_element(record);
+                Some(())
             })?;
+            indexes.end_array(record, name, outer_depth);
             nesting.end_array(outer_depth);
             Some(())
         }

@@ -387,12 +387,77 @@ fn summed_array_is_paired_inside_an_element_and_with_itself() {
 }
 
 #[test]
-#[should_panic(expected = "a 1 21 0")]
-fn known_issue_1148_summed_array_with_a_null_is_paired() {
-    let event = json!({"item": {"sku": ["a", "b", "c"], "price": [1, null, 20]}});
-    let arguments = ["--by=item.sku", "--value=item.price"];
-    check_events(
-        &[event],
-        &[(&arguments, &["a 1 1 0", "b 1 - 0", "c 1 20 0"])],
+fn summed_array_with_a_null_is_paired() {
+    let build_event =
+        |case, sku, price| json!({"case": case, "item": {"sku": sku, "price": price}});
+    let build_attribute =
+        |key, values| json!({"key": key, "value": {"arrayValue": {"values": values}}});
+    let attributes = [
+        build_attribute(
+            "item.sku",
+            json!([{"stringValue": "a"}, {"stringValue": "b"}]),
+        ),
+        build_attribute("item.price", json!([{}, {"intValue": "5"}])),
+    ];
+    let record = json!({"body": {"stringValue": "otlp"}, "attributes": attributes});
+    let events = [
+        build_event("middle", json!(["a", "b", "c"]), json!([1, null, 20])),
+        build_event("both", json!(["a", null, "c"]), json!([1, 20, null])),
+        build_event("single", json!(["a", "b"]), json!([null, 5])),
+        build_event("disjoint", json!(["a", null]), json!([null, 5])),
+        build_event("longer", json!(["a", "b"]), json!([1, null, 20])),
+        build_event("scalar", json!("a"), json!([1, null, 20])),
+        json!({"case": "nested", "item": [
+            {"sku": ["a", "b"], "price": [null, 5]},
+            null,
+            {"sku": ["c", "d"], "price": [7, null]},
+        ]}),
+        json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]}),
+    ];
+    check_prices(
+        &events,
+        ["--by=item.sku", "--value=item.price"],
+        &[
+            ("middle", &["a 1 1 0", "b 1 - 0", "c 1 20 0"]),
+            ("both", &["- 1 20 0", "a 1 1 0", "c 1 - 0"]),
+            ("single", &["a 1 - 0", "b 1 5 0"]),
+            ("disjoint", &["- 1 5 0", "a 1 - 0"]),
+            ("longer", &["a 1 21 0", "b 1 21 0"]),
+            ("scalar", &["a 1 21 0"]),
+            ("nested", &["a 1 - 0", "b 1 5 0", "c 1 7 0", "d 1 - 0"]),
+            ("otlp", &["a 1 - 0", "b 1 5 0"]),
+        ],
     );
+}
+
+#[test]
+fn summed_name_outside_a_printed_list_belongs_to_none_of_its_records() {
+    let messages = [
+        "before Order(price=21, items=[Item(sku=a, price=1), Item(sku=b, price=20)])",
+        "after Order{items=[Item{sku=a, price=1}, Item{sku=b, price=20}], price=21}",
+        "single Order[price=21, items=[Item[sku=a, price=1]]]",
+        r#"gaps price=21 items=[{sku=a, note=":)"}, {sku=b, price=20}]"#,
+        "outer Order(sku=a, price=21, fees=[Fee(price=1), Fee(price=2)])",
+        "unlisted sku=a (price=1) sku=b (price=20)",
+    ];
+    let expected: &[&str] = &["- 1 21 0", "a 1 1 0", "b 1 20 0"];
+    check_prices(
+        &messages.map(|message| json!({"message": message})),
+        ["--by=sku", "--value=price"],
+        &[
+            ("before", expected),
+            ("after", expected),
+            ("single", &["- 1 21 0", "a 1 1 0"]),
+            ("gaps", &["- 1 21 0", "a 1 - 0", "b 1 20 0"]),
+            ("outer", &["a 1 24 0"]),
+            ("unlisted", &["a 1 1 0", "b 1 20 0"]),
+        ],
+    );
+}
+
+/// Each case is a filter and its rows.
+fn check_prices(events: &[Value], [group, value]: [&str; 2], cases: &[(&str, &[&str])]) {
+    let arguments = Vec::from_iter(cases.iter().map(|case| [case.0, group, value]));
+    let cases = (arguments.iter().zip(cases)).map(|(arguments, case)| (&arguments[..], case.1));
+    check_events(events, &Vec::from_iter(cases));
 }

@@ -1,6 +1,7 @@
 //! Decides which values of an aggregate's fields belong to the same element of an array.
 
 use super::elements::ElementPosition;
+use super::listed_records::locate_records;
 use super::{SourceFields, Target};
 use insitu_formats::Event;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,9 @@ pub fn list_paired_elements<'a>(
         |target: &Target| Vec::from_iter(target.list_positioned_elements(event, source));
     let values = Vec::from_iter(targets.iter().map(list_values));
     let mut inferred = InferredPaths::new();
-    if values.iter().filter(|values| values.len() > 1).count() > 1 {
+    let has_several_summands = is_first_summed && values.len() > 1 && values[0].len() > 1;
+    let has_repetitions = values.iter().filter(|values| values.len() > 1).count() > 1;
+    if has_repetitions || has_several_summands {
         let get_index = |&(position, _): &(ElementPosition, _)| match position {
             ElementPosition::Field(index) if event.fields[index].nesting.depth == 0 => Some(index),
             _ => None,
@@ -31,8 +34,12 @@ pub fn list_paired_elements<'a>(
                 .iter()
                 .map(|values| Vec::from_iter(values.iter().filter_map(get_index))),
         );
-        for group in group_overlapping_columns(&columns) {
-            pair_repetitions(event, &group, &mut inferred);
+        if has_several_summands && let Some(paths) = pair_listed_records(event, &columns) {
+            inferred = paths;
+        } else if has_repetitions {
+            for group in group_overlapping_columns(&columns) {
+                pair_repetitions(event, &group, &mut inferred);
+            }
         }
     }
     let mut elements = Vec::from_iter(
@@ -40,7 +47,7 @@ pub fn list_paired_elements<'a>(
             .iter()
             .map(|values| add_paths(event, values, &inferred)),
     );
-    if is_first_summed && values.len() > 1 && values[0].len() > 1 {
+    if has_several_summands || (is_first_summed && !event.sparse_arrays.is_empty()) {
         pair_parallel_arrays(event, &values, &mut elements);
     }
     elements
@@ -87,46 +94,108 @@ fn get_parent(name: &[u8]) -> Option<&[u8]> {
     Some(&name[..=name.iter().rposition(|&byte| byte == b'.')?])
 }
 
+/// The fields of a scalar array.
+struct ScalarArray {
+    first_field_index: usize,
+    /// The number of elements, `null` included.
+    length: usize,
+    indexes: Vec<u32>,
+}
+
+/// `None` unless `values` are the elements of one array of several scalars.
+fn find_scalar_array(
+    event: &Event<'_>,
+    values: &[(ElementPosition, &[u8])],
+) -> Option<ScalarArray> {
+    let (ElementPosition::Field(first), ElementPosition::Field(last)) =
+        (values.first()?.0, values.last()?.0)
+    else {
+        return None;
+    };
+    let sparse_array = (event.sparse_arrays)
+        .binary_search_by_key(&first, |array| array.first_field_index)
+        .map(|index| event.sparse_arrays[index]);
+    let (length, indexes) = match sparse_array {
+        Ok(array) if array.indexes.len() == values.len() => (array.length, array.indexes.into()),
+        _ => (values.len(), Vec::from_iter(0..values.len() as u32)),
+    };
+    (length > 1 && last - first < values.len()).then_some(ScalarArray {
+        first_field_index: first,
+        length,
+        indexes,
+    })
+}
+
 /// Pairs each scalar array of the first target by index with those that have its path, its parent and its length.
 fn pair_parallel_arrays(
     event: &Event<'_>,
     values: &[Vec<(ElementPosition, &[u8])>],
     elements: &mut [Vec<(Vec<u32>, &[u8])>],
 ) {
-    // The target, the index of the first value and that of its field, in the order of the targets.
-    let mut arrays: BTreeMap<_, Vec<(usize, usize, usize)>> = BTreeMap::new();
+    // With the target and the index of the first value, in the order of the targets.
+    let mut arrays: BTreeMap<_, Vec<(usize, usize, ScalarArray)>> = BTreeMap::new();
     for (target, column) in elements.iter().enumerate() {
         let mut start = 0;
         for run in column.chunk_by(|left, right| left.0 == right.0) {
-            if let [
-                (ElementPosition::Field(first), _),
-                ..,
-                (ElementPosition::Field(last), _),
-            ] = values[target][start..start + run.len()]
-                && last - first < run.len()
+            if let Some(array) = find_scalar_array(event, &values[target][start..start + run.len()])
                 && run[0].0.len() + 2 <= usize::from(u8::MAX)
-                && let Some(parent) = get_parent(event.fields[first].name)
+                && let Some(parent) = get_parent(event.fields[array.first_field_index].name)
             {
-                let shape = (run[0].0.clone(), parent, run.len());
+                let shape = (run[0].0.clone(), parent, array.length);
                 arrays
                     .entry(shape)
                     .or_default()
-                    .push((target, start, first));
+                    .push((target, start, array));
             }
             start += run.len();
         }
     }
     for siblings in arrays.values() {
-        let [(0, _, array), _, ..] = siblings[..] else {
+        let [(0, _, summed), _, ..] = &siblings[..] else {
             continue;
         };
-        for &(target, start, _) in siblings {
-            let mut runs = elements[target][start..].chunk_by_mut(|left, right| left.0 == right.0);
-            for ((path, _), index) in runs.next().into_iter().flatten().zip(0..) {
-                path.extend([array as u32, index]);
+        for (target, start, array) in siblings {
+            for ((path, _), &index) in elements[*target][*start..].iter_mut().zip(&array.indexes) {
+                path.extend([summed.first_field_index as u32, index]);
             }
         }
     }
+}
+
+/// Pairs by brackets if the first column has a value outside the message's list of records too, as in
+/// `Order(price=21, items=[Item(sku=a, price=1), …])`. The values outside the list are one more element.
+fn pair_listed_records(event: &Event<'_>, columns: &[Vec<usize>]) -> Option<InferredPaths> {
+    let get_offset = |index: usize| {
+        let start = event.fields[index].value.as_ptr();
+        (event.message.as_ptr_range().contains(&start))
+            .then(|| (start.addr() - event.message.as_ptr().addr(), index))
+    };
+    get_offset(*columns[0].first()?)?;
+    let indexes = BTreeMap::from_iter(columns.concat().into_iter().filter_map(get_offset));
+    let records = locate_records(event.message, &Vec::from_iter(indexes.keys().copied()))?;
+    let records = BTreeMap::from_iter(
+        (indexes.into_values().zip(records)).filter_map(|(index, record)| Some((index, record?))),
+    );
+    let is_listed = |index: &usize| records.contains_key(index);
+    let listed_columns =
+        BTreeSet::from_iter(columns.iter().filter(|column| column.iter().any(is_listed)));
+    let [list, _] = *columns[0].iter().find_map(|index| records.get(index))?;
+    if listed_columns.len() < 2
+        || columns[0].iter().all(is_listed)
+        || records.values().any(|record| record[0] != list)
+    {
+        return None;
+    }
+    let mut paths = InferredPaths::new();
+    for column in listed_columns {
+        let mut elements = BTreeSet::new();
+        for &index in column {
+            let element = records.get(&index).map_or(list, |record| record[1]);
+            elements.insert(element).then_some(())?;
+            paths.insert(index, [columns[0][0] as u32, element as u32]);
+        }
+    }
+    Some(paths)
 }
 
 /// The columns with several values, in groups whose ranges of fields overlap.

@@ -190,7 +190,18 @@ impl<'a> Projector<'a> {
                     && is_target(target, &template.field)
             })
         };
-        if projection.pairs_elements() && projection.targets.iter().filter(is_in_array).count() > 1
+        // Only the log has the brackets that may put one of several summands beside another target's only value.
+        let is_first_summed = projection
+            .aggregate
+            .is_some_and(|spec| spec.value.is_some());
+        let has_several_summands = || {
+            templates().any(|(_, template)| {
+                template.field.occurrence > 0 && is_target(&projection.targets[0], &template.field)
+            })
+        };
+        if projection.pairs_elements()
+            && (projection.targets.iter().filter(is_in_array).count() > 1
+                || (is_first_summed && has_several_summands()))
         {
             return None;
         }

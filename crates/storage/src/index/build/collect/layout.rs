@@ -47,7 +47,7 @@ fn get_signature(field: &Field<'_>) -> u64 {
     let bytes = u64::from(field.name_id)
         | u64::from(field.is_derived) << 16
         | u64::from(field.is_mention) << 17
-        | u64::from(field.nesting.depth > 0) << 18
+        | u64::from(field.nesting.has_position()) << 18
         | (field.role as u64) << 24;
     (field.name.len() as u64) << 32 | bytes
 }
@@ -122,7 +122,7 @@ impl Collector {
         };
         let targets = canonical_target
             | FieldKey::NAMED
-            | if logged.nesting.depth > 0 {
+            | if logged.nesting.has_position() {
                 FieldKey::IN_ARRAY
             } else {
                 0
