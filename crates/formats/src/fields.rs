@@ -2,6 +2,7 @@
 
 pub mod canonical;
 pub mod conventions;
+mod foreign_ids;
 pub mod meaning;
 pub mod name_table;
 pub mod predicted;

@@ -209,7 +209,7 @@ fn is_same_name(left: &[u8], right: &[u8]) -> bool {
 
 /// Makes the later fields unnamed if one of the first `outer_count` has their name. A second value under one name
 /// would count twice in an aggregate.
-fn remove_repeated_names(record: &mut Record<'_>, outer_count: usize) {
+pub fn remove_repeated_names(record: &mut Record<'_>, outer_count: usize) {
     let (outer, inner) = record.fields.split_at_mut(outer_count);
     for field in inner {
         if outer

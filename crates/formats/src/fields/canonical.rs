@@ -99,6 +99,10 @@ impl<'a> Canonical<'a> {
         Some(())
     }
 
+    pub(super) fn clear_trace_id(&mut self) {
+        (self.trace_id, self.carried_span_ids) = (None, [None; 2]);
+    }
+
     /// Whether [`Canonical::finish`] has nothing to combine.
     pub fn is_self_contained(&self) -> bool {
         self.nanoseconds.is_none() && self.carried_span_ids == [None; 2]

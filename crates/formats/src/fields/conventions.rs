@@ -5,7 +5,7 @@ use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
 use crate::tables::conventions::{
     DIGIT_LEVEL_NAME, DIGIT_SCALES, MESSAGE_OBJECT_PREFIX, MISSING_LEVELS, Marker, MissingLevel,
-    NUMBER_SCALES, NUMERIC_LEVEL_SERVICE,
+    NUMBER_SCALES, NUMERIC_LEVEL_SERVICE, TEMPLATE_LEVEL_NAME, TEMPLATE_NAME,
 };
 use crate::tables::ids::NULL_VALUES;
 use crate::{Level, Role};
@@ -16,6 +16,11 @@ impl Record<'_> {
     pub fn apply_conventions(&mut self) {
         match self.get_field(Role::Level) {
             None => self.find_missing_level(),
+            Some(level) if self.is_template_property(level.name) => {
+                self.release_role(Role::Level);
+                self.canonical.level = (self.find_field(TEMPLATE_LEVEL_NAME.as_bytes()))
+                    .map_or(Some(Level::Info), |field| Level::parse(field.value));
+            }
             Some(_) => self.apply_numeric_level(),
         }
         if self.canonical.message.is_none() {
@@ -36,6 +41,17 @@ impl Record<'_> {
                 .iter()
                 .all(|name| self.find_field(name.as_bytes()).is_some()),
         }
+    }
+
+    #[inline]
+    fn is_template_property(&self, name: &[u8]) -> bool {
+        self.get_field(Role::Message).is_some_and(|message| {
+            let mut placeholders = message.value.split(|&byte| byte == b'{').skip(1);
+            message.name == TEMPLATE_NAME.as_bytes()
+                && self.get_rank(Role::Level) < Rank::new(Origin::Record, priority::CONFIGURED)
+                && placeholders
+                    .any(|rest| matches!(rest.strip_prefix(name), Some([b'}' | b':', ..])))
+        })
     }
 
     fn find_missing_level(&mut self) {

@@ -31,6 +31,10 @@ impl PrevalentNames {
     }
 }
 
+fn hash_names(name: &[u8], message_name: &[u8], precedes_message: bool) -> u64 {
+    xxh3_64_with_seed(name, xxh3_64(message_name) ^ u64::from(precedes_message))
+}
+
 impl Record<'_> {
     /// Hashes the name of the field at `index`, the name of the message, and their order. These tell the loggers of one
     /// file apart.
@@ -38,16 +42,22 @@ impl Record<'_> {
         let message = self
             .get_supplier_index(Role::Message)
             .filter(|&message| !self.fields[message].name.is_empty());
-        let seed = message.map_or(0, |message| {
-            xxh3_64(self.fields[message].name) ^ u64::from(index < message)
-        });
-        xxh3_64_with_seed(self.fields[index].name, seed)
+        let message_name = message.map_or(&b""[..], |message| self.fields[message].name);
+        hash_names(self.fields[index].name, message_name, Some(index) < message)
     }
 
     #[cold]
     fn prefer_field(&mut self, role: Role, hash: u64) {
-        let is_prevalent =
-            |&index: &usize| !self.fields[index].is_mention && self.hash_position(index) == hash;
+        // zerolog leaves out an empty message, which would follow the last field.
+        let precedes_empty_message = |index: usize| {
+            index + 1 == self.fields.len()
+                && !self.has(Role::Message)
+                && hash_names(self.fields[index].name, b"message", true) == hash
+        };
+        let is_prevalent = |&index: &usize| {
+            !self.fields[index].is_mention
+                && (self.hash_position(index) == hash || precedes_empty_message(index))
+        };
         let Some(index) = (0..self.fields.len()).find(is_prevalent) else {
             return;
         };

@@ -9,8 +9,6 @@ use crate::id::is_uuid;
 use crate::id::key::fingerprint_trace_id;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::scan::parse_decimal;
-use crate::tables::equals_any;
-use crate::tables::names::{SDK_ERROR_NAMES, SDK_REQUEST_NAME};
 use foldhash::HashSet;
 
 /// The rank of a trace ID that counts beside any other.
@@ -171,7 +169,7 @@ impl<'a> Record<'a> {
         true
     }
 
-    fn release_role(&mut self, role: Role) {
+    pub(super) fn release_role(&mut self, role: Role) {
         let field_index = self.suppliers.field_indexes[role as usize] as usize;
         self.fields[field_index].role = Role::Other;
         let rank = std::mem::take(&mut self.suppliers.ranks[role as usize]);
@@ -228,15 +226,7 @@ impl<'a> Record<'a> {
     /// Settles what depends on both the trace IDs and the request ID. Call it after the last field.
     #[inline]
     pub fn resolve_ids(&mut self) {
-        if self.get_rank(Role::RequestId) == Rank::new(Origin::Record, priority::CARRIER)
-            && self
-                .get_field(Role::RequestId)
-                .is_some_and(|field| field.name == SDK_REQUEST_NAME.as_bytes())
-            && self
-                .fields
-                .iter()
-                .any(|field| equals_any(field.name, &SDK_ERROR_NAMES))
-        {
+        if self.has_sdk_request_id() {
             self.replace_foreign_request_id();
         }
         // If a header has the event's own UUID, another UUID that the message calls a trace is another request.
@@ -244,9 +234,10 @@ impl<'a> Record<'a> {
             && self.get_rank(Role::TraceId) < COLUMN_ID_RANK
             && self.canonical.request_id.is_some_and(is_uuid)
             && self.canonical.trace_id.is_some_and(is_uuid)
+            || self.has_response_trace_id()
         {
             self.release_role(Role::TraceId);
-            self.canonical.trace_id = None;
+            self.canonical.clear_trace_id();
             self.more_trace_ids.clear();
         }
         if !self.has(Role::TraceId) && self.has(Role::RequestId) {

@@ -20,9 +20,10 @@ use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
 use crate::tables::records::{
-    BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, DRIVER_DETAILS, RECORD_STARTS, TRACE_HEADS, TRACEBACK,
+    BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, DRIVER_DETAILS, GROUP_TRACEBACK, HTTP_METHODS,
+    RECORD_STARTS, TRACE_HEADS, TRACEBACK,
 };
-use crate::tables::starts_with_any;
+use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::{Header, parse_level_line};
 use crate::text::ids::add_message_ids;
 use crate::text::template::{Captures, Template};
@@ -139,9 +140,13 @@ pub struct MultilineState {
     /// The previous line repeats the level of the error. It is part of that only if a database's detail follows.
     awaits_detail: bool,
     has_frame: bool,
-    /// The first line is a JSON or logfmt record, which has its whole message, and no runtime's time shows that the
-    /// next lines were written with it.
+    /// The first line is a JSON or logfmt record, which has its whole message.
     has_whole_message: bool,
+    /// A container runtime's times show whether the lines were written together.
+    has_line_times: bool,
+    /// A line so far names an exception, whose message may have several lines.
+    has_exception: bool,
+    has_python_traceback: bool,
     /// The event is inside a Python traceback, which ends with its exception.
     awaits_exception: bool,
     /// The lines since the last member, and how many of them are not blank.
@@ -206,7 +211,7 @@ impl Classifier {
             }
             state.is_in_trace = true;
             trial.classify_line(state, TRACEBACK.as_bytes());
-        } else if text == TRACEBACK.as_bytes()
+        } else if equals_any(text, &[TRACEBACK, GROUP_TRACEBACK])
             && !state.is_in_trace
             && state.level.is_some_and(|level| level < Level::Warn)
             && !stack_trace::mentions_failure(&state.head)
@@ -261,7 +266,7 @@ impl Classifier {
             {
                 state.kind = HeadKind::Other;
             }
-            state.has_whole_message = false;
+            state.has_line_times = true;
             state
         });
         let text = decode_output(line.content, arena);
@@ -340,6 +345,22 @@ fn is_crash_head(line: &[u8]) -> bool {
     line.first()
         .is_some_and(|&byte| FIRST_BYTES[usize::from(byte)])
         && (starts_with_any(line, &TRACE_HEADS) || starts_with_any(line, &CRASH_HEADS))
+}
+
+/// Whether `line` has a method, a path and a status, as in `GET /cart 200`.
+fn is_access_line(line: &[u8]) -> bool {
+    let mut words = line
+        .split(|byte| b" \"".contains(byte))
+        .filter(|word| !word.is_empty());
+    words.any(|word| equals_any(word, &HTTP_METHODS))
+        && words.next().is_some_and(|path| path[0] == b'/')
+        && (words.take(2)).any(|word| matches!(word, [b'1'..=b'5', b'0'..=b'9', b'0'..=b'9']))
+}
+
+/// Whether `line` has the form of `future: <Task …>`, which asyncio logs before a traceback.
+fn is_object_context(line: &[u8]) -> bool {
+    let end = skip_while(line, 0, |byte| byte.is_ascii_lowercase());
+    matches!(line[end..], [b':', b' ', b'<', .., b'>'])
 }
 
 fn measure_indent(line: &[u8]) -> usize {
@@ -447,6 +468,9 @@ impl<'a> Trial<'a> {
             has_timestamp: matches!(kind, HeadKind::Timestamped { .. }),
             has_frame: stack_trace::is_any_frame(head),
             has_whole_message: head.starts_with(b"{") || logfmt::find_first_key(head).is_some(),
+            has_line_times: false,
+            has_exception: is_in_trace || stack_trace::mentions_exception(head),
+            has_python_traceback: head == TRACEBACK.as_bytes(),
             awaits_exception: head == TRACEBACK.as_bytes(),
             tentative_count: 0,
             tentative_text_count: 0,
@@ -503,17 +527,26 @@ impl<'a> Trial<'a> {
             };
         }
         let is_frame = stack_trace::is_any_frame(line);
+        let is_in_python_message = state.has_python_traceback && state.has_frame;
         let is_member = match state.tentative_text_count {
+            _ if is_in_python_message && stack_trace::continues_python_exception(line) => true,
             0 => {
                 self.continues_event(state, line)
                     || is_frame && (state.is_in_trace || state.is_failure)
             }
-            _ => is_frame,
+            _ => is_frame && !state.has_frame,
         };
+        let names_exception =
+            stack_trace::has_exception_name(line) || stack_trace::is_trace_start(line);
+        // The class of an exception, or the function of Go's first frame.
+        let may_start_trace =
+            || measure_indent(line) == 0 && !line.is_empty() && stack_trace::is_trace_line(line);
+        state.has_exception = state.has_exception || names_exception || may_start_trace();
         if is_member {
             (state.tentative_count, state.tentative_text_count) = (0, 0);
             state.awaits_exception =
                 line == TRACEBACK.as_bytes() || state.awaits_exception && measure_indent(line) > 0;
+            state.has_python_traceback |= state.awaits_exception;
             state.has_frame |= is_frame;
             state.is_in_trace |= is_frame;
             return Membership::Member;
@@ -522,28 +555,34 @@ impl<'a> Trial<'a> {
             state.awaits_detail = true;
             return Membership::Tentative;
         }
-        let max_text_count = match state {
-            MultilineState {
-                has_frame: true, ..
-            }
-            | MultilineState {
-                has_whole_message: true,
-                ..
-            } => 0,
-            MultilineState {
-                is_failure: true, ..
-            } => MAX_MESSAGE_LINES,
-            _ => u8::from(state.has_timestamp && self.find_level(line).is_none()),
+        let max_text_count = if is_in_python_message {
+            MAX_MESSAGE_LINES
+        } else if state.has_frame {
+            0
+        } else if !state.has_line_times && (state.has_whole_message || !state.has_exception) {
+            // Any time may have passed since the first line.
+            0
+        } else if state.is_failure {
+            MAX_MESSAGE_LINES
+        } else {
+            u8::from(state.has_timestamp && may_start_trace())
         };
-        // A JSON record has its whole message, so text before an exception is other output.
-        if state.tentative_text_count > 0
-            && state.head.starts_with(b"{")
-            && stack_trace::has_exception_name(line)
+        // Text before an exception is other output, unless its time allows it to be the rest of a text line's message.
+        let has_open_message =
+            state.has_line_times && !state.head.starts_with(b"{") && !state.has_frame;
+        let starts_exception = || match state.has_line_times && !state.has_frame {
+            true => stack_trace::has_exception_name(line),
+            false => stack_trace::mentions_exception(line),
+        } || line == TRACEBACK.as_bytes();
+        if state.tentative_text_count > 0 && !has_open_message && starts_exception()
+            || !state.has_exception && is_access_line(line)
         {
             return Membership::Unrelated;
         }
         state.tentative_count += 1;
-        state.tentative_text_count += u8::from(!line.trim_ascii().is_empty());
+        state.tentative_text_count += u8::from(
+            !line.trim_ascii().is_empty() && !(state.is_failure && is_object_context(line)),
+        );
         if state.tentative_count > MAX_MESSAGE_LINES
             || state.tentative_text_count > max_text_count
             || is_crash_head(line)
@@ -693,6 +732,11 @@ impl<'a> Trial<'a> {
                     _ if stack_trace::is_frame(line) => 0,
                     _ => state.message_line_budget.saturating_sub(1),
                 };
+                if state.has_timestamp && self.repeats_error_id(state, line) {
+                    // The tagged lines include the stack frames.
+                    state.has_frame = true;
+                    return true;
+                }
                 let is_member = is_indented
                     || is_message
                     || stack_trace::is_trace_start(line)

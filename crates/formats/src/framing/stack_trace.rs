@@ -3,8 +3,9 @@
 use crate::Level;
 use crate::scan::{is_blank, skip_while};
 use crate::tables::records::{
-    CAUSE_PREFIX, EXCEPTION_SUFFIXES, FAILURE_STEMS, FRAME_PREFIXES, OUTERMOST_FUNCTIONS,
-    TRACE_LINES, TRACE_STARTS, TRACEBACK, TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES,
+    CAUSE_PREFIX, CHAIN_LINES, EXCEPTION_DETAILS, EXCEPTION_SUFFIXES, FAILURE_STEMS,
+    FRAME_PREFIXES, GROUP_MARGIN, OUTERMOST_FUNCTIONS, TRACE_LINES, TRACE_STARTS, TRACEBACK,
+    TRACEBACK_CONTEXT_COLUMN, TRACEBACK_FRAME, TYPE_SUFFIXES, VALIDATION_MARKERS,
 };
 use crate::tables::{ends_with_any, equals_any, starts_with_any};
 
@@ -39,6 +40,21 @@ pub fn has_exception_name(line: &[u8]) -> bool {
     find_type_name(line).is_some_and(|name| ends_with_any(name, &EXCEPTION_SUFFIXES))
 }
 
+/// Like [`has_exception_name`], also after other words, as in `refresh failed Error: text`.
+pub fn mentions_exception(line: &[u8]) -> bool {
+    has_exception_name(line)
+        || (line.split(|&byte| byte == b' '))
+            .any(|word| word.ends_with(b":") && has_exception_name(word))
+}
+
+/// Whether `line` shows that the lines since a Python exception are the rest of its message.
+pub fn continues_python_exception(line: &[u8]) -> bool {
+    let has_marker = |marker: &&str| memchr::memmem::find(line, marker.as_bytes()).is_some();
+    starts_with_any(line, &EXCEPTION_DETAILS)
+        || starts_with_any(line, &CHAIN_LINES)
+        || line.starts_with(b"  ") && VALIDATION_MARKERS.iter().any(has_marker)
+}
+
 pub fn is_frame(line: &[u8]) -> bool {
     let indent = skip_while(line, 0, is_blank);
     indent > 0 && starts_with_any(&line[indent..], &FRAME_PREFIXES)
@@ -69,6 +85,7 @@ pub fn is_any_frame(line: &[u8]) -> bool {
 
 /// Whether `line` is the frame with which the traceback of an uncaught Python exception starts.
 pub fn is_outermost_frame(line: &[u8]) -> bool {
+    let line = line.strip_prefix(GROUP_MARGIN.as_bytes()).unwrap_or(line);
     line.starts_with(TRACEBACK_FRAME.as_bytes()) && ends_with_any(line, &OUTERMOST_FUNCTIONS)
 }
 

@@ -4,9 +4,12 @@ use super::classify::is_present;
 use super::classify::is_words;
 use super::key::is_canonical;
 use super::{MAX_ID_BYTES, is_hex_id, is_unpadded_id, is_uuid};
+use crate::scan::skip_alphanumeric;
 use crate::tables::ids::{
-    PARENT_MEMBER, RESOURCE_PREFIX, ROOT_MEMBER, VALUE_LABELS, WRAPPER_TYPES,
+    ID_TERMINATORS, PARENT_MEMBER, RESOURCE_PREFIX, ROOT_MEMBER, VALUE_LABELS, WIDE_BRACKETS,
+    WRAPPER_TYPES,
 };
+use crate::tables::starts_with_any;
 
 /// The length of a W3C `traceparent` of version 0.
 pub const TRACEPARENT_BYTES: usize = 55;
@@ -15,6 +18,9 @@ pub const TRACEPARENT_BYTES: usize = 55;
 pub fn unwrap_id(mut value: &[u8]) -> &[u8] {
     loop {
         value = value.trim_ascii();
+        if let Some(id) = cut_id_from_sentence(value) {
+            return id;
+        }
         if value.last().is_none_or(u8::is_ascii_alphanumeric) {
             return value;
         }
@@ -30,6 +36,7 @@ pub fn unwrap_id(mut value: &[u8]) -> &[u8] {
             | [b'{', inner @ .., b'}']
             | [b'<', inner @ .., b'>']
             | [b'"', inner @ .., b'"']
+            | [b'`', inner @ .., b'`']
             | [b'\'', inner @ .., b'\'']
                 if is_wrapped_id(wrapped) =>
             {
@@ -38,6 +45,22 @@ pub fn unwrap_id(mut value: &[u8]) -> &[u8] {
             _ => return value,
         };
     }
+}
+
+/// The ID that `value` starts with, if one of [`ID_TERMINATORS`] follows it.
+fn cut_id_from_sentence(value: &[u8]) -> Option<&[u8]> {
+    let inner = (WIDE_BRACKETS.iter()).find_map(|bracket| value.strip_prefix(bracket.as_bytes()));
+    let value = inner.unwrap_or(value);
+    let (id, rest) = value.split_at(skip_alphanumeric(value, 0, *b"-_"));
+    let is_whole = match rest {
+        [] => false,
+        // An ellipsis may also shorten an ID.
+        _ if starts_with_any(rest, &ID_TERMINATORS[..2]) => {
+            is_uuid(id) || id.len() == 32 && is_hex_id(id)
+        }
+        _ => starts_with_any(rest, &ID_TERMINATORS),
+    };
+    is_whole.then_some(id)
 }
 
 /// Whether the brackets or quotes of `wrapped` hold one ID. A word there is a mark such as `[FILTERED]`.

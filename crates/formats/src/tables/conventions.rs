@@ -42,6 +42,10 @@ pub const MISSING_LEVELS: [(Marker, MissingLevel); 5] = [
     ),
 ];
 
+/// Serilog's message template, which names the event's properties in braces, and its level.
+pub const TEMPLATE_NAME: &str = "@mt";
+pub const TEMPLATE_LEVEL_NAME: &str = "@l";
+
 /// The field that [`DIGIT_SCALES`] applies to.
 pub const DIGIT_LEVEL_NAME: &str = "level";
 

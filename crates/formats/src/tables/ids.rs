@@ -59,7 +59,20 @@ pub static COUNTER_PREFIXES: WordTable<()> = WordTable::new(&[(
 pub const VALUE_LABELS: [&str; 2] = ["TID:", "urn:uuid:"];
 
 /// What Rust, Java, Python and Scala print before the brackets or quotes around a value.
-pub const WRAPPER_TYPES: [&str; 6] = ["Some", "Optional", "UUID", "TraceId", "SpanId", "b"];
+pub const WRAPPER_TYPES: [&str; 8] = [
+    "Some",
+    "Ok",
+    "RequestId",
+    "Optional",
+    "UUID",
+    "TraceId",
+    "SpanId",
+    "b",
+];
+
+/// The punctuation of a sentence that may follow an ID without a space.
+pub const ID_TERMINATORS: [&str; 9] = ["..", "…", "，", "。", "；", "、", "）", "】", "！"];
+pub const WIDE_BRACKETS: [&str; 2] = ["【", "（"];
 
 /// What precedes a UUID in OpenStack's request IDs.
 pub const UUID_PREFIX: &str = "req-";

@@ -27,6 +27,10 @@ pub const DETAIL_SEPARATOR: [u8; 3] = *b":  ";
 /// The first line of a Python traceback.
 pub const TRACEBACK: &str = "Traceback (most recent call last):";
 
+/// The same for a group of exceptions, and what precedes each of its later lines.
+pub const GROUP_TRACEBACK: &str = "  + Exception Group Traceback (most recent call last):";
+pub const GROUP_MARGIN: &str = "  | ";
+
 /// In the prefix of a traceback's lines, OpenStack leaves out or changes the columns from this one on.
 pub const TRACEBACK_CONTEXT_COLUMN: &str = "[instance";
 
@@ -69,12 +73,13 @@ pub const FAILURE_STEMS: [&str; 10] = [
 pub const CAUSE_PREFIX: &str = "Caused by: ";
 
 /// Lines that belong to a stack trace even if no earlier line does: those of Java, Go, Rust and PHP.
-pub const TRACE_STARTS: [&str; 5] = [
+pub const TRACE_STARTS: [&str; 6] = [
     CAUSE_PREFIX,
     "goroutine ",
     "stack backtrace:",
     NUMBERED_TRACE_START,
     TRACEBACK,
+    GROUP_TRACEBACK,
 ];
 
 /// First lines of an event that a stack trace follows: Go's and Java's.
@@ -97,8 +102,8 @@ pub const CRASH_HEADS: [&str; 10] = [
 
 /// Lines that continue a stack trace of Python, Go or .NET.
 pub const TRACE_LINES: [&str; 5] = [
-    "During handling of ",
-    "The above exception ",
+    CHAIN_LINES[0],
+    CHAIN_LINES[1],
     "created by ",
     "panic(",
     "--- End of ",
@@ -125,3 +130,19 @@ pub const DRIVER_DETAILS: [&str; 5] = [
     "  Where: ",
     "LINE ",
 ];
+
+/// What Python prints between the tracebacks of two chained exceptions.
+pub const CHAIN_LINES: [&str; 2] = ["During handling of ", "The above exception "];
+
+/// The starts of further lines in the messages of SQLAlchemy's and psycopg's exceptions.
+pub const EXCEPTION_DETAILS: [&str; 4] = [
+    "[SQL: ",
+    "[parameters: ",
+    "(Background on this error",
+    "LINE ",
+];
+
+/// What pydantic prints in the indented line below the name of an invalid field.
+pub const VALIDATION_MARKERS: [&str; 2] = [" [type=", " (type="];
+
+pub const HTTP_METHODS: [&str; 7] = ["GET", "POST", "PUT", "DELETE", "PATCH", "HEAD", "OPTIONS"];

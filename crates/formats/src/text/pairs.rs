@@ -225,6 +225,13 @@ fn add_pair<'a>(
 fn cut_bare_value(text: &[u8], start: usize) -> Option<&[u8]> {
     let mut depth = 0usize;
     let mut end = start;
+    // Erlang's binary.
+    if text[start..].starts_with(b"<<\"")
+        && let quote = find_any(text, start + 3, *b"\"\n")
+        && text[quote..].starts_with(b"\">>")
+    {
+        return Some(&text[start..quote + 3]);
+    }
     loop {
         end = skip_alphanumeric(text, end, VALUE_PUNCTUATION);
         let is_last = || text.get(end + 1).is_none_or(u8::is_ascii_whitespace);

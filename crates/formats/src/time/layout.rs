@@ -25,9 +25,14 @@ impl TimeLayout {
                 .is_some_and(|start| start[2..].iter().all(u8::is_ascii_digit))
         };
         let neighbor = fields.get(usize::from(index == 0));
-        (is_iso || is_number()).then(|| {
+        // The headers of two loggers can be equal apart from the fraction, and a logger seldom trims all of it.
+        let is_whole_second_header =
+            name.is_empty() && is_iso && !matches!(value.get(19), Some(b'.' | b','));
+        ((is_iso || is_number()) && !is_whole_second_header).then(|| {
             let offset = value.as_ptr().addr().wrapping_sub(text.as_ptr().addr());
-            let is_quoted = text.get(offset.wrapping_sub(1)) == Some(&b'"');
+            let previous_byte = text.get(offset.wrapping_sub(1));
+            let [is_quoted, is_bracketed] = [b'"', b'['].map(|byte| previous_byte == Some(&byte));
+            let message = fields.iter().find(|field| field.role == Role::Message);
             let level = fields.iter().find(|field| field.role == Role::Level);
             let is_level_lowercase = level.is_some_and(|field| {
                 !field.name.is_empty() && field.value.first().is_some_and(u8::is_ascii_lowercase)
@@ -38,7 +43,9 @@ impl TimeLayout {
                 name.len() as u8,
                 neighbor.map_or(0, |field| field.name.len() as u8),
                 u8::from(is_iso) | u8::from(is_quoted) << 1 | u8::from(is_level_lowercase) << 2,
-                u8::from(value.ends_with(b"Z")),
+                u8::from(value.ends_with(b"Z"))
+                    | u8::from(is_bracketed) << 1
+                    | message.map_or(0, |field| field.name.len() as u8) << 2,
             ])
         })
     }

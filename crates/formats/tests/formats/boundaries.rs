@@ -207,3 +207,83 @@ fn the_exception_of_another_request_draws_no_access_lines_into_a_warning() {
         }
     }
 }
+
+#[test]
+fn a_later_stack_trace_draws_no_text_into_an_undated_warning() {
+    let frame = "\n    at run (/a.js:1:2)";
+    let traceback =
+        "Traceback (most recent call last):\n  File \"a.py\", line 9, in run\nKeyError: 1";
+    for (log, expected) in [
+        (
+            format!("warn: slow\nGET /cart 200 2\nTypeError: a{frame}"),
+            &[1, 3][..],
+        ),
+        (
+            format!("warn: slow\nrefresh failed Error: a{frame}"),
+            &[1, 2],
+        ),
+        (
+            format!("WARNING:root:cold\nimported 1\n{traceback}"),
+            &[1, 4],
+        ),
+        (
+            format!("Error: a\nimported 1\nTypeError: b{frame}"),
+            &[1, 3],
+        ),
+        (format!("error: failed\nError: a\nsecond line{frame}"), &[4]),
+        (format!("TypeError: a\nsecond line{frame}"), &[3]),
+        (
+            format!("ERROR:asyncio:failed\nfuture: <Task finished>\n{traceback}"),
+            &[5],
+        ),
+    ] {
+        assert_eq!(count_lines(&log), expected, "{log}");
+    }
+    for output in [
+        format!("2024-03-05T10:00:00Z INFO served\nrefresh failed Error: a{frame}"),
+        format!("2024-03-05T10:00:00Z WARN slow\nGET /cart 200 2\nTypeError: a{frame}"),
+    ] {
+        assert_eq!(
+            count_lines(&format_cri("10:00:00.1", &output))[0],
+            1,
+            "{output}"
+        );
+    }
+}
+
+#[test]
+fn an_exception_in_a_container_has_all_lines_of_its_message() {
+    let traceback =
+        "Traceback (most recent call last):\n  File \"a.py\", line 9, in run\na.DbError: failed";
+    let head = format!("2024-03-05T10:00:00Z ERROR failed\n{traceback}");
+    let tag = "[3f2b8c1e-7a4d-4e9b-b1c6-5d8e2f0a9c47]";
+    for record in [
+        format!("{head}\nLINE 1: SELECT a\n               ^"),
+        format!("{head}\nsecond line\n\nThe above exception was the direct cause:\n\n{traceback}"),
+        format!(
+            "{head}\nweight\n  Field required [type=missing]\nsize\n  Field required [type=missing]"
+        ),
+        format!(
+            "{head}\n[SQL: SELECT a\nFROM b]\n[parameters: (7,)]\n(Background on this error at: a)"
+        ),
+        format!(
+            "F, [2024-03-05T10:00:00.100000 #7] FATAL -- : {tag}\n{tag} NoMethodError (a):\n{tag}\n{tag} a.rb:7:in `save'"
+        ),
+    ] {
+        let log = format_cri(
+            "10:00:00.1",
+            &format!("{record}\nimported 1\n  of 2\n{traceback}"),
+        );
+        assert_eq!(count_lines(&log), [record.lines().count(), 5], "{log}");
+    }
+}
+
+#[test]
+fn an_uncaught_exception_group_is_no_part_of_a_record_that_reports_no_failure() {
+    for (function, expected) in [("<module>", &[1, 3][..]), ("run", &[4])] {
+        let log = format!(
+            "2024-03-05T10:00:00Z INFO done\n  + Exception Group Traceback (most recent call last):\n  |   File \"a.py\", line 9, in {function}\n  | ExceptionGroup: a\n"
+        );
+        assert_eq!(count_lines(&log), expected);
+    }
+}

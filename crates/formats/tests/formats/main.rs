@@ -11,6 +11,7 @@ mod layouts;
 mod limits;
 mod precedence;
 mod properties;
+mod quoted_ids;
 mod skeletons;
 mod support;
 mod times;

@@ -242,3 +242,57 @@ fn a_record_that_agrees_with_its_header_is_the_loggers() {
     let line = "10:00:00.001 INFO [TRACE_ID] ts=2024-03-01T10:00:00Z msg=settled";
     check_values(&[line], "time", "2024-03-01T10:00:00Z");
 }
+
+#[test]
+fn whole_seconds_are_not_precise_after_a_similar_logger() {
+    for log in [
+        "TIME.100123Z  INFO app: a\n[TIMEZ ERROR worker] b",
+        "TIME.101Z INFO a\nTIMEZ ERROR b",
+        "{\"level\":\"info\",\"time\":\"TIME.101Z\",\"msg\":\"a\"}\n{\"level\":\"info\",\"time\":\"TIMEZ\",\"message\":\"b\"}",
+    ] {
+        let events = read(log.replace("TIME", "2024-03-05T10:00:00"));
+        assert_eq!(events[1].resolution, Resolution::Second, "{log}");
+    }
+}
+
+#[test]
+fn a_group_or_a_property_hides_no_field_of_the_logger() {
+    let zerolog_head = "{\"level\":\"info\",\"time\":\"TIME\",\"message\":\"a\"}\n".repeat(3);
+    let time = "2024-03-05T10:00:00Z";
+    for (log, name, expected) in [
+        (
+            "TIME  INFO 7 --- [pay] [billing] [           main] c.e.A : a",
+            "service",
+            "pay",
+        ),
+        (
+            "TIME  INFO 7 --- [main] [acme] [           main] c.e.A : a",
+            "service",
+            "-",
+        ),
+        (
+            r#"{"@t":"TIME","@mt":"has {Severity}","Severity":"Critical"}"#,
+            "level",
+            "info",
+        ),
+        (
+            r#"{"@t":"TIME","@mt":"has {Level}","Level":"Debug","@l":"Error"}"#,
+            "level",
+            "error",
+        ),
+        (
+            r#"{"@t":"TIME","@mt":"has {LevelCount}","Level":"Error"}"#,
+            "level",
+            "error",
+        ),
+        (
+            &(zerolog_head
+                + r#"{"level":"error","timestamp":"2020-01-01T00:00:00Z","time":"TIME"}"#),
+            "time",
+            time,
+        ),
+    ] {
+        let values = list_values(&log.replace("TIME", time), name);
+        assert_eq!(values.last().unwrap(), expected, "{log}");
+    }
+}

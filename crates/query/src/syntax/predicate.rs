@@ -78,12 +78,22 @@ pub(super) fn parse_predicate(cursor: &mut Cursor<'_>, field: Option<&Target>) -
             build_filter(Target::from_name(&name), Test::Present)
         }
         Relation::Equal => {
+            let mut value_cursor = *cursor;
             let value = parse_value(cursor, &target, "")?;
             match cursor.text[start..cursor.position].trim_end() {
                 // A pasted member that is null or empty is no field.
                 member if member.starts_with('"') && has_member_without_field(member) => {
                     let phrase = Test::Phrase(Phrase::new(&[member.to_owned()]));
                     Filter::Or(vec![value, build_filter(Target::Raw, phrase)])
+                }
+                // A pasted member may end in its comma.
+                member
+                    if member.starts_with('"')
+                        && member.ends_with(',')
+                        && let Ok(bare) = parse_value(&mut value_cursor, &target, ",")
+                        && value_cursor.position + 1 == start + member.len() =>
+                {
+                    Filter::Or(vec![value, bare])
                 }
                 _ => value,
             }

@@ -96,8 +96,16 @@ pub(super) fn parse_value(
     let raw_phrase = exact
         .filter(|text| *target == Target::AnyValue && has_member_without_field(text))
         .map(|_| build_filter(Target::Raw, Test::Phrase(Phrase::new(&segments))));
+    let separated_phrase = (exact.filter(|_| *target == Target::AnyValue))
+        .and_then(strip_header_separator)
+        .map(|rest| {
+            Filter::And(vec![
+                build_filter(Target::AnyValue, Test::Phrase(Phrase::new(&[rest.into()]))),
+                build_filter(Target::Raw, Test::Phrase(Phrase::new(&segments))),
+            ])
+        });
     Ok(combine_operands(
-        filters.chain(raw_phrase).collect(),
+        filters.chain(raw_phrase).chain(separated_phrase).collect(),
         Filter::Or,
     ))
 }
@@ -115,6 +123,14 @@ pub(super) fn has_member_without_field(text: &str) -> bool {
             || value.starts_with(['"', '{', '['])
                 && OTLP_KEYS.iter().any(|key| text[..index].ends_with(key))
     })
+}
+
+/// `text` without the separator or bracket that it starts with, which is in no value if it precedes a column of a header.
+fn strip_header_separator(text: &str) -> Option<&str> {
+    let rest = text.trim_start_matches(['[', ']', '-', ':', '|', ' ']);
+    let separator = &text[..text.len() - rest.len()];
+    (separator.ends_with(['[', '|', ' ']) && rest.starts_with(char::is_alphanumeric))
+        .then_some(rest)
 }
 
 fn is_version(name: &str) -> bool {

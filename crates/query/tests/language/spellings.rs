@@ -332,6 +332,20 @@ fn pasted_json_finds_members_without_a_value() {
     );
 }
 
+#[test]
+fn pasted_text_may_have_the_punctuation_around_a_value() {
+    check_line(
+        "[2024-03-05 10:00:00] - ERROR - upload failed",
+        &[r#""- upload failed""#, r#""[2024-03-05 10:00""#],
+        &[r#""- failed""#, r#""[upload""#],
+    );
+    check_line(
+        r#"{"order_id":7731,"state":"new","msg":"placed"}"#,
+        &[r#""order_id":7731,"#, r#""state":"new","#],
+        &[r#""order_id":773,"#, r#""order_id":7731,"state":"old","#],
+    );
+}
+
 /// Spaces end a token, so the same list with spaces is the baseline. Without the fix, the ratio is over 50.
 #[test]
 fn values_without_spaces_parse_in_linear_time() {

@@ -1,0 +1,15 @@
+# Bug 1245: the trace ID in a logged response took a line out of its request
+
+**Found by** the independent test of the kinds of fixed bugs, run by a model.
+
+**Symptom.** An error line with its own request ID quoted ASP.NET Core's problem details, and `{received} and not {level:error}` was a false `certain` match.
+
+**Cause.** Trace and request IDs were ranked apart, so the weakest trace ID won.
+
+**Fix.** Beside the line's own request ID, a trace ID does not count if it is in a quoted body of an error, or in the response or headers of an error object.
+
+**Test.** `the_trace_of_an_error_response_does_not_replace_the_request`.
+
+**Attempts.** Dropping every quoted trace ID was rejected: a consumer's logged envelope, and the request that an error has sent, name the line's real trace.
+
+**Cost.** If the callee shares the trace, that line no longer pairs it with the request ID.

@@ -1,0 +1,13 @@
+# Bug 1256: four more layouts lost a service, level, time or crash
+
+**Found by** the independent test of the kinds of fixed bugs, run by a model.
+
+**Symptom.** Spring Boot's application group hid the service. A Serilog property became the level. A zerolog line without a message took its payload's time. An uncaught exception group joined an old `info` line.
+
+**Cause.** The rules of bugs 610, 620, 603 and 618 did not cover these forms.
+
+**Fix.** A third group may be the thread. A property that the template names is no level. A last field counts as if the empty message followed it. An exception group is a traceback.
+
+**Tests.** `a_group_or_a_property_hides_no_field_of_the_logger` and `an_uncaught_exception_group_is_no_part_of_a_record_that_reports_no_failure`.
+
+**Cost.** The parser version is raised.
