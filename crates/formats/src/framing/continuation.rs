@@ -581,7 +581,7 @@ impl<'a> Trial<'a> {
         }
         state.tentative_count += 1;
         state.tentative_text_count += u8::from(
-            !line.trim_ascii().is_empty() && !(state.is_failure && is_object_context(line)),
+            !(line.trim_ascii().is_empty() || state.is_failure && is_object_context(line)),
         );
         if state.tentative_count > MAX_MESSAGE_LINES
             || state.tentative_text_count > max_text_count
