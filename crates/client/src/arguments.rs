@@ -38,7 +38,7 @@ pub trait BuildQuery: clap::Args + clap::FromArgMatches {
 }
 
 /// Builds a query from the parameters of a URL. A name is that of a flag, with `-` or `_`, or else `query` for
-/// the filter, pattern or ID, or `field`. A switch such as `explain` takes `true` or `false`.
+/// the filter, pattern or ID, or `field`. A switch such as `explain` or `nearby` takes `true` or `false`.
 pub fn parse_parameters<T: BuildQuery>(
     parameters: &[(String, String)],
     now: &ZonedDateTime,
@@ -56,11 +56,9 @@ pub fn parse_parameters<T: BuildQuery>(
             .find(|(_, known)| *known.get_id() == name.replace('-', "_"));
         let (index, argument) = argument
             .ok_or_else(|| ArgumentError::Invalid(format!("unknown parameter {name:?}")))?;
-        match (
-            argument.get_long(),
-            argument.get_action().takes_values(),
-            value.as_str(),
-        ) {
+        let needs_value = argument.get_action().takes_values()
+            && (argument.get_num_args()).is_none_or(|range| range.min_values() > 0);
+        match (argument.get_long(), needs_value, value.as_str()) {
             (None, _, _) => positionals.push((index, value.clone())),
             (Some(_), false, "false") => {}
             (Some(flag), false, "true" | "") => words.push(format!("--{flag}")),

@@ -16,14 +16,16 @@ pub(crate) mod returned_lines;
 mod run_coverage;
 mod skipped_counts;
 mod skipped_lines;
+mod unsearched_nodes;
 
 use crate::runner::{Runner, Stop};
-use growing_events::GrowingEvents;
+use growing_events::{GrowingEvents, MAX_GROWN_COUNT};
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
 use insitu_model::coverage::{Coverage, NodeCoverage, NodeStatus, Round};
-use insitu_model::record::{Line, Progress, Record, Status, Summary};
+use insitu_model::record::{Line, LineKey, Progress, Record, Status, Summary};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;
+use insitu_query::syntax::quote_value;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, format_utc, get_current_time};
 use known_files::KnownFiles;
 use node_counts::{CountKey, NodeCounts, is_included};
@@ -34,6 +36,7 @@ use skipped_lines::{SkippedLines, create_min_key};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
+use unsearched_nodes::UnsearchedNodes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How far back each poll looks.
@@ -51,6 +54,9 @@ const OUTAGE_TIMEOUT: Micros = HOUR;
 /// The number of lines that one fetch holds in memory to reverse them, unless a single second has more.
 const FETCH_LINE_COUNT: u64 = 20_000;
 
+/// The most nodes that a filter names, which keeps it far below the maximum size of a query.
+const MAX_NAMED_NODE_COUNT: usize = 100;
+
 /// By the start of a second or minute.
 type Counts = BTreeMap<Micros, u64>;
 
@@ -60,6 +66,8 @@ struct Follower<'a> {
     filter: &'a str,
     /// Set if `--limit` has left lines out.
     skipped_lines: Option<SkippedLines>,
+    /// Set if `--limit` may still leave lines out, because the first search has lacked nodes.
+    unsearched_nodes: Option<UnsearchedNodes>,
     /// The number of matches in each second, or bucket of `skipped_lines`, when it was last fetched or counted.
     fetched_counts: NodeCounts,
     /// Each time range has the coverage of its last count, less what a fetch has failed to read since.
@@ -87,6 +95,11 @@ fn get_bucket_window(since: Micros, step: Micros) -> Window {
         since,
         until: since.saturating_add(step),
     }
+}
+
+fn format_node_filter<'a>(nodes: impl IntoIterator<Item = &'a String>) -> String {
+    let names = Vec::from_iter(nodes.into_iter().map(|node| quote_value(node)));
+    format!("node:({})", names.join(" or "))
 }
 
 fn select_worse(earlier: Summary, later: Summary) -> Summary {
@@ -141,6 +154,30 @@ fn describe_progress(coverage: &Coverage) -> Progress {
     }
 }
 
+/// The newest matches of `request` for a follower that began at `start`, the key before which its limit has left lines
+/// out, if it has, and its summary.
+async fn search_newest_lines(
+    runner: &Runner<'_>,
+    request: &Request,
+    start: Micros,
+) -> Result<(Vec<Line>, Option<LineKey>, Summary), Stop> {
+    let limit = request.options.limit;
+    // The newest match tells where the left-out lines end, also if none is to be returned.
+    let mut request = request.clone();
+    request.options.limit = limit.map(|limit| limit.max(1));
+    request.options.lists_files = true;
+    let (records, mut summary) = runner.collect(request).await?;
+    let mut lines = select_lines(records);
+    let mut first_key = lines.last().map(|line| line.key.clone());
+    if limit == Some(0) {
+        first_key = first_key.map(|key| create_min_key(key.time + 1));
+        (lines, summary.returned) = (Vec::new(), 0);
+    }
+    let first_key = has_left_out_lines(limit, lines.len() as u64, summary.count.total)
+        .then(|| first_key.unwrap_or(create_min_key(start)));
+    Ok((lines, first_key, summary))
+}
+
 /// Returns when it is interrupted, with the coverage of the whole window as of a last sweep, or else of the last
 /// finished poll.
 pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Summary, Stop> {
@@ -148,26 +185,14 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         return runner.stream(request.clone()).await;
     };
     let start = get_current_time();
-    // The newest match tells where the left-out lines end, also if none is to be returned.
-    let mut first_request = request.clone();
-    first_request.options.limit = request.options.limit.map(|limit| limit.max(1));
-    first_request.options.lists_files = true;
-    let (records, mut summary) = runner.collect(first_request).await?;
-    let mut lines = select_lines(records);
-    let mut first_key = lines.last().map(|line| line.key.clone());
-    if request.options.limit == Some(0) {
-        first_key = first_key.map(|key| create_min_key(key.time + 1));
-        (lines, summary.returned) = (Vec::new(), 0);
-    }
+    let mut request = request.clone();
+    request.options.matches_live_paths = true;
+    let request = &request;
+    let (mut lines, first_key, mut summary) = search_newest_lines(runner, request, start).await?;
     if summary.status > Status::Partial {
         let records = lines.into_iter().map(Record::Line).collect();
         return runner.send(records).await.map(|()| summary);
     }
-    let is_limited = has_left_out_lines(
-        request.options.limit,
-        lines.len() as u64,
-        summary.count.total,
-    );
     let last_runner = Runner {
         interrupt: &CancellationToken::new(),
         ..*runner
@@ -186,6 +211,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         request,
         filter,
         skipped_lines: None,
+        unsearched_nodes: None,
         fetched_counts: NodeCounts::default(),
         coverage: summary.coverage.clone(),
         lost_content: LostContent::default(),
@@ -200,18 +226,21 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     follower.lost_content.add_gaps(&summary.coverage);
     follower.known_files.add_listings(&summary);
     follower.known_files.remove_deleted_files(&summary);
-    if is_limited {
-        let first_key = first_key.unwrap_or(create_min_key(start));
+    if let Some(first_key) = first_key {
         follower
             .count_skipped_lines(first_key, &lines, &summary, start)
             .await?;
+    } else if request.options.limit.is_some() {
+        follower.unsearched_nodes = UnsearchedNodes::new(&summary, start);
     }
     if remove_repeated_files(&mut lines, &summary.coverage) {
         // It has the repeated lines too.
         summary.count.total = 0;
     }
     follower.add_fetched_counts(&lines);
-    follower.growing_events.update(&lines, None, start);
+    follower
+        .growing_events
+        .update(&lines, &follower.known_files, None, start);
     // A last line that has lacked its newline since long before the start is returned at once.
     follower
         .send_new_lines(lines, |line| line.key.time.min(start))
@@ -245,7 +274,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
             )
             .await?;
         follower.count_returned_nodes(&poll.coverage).await?;
-        poll = follower.fetch_growing_events(poll).await?;
+        poll = follower.fetch_growing_events(poll, MAX_GROWN_COUNT).await?;
         previous_poll_time = now;
         let previous_lost_nodes =
             std::mem::replace(&mut lost_nodes, list_lost_nodes(&poll.coverage));
@@ -354,6 +383,8 @@ impl Follower<'_> {
             Counts::from_iter(counts.0.into_iter().map(|((time, _), count)| (time, count)));
         run_coverage::replace_window(&mut self.coverage, window, summary.coverage.nodes.iter());
         self.known_files.add_listings(&summary);
+        self.search_returned_nodes(window, &summary.coverage)
+            .await?;
         let mut has_deletion = false;
         if summary.status <= Status::Partial {
             // The count of lines that were deleted would hide as many new ones.
@@ -381,8 +412,17 @@ impl Follower<'_> {
     }
 
     /// Sends the lines that events have gained. Returns the less complete of `summary` and those of its requests.
-    async fn fetch_growing_events(&mut self, mut summary: Summary) -> Result<Summary, Stop> {
-        let seconds = self.growing_events.take_due_seconds(get_current_time());
+    async fn fetch_growing_events(
+        &mut self,
+        mut summary: Summary,
+        max_grown_count: usize,
+    ) -> Result<Summary, Stop> {
+        let mut seconds = self
+            .growing_events
+            .take_grown_seconds(&self.known_files, max_grown_count);
+        seconds.extend(self.growing_events.take_due_seconds(get_current_time()));
+        seconds.sort_unstable();
+        seconds.dedup();
         for run in seconds.chunk_by(|previous, next| *next == previous + SECOND) {
             summary = select_worse(summary, self.fetch(run[0], run[run.len() - 1]).await?);
         }
@@ -447,7 +487,7 @@ impl Follower<'_> {
             // A node that has returned since the last poll has left-out lines too.
             let summary = self.sweep().await?;
             self.count_returned_nodes(&summary.coverage).await?;
-            Ok(summary)
+            self.fetch_growing_events(summary, usize::MAX).await
         });
         let result = loop {
             match tokio::time::timeout(LAST_SWEEP_TIMEOUT, &mut sweep).await {
@@ -527,6 +567,9 @@ impl Follower<'_> {
             .collect(self.build_request(operation, window))
             .await?;
         let mut lines = select_lines(records);
+        if let Some(nodes) = &self.unsearched_nodes {
+            lines.retain(|line| !nodes.may_leave_out(line));
+        }
         remove_repeated_files(&mut lines, &summary.coverage);
         self.add_failed_nodes(window, &summary);
         self.lost_content.add_gaps(&summary.coverage);
@@ -553,8 +596,12 @@ impl Follower<'_> {
         let now = get_current_time();
         let has_all_nodes =
             summary.status <= Status::Partial && list_lost_nodes(&summary.coverage).is_empty();
-        self.growing_events
-            .update(&lines, has_all_nodes.then_some(window), now);
+        self.growing_events.update(
+            &lines,
+            &self.known_files,
+            has_all_nodes.then_some(window),
+            now,
+        );
         self.send_new_lines(lines, |_| now).await?;
         Ok(summary)
     }

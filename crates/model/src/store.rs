@@ -195,6 +195,15 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         None
     }
 
+    /// A snapshot that replaces this one, in which filters test a rotation under the path of its live file if
+    /// `is_live_path_used(path, live_path)`. Its lines keep their own path.
+    fn apply_live_paths(
+        &self,
+        _is_live_path_used: &dyn Fn(&str, &str) -> bool,
+    ) -> Option<Arc<dyn Snapshot>> {
+        None
+    }
+
     /// The files that may have events in `window`, and those that [`Self::exclude_shared_files`] has found.
     fn list_file_identities(&self, _window: Window, _filters: &[&Filter]) -> Vec<FileIdentity> {
         Vec::new()
@@ -241,14 +250,15 @@ pub struct SnapshotFile {
 /// Where a [`Snapshot`] ends in each of its generations, by [`EventId::generation`].
 pub type SnapshotBounds = BTreeMap<u64, GenerationBound>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenerationBound {
     /// See [`SnapshotFile::length`].
     pub length: Option<u64>,
     /// A last line without a newline is an event.
     pub is_settled: bool,
-    /// A file that has taken the place of a lost generation, as after `sed -i`, is read whole.
-    pub path_hash: u64,
+    /// Filters test it instead of the present path. A file that has taken it from a lost generation, as after `sed -i`,
+    /// is read whole.
+    pub path: String,
     /// Of its stream's path. A generation that a rename has moved to another stream is read as a part of this one.
     pub stream_hash: u64,
 }

@@ -17,11 +17,26 @@ use insitu_model::request::{Operation, Options, Request};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::{Window, get_current_time};
 use search::Search;
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// The most traces that a lookup returns, or that a search fetches to find those whose tags are all in one span.
 const MAX_CANDIDATE_COUNT: u64 = 6_400;
+
+type JsonLists = BTreeMap<&'static str, Vec<Box<RawValue>>>;
+
+struct FoundTrace {
+    trace: Trace,
+    summary: Arc<Summary>,
+}
+
+impl FoundTrace {
+    fn to_json(&self) -> Value {
+        convert::convert_trace(&self.trace, &self.summary)
+    }
+}
 
 pub(crate) fn create_router() -> Router<Client> {
     Router::new()
@@ -76,44 +91,78 @@ async fn list_services(State(client): State<Client>) -> Result<Json<Value>, ApiE
 async fn get_trace(
     State(client): State<Client>,
     Path(trace_id): Path<String>,
-) -> Result<Json<Value>, ApiError> {
-    let traces = look_up_trace(&client, trace_id).await?;
+) -> Result<Json<JsonLists>, ApiError> {
+    let traces = find_traces(&client, Search::ByIds(vec![trace_id])).await?;
     if traces.is_empty() {
         return Err(ApiError::new(StatusCode::NOT_FOUND, "trace not found"));
     }
-    Ok(Json(json!({ "data": traces })))
+    Ok(Json(encode_list(
+        "data",
+        traces.iter().map(FoundTrace::to_json),
+    )))
 }
 
 async fn search_traces(
     State(client): State<Client>,
     parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
-) -> Result<Json<Value>, ApiError> {
+) -> Result<Json<JsonLists>, ApiError> {
     let search = Search::parse(&parameters?, get_current_time())?;
-    Ok(Json(json!({ "data": find_traces(&client, search).await? })))
+    let traces = find_traces(&client, search).await?;
+    Ok(Json(encode_list(
+        "data",
+        traces.iter().map(FoundTrace::to_json),
+    )))
 }
 
-async fn find_traces(client: &Client, search: Search) -> Result<Vec<Value>, ApiError> {
-    let mut traces = Vec::new();
+/// An object whose member `name` has `items`. Each is encoded at once, since a [`Value`] is many times as large.
+fn encode_list(name: &'static str, items: impl Iterator<Item = Value>) -> JsonLists {
+    let encode_item = |item| to_raw_value(&item).expect("a value has only string keys");
+    BTreeMap::from([(name, items.map(encode_item).collect())])
+}
+
+/// An empty result has no span to carry its coverage, so it is an error unless it is complete.
+async fn find_traces(client: &Client, search: Search) -> Result<Vec<FoundTrace>, ApiError> {
+    let mut results = Vec::new();
     match search {
         Search::ByIds(trace_ids) => {
             for trace_id in trace_ids {
-                traces.extend(look_up_trace(client, trace_id).await?);
+                results.push(look_up_trace(client, trace_id).await?);
             }
-            // Several IDs can lead to one trace.
-            let mut listed_ids = BTreeSet::new();
-            traces.retain(|trace| listed_ids.insert(trace["traceID"].to_string()));
         }
         Search::ByPattern {
             pattern,
             step_count,
             window,
             limit,
-        } => traces = find_matches(client, &pattern, step_count, window, limit).await?,
+        } => results.push(find_matches(client, &pattern, step_count, window, limit).await?),
     }
-    Ok(traces)
+    let incomplete = results
+        .iter()
+        .find(|(traces, summary)| traces.is_empty() && summary.status != Status::Complete);
+    let incomplete = incomplete.map(|(_, summary)| Arc::new(summary.clone()));
+    // Several IDs can lead to one trace.
+    let (mut found, mut listed_ids) = (Vec::new(), BTreeSet::new());
+    for (mut traces, summary) in results {
+        let summary = match &incomplete {
+            Some(incomplete) if summary.status == Status::Complete => incomplete.clone(),
+            _ => Arc::new(summary),
+        };
+        traces.retain(|trace| listed_ids.insert(trace.trace_id.clone()));
+        found.extend(traces.into_iter().map(|trace| FoundTrace {
+            trace,
+            summary: summary.clone(),
+        }));
+    }
+    match incomplete {
+        Some(summary) if found.is_empty() => Err(create_incomplete_error(&summary)),
+        _ => Ok(found),
+    }
 }
 
-async fn look_up_trace(client: &Client, trace_id: String) -> Result<Vec<Value>, ApiError> {
+async fn look_up_trace(
+    client: &Client,
+    trace_id: String,
+) -> Result<(Vec<Trace>, Summary), ApiError> {
     let operation = Operation::Trace { trace_id };
     let (records, mut summary) =
         run_request(client, operation, Window::ALL, Some(MAX_CANDIDATE_COUNT)).await?;
@@ -121,7 +170,7 @@ async fn look_up_trace(client: &Client, trace_id: String) -> Result<Vec<Value>, 
         summary.status = summary.status.max(Status::Truncated);
         summary.reason = Some(format!("the ID leads to over {MAX_CANDIDATE_COUNT} traces"));
     }
-    convert_traces(list_traces(&records), &summary)
+    Ok((list_traces(records).collect(), summary))
 }
 
 /// The newest `limit` traces in which one span matches all `step_count` steps of `pattern`.
@@ -131,7 +180,7 @@ async fn find_matches(
     step_count: usize,
     window: Window,
     limit: u64,
-) -> Result<Vec<Value>, ApiError> {
+) -> Result<(Vec<Trace>, Summary), ApiError> {
     let mut candidate_count = limit;
     loop {
         let operation = Operation::Traces {
@@ -140,7 +189,7 @@ async fn find_matches(
         };
         let (records, mut summary) =
             run_request(client, operation, window, Some(candidate_count)).await?;
-        let matches = list_traces(&records).filter(|trace| has_matching_span(trace, step_count));
+        let matches = list_traces(records).filter(|trace| has_matching_span(trace, step_count));
         let matches = Vec::from_iter(matches.take(limit as usize));
         if (matches.len() as u64) < limit && summary.count.total > candidate_count {
             if candidate_count < MAX_CANDIDATE_COUNT {
@@ -152,7 +201,7 @@ async fn find_matches(
                 "only the newest {MAX_CANDIDATE_COUNT} traces with all tags were tested for one span that has them all"
             ));
         }
-        return convert_traces(matches.into_iter(), &summary);
+        return Ok((matches, summary));
     }
 }
 
@@ -166,23 +215,11 @@ fn has_matching_span(trace: &Trace, step_count: usize) -> bool {
 }
 
 /// A match whose nodes were all lost has no span, and Jaeger's model has no trace without one.
-fn list_traces(records: &[Record]) -> impl Iterator<Item = &Trace> {
-    records.iter().filter_map(|record| match record {
+fn list_traces(records: Vec<Record>) -> impl Iterator<Item = Trace> {
+    records.into_iter().filter_map(|record| match record {
         Record::Trace(trace) if !trace.spans.is_empty() => Some(trace),
         _ => None,
     })
-}
-
-/// An empty result has no span to carry its coverage, so it is an error unless it is complete.
-fn convert_traces<'a>(
-    traces: impl Iterator<Item = &'a Trace>,
-    summary: &Summary,
-) -> Result<Vec<Value>, ApiError> {
-    let traces = Vec::from_iter(traces.map(|trace| convert::convert_trace(trace, summary)));
-    if traces.is_empty() && summary.status != Status::Complete {
-        return Err(create_incomplete_error(summary));
-    }
-    Ok(traces)
 }
 
 fn create_incomplete_error(summary: &Summary) -> ApiError {

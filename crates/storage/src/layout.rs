@@ -17,7 +17,8 @@ use insitu_logfiles::{Generation, Listing, Stream};
 use insitu_model::store::{SnapshotBounds, Work};
 use insitu_query::filter::SourceFields;
 use insitu_query::time::{Window, get_current_time};
-use std::path::Path;
+use std::borrow::Cow;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use xxhash_rust::xxh3::xxh3_64;
@@ -47,6 +48,8 @@ pub struct LogFile {
     pub has_matches: AtomicBool,
     /// The query has waited for the indexer in vain, and scans the file itself.
     pub has_waited: AtomicBool,
+    /// The path that filters test, if it is not the generation's. It is set before the first [`LogFile::get_fields`].
+    pub filter_path: Option<PathBuf>,
     fields: OnceLock<SourceFields>,
 }
 
@@ -82,10 +85,20 @@ impl LogFile {
 
     pub fn get_fields(&self) -> &SourceFields {
         self.fields.get_or_init(|| {
-            self.content
-                .source
-                .create_fields(self.get_stream(), &self.content.generation.path)
+            let path = self
+                .filter_path
+                .as_ref()
+                .unwrap_or(&self.content.generation.path);
+            self.content.source.create_fields(self.get_stream(), path)
         })
+    }
+
+    /// Where the file was when it was listed.
+    pub fn get_path(&self) -> Cow<'_, str> {
+        match self.filter_path {
+            Some(_) => self.content.generation.path.to_string_lossy(),
+            None => Cow::from(&self.get_fields().path),
+        }
     }
 
     pub fn get_stream_path(&self) -> String {
@@ -175,6 +188,7 @@ impl LogFile {
             oldest_scanned_time: self.oldest_scanned_time.load(Ordering::Relaxed).into(),
             has_matches: self.has_matches.load(Ordering::Relaxed).into(),
             has_waited: self.has_waited.load(Ordering::Relaxed).into(),
+            filter_path: self.filter_path.clone(),
             fields: OnceLock::new(),
         }
     }
@@ -212,7 +226,8 @@ impl Layout {
                     shared.sources[stream.source_index].clone(),
                     time,
                 );
-                if let Some(bound) = bounds.and_then(|bounds| bounds.get(&generation.id)) {
+                let bound = bounds.and_then(|bounds| bounds.get(&generation.id));
+                if let Some(bound) = bound {
                     content.is_settled = bound.is_settled;
                 }
                 content.format = shared.scan_cache.get_format(&content, &segments, work);
@@ -253,6 +268,7 @@ impl Layout {
                     has_matches: AtomicBool::new(false),
                     has_waited: AtomicBool::new(false),
                     oldest_scanned_time: AtomicI64::new(Micros::MAX),
+                    filter_path: bound.map(|bound| PathBuf::from(&bound.path)),
                     fields: OnceLock::new(),
                 });
                 if let Some(file) = files.last().filter(|_| is_compared) {
@@ -281,11 +297,11 @@ fn apply_bounds(listing: &mut Listing, bounds: &SnapshotBounds) {
         .flat_map(|stream| &stream.generations);
     let listed_ids = HashSet::from_iter(generations.map(|generation| generation.id));
     let lost_bounds = bounds.iter().filter(|(id, _)| !listed_ids.contains(id));
-    let lost_paths = HashSet::from_iter(lost_bounds.map(|(_, bound)| bound.path_hash));
+    let lost_paths = HashSet::from_iter(lost_bounds.map(|(_, bound)| bound.path.as_str()));
     let limit_generation = |generation: &Arc<Generation>| match bounds.get(&generation.id) {
         Some(bound) => Some(generation.limit_length(bound.length)),
         None => lost_paths
-            .contains(&hash_path(&generation.path))
+            .contains(&*generation.path.to_string_lossy())
             .then(|| generation.clone()),
     };
     for stream in &mut listing.streams {

@@ -68,6 +68,7 @@ use insitu_query::Micros;
 use insitu_query::filter::Filter;
 use insitu_query::ids::{Id, Rank, RankMask};
 use insitu_query::time::Window;
+use insitu_streams::order::FileNaming;
 use pairs::ScannedRange;
 use parking_lot::Mutex;
 use report::Findings;
@@ -272,6 +273,22 @@ impl Snapshot for NodeSnapshot {
         Some(Arc::new(self.apply_shared_files(files)))
     }
 
+    fn apply_live_paths(
+        &self,
+        is_live_path_used: &dyn Fn(&str, &str) -> bool,
+    ) -> Option<Arc<dyn Snapshot>> {
+        let mut snapshot = self.apply_current_index();
+        for file in &mut snapshot.files {
+            let (path, stream) = (&file.content.generation.path, file.get_stream());
+            if stream.naming != FileNaming::Writers
+                && is_live_path_used(&path.to_string_lossy(), &stream.path.to_string_lossy())
+            {
+                file.filter_path = Some(stream.path.clone());
+            }
+        }
+        Some(Arc::new(snapshot))
+    }
+
     fn list_file_identities(&self, window: Window, filters: &[&Filter]) -> Vec<FileIdentity> {
         self.identify_files(window, filters)
     }
@@ -290,7 +307,7 @@ impl Snapshot for NodeSnapshot {
             let bound = GenerationBound {
                 length: content.generation.length,
                 is_settled: content.is_settled,
-                path_hash: hash_path(&content.generation.path),
+                path: content.generation.path.to_string_lossy().into_owned(),
                 stream_hash: hash_path(&file.get_stream().path),
             };
             (content.generation.id, bound)

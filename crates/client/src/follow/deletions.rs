@@ -2,8 +2,8 @@
 
 use super::returned_lines::get_file_key;
 use super::{
-    FETCH_LINE_COUNT, Follower, POLL_HORIZON, floor_time, get_bucket_window, list_lost_nodes,
-    select_worse,
+    FETCH_LINE_COUNT, Follower, MAX_NAMED_NODE_COUNT, POLL_HORIZON, floor_time, format_node_filter,
+    get_bucket_window, list_lost_nodes, select_worse,
 };
 use crate::runner::Stop;
 use insitu_model::record::{Record, Status, Summary};
@@ -104,12 +104,14 @@ impl Follower<'_> {
         };
         let reduced = self.list_reduced_counts(None, buckets, None).await?;
         let nodes = BTreeSet::from_iter(reduced.into_iter().map(|(_, node)| node));
-        if nodes.is_empty() {
-            return Ok(summary);
+        let mut reduced = Vec::new();
+        for nodes in Vec::from_iter(nodes).chunks(MAX_NAMED_NODE_COUNT) {
+            let nodes = BTreeSet::from_iter(nodes.iter().cloned());
+            reduced.extend(
+                self.list_reduced_counts(Some(&nodes), buckets, Some(MINUTE))
+                    .await?,
+            );
         }
-        let reduced = self
-            .list_reduced_counts(Some(&nodes), buckets, Some(MINUTE))
-            .await?;
         for minute in BTreeSet::from_iter(reduced.into_iter().map(|(minute, _)| minute)) {
             if self.runner.interrupt.is_cancelled() {
                 break;
@@ -148,10 +150,7 @@ impl Follower<'_> {
             return Ok(Vec::new());
         }
         let filter = match nodes {
-            Some(nodes) => {
-                let names = Vec::from_iter(nodes.iter().map(|node| quote_value(node)));
-                format!("node:({}) ({})", names.join(" or "), self.filter)
-            }
+            Some(nodes) => format!("{} ({})", format_node_filter(nodes), self.filter),
             None => self.filter.to_owned(),
         };
         let (counts, summary) = self.count_filter(&filter, window, step, true).await?;

@@ -13,6 +13,7 @@ struct KnownFile {
     path_hash: u64,
     /// It has appeared at the path of another file.
     is_replacement: bool,
+    length: Option<u64>,
     /// As of the last sweep.
     swept_length: Option<u64>,
 }
@@ -40,6 +41,11 @@ impl KnownFiles {
         file.is_none_or(|file| file.is_replacement)
     }
 
+    /// As of the last listing that had the file.
+    pub fn get_length(&self, (node, generation): &FileKey) -> Option<u64> {
+        self.files.get(node)?.get(generation)?.length
+    }
+
     pub fn add_listings(&mut self, summary: &Summary) {
         for (node, files) in summary.files.iter().filter(|(_, files)| !files.is_empty()) {
             let known_files = self.files.entry(node.clone()).or_default();
@@ -48,11 +54,12 @@ impl KnownFiles {
                 let known = known_files.entry(file.generation).or_insert(KnownFile {
                     identity: file.identity,
                     window: file.window,
+                    length: None,
                     swept_length: Some(0),
                     path_hash: file.path_hash,
                     is_replacement: known_paths.contains(&file.path_hash),
                 });
-                known.path_hash = file.path_hash;
+                (known.path_hash, known.length) = (file.path_hash, file.length);
                 (known.identity, known.window) = (file.identity, known.window.unite(file.window));
                 let key = (node.clone(), file.generation);
                 let readers = self.readers.entry(file.identity).or_default();

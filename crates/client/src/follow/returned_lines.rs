@@ -156,7 +156,7 @@ impl ReturnedLines {
             .unwrap_or((0, Fragment::Absent));
         let is_new_event = start == 0 && !matches!(fragment, Fragment::Returned(_));
         let whole_length = match line.is_unterminated && line.is_last_in_file {
-            true => text.iter().rposition(|&byte| byte == b'\n'),
+            true => find_whole_length(text, start),
             false => Some(text.len()),
         };
         let fragment_start = whole_length.map_or(0, |length| length + 1);
@@ -280,6 +280,20 @@ impl FileEvents {
             self.covered = Some((covered_end.max(end), time.max(event.time)));
         }
     }
+}
+
+/// The length of the lines of `text` before its last, which is a fragment. It leaves out trailing blank lines from the
+/// offset `start` on, since the event loses them if the fragment begins the next one.
+fn find_whole_length(text: &[u8], start: usize) -> Option<usize> {
+    let find_newline = |end: usize| text[..end].iter().rposition(|&byte| byte == b'\n');
+    let mut length = find_newline(text.len())?;
+    while let Some(newline) = find_newline(length)
+        && newline + 1 >= start
+        && text[newline..length].trim_ascii().is_empty()
+    {
+        length = newline;
+    }
+    Some(length)
 }
 
 /// The lines of `line` from the offset `start` to `end` of its text, with their own ID and location.
@@ -412,6 +426,16 @@ pub(crate) mod tests {
             (3, "failed\n at a\n", ""),
             (4, "failed\n at a\n at b\n at c\n", " at b\n at c"),
             (5, "failed\n at a\n at b\n at c\n", ""),
+        ]);
+    }
+
+    #[test]
+    fn event_is_returned_once_although_a_cut_line_had_joined_it_after_a_blank_line() {
+        let first_fetch = (0, "failed\n at a\n\n\n2027-01", "failed\n at a");
+        check_fetches(&[first_fetch, (1, "failed\n at a\n", "")]);
+        check_fetches(&[
+            first_fetch,
+            (1, "failed\n at a\n\n\n2027-01 rows\n", "\n\n2027-01 rows"),
         ]);
     }
 

@@ -3,13 +3,14 @@
 use super::counted_lengths::CountedLengths;
 use super::node_counts::{NodeCounts, is_included};
 use super::skipped_lines::{SkippedLines, create_min_key};
-use super::{Follower, floor_time, list_lost_nodes, select_lines};
+use super::{
+    Follower, MAX_NAMED_NODE_COUNT, floor_time, format_node_filter, list_lost_nodes, select_lines,
+};
 use crate::runner::Stop;
 use insitu_model::coverage::Coverage;
 use insitu_model::record::{Line, LineKey, Status, Summary};
 use insitu_model::request::Operation;
 use insitu_query::Micros;
-use insitu_query::syntax::quote_value;
 use insitu_query::time::{MINUTE, SECOND, Window, get_current_time};
 use std::collections::BTreeSet;
 
@@ -30,6 +31,23 @@ fn find_middle_bucket(counts: &NodeCounts) -> Option<Micros> {
     let mut buckets = Vec::from_iter(counts.0.keys().map(|(bucket, _)| *bucket));
     buckets.dedup();
     (buckets.len() > 1).then(|| buckets[buckets.len() / 2])
+}
+
+/// `filter` for only `nodes` of `all_nodes`. It first shortens `nodes` if that would name too many.
+fn restrict_filter<'a>(
+    filter: &str,
+    nodes: &mut BTreeSet<String>,
+    all_nodes: impl Iterator<Item = &'a String>,
+) -> String {
+    let other_nodes = Vec::from_iter(all_nodes.filter(|node| !nodes.contains(*node)));
+    match other_nodes.len() {
+        0 => filter.to_owned(),
+        ..=MAX_NAMED_NODE_COUNT => format!("not {} ({filter})", format_node_filter(other_nodes)),
+        _ => {
+            *nodes = nodes.iter().take(MAX_NAMED_NODE_COUNT).cloned().collect();
+            format!("{} ({filter})", format_node_filter(&*nodes))
+        }
+    }
 }
 
 impl Follower<'_> {
@@ -65,12 +83,14 @@ impl Follower<'_> {
     ) -> Result<(), Stop> {
         let mut lost_nodes = list_lost_nodes(coverage);
         while let Some(skipped_lines) = &self.skipped_lines {
-            let nodes = &skipped_lines.uncounted_nodes - &lost_nodes;
+            let mut nodes = &skipped_lines.uncounted_nodes - &lost_nodes;
             if nodes.is_empty() || get_current_time() < skipped_lines.retry_time {
                 break;
             }
+            let all_nodes = coverage.nodes.iter().map(|node| &node.node);
+            let filter = restrict_filter(self.filter, &mut nodes, all_nodes);
             let result = self
-                .count_nodes(skipped_lines, &nodes, coverage, end_key)
+                .count_nodes(skipped_lines, &nodes, filter, end_key)
                 .await?;
             let Some(skipped_lines) = &mut self.skipped_lines else {
                 break;
@@ -109,24 +129,14 @@ impl Follower<'_> {
         Ok(())
     }
 
-    /// The lines of `nodes` before `end_key` by bucket, or the summary of a request that has not covered them.
+    /// The matches of `filter` before `end_key` by bucket, or the summary of a request that has not covered `nodes`.
     async fn count_nodes(
         &self,
         skipped_lines: &SkippedLines,
         nodes: &BTreeSet<String>,
-        coverage: &Coverage,
+        filter: String,
         end_key: &LineKey,
     ) -> Result<Result<(NodeCounts, CountedLengths), Summary>, Stop> {
-        let mut filter = self.filter.to_owned();
-        let other_nodes = coverage
-            .nodes
-            .iter()
-            .map(|node| &node.node)
-            .filter(|node| !nodes.contains(*node));
-        let other_nodes: Vec<String> = other_nodes.map(|node| quote_value(node)).collect();
-        if !other_nodes.is_empty() {
-            filter = format!("not node:({}) ({filter})", other_nodes.join(" or "));
-        }
         let since = self.request.window.since;
         let start = skipped_lines.start;
         let next_second = floor_time(start, SECOND) + SECOND;
@@ -201,5 +211,23 @@ impl Follower<'_> {
         }
         lengths.add_listings(&summary);
         Ok(Ok((counts, lengths)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use insitu_query::syntax::parse_filter;
+
+    #[test]
+    fn filter_for_any_part_of_a_large_fleet_is_valid() {
+        let all_nodes = Vec::from_iter(
+            (0..2_000).map(|index| format!("ip-10-0-0-{index}.eu-west-1.compute.internal")),
+        );
+        for (node_count, expected_count) in [(1, 1), (1_000, 100), (1_999, 1_999), (2_000, 2_000)] {
+            let mut nodes = BTreeSet::from_iter(all_nodes[..node_count].iter().cloned());
+            parse_filter(&restrict_filter("failed", &mut nodes, all_nodes.iter())).unwrap();
+            assert_eq!(nodes.len(), expected_count);
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Makes the last coordinator's summary true of all the records that the user has.
 
 use crate::protocol::Resume;
-use insitu_model::coverage::{NodeStatus, Round};
+use insitu_model::coverage::{GapReason, NodeStatus, Round};
 use insitu_model::record::{Certainty, Count, Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
 
@@ -51,9 +51,11 @@ impl TimelineNotes {
             request.options.limit.unwrap_or(u64::MAX),
             resume.lost.first_total,
         );
-        // The gap of a lost node stands for its own matches, but also makes those of other nodes uncertain.
-        let has_lost_matches = (summary.status == Status::Partial || has_uncounted_node(summary))
-            && !request.options.only_certain;
+        let mut gaps = summary.coverage.nodes.iter().flat_map(|node| &node.gaps);
+        let has_lost_log = gaps.any(|gap| gap.reason == GapReason::Gone);
+        // The gap of a lost node or log stands for its own matches, but also makes those of other nodes uncertain.
+        let has_lost_matches =
+            (has_lost_log || has_uncounted_node(summary)) && !request.options.only_certain;
         let counted_total = summary.count.total;
         let mut truncate = |reason: &str| {
             if summary.status != Status::Truncated {

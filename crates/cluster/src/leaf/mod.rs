@@ -19,6 +19,7 @@ mod file_lists;
 mod first_round;
 mod link_memory;
 mod links;
+mod path_filters;
 mod pull;
 mod selections;
 mod sharing;
@@ -153,7 +154,7 @@ impl Leaf {
                 Some(bounds) => self.get_store().reopen_snapshot(self.work.clone(), &bounds),
                 None => self.get_store().open_snapshot(self.work.clone()),
             };
-            let snapshot = self.exclude_shared_files(snapshot);
+            let snapshot = self.exclude_shared_files(self.apply_live_paths(snapshot));
             snapshot.bind_fields(self.statement.fields.clone());
             if self.statement.groups.is_some() && self.agent.membership.has_shared_streams() {
                 let streams = self.get_store().list_stream_identities().into_iter();

@@ -1,8 +1,8 @@
 //! Lets a resumed query read the snapshot of its first coordinator again.
 //!
-//! A new event moves a trace in the order of an export, and a new match changes which context lines were returned. So
-//! the node saves the lengths of its files under their hash, which the client carries. They are in the state directory,
-//! since a restart is one cause of a resumption.
+//! A new event moves a trace in the order of an export, a new match changes which context lines were returned, and a
+//! rename changes what `path:` matches. So the node saves the lengths and paths of its files under their hash, which the
+//! client carries. They are in the state directory, since a restart is one cause of a resumption.
 
 use super::Leaf;
 use crate::runtime::{JobKind, run_blocking};
@@ -19,7 +19,7 @@ const DIRECTORY_NAME: &str = "snapshot-bounds";
 const MAX_DIRECTORY_BYTES: u64 = 8 << 20;
 /// A file takes a multiple of this.
 const BLOCK_BYTES: u64 = 4 << 10;
-/// Up to this `limit`, traces come in one page unless they are large. Their bounds would evict those of exports.
+/// Up to this `limit`, results come in one page unless they are large. Their bounds would evict those of exports.
 const MAX_UNSAVED_TRACE_LIMIT: u64 = 128;
 
 impl Leaf {
@@ -32,7 +32,12 @@ impl Leaf {
     pub(super) fn save_bounds(&self) -> Option<u64> {
         let limit = self.request.options.limit;
         let is_needed = match self.request.operation {
-            Operation::Search { context, .. } => context > 0,
+            Operation::Search { context: 1.., .. } => true,
+            Operation::Search { .. }
+                if self.list_path_tests().is_empty() || self.request.options.matches_live_paths =>
+            {
+                false
+            }
             _ => limit.is_none_or(|limit| limit > MAX_UNSAVED_TRACE_LIMIT),
         };
         let bytes = is_needed.then(|| encode_state_file(&self.get_snapshot().get_bounds()))?;

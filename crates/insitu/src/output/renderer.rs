@@ -288,8 +288,11 @@ impl Renderer {
     fn render_progress(&mut self, progress: &Progress) {
         let terminal = &self.error_terminal;
         if self.is_following && progress.waiting_for != self.missing_nodes {
+            // Only the first nodes are named, so those that have just gone missing lead.
+            let mut outage = progress.clone();
+            (outage.waiting_for).sort_by_cached_key(|node| self.missing_nodes.contains(node));
             self.missing_nodes.clone_from(&progress.waiting_for);
-            self.chunk.stderr += &(footer::describe_outage(terminal, progress) + "\n");
+            self.chunk.stderr += &(footer::describe_outage(terminal, &outage) + "\n");
         } else if !self.is_following && terminal.width.is_some() {
             self.chunk.progress =
                 Some(footer::describe_progress(terminal, &self.request, progress));

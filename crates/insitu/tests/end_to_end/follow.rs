@@ -767,3 +767,126 @@ fn deletion_of_one_line_repeats_no_other_line() {
     fs::rename(copy, path).unwrap();
     assert_eq!(follower.wait_for_text("last\n").lines().count(), 6);
 }
+
+#[test]
+fn path_filter_follows_a_log_across_its_rotation() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [path, rotation, other_path] = ["access.log", "access.log.1", "error.log"]
+        .map(|name| logs.path().join("alpha").join(name));
+    let [first, unread, rotated, other, last] = [
+        (9, "first"),
+        (8, "unread"),
+        (7, "rotated"),
+        (6, "other"),
+        (5, "last"),
+    ]
+    .map(|(age, message)| format_line(age, message));
+    append_text(&path, &first);
+    append_text(&other_path, &other);
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["path:*/access.log"]);
+    let negated_follower = Follower::start(&cluster, &["not path:*/access.log"]);
+    follower.wait_for_text("ERROR first");
+    negated_follower.wait_for_text(&other);
+    cluster.pause_agent("alpha").unwrap();
+    append_text(&path, &unread);
+    fs::rename(&path, rotation).unwrap();
+    append_text(&path, &rotated);
+    append_text(&other_path, &last);
+    cluster.resume_agent("alpha").unwrap();
+    assert_eq!(negated_follower.wait_for_text(&last), other + &last);
+    follower.wait_for_text("ERROR rotated");
+    let output = follower.wait_for_text("ERROR unread");
+    assert_eq!(output.matches("ERROR ").count(), 3, "{output}");
+    Follower::start(&cluster, &["path:*/access.log.1"]).wait_for_text(&(first + &unread));
+}
+
+/// Fetching each log's last second in turn would take minutes.
+#[test]
+fn stack_trace_is_printed_although_many_logs_end_with_a_match() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |age: u64| logs.path().join(format!("alpha/pod{age}x.log"));
+    for age in 200..1_000 {
+        append_text(
+            &get_path(age),
+            &format_line(2 * age, &format!("job {age} failed")),
+        );
+    }
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["level:error", "--since=1h", "--limit=all"]);
+    follower.wait_for_text("job 200 failed");
+    let stack_trace = "java.io.IOException: reset\n\tat shop.Pay.run(Pay.java:7)\n";
+    append_text(&get_path(200), stack_trace);
+    follower.wait_for_text(stack_trace);
+}
+
+#[test]
+fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
+    let _machine = share_machine();
+    for (limit, old_count) in [(3, 10), (5, 2)] {
+        let logs = tempfile::tempdir().unwrap();
+        let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
+        append_text(&alpha, &format_line(300, "oldest"));
+        for index in 0..old_count {
+            append_text(
+                &beta,
+                &format_line(200 - index, &format!("request {index}")),
+            );
+        }
+        let mut cluster = start_cluster(logs.path());
+        cluster.kill_agent("beta").unwrap();
+        let follower = Follower::start(
+            &cluster,
+            &["*", &format!("--limit={limit}"), "--coordinator=alpha"],
+        );
+        follower.wait_for_text("oldest");
+        append_text(&beta, &format_line(0, "during the outage"));
+        cluster.restart_agent("beta").unwrap();
+        follower.wait_for_text("during the outage");
+        follower.wait_for_text(&format!("request {}", old_count - 1));
+        append_text(&alpha, &format_line(400, "late"));
+        let output = follower.wait_for_text("late");
+        assert_eq!(
+            output.lines().count() as u64,
+            3 + old_count.min(limit),
+            "{output}"
+        );
+    }
+}
+
+#[test]
+fn node_that_goes_missing_is_named_among_many_missing_ones() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let nodes = ["old-1", "old-2", "old-3", "old-4", "payment", "web"];
+    for node in nodes {
+        append_text(
+            &logs.path().join(node).join("app.log"),
+            &format_line(9, node),
+        );
+    }
+    let mut cluster = start_cluster(logs.path());
+    for node in &nodes[..4] {
+        cluster.kill_agent(node).unwrap();
+    }
+    let mut command = cluster.client.build_command(&[
+        "search",
+        "*",
+        "--follow",
+        "--output=raw",
+        "--coordinator=web",
+    ]);
+    let stderr = NamedTempFile::new().unwrap();
+    command
+        .stdout(Stdio::null())
+        .stderr(stderr.reopen().unwrap());
+    let follower = Follower {
+        child: KillOnDrop(command.spawn().unwrap()),
+        stdout: stderr,
+    };
+    follower.wait_for_text("delayed from old-1");
+    cluster.kill_agent("payment").unwrap();
+    follower.wait_for_text("delayed from payment");
+}

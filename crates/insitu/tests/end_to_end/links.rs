@@ -513,6 +513,151 @@ fn jaegers_lookup_has_every_trace_of_an_id_with_the_configured_links() {
     assert_eq!((trace_count, has_linked_line), (2, true));
 }
 
+/// The strings of the members called `name` at any depth of `value`.
+fn list_members(value: &Value, name: &str) -> Vec<String> {
+    let children = (value.as_array().into_iter().flatten()).chain(
+        value
+            .as_object()
+            .into_iter()
+            .flat_map(|object| object.values()),
+    );
+    let own = value[name].as_str().map(String::from);
+    (own.into_iter()
+        .chain(children.flat_map(|child| list_members(child, name))))
+    .collect()
+}
+
+/// Those of `texts` that are log lines, in ascending order.
+fn sort_log_lines(texts: impl IntoIterator<Item = String>) -> Vec<String> {
+    let mut lines = Vec::from_iter(
+        texts
+            .into_iter()
+            .filter(|text| text.starts_with("2026-06-01T")),
+    );
+    lines.sort_unstable();
+    lines
+}
+
+/// `R` leads to two traces, which share the proxy's line. Each has another line on the missing node.
+#[test]
+fn every_output_has_the_lines_of_ndjson_once_beside_a_missing_node() {
+    let lost_events = [("lost", 0, "INFO stored T"), ("lost", 0, "INFO stored U")];
+    let mut fleet = Fleet::start(&[&RETRIED_REQUEST[..], &lost_events].concat());
+    fleet.cluster.kill_agent("lost").unwrap();
+    let read_log = |node| {
+        std::fs::read_to_string(
+            fleet
+                .logs
+                .as_ref()
+                .unwrap()
+                .path()
+                .join(format!("{node}/{node}.log")),
+        )
+        .unwrap()
+    };
+    let logs = ["proxy", "first", "second"].map(read_log).concat();
+    let select_lines = |words: &[&str]| {
+        let lines = words
+            .iter()
+            .flat_map(|word| logs.lines().filter(move |line| line.contains(word)));
+        sort_log_lines(lines.map(String::from))
+    };
+    let run_command = |arguments: &[&str], format: &str| {
+        let output = fleet
+            .cluster
+            .client
+            .run(&[arguments, &["--output", format]].concat())
+            .unwrap();
+        assert_eq!(output.exit_code, 3, "{arguments:?}: {}", output.stderr);
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let server = Server::start(&fleet.cluster.client);
+    let fetch_json = |path: &str| {
+        let (status, records) = server.fetch_path(path);
+        assert_eq!(status, 200, "{path}");
+        Value::from_iter(records)
+    };
+
+    for (is_nearby, words) in [(false, &["INFO"][..]), (true, &["INFO", "WARN", "ERROR"])] {
+        let expected = select_lines(words);
+        let lookup = &["trace", R, "--nearby"][..2 + usize::from(is_nearby)];
+        let saved = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&saved, run_command(lookup, "ndjson")).unwrap();
+        for arguments in [lookup, &["show", saved.path().to_str().unwrap()]] {
+            let ndjson = run_command(arguments, "ndjson");
+            let records =
+                Value::from_iter(ndjson.lines().map(|line| line.parse::<Value>().unwrap()));
+            assert_eq!(
+                sort_log_lines(list_members(&records, "text")),
+                expected,
+                "{arguments:?}"
+            );
+            let raw = run_command(arguments, "raw");
+            assert_eq!(
+                sort_log_lines(raw.lines().map(String::from)),
+                expected,
+                "{arguments:?}"
+            );
+            assert_eq!(raw.lines().count(), expected.len(), "{arguments:?}");
+        }
+        let records = fetch_json(&format!(
+            "/api/v1/trace?query={R}&nearby={is_nearby}&stall-timeout=30s"
+        ));
+        assert_eq!(
+            sort_log_lines(list_members(&records, "text")),
+            expected,
+            "nearby={is_nearby}"
+        );
+    }
+
+    // Jaeger shows one trace at a time, so each has the shared line.
+    let expected = [U, T].map(|id| (id.to_owned(), select_lines(&["forwarded", id])));
+    let unknown_id = T.replace('4', "5");
+    for path in [
+        format!("/api/traces/{R}"),
+        format!("/api/traces?traceID={T}&traceID={unknown_id}&traceID={R}"),
+        "/api/traces?service=proxy&start=1".into(),
+        format!("/api/v3/traces/{R}"),
+        "/api/v3/traces?query.serviceName=proxy&query.startTimeMin=2026-01-01T00:00:00Z".into(),
+    ] {
+        // These routes have the default stall timeout, which a busy machine can exceed.
+        let mut body = Value::Null;
+        let lacks_only_lost_node = || {
+            body = Value::from_iter(server.fetch_path(&path).1)[0].take();
+            let text = body.to_string();
+            let coverage_count = text.matches("nodes complete").count();
+            assert!(!text.contains("incomplete: 3 of 4"), "{path}: {text}");
+            Ok(coverage_count > 0
+                && text
+                    .matches("\"3 of 4 nodes complete; not covered: lost\"")
+                    .count()
+                    == coverage_count)
+        };
+        insitu_testkit::wait_until(
+            "only `lost` is missing",
+            std::time::Duration::from_secs(60),
+            lacks_only_lost_node,
+        )
+        .unwrap();
+        let (items, id_name, text_name) = match path.contains("/v3/") {
+            true => (&body["result"]["resourceSpans"], "traceId", "stringValue"),
+            false => (&body["data"], "traceID", "value"),
+        };
+        let mut texts: BTreeMap<String, Vec<String>> = BTreeMap::new();
+        for item in items.as_array().unwrap() {
+            let trace_id = list_members(item, id_name).remove(0);
+            texts
+                .entry(trace_id)
+                .or_default()
+                .extend(list_members(item, text_name));
+        }
+        let traces = texts
+            .into_iter()
+            .map(|(id, texts)| (id, sort_log_lines(texts)));
+        assert_eq!(Vec::from_iter(traces), expected, "{path}");
+    }
+}
+
 #[test]
 fn a_query_without_links_changes_no_later_answer() {
     let fleet = Fleet::start(&[

@@ -1054,3 +1054,63 @@ fn deleted_rotation_behind_one_with_few_long_events_is_a_gap() {
     });
     assert_eq!(list_gaps(&answer), [("gone", Some("app.log.2"))]);
 }
+
+#[test]
+fn resumed_export_tests_the_paths_of_its_first_snapshot() {
+    let _machine = share_machine();
+    for (query, coordinator) in [
+        (Query::search("path:*/app.log", ALL_TIME), "data"),
+        (Query::traces("{path:*/app.log}", ALL_TIME), "first"),
+    ] {
+        let logs = Logs::new();
+        logs.append_lines("app.log", 0..2 * LINE_COUNT, "request");
+        let answer = logs.resume_beside_cluster(&query.with_limit(None), coordinator, |cluster| {
+            wait_for_snapshot_bounds(cluster);
+            fs::rename(logs.get_path("app.log"), logs.get_path("app.log.1")).unwrap();
+        });
+        assert_eq!(
+            (answer.summary.returned, answer.summary.status),
+            (2 * LINE_COUNT as u64, Status::Complete)
+        );
+        assert!(
+            answer
+                .get_all_lines()
+                .last()
+                .unwrap()
+                .path
+                .ends_with("app.log.1")
+        );
+    }
+}
+
+#[test]
+fn gap_of_the_first_count_explains_no_missing_match_of_a_resumed_export() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..LINE_COUNT, "request");
+    fs::write(
+        logs.get_path("../second/app.log.1"),
+        b"PK\x03\x04 a zip archive\n",
+    )
+    .unwrap();
+    let mut cluster = start_cluster(logs.0.path());
+    let client = cluster.client.with_coordinators(&["first".into()]).unwrap();
+    let running = start_query(
+        &client,
+        &Query::traces("{path:*/app.log}", ALL_TIME).with_limit(None),
+    );
+    let pid = running.get_pid();
+    let answer = running.finish_after_first_record(|| {
+        kill_process(pid, Signal::STOP).unwrap();
+        remove_snapshot_bounds(&cluster);
+        cluster.kill_agent("first").unwrap();
+        fs::rename(logs.get_path("app.log"), logs.get_path("app.log.1")).unwrap();
+        cluster.restart_agent("first").unwrap();
+        wait_until("all nodes answer", WAIT_TIMEOUT, || {
+            Ok(client.run(&["status"])?.exit_code == 0)
+        })
+        .unwrap();
+        kill_process(pid, Signal::CONT).unwrap();
+    });
+    assert_eq!(answer.summary.status, Status::Truncated);
+}

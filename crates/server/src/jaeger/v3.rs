@@ -1,7 +1,7 @@
 //! Version 3 of Jaeger's API, which its current UI calls. It has the answers of the older API, as OTLP's JSON.
 
 use super::search::Search;
-use super::{find_traces, list_services};
+use super::{FoundTrace, encode_list, find_traces, list_services};
 use crate::error::ApiError;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Extension, Path, Query, State};
@@ -80,7 +80,7 @@ async fn get_trace(
     State(client): State<Client>,
     Extension(aliases): Extension<Aliases>,
     Path(trace_id): Path<String>,
-) -> Result<Json<Value>, V3Error> {
+) -> Result<Response, V3Error> {
     let logged_id = aliases.0.lock().get(&trace_id).cloned();
     let traces = find_traces(&client, Search::ByIds(vec![logged_id.unwrap_or(trace_id)])).await?;
     convert_traces(&traces, &aliases)
@@ -90,7 +90,7 @@ async fn search_traces(
     State(client): State<Client>,
     Extension(aliases): Extension<Aliases>,
     parameters: Parameters,
-) -> Result<Json<Value>, V3Error> {
+) -> Result<Response, V3Error> {
     let traces = find_traces(&client, parse_search(parameters)?).await?;
     convert_traces(&traces, &aliases)
 }
@@ -101,7 +101,11 @@ async fn summarize_traces(
     parameters: Parameters,
 ) -> Result<Json<Value>, V3Error> {
     let traces = find_traces(&client, parse_search(parameters)?).await?;
-    let summaries = Vec::from_iter(traces.iter().map(|trace| summarize_trace(trace, &aliases)));
+    let summaries = Vec::from_iter(
+        traces
+            .iter()
+            .map(|trace| summarize_trace(&trace.to_json(), &aliases)),
+    );
     Ok(Json(json!({ "summaries": summaries })))
 }
 
@@ -171,24 +175,30 @@ fn convert_tags(tags: &Value) -> Vec<Value> {
 }
 
 /// An empty result is an error, as in Jaeger.
-fn convert_traces(traces: &[Value], aliases: &Aliases) -> Result<Json<Value>, V3Error> {
+fn convert_traces(traces: &[FoundTrace], aliases: &Aliases) -> Result<Response, V3Error> {
     if traces.is_empty() {
         return Err(ApiError::new(StatusCode::NOT_FOUND, "trace not found").into());
     }
-    let mut resources = Vec::new();
-    for trace in traces {
-        let trace_id = aliases.encode_id(trace);
-        for span in list_items(&trace["spans"]) {
-            let process = get_process(trace, span);
-            let mut attributes = convert_tags(&process["tags"]);
-            attributes.push(json!({ "key": "service.name", "value": { "stringValue": process["serviceName"] } }));
-            resources.push(json!({
-                "resource": { "attributes": attributes },
-                "scopeSpans": [{ "scope": {}, "spans": [convert_span(span, &trace_id)] }],
-            }));
-        }
-    }
-    Ok(Json(json!({ "result": { "resourceSpans": resources } })))
+    let resources = (traces.iter()).flat_map(|trace| list_resources(&trace.to_json(), aliases));
+    Ok(Json(BTreeMap::from([(
+        "result",
+        encode_list("resourceSpans", resources),
+    )]))
+    .into_response())
+}
+
+fn list_resources(trace: &Value, aliases: &Aliases) -> Vec<Value> {
+    let trace_id = aliases.encode_id(trace);
+    Vec::from_iter(list_items(&trace["spans"]).iter().map(|span| {
+        let process = get_process(trace, span);
+        let mut attributes = convert_tags(&process["tags"]);
+        let service = json!({ "stringValue": process["serviceName"] });
+        attributes.push(json!({ "key": "service.name", "value": service }));
+        json!({
+            "resource": { "attributes": attributes },
+            "scopeSpans": [{ "scope": {}, "spans": [convert_span(span, &trace_id)] }],
+        })
+    }))
 }
 
 fn convert_span(span: &Value, trace_id: &str) -> Value {

@@ -97,7 +97,7 @@ impl NodeSnapshot {
             .filter(|(index, _)| found_indexes.next_if_eq(index).is_none())
         {
             let path =
-                find_position(key).map(|(index, _)| self.files[index].get_fields().path.clone());
+                find_position(key).map(|(index, _)| self.files[index].get_path().into_owned());
             self.findings.lock().add_missing_line(path, key.time);
         }
         lines.into_iter().map(|(_, line)| line).collect()
@@ -332,7 +332,7 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         parent_span_id: parent_span_id.as_deref(),
         trace_id: trace_id.as_deref(),
         service: service.as_deref().unwrap_or(&source.service),
-        path: &source.path,
+        path: &file.get_path(),
         text: untranslated.as_deref().unwrap_or(event.raw),
     };
     let mut parts = Vec::new();

@@ -62,7 +62,7 @@ impl Findings {
                 .max(file.head.first_time.unwrap_or(modified))
                 .saturating_add(MAX_TIMESTAMP_LEAD);
         }
-        self.add_gap(Some(file.get_fields().path.clone()), window, error);
+        self.add_gap(Some(file.get_path().into_owned()), window, error);
     }
 
     /// A path has one gap for each reason, which spans all its windows.
@@ -100,11 +100,7 @@ impl Findings {
 
     fn add_cut_gap(&mut self, file: &LogFile, time: Micros) {
         let error = ReadError::Unreadable(CUT_NOTICE.to_owned());
-        self.add_gap(
-            Some(file.get_fields().path.clone()),
-            Window::at(time),
-            &error,
-        );
+        self.add_gap(Some(file.get_path().into_owned()), Window::at(time), &error);
         self.add_notice(&format!("in {}, {CUT_NOTICE}", file.get_stream_path()));
     }
 
