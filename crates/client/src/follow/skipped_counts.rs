@@ -42,7 +42,7 @@ fn restrict_filter<'a>(
     let other_nodes = Vec::from_iter(all_nodes.filter(|node| !nodes.contains(*node)));
     match other_nodes.len() {
         0 => filter.to_owned(),
-        ..=MAX_NAMED_NODE_COUNT => format!("not {} ({filter})", format_node_filter(other_nodes)),
+        1..=MAX_NAMED_NODE_COUNT => format!("not {} ({filter})", format_node_filter(other_nodes)),
         _ => {
             *nodes = nodes.iter().take(MAX_NAMED_NODE_COUNT).cloned().collect();
             format!("{} ({filter})", format_node_filter(&*nodes))
