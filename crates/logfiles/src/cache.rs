@@ -76,17 +76,18 @@ impl Cache {
         directories.map(|directory| directory.join(STATE_FILE_NAME))
     }
 
-    /// The bytes of each intact state file, newest first.
-    pub fn read_states(&self) -> Vec<Vec<u8>> {
-        let read_body = |path: PathBuf| {
+    /// The bytes of the state's own file, and those of its copy if that was modified later. Without a state directory,
+    /// the copy is the only file.
+    pub fn read_states(&self) -> [Option<Vec<u8>>; 2] {
+        let [own, copy] = [&self.state_directory, &self.directory].map(|directory| {
+            let path = directory.as_ref()?.join(STATE_FILE_NAME);
             let bytes = fs::read(&path).ok()?;
             let (checksum, body) = bytes.split_first_chunk()?;
             let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION);
             is_intact.then_some((path.metadata().ok()?.modified().ok(), body.to_vec()))
-        };
-        let mut files = Vec::from_iter(self.list_state_paths().filter_map(read_body));
-        files.sort_by_key(|file| file.0);
-        files.into_iter().rev().map(|file| file.1).collect()
+        });
+        let copy = copy.filter(|copy| own.as_ref().is_none_or(|own| copy.0 > own.0));
+        [own, copy].map(|file| file.map(|(_, body)| body))
     }
 
     /// The bytes for [`Cache::write_state`], if anything was learned since the last call.

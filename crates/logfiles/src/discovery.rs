@@ -13,7 +13,7 @@ use crate::identity::Identity;
 use crate::mounts::MountGuard;
 use crate::names::NameRank;
 use crate::pattern::Pattern;
-use crate::reconcile::StreamStates;
+use crate::reconcile::{StreamStates, find_last_change_time};
 use crate::stamp::Stamp;
 use directory::ParsedNames;
 use foldhash::HashMap;
@@ -171,8 +171,7 @@ impl Discovery {
             })
         }));
         streams.sort_by(|a, b| a.real_path.cmp(&b.real_path));
-        let identities = states.values().flat_map(|state| state.identities.values());
-        let last_change = identities.map(|it| it.fingerprint.stamp.changed).max();
+        let last_change = find_last_change_time(states);
         Discovery {
             streams,
             olddirs,

@@ -194,6 +194,7 @@ impl Identity {
         let modified = file.stamp.get_modified_micros();
         let history = Arc::make_mut(&mut self.write_history);
         let previous_time = history.get_write_time(u64::MAX);
+        history.record_clock_step(file.get_used_size(), modified, file.stamp.changed / 1000);
         if history.add_listing(file.get_used_size(), modified, max_span_count)
             && modified / HISTORY_SAVE_INTERVAL != previous_time / HISTORY_SAVE_INTERVAL
         {

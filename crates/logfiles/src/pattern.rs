@@ -107,9 +107,10 @@ impl SourcePaths {
     /// One hash for each glob or directory.
     pub(crate) fn list_hashes(&self) -> Vec<u64> {
         match self {
-            SourcePaths::Globs(globs) => {
-                globs.iter().map(|glob| xxh3_64(glob.as_bytes())).collect()
-            }
+            SourcePaths::Globs(globs) => globs
+                .iter()
+                .map(|glob| xxh3_64(glob.trim_end_matches('/').as_bytes()))
+                .collect(),
             SourcePaths::Directory(path) => vec![xxh3_64(path.as_os_str().as_encoded_bytes())],
         }
     }
@@ -134,7 +135,10 @@ impl Pattern {
                 }
                 SourcePaths::Globs(globs) => {
                     for glob in globs {
-                        for variant in expand_optional_directories(&glob) {
+                        // Unlike other last components, `*` enters no directory unless a slash follows it.
+                        let recursive_glob = glob.ends_with("/*/").then(|| format!("{glob}**"));
+                        let globs = std::iter::once(&glob).chain(&recursive_glob);
+                        for variant in globs.flat_map(|glob| expand_optional_directories(glob)) {
                             let pattern = Pattern::parse(source_index, groups.clone(), &variant);
                             patterns.push(pattern.map_err(|cause| GlobError {
                                 glob: glob.clone(),

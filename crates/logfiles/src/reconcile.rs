@@ -50,6 +50,12 @@ pub(crate) struct CatalogState {
 
 pub(crate) type StreamStates = HashMap<Arc<OsStr>, Arc<StreamState>>;
 
+/// The latest change time of a file in `states`, in nanoseconds since the Unix epoch.
+pub(crate) fn find_last_change_time(states: &StreamStates) -> Option<i64> {
+    let identities = states.values().flat_map(|state| state.identities.values());
+    identities.map(|it| it.fingerprint.stamp.changed).max()
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "StoredStream", into = "StoredStream")]
 pub(crate) struct StreamState {

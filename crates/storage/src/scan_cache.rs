@@ -208,6 +208,9 @@ impl ScanCache {
             {
                 entry.unrelated_predecessor = None;
             }
+            if entry.generation.path != generation.path {
+                entry.format = (entry.format.take()).map(|it| it.with_path(&generation.path));
+            }
             entry.generation = generation.clone();
             entry.end_time = EndTime::default();
             entry.head = entry.head.filter(|head| head.is_final);

@@ -59,10 +59,20 @@ impl WriteHistory {
         }
     }
 
+    /// Precedes [`Self::add_listing`]. If the file has grown to `length` under a clock that was set back, its earlier bytes
+    /// keep their times. A copy that gets its source's time does not count: its `change_time` closely follows its last write.
+    pub fn record_clock_step(&mut self, length: u64, modified: Micros, change_time: Micros) {
+        if length > self.length
+            && !(0..MIN_PAUSE).contains(&change_time.saturating_sub(self.modified))
+        {
+            self.modified = self.modified.min(modified);
+        }
+    }
+
     /// Records a later listing, and returns whether it added a span. Above `max_span_count`, merges the span whose
     /// time changes least in proportion to its age.
     pub fn add_listing(&mut self, length: u64, modified: Micros, max_span_count: usize) -> bool {
-        // No byte was written after the modification time, also if a user or a clock step has set it back.
+        // No byte was written after the modification time, also if a user has set it back.
         if modified < self.modified {
             for span in &mut self.spans {
                 span.time = span.time.min(modified);
@@ -70,7 +80,7 @@ impl WriteHistory {
             }
         }
         let last_time = self.spans[self.spans.len() - 1].time;
-        let is_new_span = length > self.length && modified - last_time >= SPAN_DURATION;
+        let is_new_span = length > self.length && (modified - last_time).abs() >= SPAN_DURATION;
         if is_new_span {
             self.spans.push(Span {
                 start: self.length,
@@ -84,7 +94,8 @@ impl WriteHistory {
         while self.spans.len() > max_span_count.max(2) {
             let get_relative_error = |index: usize| {
                 let time = self.spans[index].time;
-                (time - self.spans[index - 1].time) as f64 / (modified - time + SECOND) as f64
+                (time - self.spans[index - 1].time).abs() as f64
+                    / ((modified - time).abs() + SECOND) as f64
             };
             let merged_index = (1..self.spans.len() - 1)
                 .min_by(|&a, &b| get_relative_error(a).total_cmp(&get_relative_error(b)));
@@ -112,6 +123,11 @@ impl WriteHistory {
             });
         self.spans
             .splice(..1, earlier.spans.iter().copied().chain(rest));
+    }
+
+    /// The write time of the last of `length` bytes, if a listing has seen them all in a plain file.
+    pub fn find_last_write_time(&self, length: u64) -> Option<Micros> {
+        (self.length == length).then(|| self.get_write_time(length))
     }
 
     /// The modification time with which the byte at `offset` was first listed.
@@ -171,6 +187,19 @@ mod tests {
 
         history.add_listing(200, MINUTE, 8);
         assert_eq!(history.get_write_time(199), MINUTE);
+    }
+
+    #[test]
+    fn earlier_modification_time_of_a_grown_file_applies_to_all_bytes_only_of_a_copy() {
+        for (change_time, expected) in [(HOUR, 3 * HOUR), (3 * HOUR + SECOND, HOUR)] {
+            let mut history = WriteHistory::new(100, 3 * HOUR);
+            history.record_clock_step(200, HOUR, change_time);
+            history.add_listing(200, HOUR, 8);
+            assert_eq!(
+                [0, 100].map(|offset| history.get_write_time(offset)),
+                [expected, HOUR]
+            );
+        }
     }
 
     #[test]

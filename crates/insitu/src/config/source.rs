@@ -58,6 +58,14 @@ impl TryFrom<SourceKeys> for SourceTable {
         }
         for glob in paths.iter().flatten() {
             globset::Glob::new(glob).map_err(|error| format!("invalid paths: {error}"))?;
+            if glob
+                .split('/')
+                .any(|component| globset::Glob::new(component).is_err())
+            {
+                return Err(format!(
+                    "invalid paths: braces and brackets cannot contain `/`, so write {glob:?} as several paths"
+                ));
+            }
             if needs_shell_expansion(glob) {
                 return Err(format!(
                     "invalid paths: `~` and variables are not expanded, so write {glob:?} as an absolute path"
@@ -111,7 +119,12 @@ impl SourceTable {
                 let resolve_glob = |glob: &String| -> String {
                     let path: std::path::PathBuf =
                         Path::new(&prefix).join(glob).components().collect();
-                    path.to_string_lossy().into_owned()
+                    let suffix = if glob.ends_with('/') && path.ends_with("*") {
+                        "/"
+                    } else {
+                        ""
+                    };
+                    path.to_string_lossy().into_owned() + suffix
                 };
                 SourcePaths::Globs(globs.iter().map(resolve_glob).collect())
             }
@@ -130,5 +143,31 @@ impl SourceTable {
             path_pattern,
             format,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wildcard_with_a_trailing_slash_selects_directories() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("payment")).unwrap();
+        for name in ["a.log", "payment/b.log"] {
+            std::fs::write(root.path().join(name), format!("{name} failed\n")).unwrap();
+        }
+        for (glob, expected_count) in [("*", 1), ("*/", 2)] {
+            let source: SourceTable = toml::from_str(&format!("paths = [{glob:?}]")).unwrap();
+            let paths = source.resolve(root.path()).unwrap().paths;
+            let catalog = insitu_logfiles::Catalog::new(vec![paths], None).unwrap();
+            assert_eq!(catalog.list().streams.len(), expected_count, "{glob}");
+        }
+    }
+
+    #[test]
+    fn slash_in_braces_is_refused() {
+        let result = toml::from_str::<SourceTable>("paths = ['{a/b,c}/*.log']");
+        assert!(result.unwrap_err().to_string().contains("as several paths"));
     }
 }

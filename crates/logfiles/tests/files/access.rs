@@ -688,7 +688,6 @@ fn a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation() {
         ("backup/b.log", "backup"),
         ("2027-01-07/b.log", "*/*.log"),
         ("jobs/a-1.log", "jobs/a-1.log"),
-        ("jobs/a-1.log jobs/a1.log", "jobs/*.log default"),
     ] {
         let directory = create_logs(&format!("a.log {names}"));
         let catalog = open_catalog(&directory, &["*.log partner", source]);
@@ -719,4 +718,41 @@ fn two_sources_of_another_group_open_no_numbered_archive() {
     let sources = ["*.log partner", "*.log web", "archive/*.log web"];
     let view = describe_view(&directory, &open_catalog(&directory, &sources), "web");
     assert!(!view.contains("a-1.log"), "{view}");
+}
+
+#[test]
+fn a_subdirectory_with_its_own_group_needs_no_other() {
+    let directory = create_logs("a.log jobs/a-1.log jobs/a1.log");
+    let catalog = open_catalog(&directory, &["*.log partner", "jobs/*.log jobs"]);
+    assert_eq!(
+        describe_view(&directory, &catalog, "jobs"),
+        "jobs/a-1.log jobs/a1.log"
+    );
+}
+
+#[test]
+fn the_copy_of_the_state_is_used_only_if_it_has_later_changes() {
+    for restored_directory in ["cache", "state"] {
+        let directory = create_logs("b.log");
+        let get_state_path = |name| directory.get_cache_path().with_file_name(name);
+        let open_catalog = || {
+            Catalog::open(CatalogConfig {
+                state_directory: Some(get_state_path("state")),
+                ..create_config(&directory, &["a.log partner", "*.log"])
+            })
+            .unwrap()
+        };
+        open_catalog().list();
+        let path = get_state_path(restored_directory).join("files.state");
+        let backup = fs::read(&path).unwrap();
+        directory.wait_for_settled_stamps();
+        directory.write("a.log", generate_lines(20..40));
+        open_catalog().list();
+        directory.rename("a.log", "saved.log");
+        open_catalog().list();
+        fs::write(path, backup).unwrap();
+        let own_file = fs::File::open(get_state_path("state").join("files.state")).unwrap();
+        own_file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert_views(&directory, &open_catalog(), ["saved.log", "b.log"]);
+    }
 }

@@ -3,7 +3,8 @@
 //! Each step back in the time of day starts the next day, and the last event lies in the day before the file's
 //! modification time. Together these fix the time of the first event, which parsing starts from. It changes only
 //! after a pause of a whole day, and then the chunks that were parsed from another time no longer apply.
-//! If the modification time is that of a copy, a date in the file's name is that of the first event.
+//! A recorded time of the last write replaces the modification time, which may be that of a compression.
+//! If neither is that of the last event, a date in the file's name is that of the first event.
 
 use crate::content::{Content, EventStream};
 use crate::index::SegmentSet;
@@ -64,15 +65,19 @@ fn correct_start(
     let Some(last_time) = state.get_time().filter(|_| state.is_date_assumed()) else {
         return Ok(None);
     };
-    let modified = content.generation.modified;
+    let generation = content.generation.refresh_length();
     let is_last_write =
-        (modified - last_time + MAX_WRITE_DELAY).rem_euclid(DAY) <= 2 * MAX_WRITE_DELAY;
+        |time: &Micros| (time - last_time + MAX_WRITE_DELAY).rem_euclid(DAY) <= 2 * MAX_WRITE_DELAY;
+    let modified = (generation.length)
+        .and_then(|length| generation.write_history.find_last_write_time(length))
+        .filter(|time| is_last_write(time) || !is_last_write(&generation.modified))
+        .unwrap_or(generation.modified);
     let day_count = match content
         .format
         .get_file_day_start()
         .zip(content.assumed_start)
     {
-        Some((day_start, first_time)) if !is_last_write => {
+        Some((day_start, first_time)) if !is_last_write(&modified) => {
             -(first_time - day_start).div_euclid(DAY)
         }
         _ => (modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY),

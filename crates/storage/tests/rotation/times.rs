@@ -322,3 +322,26 @@ fn stale_clocks_at_boot_move_no_other_line_to_another_year() {
         check_times(&mut node, &Vec::from_iter(times));
     }
 }
+
+#[test]
+fn times_of_day_keep_their_dates_if_they_are_compressed_days_later() {
+    for (name, listed_count) in [("a.1.log.gz", 3000), ("a.2024-03-05.log.gz", 2990)] {
+        for is_indexed in [false, true] {
+            let mut node = Node::new(is_indexed);
+            let times = Vec::from_iter((0..3000).map(|index| MIDNIGHT + index * 10 * SECOND));
+            let [path, staged_path] = ["a.log", ".staged"].map(|name| node.get_log_path(name));
+            append_times_of_day(&path, &times[..listed_count]);
+            check_times(&mut node, &times[..listed_count]);
+            append_times_of_day(&staged_path, &times);
+            fs::write(
+                &staged_path,
+                compress_gzip(&fs::read(&staged_path).unwrap()),
+            )
+            .unwrap();
+            set_modified(&staged_path, MIDNIGHT + 3 * DAY);
+            fs::rename(staged_path, node.get_log_path(name)).unwrap();
+            fs::remove_file(path).unwrap();
+            check_times(&mut node, &times);
+        }
+    }
+}

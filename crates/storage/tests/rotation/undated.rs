@@ -183,3 +183,19 @@ fn find_text_after_fragment(fragment: &str, text: &str, write_time: i64) -> Stri
     let (_, lines) = search_lines(&*node.open_snapshot(), "failed", Window::ALL);
     String::from_utf8(lines[0].content.get_text().to_vec()).unwrap()
 }
+
+#[test]
+fn line_that_is_written_under_a_stale_clock_moves_no_earlier_line() {
+    for is_indexed in [false, true] {
+        let mut node = Node::new(is_indexed);
+        write_at(&mut node, "a.log", "level=info msg=first\n", 3 * HOUR);
+        check_times(&mut node, "*", &[3 * HOUR]);
+        // Without an index directory, only an open store keeps the write times.
+        if is_indexed {
+            node.close_store();
+        }
+        append(&node.get_log_path("a.log"), b"level=info msg=second\n");
+        set_modified(&node.get_log_path("a.log"), MIDNIGHT + HOUR);
+        check_times(&mut node, "*", &[HOUR, 3 * HOUR]);
+    }
+}
