@@ -5,10 +5,12 @@
 //! where earlier releases read and write it. A file that fails its checksum is absent.
 
 use crate::decode::{CheckpointFile, Compression};
+use crate::error::CatalogError;
 use crate::fingerprint::Fingerprint;
 use foldhash::HashSet;
 use serde::Serialize;
 use std::fs;
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -78,16 +80,21 @@ impl Cache {
 
     /// The bytes of the state's own file, and those of its copy if that was modified later. Without a state directory,
     /// the copy is the only file.
-    pub fn read_states(&self) -> [Option<Vec<u8>>; 2] {
+    pub fn read_states(&self) -> Result<[Option<Vec<u8>>; 2], CatalogError> {
         let [own, copy] = [&self.state_directory, &self.directory].map(|directory| {
             let path = directory.as_ref()?.join(STATE_FILE_NAME);
-            let bytes = fs::read(&path).ok()?;
+            let bytes = match fs::read(&path) {
+                Ok(bytes) => bytes,
+                Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return None,
+                Err(error) => return Some(Err(CatalogError::UnreadableState { path, error })),
+            };
             let (checksum, body) = bytes.split_first_chunk()?;
             let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION);
-            is_intact.then_some((path.metadata().ok()?.modified().ok(), body.to_vec()))
+            is_intact.then_some(Ok((path.metadata().ok()?.modified().ok(), body.to_vec())))
         });
+        let (own, copy) = (own.transpose()?, copy.and_then(Result::ok));
         let copy = copy.filter(|copy| own.as_ref().is_none_or(|own| copy.0 > own.0));
-        [own, copy].map(|file| file.map(|(_, body)| body))
+        Ok([own, copy].map(|file| file.map(|(_, body)| body)))
     }
 
     /// The bytes for [`Cache::write_state`], if anything was learned since the last call.

@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::config::CatalogConfig;
-use crate::error::{GlobError, Problem, SkippedFile};
+use crate::error::{CatalogError, Problem, SkippedFile};
 use crate::generation::Generation;
 use crate::mounts::{MountGuard, Mounts};
 use crate::observe::FileObserver;
@@ -117,7 +117,7 @@ impl Catalog {
     pub fn new(
         sources: Vec<SourcePaths>,
         cache_directory: Option<PathBuf>,
-    ) -> Result<Catalog, GlobError> {
+    ) -> Result<Catalog, CatalogError> {
         Catalog::open(CatalogConfig {
             sources: sources.into_iter().map(|paths| (paths, None)).collect(),
             cache_directory,
@@ -125,12 +125,12 @@ impl Catalog {
         })
     }
 
-    pub fn open(config: CatalogConfig) -> Result<Catalog, GlobError> {
+    pub fn open(config: CatalogConfig) -> Result<Catalog, CatalogError> {
         Catalog::create(config, None)
     }
 
     /// A catalog of `config` that knows all that this one has learned. This one stays usable.
-    pub fn reopen(&self, config: CatalogConfig) -> Result<Catalog, GlobError> {
+    pub fn reopen(&self, config: CatalogConfig) -> Result<Catalog, CatalogError> {
         match config == self.0.config {
             true => Ok(Catalog(self.0.clone())),
             false => Catalog::create(config, Some(&self.0)),
@@ -140,7 +140,7 @@ impl Catalog {
     fn create(
         config: CatalogConfig,
         predecessor: Option<&SharedCatalog>,
-    ) -> Result<Catalog, GlobError> {
+    ) -> Result<Catalog, CatalogError> {
         let patterns = Pattern::parse_sources(&config)?;
         let cache = Arc::new(Cache::open(
             config.cache_directory.clone(),
@@ -154,7 +154,7 @@ impl Catalog {
                 let state = predecessor.latest.lock().state.clone();
                 StoredState::copy_from(&state)
             }
-            None => StoredState::load(&cache),
+            None => StoredState::load(&cache)?,
         };
         Ok(Catalog(Arc::new(SharedCatalog {
             latest: Mutex::new(Latest {

@@ -32,6 +32,7 @@ pub const MAX_FILE_COUNT: usize = 20_000;
 /// The files of one stream.
 #[derive(Debug, PartialEq)]
 pub(crate) struct StreamFiles {
+    /// That of the last member.
     pub source_index: usize,
     /// The stream's path without symlinks, which identifies it.
     pub real_path: PathBuf,
@@ -43,6 +44,8 @@ pub(crate) struct StreamFiles {
 
 #[derive(Debug, PartialEq)]
 pub(crate) struct Member {
+    /// The first source that matches the file, or takes it for a rotation of this stream.
+    pub source_index: usize,
     pub real_path: PathBuf,
     pub path: PathBuf,
     pub rank: NameRank,
@@ -132,6 +135,9 @@ impl Discovery {
             stream
                 .members
                 .sort_by(|a, b| (&a.rank, &a.real_path).cmp(&(&b.rank, &b.real_path)));
+            if let Some(member) = stream.members.last() {
+                stream.source_index = member.source_index;
+            }
         }
         Discovery {
             streams: streams.into_iter().map(Arc::new).collect(),
@@ -153,6 +159,7 @@ impl Discovery {
     /// What stands for the last walk after a restart.
     pub fn restore(olddirs: BTreeSet<OsString>, states: &StreamStates) -> Discovery {
         let restore_member = |identity: &Identity| Member {
+            source_index: 0,
             real_path: identity.real_path.as_ref().into(),
             path: identity.real_path.as_ref().into(),
             rank: NameRank::Renamed,

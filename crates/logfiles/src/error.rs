@@ -11,6 +11,14 @@ pub struct GlobError {
     pub cause: String,
 }
 
+#[derive(Debug, thiserror::Error)]
+pub enum CatalogError {
+    #[error(transparent)]
+    Glob(#[from] GlobError),
+    #[error("cannot read {}, which has the logs' access groups and write times: {error}; the agent's user must own the state directory and its files", path.display())]
+    UnreadableState { path: PathBuf, error: io::Error },
+}
+
 /// A file or directory whose content is missing from a listing.
 #[derive(Clone, Debug)]
 pub struct Problem {

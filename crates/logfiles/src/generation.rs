@@ -19,6 +19,8 @@ use std::sync::{Arc, Weak};
 pub struct Generation {
     /// Unique on the node, and the same across rotation, compression, growth and restarts.
     pub id: u64,
+    /// The source whose options apply. The files of one stream can have different ones.
+    pub source_index: usize,
     /// Where the content was when it was listed.
     pub path: PathBuf,
     /// Microseconds since the Unix epoch.

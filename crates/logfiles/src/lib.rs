@@ -52,7 +52,7 @@ pub use access::Access;
 pub use catalog::{Catalog, Listing};
 pub use config::CatalogConfig;
 pub use discovery::MAX_FILE_COUNT;
-pub use error::{GlobError, Problem, ReadError, SkippedFile};
+pub use error::{CatalogError, GlobError, Problem, ReadError, SkippedFile};
 pub use generation::Generation;
 pub use mark::ContentMark;
 pub use names::may_be_log;

@@ -359,6 +359,7 @@ fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fing
     Arc::ptr_eq(&generation.fingerprint, fingerprint)
         && generation.path.as_os_str() == member.path.as_os_str()
         && generation.real_path.as_os_str() == member.real_path.as_os_str()
+        && generation.source_index == member.source_index
         && generation.length == fingerprint.get_length()
 }
 
@@ -376,6 +377,7 @@ fn create_generation(
     } = identity;
     Arc::new(Generation {
         id: *id,
+        source_index: member.source_index,
         revision: *revision,
         path: member.path.clone(),
         modified: fingerprint.stamp.get_modified_micros(),

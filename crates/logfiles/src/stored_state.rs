@@ -6,6 +6,7 @@ use crate::access::GroupHistory;
 use crate::cache::Cache;
 use crate::config::CatalogConfig;
 use crate::discovery::Discovery;
+use crate::error::CatalogError;
 use crate::identity::AbsentIdentities;
 use crate::pattern::Pattern;
 use crate::reconcile::{CatalogState, find_last_change_time};
@@ -46,22 +47,22 @@ impl StoredState {
 
     /// The copy in the cache directory is newer after a rollback or a failed write, but also if it was restored from a
     /// backup. The change times of its files tell these apart.
-    pub fn load(cache: &Cache) -> StoredState {
-        let [own_body, copy_body] = cache.read_states().map(Option::unwrap_or_default);
+    pub fn load(cache: &Cache) -> Result<StoredState, CatalogError> {
+        let [own_body, copy_body] = cache.read_states()?.map(Option::unwrap_or_default);
         let own: Option<StoredState> = postcard::from_bytes(&own_body).ok();
         let own_time = own
             .as_ref()
             .map(|own| find_last_change_time(&own.state.streams));
         let get_time = |state: &CatalogState| Some(find_last_change_time(&state.streams));
         let own = own.unwrap_or_default();
-        match postcard::from_bytes::<StoredState>(&copy_body) {
+        Ok(match postcard::from_bytes::<StoredState>(&copy_body) {
             Ok(copy) if get_time(&copy.state) > own_time => copy,
             Ok(_) => own,
             Err(_) => match postcard::from_bytes(&copy_body) {
                 Ok(state) if get_time(&state) >= own_time => own.merge_earlier_release(state),
                 _ => own,
             },
-        }
+        })
     }
 
     /// A copy without the parts that refer to the catalog of `state`.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 #[derive(Clone, Debug)]
 pub struct Stream {
+    /// That of the newest file by name.
     pub source_index: usize,
     /// The name without rotation and compression suffixes.
     pub path: PathBuf,

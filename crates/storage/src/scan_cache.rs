@@ -198,7 +198,7 @@ impl ScanCache {
         };
         let mut entries = self.0.lock();
         let entry = entries.entry(generation.id).or_insert_with(create_entry);
-        if has_changed {
+        if has_changed || entry.generation.source_index != generation.source_index {
             *entry = create_entry();
         } else if !Arc::ptr_eq(&entry.generation, generation) {
             if entry

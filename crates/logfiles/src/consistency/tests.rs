@@ -15,6 +15,7 @@ type FileKey = (usize, usize, u64);
 
 fn create_member(path: PathBuf, rank: NameRank, inode: u64) -> Member {
     Member {
+        source_index: 0,
         real_path: path.clone(),
         path,
         rank,

@@ -1,7 +1,9 @@
 //! Records every source that selects a file, not only the one that reads it, and derives the file's access groups.
 
 use super::StreamFiles;
+use super::walk::Selector;
 use crate::access::{GroupSet, PathGroups};
+use crate::names::has_ambiguous_extension;
 use foldhash::HashMap;
 use std::path::{Path, PathBuf};
 
@@ -28,6 +30,7 @@ struct FileClaims {
 }
 
 struct RotationClaim {
+    source_index: usize,
     groups: GroupSet,
     stream_path: PathBuf,
     evidence: Evidence,
@@ -43,23 +46,24 @@ impl Claims {
         }
     }
 
-    /// A source of `groups` takes the file at `real_path` for a rotation of the stream at `stream_path`.
+    /// `selector` takes the file at `real_path` for a rotation of the stream at `stream_path`.
     pub fn add_rotation(
         &mut self,
         real_path: &Path,
-        groups: &GroupSet,
+        selector: Selector<'_>,
         stream_path: &Path,
         evidence: Evidence,
     ) {
         let claims = self.0.entry(real_path.into()).or_default();
         claims.rotations.push(RotationClaim {
-            groups: groups.clone(),
+            source_index: selector.source_index,
+            groups: selector.groups.clone(),
             stream_path: stream_path.into(),
             evidence,
         });
     }
 
-    /// Sets the `groups` and the `parent_stream` of each member.
+    /// Sets the `groups` and the `parent_stream` of each member, and gives a rotation to the first source that reads it.
     pub fn assign_groups(&self, stream: &mut StreamFiles) {
         for member in &mut stream.members {
             let Some(claims) = self.0.get(&member.real_path) else {
@@ -71,6 +75,13 @@ impl Claims {
             };
             for rotation in &claims.rotations {
                 let is_own_stream = rotation.stream_path == stream.real_path;
+                if is_own_stream
+                    && rotation.evidence != Evidence::Possible
+                    && !claims.is_named
+                    && !has_ambiguous_extension(stream.real_path.as_os_str())
+                {
+                    member.source_index = member.source_index.min(rotation.source_index);
+                }
                 let is_other_log = |other: &RotationClaim| {
                     other.evidence != Evidence::Possible
                         && other.stream_path != rotation.stream_path

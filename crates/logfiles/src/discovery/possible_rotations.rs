@@ -64,10 +64,9 @@ impl<'a> Walk<'a> {
                     && (rivals.list_owners(entry, name)).all(|it| is_likely && it.groups.is_empty())
                 {
                     let real_path = child.real_path.join(entry.get_name());
-                    let groups = selector.groups;
                     (self.claims).add_rotation(
                         &real_path,
-                        groups,
+                        selector,
                         &stream_path,
                         Evidence::Possible,
                     );

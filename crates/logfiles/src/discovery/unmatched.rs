@@ -184,12 +184,12 @@ impl<'a> Walk<'a> {
                 }
             };
             if is_rotation {
-                let mut member = child.create_member(entry, stream_name);
+                let mut member = child.create_member(selector, entry, stream_name);
                 member.rank = member.rank.min(NameRank::Renamed);
                 member.is_archived = true;
                 member.is_tentative = matches!(selector.file, Component::Any)
                     && names::has_ambiguous_extension(stream_name);
-                let location = parent.locate_stream(selector, stream_name);
+                let location = parent.locate_stream(stream_name);
                 let evidence = match is_archive {
                     true if child.directory.has_file(stream_name) => Evidence::Weak,
                     true => Evidence::Strong,
@@ -222,7 +222,7 @@ impl<'a> Walk<'a> {
                 .filter(|name| !child.directory.has_file(name));
             let kept_name = (may_keep_name && selector.file.matches(own_name)).then_some(own_name);
             let name = kept_name.into_iter().chain(stem_name).find(|name| {
-                let member = child.create_member(entry, name);
+                let member = child.create_member(selector, entry, name);
                 !self.claimed_files.contains(&member.real_path)
                     && previous.has_member(&parent.directory.real_path.join(name), &member)
             })?;
@@ -249,8 +249,8 @@ impl<'a> Walk<'a> {
             else {
                 continue;
             };
-            let member = visited.create_member(entry, &stem.stream_name);
-            let location = visited.locate_stream(selector, &stem.stream_name);
+            let member = visited.create_member(selector, entry, &stem.stream_name);
+            let location = visited.locate_stream(&stem.stream_name);
             let is_claimed = self.claimed_files.contains(&member.real_path);
             // Only a source that does not select the live file beside it makes such a file a stream of its own.
             if stem.is_rotation
@@ -285,12 +285,7 @@ impl<'a> Walk<'a> {
             }
             return;
         }
-        (self.claims).add_rotation(
-            &member.real_path,
-            selector.groups,
-            &location.real_path,
-            evidence,
-        );
+        (self.claims).add_rotation(&member.real_path, selector, &location.real_path, evidence);
         self.add_member(selector, location, member);
     }
 }

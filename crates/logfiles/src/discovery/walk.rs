@@ -66,22 +66,26 @@ pub(super) struct VisitedDirectory {
 
 /// The stream that a file is added to.
 pub(super) struct StreamLocation {
-    source_index: usize,
     pub real_path: PathBuf,
     path: PathBuf,
 }
 
 impl VisitedDirectory {
-    pub fn locate_stream(&self, selector: Selector<'_>, name: &OsStr) -> StreamLocation {
+    pub fn locate_stream(&self, name: &OsStr) -> StreamLocation {
         StreamLocation {
-            source_index: selector.source_index,
             real_path: self.directory.real_path.join(name),
             path: self.path.join(name),
         }
     }
 
-    pub fn create_member(&self, entry: &Entry, stream_name: &OsStr) -> Member {
+    pub fn create_member(
+        &self,
+        selector: Selector<'_>,
+        entry: &Entry,
+        stream_name: &OsStr,
+    ) -> Member {
         Member {
+            source_index: selector.source_index,
             real_path: self.directory.real_path.join(entry.get_name()),
             path: self.path.join(entry.get_name()),
             rank: NameRank::new(entry.get_name(), stream_name),
@@ -363,8 +367,8 @@ impl<'a> Walk<'a> {
         stream_name: &OsStr,
         link_paths: Option<[&Path; 2]>,
     ) {
-        let mut member = visited.create_member(entry, stream_name);
-        let mut stream = visited.locate_stream(selector, stream_name);
+        let mut member = visited.create_member(selector, entry, stream_name);
+        let mut stream = visited.locate_stream(stream_name);
         if let Some([file_path, stream_path]) = link_paths {
             member.path = file_path.to_owned();
             stream.path = stream_path.to_owned();
@@ -396,7 +400,7 @@ impl<'a> Walk<'a> {
             .streams
             .entry(location.real_path)
             .or_insert_with_key(|real_path| StreamFiles {
-                source_index: location.source_index,
+                source_index: member.source_index,
                 real_path: real_path.clone(),
                 path: location.path,
                 members: Vec::new(),
@@ -412,9 +416,9 @@ impl<'a> Walk<'a> {
             && let Some(stream) = self.streams.get_mut(&location.real_path)
             && stream.members.iter().any(|member| member.is_tentative)
         {
-            stream.source_index = location.source_index;
-            for member in &mut stream.members {
-                member.is_tentative = false;
+            for other in &mut stream.members {
+                other.source_index = member.source_index;
+                other.is_tentative = false;
             }
         }
     }

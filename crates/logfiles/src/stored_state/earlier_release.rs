@@ -102,7 +102,7 @@ mod tests {
     fn run_earlier_release(root: &Path) {
         list_file(root, false);
         let cache = Cache::open(Some(root.join("index")), None);
-        let state = StoredState::load(&cache).state;
+        let state = StoredState::load(&cache).unwrap().state;
         cache.write_state(&postcard::to_vec(&state).unwrap());
         if let Ok(file) = File::open(root.join("state/files.state")) {
             file.set_modified(UNIX_EPOCH).unwrap();

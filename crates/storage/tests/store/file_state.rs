@@ -5,7 +5,7 @@ use crate::support::*;
 use insitu_model::record::LineKey;
 use insitu_model::store::{LineSearch, LogStore};
 use insitu_query::filter::Filter;
-use insitu_query::time::Window;
+use insitu_query::time::{DAY, HOUR, Window};
 use insitu_storage::{AgentDirectories, Store};
 use std::fs::{self, File};
 use std::io::Write;
@@ -92,4 +92,40 @@ fn state_that_is_saved_at_the_exit_has_the_last_write_times() {
     store.save_state();
     append_line(40);
     assert_eq!(list_keys(&open_store())[1..], keys);
+}
+
+#[test]
+fn each_file_of_a_stream_has_the_options_of_its_source() {
+    let node = Node::new(0);
+    let mut config = create_config(&node.logs, None);
+    let sources = [
+        ("archive/*", "+01:00"),
+        ("app.log", "UTC"),
+        ("**/*", "+02:00"),
+    ];
+    config.sources = Vec::from(sources.map(|(glob, timezone)| {
+        let mut source = config.sources[0].clone();
+        source.paths =
+            insitu_storage::SourcePaths::Globs(vec![format!("{}/{glob}", node.logs.display())]);
+        source.format.timezone = Some(timezone.to_owned());
+        source
+    }));
+    let store = Store::open(config, AgentDirectories::default()).unwrap();
+    let list_hours = || Vec::from_iter(list_keys(&store).iter().map(|key| key.time % DAY / HOUR));
+    for (name, hour) in [
+        ("app.log", 20),
+        ("archive/app.log.2", 15),
+        ("old/app.log.3", 10),
+    ] {
+        let path = node.logs.join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, format!("2024-03-05 {hour}:00:00 INFO paid\n")).unwrap();
+    }
+    assert_eq!(list_hours(), [20, 14, 10]);
+    fs::rename(
+        node.logs.join("app.log"),
+        node.logs.join("archive/app.log.1"),
+    )
+    .unwrap();
+    assert_eq!(list_hours(), [19, 14, 10]);
 }
