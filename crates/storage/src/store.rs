@@ -201,12 +201,17 @@ impl LogStore for Store {
 
     fn list_services(&self) -> BTreeSet<String> {
         let listing = self.shared.list_files(self.groups.as_deref());
-        let get_service = |stream: &Stream| {
-            self.shared.sources[stream.source_index]
-                .create_fields(stream, &stream.path)
-                .service
-        };
-        listing.streams.iter().map(get_service).collect()
+        let mut services = BTreeSet::new();
+        for stream in &listing.streams {
+            for files in stream
+                .generations
+                .chunk_by(|a, b| a.source_index == b.source_index)
+            {
+                let source = &self.shared.sources[files[0].source_index];
+                services.insert(source.create_fields(stream, &stream.path).service);
+            }
+        }
+        services
     }
 
     fn list_stream_identities(&self) -> Vec<(u64, String)> {

@@ -106,7 +106,7 @@ fn list_competing_sources(
             stream
                 .generations
                 .iter()
-                .map(|file| (file.get_file_id(), stream.source_index))
+                .map(|file| (file.get_file_id(), file.source_index))
         })
         .collect();
     let mut listings = Vec::new();
@@ -123,12 +123,11 @@ fn list_competing_sources(
             .iter()
             .filter_map(find_other_source)
             .collect();
-        listing.streams = Vec::from_iter(
-            streams
-                .iter()
-                .filter(|it| it.source_index == index)
-                .cloned(),
-        );
+        listing.streams = streams.clone();
+        listing.streams.retain_mut(|stream| {
+            stream.generations.retain(|it| it.source_index == index);
+            !stream.generations.is_empty()
+        });
         listings.push((
             source,
             SourceListing {
