@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::config::CatalogConfig;
-use crate::error::{CatalogError, Problem, SkippedFile};
+use crate::error::{CatalogError, Problem, ReadError, SkippedFile};
 use crate::generation::Generation;
 use crate::mounts::{MountGuard, Mounts};
 use crate::observe::FileObserver;
@@ -244,6 +244,25 @@ impl SharedCatalog {
         find_successor(&listing, lost)
             .filter(|found| !Arc::ptr_eq(found, tried))
             .or_else(|| find_successor(&self.list_after(call_start), lost))
+    }
+
+    /// Why [`Self::relocate`] has not found `lost`. The state keeps the identity of a file that is only unreadable.
+    pub fn explain_loss(&self, lost: &Generation) -> ReadError {
+        let latest = self.latest.lock();
+        let (state, listing) = (latest.state.clone(), latest.listing.clone());
+        drop(latest);
+        let mut identities = state.streams.values().flat_map(|it| it.identities.values());
+        let mut files = listing.streams.iter().flat_map(|it| &it.generations);
+        let is_unreadable = !listing.problems.is_empty()
+            && files.all(|it| it.id != lost.id)
+            && (identities.any(|it| it.id == lost.id)
+                || state.absent_identities.is_unreadable(lost.id));
+        match is_unreadable {
+            true => ReadError::Unreadable(
+                "it has moved during the query, and cannot be opened".to_owned(),
+            ),
+            false => ReadError::Gone,
+        }
     }
 
     fn save_new_groups(&self) {

@@ -1,5 +1,7 @@
 //! Identifies the content of one file from a few short reads.
 
+mod timestamps;
+
 use crate::decode::{
     Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH, SPACING,
 };
@@ -242,22 +244,12 @@ impl Fingerprint {
             || (self.head.len() < HEAD_LENGTH && !self.may_recur())
     }
 
-    /// Whether the first line with a time, or a line before it, has a date.
-    pub fn has_date(&self) -> bool {
-        static DATE: LazyLock<Regex> = LazyLock::new(|| {
-            let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
-            let pattern = format!(
-                r"(?-u)\d{{4}}[-/.]\d\d?[-/.]\d|\d[-/]\d\d?[-/]\d\d|\d\.\d\d\.(?:\d{{4}}|\d\d \d\d:)|(?:19|20)\d\d[01]\d[0-3]\d|\d{{10}}|\d{{4,6}} \d\d:\d\d|\b{month}[ /-]+\d"
-            );
-            Regex::new(&pattern).expect("the pattern is valid")
-        });
-        find_timestamp(&self.head).is_some_and(|(_, end)| DATE.is_match(&self.head[..end]))
-    }
-
-    /// Whether a program may write the same content again: whole lines without a date, such as a banner, or the
+    /// Whether a program may write the same content again: whole lines without dated events, such as a banner, or the
     /// output of a daily job that has only times of day.
     pub fn may_recur(&self) -> bool {
-        self.prefix_hash.is_none() && !self.is_fragment() && !self.has_date()
+        self.prefix_hash.is_none()
+            && !self.is_fragment()
+            && (!self.has_date() || self.has_only_build_times())
     }
 
     /// Whether both may be outputs of a program that writes no date and no final newline, and not the start of a copy.
@@ -275,40 +267,6 @@ impl Fingerprint {
     /// Whether the content is a few whole lines, which may be all that a program has written since its start.
     pub fn is_short_text(&self) -> bool {
         self.head.len() < HEAD_LENGTH && self.head.ends_with(b"\n")
-    }
-
-    /// Whether the content has dated events, and not only a banner with the time of a build.
-    pub fn is_distinctive(&self) -> bool {
-        let has_second_time = |end: usize| find_timestamp(&self.head[end..]).is_some();
-        let is_long_record = |end: usize| end == HEAD_LENGTH || self.head.starts_with(b"{");
-        self.has_date()
-            && (self.prefix_hash.is_some()
-                || find_timestamp(&self.head)
-                    .is_some_and(|(_, end)| has_second_time(end) || is_long_record(end)))
-    }
-
-    /// Whether the content is a short text in which each time has a label of its own, as a banner's build and commit dates do.
-    pub fn may_be_banner(&self) -> bool {
-        static LEVEL: LazyLock<Regex> = LazyLock::new(|| {
-            Regex::new(r"(?i-u)\b(?:trace|debug|info|notice|warn(?:ing)?|err(?:or)?|crit(?:ical)?|fatal|severe)\b|^\W*[A-Z](?:\W|\d)").expect("the pattern is valid")
-        });
-        let (mut rest, mut labels) = (&*self.head, HashSet::default());
-        let next_label = || {
-            let (start, end) = find_timestamp(rest)?;
-            let prefix = rest.split_off(..end)?[..start]
-                .rsplit(|&byte| byte == b'\n')
-                .next()?;
-            Some(Vec::from_iter(
-                LEVEL
-                    .replace_all(prefix, b"")
-                    .iter()
-                    .copied()
-                    .filter(|it| it.is_ascii_alphabetic()),
-            ))
-        };
-        self.is_short_text()
-            && !self.head.starts_with(b"{")
-            && std::iter::from_fn(next_label).all(|label| labels.insert(label))
     }
 
     /// The mark at the end of the readable content, if known.
@@ -482,34 +440,6 @@ pub(crate) fn find_timed_line_end(head: &[u8]) -> Option<usize> {
         Regex::new(r"(?-u)(?:\d\d:\d\d:\d\d|\d{10})[^\r\n]*\r?\n?").expect("the pattern is valid")
     });
     TIMED_LINE.find(head).map(|line| line.end())
-}
-
-/// The start of the first timestamp in `head`, and the end of its line. Unlike in [`find_timed_line_end`], on which IDs
-/// depend, a long number must be a compact date or an epoch time from 2008 to 2039, and no multiple of 64 KiB.
-fn find_timestamp(head: &[u8]) -> Option<(usize, usize)> {
-    static CANDIDATE: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r"(?-u)\d\d:\d\d:\d\d|\d{10,}").expect("the pattern is valid"));
-    static TIMESTAMP: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(?-u):|^(?:1[2-9]|2[01])\d{8}(?:\d{3}){0,3}$|^(?:20\d\d|2\d)(?:0[1-9]|1[0-2])[0-3]\d[0-2]\d[0-5]\d")
-            .expect("the pattern is valid")
-    });
-    // These times count only on a line that has a long number too, since instances share a minute.
-    static OTHER_TIME: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(?m-u)^\[?(?:\d{4}[-/.]\d\d[-/.]\d\d[ T]\d\d:\d\d|@40000000).*\z")
-            .expect("the pattern is valid")
-    });
-    let is_size = |text: &[u8]| {
-        let number = String::from_utf8_lossy(text).parse::<u64>();
-        text.len() == 10 && number.is_ok_and(|number| number.is_multiple_of(64 << 10))
-    };
-    let mut candidates = CANDIDATE.find_iter(head);
-    let start = candidates
-        .find(|it| {
-            (TIMESTAMP.is_match(it.as_bytes()) && !is_size(it.as_bytes()))
-                || OTHER_TIME.is_match(&head[..it.end()])
-        })?
-        .start();
-    Some((start, start + find_timed_line_end(&head[start..])?))
 }
 
 /// The mark at the end of `head`, which only NUL bytes precede.

@@ -336,24 +336,38 @@ impl StreamObservation {
         groups
     }
 
-    /// Moves the copies of unreadable files to `substitutes`: those that `previous` has dropped, and new ones with dated events.
+    /// Moves the copies of unreadable files to `substitutes`: those that `previous` has dropped, and new ones that are no other run's output.
     fn find_substitutes(&mut self, previous: &StreamState) {
         for source_id in self.unreadable_files.keys() {
-            let source = &previous.identities[source_id].fingerprint;
+            let identity = &previous.identities[source_id];
+            let source = &identity.fingerprint;
             let members = &self.files.members;
             let source_member = members.iter().find(|member| member.inode == source_id.1);
             let source_groups = source_member.map(|member| member.groups.get_named_groups());
             let is_copy = |(member_index, file): &(usize, Arc<Fingerprint>)| {
                 let member = &members[*member_index];
                 let earlier = previous.fingerprints.get(&file.stamp.get_file_id());
+                // As in `StreamChange::is_later_copy`, which decides this if both files are readable.
+                let is_archived_under_same_name = source_member.is_some_and(|source_member| {
+                    member.is_archived
+                        && !source_member.is_archived
+                        && strip_compression(member.get_name())
+                            == strip_compression(source_member.get_name())
+                        && *source_member.real_path == *identity.real_path
+                        && file.stamp.modified >= source.stamp.modified
+                });
                 let has_same_events = || {
                     member.rank != NameRank::Live
-                        && file.is_distinctive()
+                        && (file.is_distinctive()
+                            || file.prefix_hash.is_some()
+                            || is_archived_under_same_name)
                         && source_groups == Some(member.groups.get_named_groups())
                 };
+                let is_same_archive = file.compression.is_some()
+                    && file.get_archive_key() == source.get_archive_key();
                 find_identity(&previous.identities, file).is_none()
                     && source.starts_like(file)
-                    && source.is_known_to_hold(file)
+                    && (is_same_archive || source.is_known_to_hold(file))
                     && (earlier.is_some_and(|it| it.has_same_lineage(file)) || has_same_events())
             };
             let copies = self.contents.extract_if(.., |content| is_copy(content));

@@ -186,7 +186,7 @@ impl ContentReader {
             let catalog = self.listed.catalog.upgrade().ok_or(ReadError::Gone)?;
             self.current = catalog
                 .relocate(&self.listed, &self.current)
-                .ok_or(ReadError::Gone)?;
+                .ok_or_else(|| catalog.explain_loss(&self.listed))?;
         }
         Err(ReadError::Gone)
     }

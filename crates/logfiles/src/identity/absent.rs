@@ -40,6 +40,14 @@ impl AbsentIdentities {
         self.unlisted.iter().chain(unreadable).map(|it| it.id)
     }
 
+    /// Whether an unreadable file has the modification time of the generation `id`, as its archive does.
+    pub fn is_unreadable(&self, id: u64) -> bool {
+        self.unreadable.iter().any(|entry| {
+            let modified = entry.identity.fingerprint.stamp.modified;
+            entry.identity.id == id && entry.candidates.iter().any(|it| it.modified == modified)
+        })
+    }
+
     pub fn index_files(&self) -> HashMap<FileId, Vec<usize>> {
         let mut indexes: HashMap<_, Vec<_>> = HashMap::default();
         for (index, identity) in self.unlisted.iter().enumerate() {

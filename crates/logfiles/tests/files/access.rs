@@ -324,6 +324,15 @@ fn a_file_without_a_rotations_name_inherits_a_group_only_for_dated_events() {
             "INFO 2027-01-09T12:00:00Z a\nWARN 2027-01-09T12:00:01Z b\n".to_owned(),
             ["us/job.log", ""],
         ),
+        (
+            "20270109T120000123Z card declined\n".repeat(2),
+            ["us/job.log", ""],
+        ),
+        (
+            "msg=paid time=2027-01-09T12:00:00Z\nmsg=declined time=2027-01-09T12:00:01Z\n"
+                .to_owned(),
+            ["us/job.log", ""],
+        ),
         ("card declined\n".repeat(5000), ["", "us/job.log"]),
         (
             "cannot map 4294967296 bytes\n".repeat(2),

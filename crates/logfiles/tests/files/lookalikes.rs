@@ -561,16 +561,50 @@ fn unchanged_runs_with_one_banner_are_not_compared_again() {
     assert_eq!(list_ids(&catalog).len(), 19);
 }
 
+const BANNERS: [&str; 4] = [
+    "server 4.2, built 2026-11-03 10:15:00\n",
+    "server 4.2 built 03.11.26 10:15:00\nready\n",
+    "Build: 2026-12-01 10:00:00\nCommit date: Mon Nov 30 09:00:00 2026\n",
+    "Python 3.11.2 (main, Mar 13 2023, 12:18:29) [GCC 12.2.0]\n",
+];
+
 #[test]
-#[should_panic(expected = "a run that wrote only its banner is dropped")]
-fn known_issue_1195_rotation_with_only_a_dated_banner_counts() {
-    let logs = LogDirectory::new();
-    let banner = "server 4.2, built 2026-11-03 10:15:00\n";
-    logs.write("a.log.1", banner);
-    logs.wait_for_settled_stamps();
-    logs.write("a.log", banner.to_owned() + &generate_lines(0..9));
-    let ids = list_ids(&logs.open_catalog());
-    assert_eq!(ids.len(), 2, "a run that wrote only its banner is dropped");
+fn rotation_with_only_a_dated_banner_counts() {
+    let events = [
+        "2026-11-03 10:15:00 INFO built the index\n",
+        "[build] 2026-11-03 10:15:00 started\n",
+        "build 7 failed at 2026-11-03 10:15:00\n",
+        "10.0.0.1 - bob [03/Nov/2026:10:15:00 +0000] \"GET / HTTP/1.1\" 200 5\n",
+    ];
+    for (texts, expected_count) in [(BANNERS, 2), (events, 1)] {
+        for text in texts {
+            let logs = LogDirectory::new();
+            logs.write("a.log.1", text);
+            logs.wait_for_settled_stamps();
+            logs.write("a.log", text.to_owned() + &generate_lines(0..9));
+            assert_eq!(
+                list_ids(&logs.open_catalog()).len(),
+                expected_count,
+                "{text}"
+            );
+        }
+    }
+}
+
+#[test]
+fn copy_of_a_dated_banner_adds_nothing() {
+    for banner in BANNERS {
+        let logs = LogDirectory::new();
+        logs.write("a.log", banner);
+        let catalog = logs.open_catalog();
+        let ids = list_settled_ids(&logs, &catalog);
+        logs.copy("a.log", "a.log.1");
+        assert_eq!(list_ids(&catalog), ids, "{banner}");
+        logs.write("a.log", "");
+        assert_eq!(list_ids(&catalog), ids, "{banner}");
+        logs.compress("a.log.1", "a.log.2.gz");
+        assert_eq!(list_ids(&catalog), ids, "{banner}");
+    }
 }
 
 /// The number of generations after two instances have written `text`.
@@ -586,10 +620,32 @@ fn count_equal_instances(text: &str) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "a number passes for a time")]
-fn known_issue_1208_number_in_the_range_of_epoch_times_proves_no_copy() {
-    let count = count_equal_instances(&"cannot load account 1431830529\n".repeat(2));
-    assert_eq!(count, 2, "a number passes for a time");
+fn number_in_the_range_of_epoch_times_proves_a_copy_only_as_a_timestamp() {
+    for (line, expected_count) in [
+        ("cannot load account 1431830529\n", 2),
+        ("{\"account\":1431830529123}\n", 2),
+        ("cannot read backup-20270109T120000Z.tar\n", 2),
+        ("20270109T120000Z no memory\n", 1),
+        ("INFO [1431830529] no memory\n", 1),
+        ("{\"level\":\"info\",\"ts\":1431830529.5}\n", 1),
+        ("type=LOGIN msg=audit(1431830529.123:7): pid=1\n", 1),
+    ] {
+        assert_eq!(
+            count_equal_instances(&line.repeat(2)),
+            expected_count,
+            "{line}"
+        );
+    }
+}
+
+#[test]
+fn recent_epoch_time_inside_a_line_proves_a_copy() {
+    let logs = LogDirectory::new();
+    let seconds = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60) | 1;
+    for name in ["a.log.2", "a.log.1"] {
+        logs.write(name, format!("web1 {seconds} served\n"));
+    }
+    assert_eq!(list_ids(&logs.open_catalog()).len(), 1);
 }
 
 #[test]

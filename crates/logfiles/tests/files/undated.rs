@@ -321,16 +321,38 @@ fn archived_copy_with_the_exact_time_of_its_source_adds_nothing() {
 
 #[test]
 fn new_copy_of_an_unreadable_dated_log_has_its_id() {
-    check_copy_of_unreadable_log(&generate_lines(0..30));
+    check_copy_of_unreadable_log(generate_lines(0..30));
 }
 
 #[test]
-#[should_panic(expected = "the copy has a new ID")]
-fn known_issue_1049_new_copy_of_an_unreadable_undated_log_has_its_id() {
+fn new_copy_of_an_unreadable_undated_log_or_large_archive_has_its_id() {
     check_copy_of_unreadable_log(OUTPUT);
+    check_copy_of_unreadable_log(OUTPUT.repeat(10_000));
+    check_copy_of_unreadable_log(compress_gzip(generate_lines(0..3000)));
 }
 
-fn check_copy_of_unreadable_log(content: &str) {
+#[test]
+fn rotated_file_that_is_unreadable_is_not_gone() {
+    for operation in ["rename", "compress", "remove"] {
+        let (logs, catalog) = list_old_log("job.log.1");
+        let file = list_generations(&catalog).remove(0);
+        match operation {
+            "rename" => logs.rename("job.log.1", "job.log.2"),
+            "compress" => write_old_file(&logs, "job.log.2", compress_gzip(OUTPUT)),
+            _ => logs.write("job.log.2", "another run\n"),
+        }
+        if operation != "rename" {
+            logs.remove("job.log.1");
+        }
+        set_mode(&logs, "job.log.2", 0o000);
+        run_without_privileges(|| {
+            let is_gone = read_until_error(&file).1.unwrap() == insitu_logfiles::ReadError::Gone;
+            assert_eq!(is_gone, operation == "remove", "{operation}");
+        });
+    }
+}
+
+fn check_copy_of_unreadable_log(content: impl AsRef<[u8]>) {
     let logs = LogDirectory::new();
     logs.write("job.log", "");
     logs.write("job.log.1", content);
