@@ -4,6 +4,8 @@
 //! The state cannot be computed again, so it has a directory of its own and no quota. The cache directory has a copy,
 //! where earlier releases read and write it. A file that fails its checksum is absent.
 
+mod spare;
+
 use crate::decode::{CheckpointFile, Compression};
 use crate::error::CatalogError;
 use crate::fingerprint::Fingerprint;
@@ -29,6 +31,8 @@ pub(crate) struct Cache {
     directory: Option<PathBuf>,
     state_directory: Option<PathBuf>,
     is_dirty: AtomicBool,
+    /// The last write to `state_directory` has failed.
+    has_failed: AtomicBool,
     pub quota: Quota,
 }
 
@@ -57,6 +61,7 @@ impl Cache {
             directory,
             state_directory,
             is_dirty: false.into(),
+            has_failed: false.into(),
             quota: Quota(Arc::new(u64::MAX.into())),
         };
         cache.remove_files(TEMPORARY_EXTENSION, |_| true);
@@ -109,16 +114,25 @@ impl Cache {
     pub fn write_state(&self, body: &[u8]) {
         let write_file = |directory: &Path| {
             let path = directory.join(STATE_FILE_NAME);
-            let mut file = create_temporary_file(&path)?;
-            file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
-            file.write_all(body)?;
+            let file = create_temporary_file(&path)?;
+            write_body(file.as_file(), body)?;
             file.persist(&path).map(drop).map_err(io::Error::from)
         };
         let copy_result = self.directory.as_deref().map(|directory| {
             self.quota.take(size_of::<u64>() + body.len())?;
             write_file(directory)
         });
-        let result = self.state_directory.as_deref().map(write_file);
+        let result = self.state_directory.as_deref().map(|directory| {
+            write_file(directory)
+                .inspect(|()| spare::reserve_space(directory, body.len()))
+                .or_else(|error| spare::write_state(directory, body).map_err(|_| error))
+        });
+        let had_failed = self.has_failed.swap(matches!(result, Some(Err(_))), SeqCst);
+        if let Some(Err(error)) = &result
+            && !had_failed
+        {
+            tracing::warn!(%error, "cannot store the logs' access groups and write times; a restart would lose the latest");
+        }
         if let Some(Err(error)) = result.or(copy_result) {
             tracing::debug!(%error, "cannot store file fingerprints");
             self.mark_dirty();
@@ -167,6 +181,11 @@ impl Cache {
             }
         }
     }
+}
+
+fn write_body(mut file: &fs::File, body: &[u8]) -> io::Result<()> {
+    file.write_all(&xxh3_64_with_seed(body, STATE_VERSION).to_le_bytes())?;
+    file.write_all(body)
 }
 
 /// Whether `path` is named like a temporary file or a checkpoint file, and not like another program's.

@@ -187,24 +187,6 @@ impl OpenFile {
     }
 }
 
-/// A range of a file as a byte stream.
-#[derive(Clone)]
-pub(crate) struct FileRange {
-    pub file: Arc<LogFile>,
-    pub position: u64,
-    pub end: u64,
-}
-
-impl io::Read for FileRange {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self
-            .file
-            .read_at(self.position, clip_buffer(buffer, self.position, self.end))?;
-        self.position += count as u64;
-        Ok(count)
-    }
-}
-
 /// The part of `buffer` that a read at `offset` can fill without passing `end`.
 pub(crate) fn clip_buffer(buffer: &mut [u8], offset: u64, end: u64) -> &mut [u8] {
     let length = end.saturating_sub(offset).min(buffer.len() as u64);

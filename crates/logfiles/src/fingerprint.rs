@@ -105,6 +105,8 @@ impl Fingerprint {
         let mut marks = Arc::default();
         let mut min_start = 0;
         if let Some(previous) = previous.filter(|previous| previous.can_precede(&stamp, used_size))
+            // A restore from a backup can repair an archive, and keep its samples and modification time.
+            && (previous.stamp == stamp || previous.get_damage().is_none())
             && previous.has_anchors(file)?
             && !(previous.may_recur() && previous.is_recreated(&stamp, file.read_birth_time()))
         {

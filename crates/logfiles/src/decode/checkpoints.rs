@@ -3,6 +3,7 @@
 //! ```text
 //! record*  checksum u64, content offset u64, bit offset u64, bit offset of the block u64, has checksum u64,
 //!          zstd frame of the window
+//! entry*   the checksum of a block of the archive, as in [`super::input`]
 //! slot*    content offset u64, record position u64, record length u64
 //! ```
 //!
@@ -10,12 +11,15 @@
 //! `(i + 1) * SPACING`, or is zero if there is none. Integers are little-endian. A checksum is seeded with the
 //! format version and the archive's key, so a record of another version or file fails it too.
 
+use super::input::{ChecksumTable, get_table_length};
 use crate::cache::{Quota, create_temporary_file};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -114,6 +118,19 @@ impl CheckpointFile {
         Ok(Some(checkpoint))
     }
 
+    /// The checksums of the archive, which has `file_size` bytes and `content_length` bytes of content.
+    pub(super) fn open_checksums(
+        &self,
+        file_size: u64,
+        content_length: u64,
+    ) -> Option<ChecksumTable> {
+        let file = Arc::new(File::open(&self.path).ok()?);
+        let distance_from_end =
+            (content_length / SPACING + 1) * SLOT_LENGTH as u64 + get_table_length(file_size);
+        let position = file.metadata().ok()?.len().checked_sub(distance_from_end)?;
+        Some(ChecksumTable::Stored { file, position })
+    }
+
     fn read_record(&self, file: &File, slot: Slot) -> io::Result<Checkpoint> {
         let mut record =
             vec![0; (slot.record_length as usize).clamp(HEADER_LENGTH, 2 * MAX_WINDOW_LENGTH)];
@@ -156,15 +173,20 @@ pub(super) struct CheckpointWriter {
     /// A failed write must not fail the read that records the checkpoints, so it is kept for `finish`.
     result: io::Result<()>,
     slots: Vec<Slot>,
+    file_size: u64,
+    /// The decoder's input appends to it.
+    pub checksums: Arc<Mutex<Vec<u8>>>,
 }
 
 impl CheckpointWriter {
-    pub fn new(target: CheckpointFile) -> CheckpointWriter {
+    pub fn new(target: CheckpointFile, file_size: u64) -> CheckpointWriter {
         CheckpointWriter {
             target,
             output: None,
             result: Ok(()),
             slots: vec![Slot::default()],
+            file_size,
+            checksums: Arc::default(),
         }
     }
 
@@ -180,6 +202,10 @@ impl CheckpointWriter {
         std::mem::replace(&mut self.result, Ok(()))?;
         self.repeat_last_slot(content_length / SPACING + 1);
         let mut output = self.take_output()?;
+        let mut checksums = std::mem::take(&mut *self.checksums.lock());
+        checksums.resize(get_table_length(self.file_size) as usize, 0);
+        self.target.quota.take(checksums.len())?;
+        output.write_all(&checksums)?;
         for slot in &self.slots {
             output.write_all(&encode_integers([
                 slot.content_offset,

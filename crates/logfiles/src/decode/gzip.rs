@@ -3,7 +3,7 @@
 use super::INPUT_BUFFER_LENGTH;
 use super::checkpoints::{Checkpoint, CheckpointWriter, SPACING};
 use super::inflate::{Bits, Inflater, Stop, WINDOW_LENGTH};
-use crate::file::FileRange;
+use super::input::FileRange;
 use std::io::{self, BufRead, BufReader, Read};
 use std::sync::LazyLock;
 

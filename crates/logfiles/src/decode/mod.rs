@@ -3,6 +3,7 @@
 mod checkpoints;
 mod gzip;
 mod inflate;
+mod input;
 mod memory;
 mod sequential;
 mod zstd;
@@ -11,10 +12,11 @@ mod zstd_frames;
 pub(crate) use checkpoints::{CheckpointFile, Checkpoints, SPACING};
 
 use crate::error::ReadError;
-use crate::file::{FileRange, LogFile, clip_buffer};
+use crate::file::{LogFile, clip_buffer};
 use crate::mark::{ContentMark, MARK_LENGTH};
 use checkpoints::{Checkpoint, CheckpointWriter};
 use gzip::GzipDecoder;
+use input::{ChecksumTable, FileRange};
 use parking_lot::Mutex;
 use sequential::SequentialDecoder;
 use serde::{Deserialize, Serialize};
@@ -212,6 +214,9 @@ impl Decompressor {
             known_end.as_ref().is_none_or(|known| !known.is_verified) || end.has_checkpoints();
         if is_new {
             *known_end = Some(end);
+        } else if let Some(known) = known_end.as_mut().filter(|known| known.damage.is_none()) {
+            known.damage = end.damage;
+            return known.damage.is_some();
         }
         is_new
     }
@@ -285,31 +290,32 @@ impl Decompressor {
             checkpoint_file,
             end,
         } = &self.archive;
+        let known_end = end.lock().clone().filter(DecodedEnd::has_checkpoints);
+        let writer = (checkpoint_file.clone())
+            .filter(|_| known_end.is_none() && checkpoint.is_none())
+            .map(|target| CheckpointWriter::new(target, *file_size));
+        let checksums = match checkpoint_file.as_ref().zip(known_end) {
+            Some((_, end)) if end.damage.is_some() => None,
+            Some((stored, end)) => stored.open_checksums(*file_size, end.mark.offset),
+            None => writer
+                .as_ref()
+                .map(|it| ChecksumTable::Recording(it.checksums.clone())),
+        };
         let input = FileRange {
             file: file.clone(),
             position: 0,
             end: *file_size,
-        };
-        let create_writer = || {
-            let has_checkpoints = end.lock().as_ref().is_some_and(|end| end.has_checkpoints());
-            checkpoint_file
-                .clone()
-                .filter(|_| !has_checkpoints)
-                .map(CheckpointWriter::new)
+            checksums,
         };
         Ok(match (compression, checkpoint) {
             (Compression::Gzip, Some(checkpoint)) => {
                 Decoder::Gzip(GzipDecoder::resume(input, checkpoint)?.into())
             }
-            (Compression::Gzip, None) => {
-                Decoder::Gzip(GzipDecoder::new(input, create_writer())?.into())
-            }
+            (Compression::Gzip, None) => Decoder::Gzip(GzipDecoder::new(input, writer)?.into()),
             (Compression::Zstd, Some(checkpoint)) => {
                 Decoder::Zstd(ZstdDecoder::resume(input, checkpoint)?.into())
             }
-            (Compression::Zstd, None) => {
-                Decoder::Zstd(ZstdDecoder::new(input, create_writer())?.into())
-            }
+            (Compression::Zstd, None) => Decoder::Zstd(ZstdDecoder::new(input, writer)?.into()),
             _ => Decoder::Sequential(SequentialDecoder::new(*compression, input)?.into()),
         })
     }

@@ -1,8 +1,8 @@
 //! The decoders that can only start at the beginning of a file: xz and bzip2.
 
+use super::input::FileRange;
 use super::memory::{DECODER_MEMORY, OVERHEAD_BYTES, Reservation, UNRESERVED_BYTES};
 use super::{Compression, INPUT_BUFFER_LENGTH};
-use crate::file::FileRange;
 use bzip2::bufread::BzDecoder;
 use liblzma::bufread::XzDecoder;
 use std::io::{self, BufRead, BufReader, Read};

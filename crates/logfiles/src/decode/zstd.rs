@@ -1,9 +1,9 @@
 //! Decodes a zstd file, and records a checkpoint every few windows. See journal/archive-checkpoints.md.
 
 use super::checkpoints::{Checkpoint, CheckpointWriter, MAX_WINDOW_LENGTH, SPACING};
+use super::input::FileRange;
 use super::memory::{DECODER_MEMORY, OVERHEAD_BYTES, Reservation, UNRESERVED_BYTES};
 use super::zstd_frames::{FrameReader, MAX_BLOCK_LENGTH};
-use crate::file::FileRange;
 use std::io::{self, Read};
 
 /// The content between two checkpoints is this many windows, and at least `MIN_DISTANCE`.

@@ -6,7 +6,7 @@
 
 use super::INPUT_BUFFER_LENGTH;
 use super::checkpoints::Checkpoint;
-use crate::file::FileRange;
+use super::input::FileRange;
 use std::io::{self, BufRead, BufReader, Read};
 use zstd::stream::raw::{Decoder, Operation};
 

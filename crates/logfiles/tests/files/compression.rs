@@ -508,3 +508,48 @@ fn zstd_checkpoint_restores_repeat_offsets_that_are_used_late() {
         assert!(last_bytes == content[offset..], "seed {seed}");
     }
 }
+
+/// Flips a bit in the middle of an archive of `content` that has been read once, and returns the result of a read around it.
+fn read_after_bit_flip(content: &str, archive: Vec<u8>) -> Result<usize, ReadError> {
+    let logs = LogDirectory::new();
+    let write_archive = |bytes: &[u8]| {
+        logs.write("a.log.1", bytes);
+        let file = std::fs::File::open(logs.get_path("a.log.1")).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        logs.wait_for_settled_stamps();
+    };
+    write_archive(&archive);
+    let catalog = logs.open_catalog();
+    assert_content(&catalog, content);
+    let mut corrupt_archive = archive.clone();
+    corrupt_archive[archive.len() / 2] ^= 4;
+    write_archive(&corrupt_archive);
+    let mut reader = list_generations(&catalog)[0].open_reader();
+    let result = reader.read_at(
+        content.len() as u64 * 2 / 5,
+        &mut vec![0; content.len() / 5],
+    );
+    write_archive(&archive);
+    assert_content(&catalog, content);
+    result
+}
+
+#[test]
+fn bit_that_flips_after_the_checkpoints_were_recorded_is_damage() {
+    let content = generate_lines(0..60_000);
+    for archive in [
+        compress_gzip_at(content.as_bytes(), 0),
+        zstd::encode_all(content.as_bytes(), 1).unwrap(),
+    ] {
+        let result = read_after_bit_flip(&content, archive);
+        assert!(matches!(result, Err(ReadError::Damaged(_))), "{result:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "altered bytes are returned")]
+fn known_issue_1271_bit_that_flips_in_an_archive_without_checkpoints_is_damage() {
+    let content = generate_lines(0..5000);
+    let result = read_after_bit_flip(&content, compress_gzip_at(content.as_bytes(), 0));
+    assert!(result.is_err(), "altered bytes are returned");
+}

@@ -1,8 +1,8 @@
 //! Logs on several file systems, of which one is unmounted or hangs. Each test runs in a mount namespace of its own.
 
-use crate::access::{assert_views, create_logs, open_catalog};
+use crate::access::{assert_views, create_config, create_logs, open_catalog};
 use crate::support::*;
-use insitu_logfiles::{Catalog, ReadError};
+use insitu_logfiles::{Catalog, CatalogConfig, ReadError};
 use insitu_testkit::{FuseMirror, skip_test};
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, unmount};
 use std::ffi::CString;
@@ -350,4 +350,26 @@ fn mount_that_hangs_in_the_first_listing_that_enters_it_is_a_problem() {
         assert_eq!(listing.problems[0].path, logs.get_path("remote"));
         assert_eq!(listing.streams.len(), 1);
     });
+}
+
+#[test]
+fn groups_are_stored_on_a_full_disk() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let logs = create_logs("b.log");
+    let disk = Mount::new(logs.get_cache_path(), "tmpfs", "size=1m");
+    let config = CatalogConfig {
+        state_directory: Some(disk.0.join("state")),
+        ..create_config(&logs, &["a.log partner", "*.log"])
+    };
+    let open_catalog = || Catalog::open(config.clone()).unwrap();
+    open_catalog().list();
+    for index in 1..4 {
+        fs::write(disk.0.join(index.to_string()), vec![1; 1 << 20]).unwrap_err();
+        logs.write("a.log", generate_lines(index * 20..index * 20 + 20));
+        open_catalog().list();
+        logs.rename("a.log", "saved.log");
+        assert_views(&logs, &open_catalog(), ["saved.log", "b.log"]);
+    }
 }

@@ -1,0 +1,93 @@
+//! The bytes of an archive as a stream. A decoder that starts at a checkpoint, or stops early, never sees the archive's own
+//! checksum, so the pass that records the checkpoints also records one for each block of the file, which later reads verify.
+
+use crate::file::{LogFile, clip_buffer};
+use parking_lot::Mutex;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const BLOCK_LENGTH: u64 = 32 << 10;
+
+/// A block's CRC-32, and a hash of that with the block's index, by which a corrupt entry counts as absent.
+type Entry = [[u8; 4]; 2];
+
+fn create_entry(block_index: u64, checksum: [u8; 4]) -> Entry {
+    [
+        checksum,
+        (xxh3_64_with_seed(&checksum, block_index) as u32).to_le_bytes(),
+    ]
+}
+
+/// The length of the entries for an archive of `file_size` bytes.
+pub(super) fn get_table_length(file_size: u64) -> u64 {
+    file_size.div_ceil(BLOCK_LENGTH) * size_of::<Entry>() as u64
+}
+
+#[derive(Clone)]
+pub(super) enum ChecksumTable {
+    Recording(Arc<Mutex<Vec<u8>>>),
+    Stored { file: Arc<File>, position: u64 },
+}
+
+impl ChecksumTable {
+    /// Records or verifies the `block` at `offset`.
+    fn check_block(&self, offset: u64, block: &[u8]) -> io::Result<()> {
+        let (index, entry_offset) = (offset / BLOCK_LENGTH, get_table_length(offset));
+        let entry = create_entry(index, crc32fast::hash(block).to_le_bytes());
+        match self {
+            ChecksumTable::Recording(table) => {
+                let mut table = table.lock();
+                if table.len() as u64 == entry_offset {
+                    table.extend(entry.as_flattened());
+                }
+            }
+            ChecksumTable::Stored { file, position } => {
+                let mut stored = Entry::default();
+                let result = file.read_exact_at(stored.as_flattened_mut(), position + entry_offset);
+                if result.is_ok() && stored == create_entry(index, stored[0]) && stored != entry {
+                    let cause = "the archive has changed since it was first read";
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A file from `position` to its size `end`, as a byte stream.
+#[derive(Clone)]
+pub(super) struct FileRange {
+    pub file: Arc<LogFile>,
+    pub position: u64,
+    pub end: u64,
+    pub checksums: Option<ChecksumTable>,
+}
+
+impl io::Read for FileRange {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let buffer = clip_buffer(buffer, self.position, self.end);
+        let count = match self.checksums.as_ref().filter(|_| !buffer.is_empty()) {
+            None => self.file.read_at(self.position, buffer)?,
+            Some(checksums) => {
+                let skipped_length = self.position % BLOCK_LENGTH;
+                let start = self.position - skipped_length;
+                let mut blocks = vec![0; buffer.len().next_multiple_of(BLOCK_LENGTH as usize)];
+                let length = self
+                    .file
+                    .read_at(start, clip_buffer(&mut blocks, start, self.end))?;
+                for (block, index) in blocks[..length].chunks(BLOCK_LENGTH as usize).zip(0..) {
+                    checksums.check_block(start + index * BLOCK_LENGTH, block)?;
+                }
+                blocks
+                    .get(skipped_length as usize..length)
+                    .unwrap_or_default()
+                    .read(buffer)?
+            }
+        };
+        self.position += count as u64;
+        Ok(count)
+    }
+}
