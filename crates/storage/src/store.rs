@@ -14,7 +14,7 @@ use crate::scan_cache::ScanCache;
 use crate::source::Source;
 use crate::tail_cache::TailCache;
 use crate::tuple_cache::{TUPLE_CACHE_BYTES, TupleCache};
-use insitu_logfiles::{Catalog, CatalogConfig, Listing, Stream};
+use insitu_logfiles::{Catalog, CatalogConfig, Listing};
 use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
