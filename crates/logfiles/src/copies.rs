@@ -344,7 +344,7 @@ impl ObservedFile<'_> {
         }
     }
 
-    fn read_end_mark(&self, cache: &Arc<Cache>) -> Result<ContentMark, ReadError> {
+    pub fn read_end_mark(&self, cache: &Arc<Cache>) -> Result<ContentMark, ReadError> {
         if self.fingerprint.get_end_mark().is_none() {
             self.open_cursor(cache)?.decode_to_end(&|| ())?;
         }

@@ -3,7 +3,7 @@
 use crate::access::{Access, PathGroups};
 use crate::cache::Cache;
 use crate::consistency::{IMMEDIATE_ATTEMPT_COUNT, Observer, Outcome, observe_streams};
-use crate::copies::{Candidate, remove_copies};
+use crate::copies::{Candidate, ObservedFile, remove_copies};
 use crate::discovery::{Discovery, Member, StreamFiles};
 use crate::error::{Problem, ReadError, SkippedFile};
 use crate::file::LogFile;
@@ -315,7 +315,7 @@ impl Observer for FileObserver<'_> {
             .into_iter()
             .map(|file| (file.member_index, file.fingerprint))
             .collect();
-        previous.inspect(|state| observation.find_substitutes(state));
+        previous.inspect(|state| observation.find_substitutes(state, self.cache));
         Some(observation)
     }
 
@@ -337,7 +337,7 @@ impl StreamObservation {
     }
 
     /// Moves the copies of unreadable files to `substitutes`: those that `previous` has dropped, and new ones that are no other run's output.
-    fn find_substitutes(&mut self, previous: &StreamState) {
+    fn find_substitutes(&mut self, previous: &StreamState, cache: &Arc<Cache>) {
         for source_id in self.unreadable_files.keys() {
             let identity = &previous.identities[source_id];
             let source = &identity.fingerprint;
@@ -363,12 +363,20 @@ impl StreamObservation {
                             || is_archived_under_same_name)
                         && source_groups == Some(member.groups.get_named_groups())
                 };
+                let has_same_end = || {
+                    let end = ObservedFile {
+                        member,
+                        fingerprint: file,
+                    }
+                    .read_end_mark(cache);
+                    end.is_ok_and(|end| source.look_up_mark(&end) == Some(true))
+                };
                 let is_same_archive = file.compression.is_some()
                     && file.get_archive_key() == source.get_archive_key();
                 find_identity(&previous.identities, file).is_none()
                     && source.starts_like(file)
-                    && (is_same_archive || source.is_known_to_hold(file))
                     && (earlier.is_some_and(|it| it.has_same_lineage(file)) || has_same_events())
+                    && (is_same_archive || has_same_end())
             };
             let copies = self.contents.extract_if(.., |content| is_copy(content));
             let longest = copies.max_by_key(|(_, file)| file.get_length());

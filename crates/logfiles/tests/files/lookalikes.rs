@@ -674,3 +674,22 @@ fn read_cpu_clock() -> Duration {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
     Duration::try_from(time).unwrap()
 }
+
+#[test]
+#[should_panic(expected = "a number passes for a time")]
+fn known_issue_1208_number_at_the_start_of_a_line_proves_no_copy() {
+    let count = count_equal_instances(&"1431830529: no such account\n".repeat(2));
+    assert_eq!(count, 2, "a number passes for a time");
+}
+
+#[test]
+#[should_panic(expected = "a run that wrote only its banner is dropped")]
+fn known_issue_1195_rotation_with_another_dated_banner_counts() {
+    let logs = LogDirectory::new();
+    let banner = "licensed until 2028-11-03 10:15:00\n";
+    logs.write("a.log.1", banner);
+    logs.wait_for_settled_stamps();
+    logs.write("a.log", banner.to_owned() + &generate_lines(0..9));
+    let ids = list_ids(&logs.open_catalog());
+    assert_eq!(ids.len(), 2, "a run that wrote only its banner is dropped");
+}

@@ -376,3 +376,14 @@ fn equal_runs_without_a_final_newline_each_count() {
     }
     assert_eq!(list_ids(&logs.open_catalog()).len(), 4);
 }
+
+#[test]
+fn new_archive_of_an_unreadable_plain_log_has_its_id() {
+    let (logs, content) = (LogDirectory::new(), generate_lines(0..3000));
+    logs.write("job.log.1", &content);
+    let catalog = logs.open_catalog();
+    let ids = list_ids(&catalog);
+    logs.write("old/job.log.1.gz", compress_gzip(content));
+    set_mode(&logs, "job.log.1", 0o000);
+    assert_eq!(list_readable_ids(&catalog), ids);
+}
