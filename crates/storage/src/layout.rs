@@ -223,7 +223,7 @@ impl Layout {
                     && (shared.checked_files).compare_new_archive(generation, &segments, work);
                 let mut content = Content::new(
                     generation.refresh_length(),
-                    shared.sources[stream.source_index].clone(),
+                    shared.sources[generation.source_index].clone(),
                     time,
                 );
                 let bound = bounds.and_then(|bounds| bounds.get(&generation.id));
