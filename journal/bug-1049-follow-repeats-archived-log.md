@@ -9,5 +9,5 @@
 - **Second fix.** A vanished generation's identity waits in the state while its stream has an unreadable file that is new enough to hold it. Only such a file, or one with its exact modification time, can take it over, so a later run with the same text does not. A copy of an unreadable file is listed under that file's ID. An unreadable file keeps its fingerprint.
 - **Measured.** Streams of 150 whose IDs changed in a random test of file operations with `chmod`, for f0cb4ee, before this fix and after it: 0, 13 and 0 with dates, and 59, 23 and 2 without dates or copies.
 - **Cost.** The state keeps the first KiB of such a generation while it waits.
-- **Left.** A new copy of a file that is unreadable has an ID of its own if it has no dates, which may be another run's output, or if either is an archive whose end is unknown. Their bytes cannot be compared.
-- **Test.** `log_that_is_copied_while_unreadable_keeps_its_id`, `later_run_does_not_take_the_id_of_an_unreadable_rotation`, `copy_stands_in_for_its_unreadable_source` and `known_issue_1049_new_copy_of_an_unreadable_undated_log_has_its_id` in crates/logfiles/tests/files/undated.rs.
+- **Third fix.** A new copy of an unreadable file also takes its ID if it has 64 KiB, keeps its name in an `olddir`, or is an archive with the same size, start and end. With a readable source, the first two are copies too. An archive of an unreadable plain file is decoded once to compare its end.
+- **Test.** `log_that_is_copied_while_unreadable_keeps_its_id`, `later_run_does_not_take_the_id_of_an_unreadable_rotation`, `copy_stands_in_for_its_unreadable_source` and `new_copy_of_an_unreadable_undated_log_or_large_archive_has_its_id` in crates/logfiles/tests/files/undated.rs.
