@@ -50,6 +50,14 @@ const ui = setUpUi({
   ].map(([second, msg, index, tenant]) =>
     createEvent(second, "info", msg, { trace_id: getTraceId(index), tenant }),
   ),
+  jobs: [
+    ...repeat(90, (index) =>
+      createEvent(-600, "info", "scheduled", { trace_id: getTraceId(800 + index), pool: `p${index % 3}` }),
+    ),
+    ...repeat(90, (index) =>
+      createEvent(1, "info", index % 3 ? "finished" : "expired", { trace_id: getTraceId(800 + index) }),
+    ),
+  ],
   routes: repeat(60, (index) =>
     createEvent(index, "info", "routed", { path: index % 3 ? "/pay" : "/Pay", node: `n${index % 4}` }),
   ),
@@ -208,4 +216,11 @@ test("a window of 5 ms has its messages and no error", async () => {
   await ui.openQuery("routed", { since: "2026-03-01T10:00:01Z", until: "2026-03-01T10:00:01.005Z" });
   await ui.waitForText("#patterns .row", "routed");
   assert.ok(await ui.page.isHidden("#error"));
+});
+
+test("a difference opens its traces although its event precedes the window", async () => {
+  await ui.openQuery("{expired}");
+  const [row] = await listRows("#differences");
+  assert.equal(row.label, "pool=p0");
+  await openRow({ ...row, count: 30 }, "traces");
 });

@@ -22,6 +22,16 @@ const LINK_TIMEOUT_MILLISECONDS = 30_000;
 /** A message is new if it is absent from this share of the window, at its start. */
 const BASELINE_SHARE = 0.1;
 const DEFAULT_LOOKBACK_MILLISECONDS = 60_000;
+const DEFAULT_MARGIN_MILLISECONDS = 3_600_000;
+
+/**
+ * @param {string | undefined} lookback
+ * @param {number} milliseconds
+ */
+function extendLookback(lookback, milliseconds) {
+  const previous = Number(/^(\d+)ms$/.exec(lookback ?? "")?.[1] ?? DEFAULT_LOOKBACK_MILLISECONDS);
+  return `${previous + milliseconds}ms`;
+}
 
 /** The charts of one revision of the page's result. */
 export class Charts {
@@ -71,8 +81,8 @@ export class Charts {
           `${ERROR_PREFIX}service`,
           MAX_CAUSE_COUNT,
         ),
-      this.#showChart("differences", "What is different", "compare", CAUSE_LIMITS, (result) =>
-        this.#createDifferences(result),
+      this.#showChart("differences", "What is different", "compare", CAUSE_LIMITS, (result, isLast) =>
+        this.#createDifferences(result, isLast),
       ),
       this.#showPatterns(axis),
     ]);
@@ -95,8 +105,7 @@ export class Charts {
       this.#runQuery("traces", { ...window, lookback: target.lookback, limit: "0" }, this.#signal);
     let { summary } = await countTraces();
     if (summary.count.total < barCount) {
-      const previous = Number(/^(\d+)ms$/.exec(target.lookback ?? "")?.[1] ?? DEFAULT_LOOKBACK_MILLISECONDS);
-      target.lookback = `${previous + Date.parse(window.since) - Date.parse(axis.since)}ms`;
+      target.lookback = extendLookback(target.lookback, Date.parse(window.since) - Date.parse(axis.since));
       ({ summary } = await countTraces());
     }
     const { total } = summary.count;
@@ -164,6 +173,37 @@ export class Charts {
   }
 
   /**
+   * Runs a query that checks a link. Returns `undefined` after an error, a timeout or a truncation.
+   * @param {string} command
+   * @param {Parameters} changes
+   */
+  async #runLinkQuery(command, changes) {
+    this.#linkSignal ??= AbortSignal.any([this.#signal, AbortSignal.timeout(LINK_TIMEOUT_MILLISECONDS)]);
+    const result = await this.#runQuery(command, changes, this.#linkSignal).catch(() => undefined);
+    return result && !["truncated", "refused"].includes(result.summary.status) ? result : undefined;
+  }
+
+  /**
+   * The page of the matching traces that have an event with `filter`. `compare` and a negated step see the margin, but
+   * an added step sees only the lookback, so that may have to be longer. The page must then gain no other trace.
+   * @param {string} filter
+   */
+  async #findDifferenceTarget(filter) {
+    const countTraces = async (/** @type {Parameters} */ changes) =>
+      (await this.#runLinkQuery("traces", { ...changes, limit: "0" }))?.summary.count.total ?? Number.NaN;
+    const pattern = this.#query.query;
+    const { total } = this.#summary.count;
+    const query = addFilter("traces", pattern, filter);
+    const expectedCount = total - (await countTraces({ query: addFilter("traces", pattern, filter, true) }));
+    if ((await countTraces({ query })) >= expectedCount) return this.#getTarget(query);
+    const lookback = extendLookback(this.#query.lookback, DEFAULT_MARGIN_MILLISECONDS);
+    const isExact =
+      (await countTraces({ query, lookback })) === expectedCount &&
+      (await countTraces({ query: `(${pattern}) or (${query})`, lookback })) === total;
+    return isExact ? { ...this.#getTarget(query), lookback } : undefined;
+  }
+
+  /**
    * The page of the first of `candidates` whose results are those of a row: the request that gave the row gives it again
    * for that query, with the same count, and nothing else. An error or a timeout leaves the row without a link.
    * @param {string} command
@@ -173,12 +213,9 @@ export class Charts {
    * @param {(result: Result) => number | undefined} getRowCount
    */
   #findTarget(command, changes, candidates, count, getRowCount) {
-    this.#linkSignal ??= AbortSignal.any([this.#signal, AbortSignal.timeout(LINK_TIMEOUT_MILLISECONDS)]);
-    const signal = this.#linkSignal;
     const runIfTotalIs = async (/** @type {Parameters} */ parameters, /** @type {number} */ total) => {
-      const result = await this.#runQuery(command, parameters, signal).catch(() => undefined);
-      const isCounted = result && !["truncated", "refused"].includes(result.summary.status);
-      return isCounted && result.summary.count.total === total ? result : undefined;
+      const result = await this.#runLinkQuery(command, parameters);
+      return result?.summary.count.total === total ? result : undefined;
     };
     const isExact = async (/** @type {Candidate} */ { query, totals = [] }) => {
       const result = await runIfTotalIs({ ...changes, query }, count);
@@ -236,14 +273,20 @@ export class Charts {
     });
   }
 
-  /** @param {Result} result */
-  #createDifferences({ difference: differences = [] }) {
+  /**
+   * @param {Result} result
+   * @param {boolean} isLast
+   */
+  #createDifferences({ difference: differences = [] }, isLast) {
+    const findTarget = (/** @type {string} */ filter) => {
+      if (this.#command === "search") return this.#getTarget(addFilter("search", this.#query.query, filter));
+      if (!isLast) return undefined;
+      const target = this.#lastLinkCheck.then(() => this.#findDifferenceTarget(filter));
+      this.#lastLinkCheck = target;
+      return target;
+    };
     return differences.map(({ filter, share, baseline_share }) =>
-      createFacet(
-        filter,
-        [`${formatShare(share)} vs ${formatShare(baseline_share)}`],
-        this.#getTarget(addFilter(this.#command, this.#query.query, filter)),
-      ),
+      createFacet(filter, [`${formatShare(share)} vs ${formatShare(baseline_share)}`], findTarget(filter)),
     );
   }
 

@@ -7,6 +7,7 @@ mod monitoring;
 mod pid_file;
 mod priority;
 mod reload;
+mod socket;
 mod systemd;
 
 use crate::config::AgentFile;
@@ -22,7 +23,7 @@ use insitu_transport::{Listener, TlsNetwork};
 use insitu_trust::{
     EXPIRY_NOTICE_PERIOD, Node, TrustPaths, TrustStore, Verifier, format_time, get_current_time,
 };
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +58,7 @@ pub fn run_daemon(
         config.log_level.0,
     )?;
     let (trust, node) = open_trust_store(config)?;
-    let socket = socket.map_or_else(|| bind_socket(config, &node), Ok)?;
+    let socket = socket.map_or_else(|| socket::bind_socket(config.listen, &node.address), Ok)?;
     let query_limits = watch::Sender::new(config.limits.get_query_limits());
     let agent_config = build_agent_config(config, &node, query_limits.subscribe());
     memory::start_purge_thread(query_limits.subscribe())?;
@@ -143,30 +144,6 @@ fn open_trust_store(config: &AgentFile) -> anyhow::Result<(Arc<TrustStore>, Node
         node.with_context(|| format!("{} does not list {identity}", config.inventory.display()))?;
     ensure!(node.retired.is_none(), "{identity} is retired");
     Ok((Arc::new(trust), node))
-}
-
-fn bind_socket(config: &AgentFile, node: &Node) -> anyhow::Result<TcpListener> {
-    let address = match config.listen {
-        Some(address) => address,
-        None => {
-            let address = crate::config::Address::try_from(node.address.clone())
-                .map_err(anyhow::Error::msg)?;
-            let is_ipv6 = address.host.starts_with('[');
-            let any: IpAddr = if is_ipv6 {
-                Ipv6Addr::UNSPECIFIED.into()
-            } else {
-                Ipv4Addr::UNSPECIFIED.into()
-            };
-            let loopback = address
-                .host
-                .trim_matches(['[', ']'])
-                .parse()
-                .ok()
-                .filter(IpAddr::is_loopback);
-            SocketAddr::new(loopback.unwrap_or(any), address.port)
-        }
-    };
-    TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
 }
 
 fn build_store_config(

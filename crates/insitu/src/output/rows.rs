@@ -56,17 +56,13 @@ pub fn format_rows(
             spec.step,
             None,
         ),
-        _ => {
-            let has_shares =
-                spec.step.is_none() && spec.value.is_none() && spec.by != GroupBy::Nothing;
-            format_table(
-                terminal,
-                &names,
-                rows,
-                spec.step,
-                has_shares.then_some(summary.count.total),
-            )
-        }
+        _ => format_table(
+            terminal,
+            &names,
+            rows,
+            spec.step,
+            has_shares(spec).then_some(summary.count.total),
+        ),
     };
     let legend = rows
         .iter()
@@ -94,6 +90,11 @@ pub fn format_rows(
 pub fn format_cut_rows(terminal: &Terminal, request: &Request, rows: &[Row]) -> String {
     let step = rows.iter().any(|row| row.time.is_some()).then_some(1);
     format_table(terminal, &list_headings(request), rows, step, None)
+}
+
+/// Whether each row shows its share of the total count.
+pub(super) fn has_shares(spec: &AggregateSpec) -> bool {
+    spec.step.is_none() && spec.value.is_none() && spec.by != GroupBy::Nothing
 }
 
 fn list_headings(request: &Request) -> Vec<String> {

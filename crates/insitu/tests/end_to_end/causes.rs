@@ -344,3 +344,29 @@ fn the_real_stacks_incidents_lead_to_their_causes() {
         "sku=SKU-129",
     );
 }
+
+#[test]
+fn compare_reads_the_fields_after_a_long_array() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let events = (0..200).map(|second| {
+        let (message, provider) = match second % 4 {
+            0 => ("rejected", "acme"),
+            _ => ("accepted", "zenith"),
+        };
+        let items = vec![json!({"sku": "bolt", "quantity": 1, "unit": "box"}); 90];
+        let id = format!("4bf92f3577b34da6a3ce929d{second:08x}");
+        (
+            second,
+            json!({"items": items, "msg": message, "provider": provider, "trace_id": id}),
+        )
+    });
+    write_log(logs.path(), "a", "shop", events);
+    let cluster = start_cluster(logs.path());
+    for query in ["rejected", "{rejected}"] {
+        assert_eq!(
+            list_differences(&cluster.client, &[query]),
+            ["provider=acme"]
+        );
+    }
+}

@@ -69,7 +69,7 @@ fn the_first_revision_is_printed_at_once_and_the_final_one_as_changes() {
     for (node, events) in [("prompt", prompt_events), ("late", late_events)] {
         let lines = events.map(|(second, level, message, id)| {
             format!(
-                "time=2024-03-05T10:00:0{second}.000Z level={level} msg={message} trace_id={id}\n"
+                "time=2024-03-05T10:00:0{second}.000Z level={level} msg={message} size=1 trace_id={id}\n"
             )
         });
         std::fs::create_dir(logs.path().join(node)).unwrap();
@@ -104,6 +104,13 @@ fn the_first_revision_is_printed_at_once_and_the_final_one_as_changes() {
     );
 
     let (first, rest) = run_in_terminal(&cluster, &["stats", "--by=message"]);
+    for (text, share) in [(&first, "33.3%"), (&rest, "16.7%")] {
+        let row = text.lines().find(|line| line.contains("aborted"));
+        assert!(row.is_some_and(|row| row.contains(share)), "{first}{rest}");
+    }
+
+    // A table with `--value` has no shares, so a row with the same count is unchanged.
+    let (first, rest) = run_in_terminal(&cluster, &["stats", "--by=message", "--value=size"]);
     assert!(
         first.contains("aborted") && rest.contains("charged") && !rest.contains("aborted"),
         "{first}{rest}"

@@ -17,7 +17,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub(super) const NODE_FIELD: &str = "node";
 /// A longer name or value is text, and no category.
 const MAX_TEXT_BYTES: usize = 200;
-const MAX_FIELDS_PER_EVENT: usize = 256;
 /// The limit on [`Features::size_bytes`] for one node or subtree.
 const MAX_FEATURE_BYTES: usize = 48 << 20;
 const VALUE_OVERHEAD_BYTES: usize = 56;
@@ -52,8 +51,7 @@ impl Features {
         if let Some(level) = event.level {
             self.add_value(item, "level", level.as_str().as_bytes());
         }
-        let fields = (event.fields()).filter(|field| field.role == Role::Other);
-        for field in fields.take(MAX_FIELDS_PER_EVENT) {
+        for field in (event.fields()).filter(|field| field.role == Role::Other) {
             let name = decode_text(field.name);
             if CANONICAL_FIELDS
                 .iter()

@@ -3,6 +3,7 @@
 use super::Renderer;
 use crate::output::causes::CauseRows;
 use crate::output::changes::{Change, PrintedResults, ResultKey};
+use crate::output::rows::has_shares;
 use crate::output::style::{BOLD, WARNING, escape_text, format_quantity};
 use crate::output::{folding, footer, timeline};
 use insitu_model::aggregate::Row;
@@ -146,7 +147,7 @@ impl Renderer {
         if printed_count != summary.count.total
             || !are_rows_equal(&state.printed.rows, &changes.rows)
         {
-            self.render_changed_rows(&state.printed.rows, changes.rows, summary)?;
+            self.render_changed_rows(&state.printed.rows, printed_count, changes.rows, summary)?;
         }
         Ok(())
     }
@@ -193,6 +194,7 @@ impl Renderer {
     fn render_changed_rows(
         &mut self,
         printed: &[Row],
+        printed_count: u64,
         mut rows: Vec<Row>,
         summary: &Summary,
     ) -> io::Result<()> {
@@ -221,10 +223,13 @@ impl Renderer {
                 )?;
             }
             let printed = foldhash::HashMap::from_iter(printed.iter().map(|row| (&row.group, row)));
+            let have_shares_changed =
+                printed_count != summary.count.total && aggregate.is_some_and(has_shares);
             rows.retain(|row| {
-                !printed
-                    .get(&row.group)
-                    .is_some_and(|printed| is_row_equal(printed, row))
+                have_shares_changed
+                    || !printed
+                        .get(&row.group)
+                        .is_some_and(|printed| is_row_equal(printed, row))
             });
         }
         if !rows.is_empty() {
