@@ -15,6 +15,8 @@ pub struct AgentConfig {
     pub clock_skew: Micros,
     /// Added to the system clock, so that one machine can run agents with skewed clocks.
     pub simulated_clock_offset: Micros,
+    /// The logs' timestamps come from the agent's clock, so that its measured offset applies to them.
+    pub shares_writer_clock: bool,
     /// [`crate::FEATURE_LEVEL`], except in tests of an upgrade.
     pub feature_level: FeatureLevel,
     /// Where the history of clock offsets is kept.

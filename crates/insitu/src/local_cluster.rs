@@ -66,6 +66,7 @@ impl LocalCluster {
         );
 
         let mut sockets = bind_sockets(&deployment, &log_directories)?;
+        let has_simulated_clocks = nodes::has_simulated_clocks(&log_directories)?;
         let mut nodes = Vec::new();
         for (index, (name, log_directory)) in log_directories.iter().enumerate() {
             nodes.push(build_node_settings(
@@ -73,6 +74,7 @@ impl LocalCluster {
                 log_directory,
                 &sockets[name].listener,
                 (index, log_directories.len()),
+                has_simulated_clocks,
             )?);
         }
         // No agent is running, so a node without a log directory can be removed instead of retired.

@@ -257,7 +257,9 @@ impl Leaf {
                     .map(|_| self.readable_paths.get().map_or(&[][..], Vec::as_slice)),
             );
             report.feature_level = self.agent.config.feature_level;
-            report.clock_offset.clone_from(&self.start.clock_offset);
+            if self.agent.config.shares_writer_clock {
+                report.clock_offset.clone_from(&self.start.clock_offset);
+            }
         }
         let is_empty =
             store.gaps.is_empty() && store.notices.is_empty() && store.assumed.is_empty();

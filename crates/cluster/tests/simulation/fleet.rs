@@ -210,6 +210,7 @@ impl Fleet {
             node: node.logs.node.clone(),
             clock_skew: CLOCK_SKEW,
             simulated_clock_offset: 0,
+            shares_writer_clock: true,
             feature_level: node.feature_level,
             state_directory: None,
             limits: tokio::sync::watch::channel(self.limits.clone()).1,

@@ -58,9 +58,12 @@ pub fn run_daemon(
         config.log_level.0,
     )?;
     let (trust, node) = open_trust_store(config)?;
+    // Only `insitu local` passes `socket`, and its logs may be copies from other hosts.
+    let shares_writer_clock = socket.is_none() || config.simulated_clock_offset.is_some();
     let socket = socket.map_or_else(|| socket::bind_socket(config.listen, &node.address), Ok)?;
     let query_limits = watch::Sender::new(config.limits.get_query_limits());
-    let agent_config = build_agent_config(config, &node, query_limits.subscribe());
+    let agent_config =
+        build_agent_config(config, &node, shares_writer_clock, query_limits.subscribe());
     memory::start_purge_thread(query_limits.subscribe())?;
 
     let scheduler = Scheduler::new(config.limits.scan_threads.get(), config.limits.nice)?;
@@ -179,12 +182,14 @@ fn build_store_config(
 fn build_agent_config(
     config: &AgentFile,
     node: &Node,
+    shares_writer_clock: bool,
     limits: watch::Receiver<Limits>,
 ) -> AgentConfig {
     AgentConfig {
         node: node.name.clone(),
         clock_skew: config.clock_skew.0,
-        simulated_clock_offset: config.simulated_clock_offset.0,
+        simulated_clock_offset: config.simulated_clock_offset.map_or(0, |offset| offset.0),
+        shares_writer_clock,
         feature_level: config
             .simulated_feature_level
             .unwrap_or(insitu_cluster::FEATURE_LEVEL),

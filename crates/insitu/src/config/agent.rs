@@ -36,7 +36,7 @@ pub struct AgentFile {
     pub log_level: LogLevel,
     pub clock_skew: Duration,
     /// Added to the agent's clock, for demonstrations and tests on one machine.
-    pub simulated_clock_offset: Duration<true>,
+    pub simulated_clock_offset: Option<Duration<true>>,
     /// Replaces this release's feature level, for tests of an upgrade.
     pub simulated_feature_level: Option<u32>,
     /// Only in an inventory file.
@@ -77,7 +77,7 @@ impl Default for AgentFile {
             log_directory: None,
             log_level: LogLevel(tracing::Level::INFO.into()),
             clock_skew: Duration(DEFAULT_CLOCK_SKEW),
-            simulated_clock_offset: Duration(0),
+            simulated_clock_offset: None,
             simulated_feature_level: None,
             roles: Vec::new(),
             labels: BTreeMap::new(),

@@ -70,12 +70,32 @@ fn bind_random_port() -> anyhow::Result<BoundPort> {
     bail!("found no free loopback port in {PORTS:?}")
 }
 
+fn read_settings(log_directory: &Path) -> anyhow::Result<Option<ConfigText>> {
+    let path = log_directory.join(NODE_SETTINGS_FILE_NAME);
+    path.try_exists()?
+        .then(|| ConfigText::read(&path))
+        .transpose()
+}
+
+/// Whether any of `nodes` sets `simulated_clock_offset`, which declares that the agents' clocks are the writers'.
+pub fn has_simulated_clocks(nodes: &BTreeMap<String, PathBuf>) -> anyhow::Result<bool> {
+    for log_directory in nodes.values() {
+        if let Some(text) = read_settings(log_directory)?
+            && text.parse::<AgentFile>()?.simulated_clock_offset.is_some()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// The node's `insitu.toml` applies on top of defaults that suit agents which share one machine.
 pub fn build_node_settings(
     name: &str,
     log_directory: &Path,
     socket: &TcpListener,
     (node_index, node_count): (usize, usize),
+    has_simulated_clocks: bool,
 ) -> anyhow::Result<NodeSettings> {
     // More than a node's share of the cores, since a query's work is often on one or two nodes.
     let core_count = host::get_core_count();
@@ -99,14 +119,15 @@ pub fn build_node_settings(
         network_threads = network_threads
         network_cores = network_cores
     };
-    let settings_path = log_directory.join(NODE_SETTINGS_FILE_NAME);
-    if settings_path.try_exists()? {
-        let text = ConfigText::read(&settings_path)?;
+    if has_simulated_clocks {
+        table.insert("simulated_clock_offset".into(), "0s".into());
+    }
+    if let Some(text) = read_settings(log_directory)? {
         let file: AgentFile = text.parse()?;
-        let path = settings_path.display();
         ensure!(
             file.index.directory.is_none(),
-            "{path}: index.directory cannot be set, as the index lies below --state"
+            "{}: index.directory cannot be set, as the index lies below --state",
+            log_directory.join(NODE_SETTINGS_FILE_NAME).display()
         );
         merge_tables(&mut table, text.parse()?);
     }

@@ -42,3 +42,33 @@ fn age_of_an_absence_is_measured_by_the_clock_of_its_node() {
         assert_eq!(get_counts(&run_query()), (4_001, 1), "{query}");
     }
 }
+
+#[test]
+fn offsets_of_local_agents_do_not_apply_to_the_logs_of_other_hosts() {
+    let _machine = share_machine();
+    let mut logs = ScriptedLogs::new(&["checkout", "payment"]).unwrap();
+    logs.write_files().unwrap();
+    let cluster = start_cluster(logs.get_directory());
+    wait_until("the offset is measured", Duration::from_secs(90), || {
+        let output =
+            (cluster.client).run(&["status", "--coordinator=checkout", "--output=ndjson"])?;
+        let records =
+            serde_json::Deserializer::from_slice(&output.stdout).into_iter::<serde_json::Value>();
+        Ok(records
+            .flatten()
+            .filter(|node| node["clock_offset_ms"].is_number())
+            .count()
+            == 2)
+    })
+    .unwrap();
+    // The writer on `payment` is 400 ms ahead, so `retrying` came first.
+    let now = get_current_time();
+    logs.add_event("payment", now + 400_000, 0, "retrying");
+    logs.add_event("checkout", now + 100_000, 0, "failed");
+    logs.write_files().unwrap();
+    let mut query = Query::traces("{failed} then {retrying}", ALL_TIME)
+        .with_arguments(&["--coordinator=checkout"]);
+    query.clock_skew = None;
+    let summary = cluster.client.run_query(&query).unwrap().summary;
+    assert_eq!(get_counts(&summary), (1, 0));
+}
