@@ -26,6 +26,7 @@ describe("a real stack", { skip: !existsSync(DIRECTORY) && "the samples are abse
     await ui.waitForText("#origins .row", /checkout\s*229/);
     await ui.waitForText("#patterns .row", /^new/);
     await ui.page.click('#differences :text("GBP")');
+    await ui.page.waitForURL(/currency/);
     await ui.waitForText("#summary", "229 traces");
     assert.match(ui.getParameter("query"), /and \{currency/);
   });
