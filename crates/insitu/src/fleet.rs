@@ -22,7 +22,8 @@ const PULL_REMEDY: &str =
     "--dir is an outdated copy, such as a backup: run `insitu node pull` first";
 
 /// Fails if a running agent has an inventory that the directory's does not include. Call it before any change.
-pub async fn check_directory(deployment: &mut Deployment) -> anyhow::Result<()> {
+/// Returns whether any agent has answered.
+pub async fn check_directory(deployment: &mut Deployment) -> anyhow::Result<bool> {
     let own = deployment.get_published_inventory();
     let sample = sample_inventories(
         &deployment.operator,
@@ -48,7 +49,8 @@ pub async fn check_directory(deployment: &mut Deployment) -> anyhow::Result<()> 
             "inventory {serial} on node {name:?} has {loss} that the directory lacks; {PULL_REMEDY}"
         );
     }
-    deployment.check_for_copy(!sample.is_empty())
+    deployment.check_for_copy(!sample.is_empty())?;
+    Ok(!sample.is_empty())
 }
 
 fn describe_incompatible_nodes(sample: &InventorySample) -> Option<String> {

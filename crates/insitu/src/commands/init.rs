@@ -4,6 +4,7 @@ use crate::ExitStatus;
 use crate::config::read_inventory_file;
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use crate::fleet::check_directory;
+use anyhow::ensure;
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
 use std::collections::HashSet;
@@ -27,7 +28,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let (shared_settings, mut nodes) = read_inventory_file(&arguments.inventory)?;
     let mut deployment = Deployment::open_or_create(&arguments.dir)?;
-    check_directory(&mut deployment).await?;
+    let is_fleet_running = check_directory(&mut deployment).await?;
     let listed_names: HashSet<String> = nodes
         .iter()
         .map(|settings| settings.node.name.clone())
@@ -59,6 +60,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
             );
         }
     }
+    check_moves(&deployment, is_fleet_running)?;
     let is_changed = deployment.publish_inventory()?;
     for settings in &nodes {
         deployment.write_node_files(settings, arguments.lifetime)?;
@@ -80,4 +82,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     );
     println!("query with --config {}", client_config.display());
     Ok(ExitStatus::Complete)
+}
+
+/// Old agents and clients learn of new addresses only through a node that keeps its own.
+fn check_moves(deployment: &Deployment, is_fleet_running: bool) -> anyhow::Result<()> {
+    let old_nodes = &deployment.get_published_inventory().inventory.nodes;
+    let pairs = old_nodes.iter().zip(&deployment.inventory.nodes);
+    let mut pairs = pairs.filter(|(old, _)| old.retired.is_none()).peekable();
+    if pairs.peek().is_some() && pairs.all(|(old, new)| old.address != new.address) {
+        ensure!(
+            !is_fleet_running,
+            "every node's address changes, so the running agents would go on answering from the old inventory; \
+             keep one node's address until the others have moved, or stop all agents first"
+        );
+        eprintln!(
+            "warning: every node's address changes; stop all old agents, and give each user the new inventory.signed"
+        );
+    }
+    Ok(())
 }

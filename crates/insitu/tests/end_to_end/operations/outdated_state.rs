@@ -101,6 +101,25 @@ fn restarted_old_machine_does_not_coordinate_for_a_moved_node() {
     assert_ne!(output.exit_code, 0);
 }
 
+#[test]
+fn init_moves_all_nodes_only_after_their_agents_have_stopped() {
+    let mut installation = Installation::start(&["a", "b"]);
+    let path = installation.get_path("inventory.toml");
+    let mut inventory = fs::read_to_string(&path).unwrap();
+    for node in ["a", "b"] {
+        inventory = inventory.replace(
+            &installation.read_setting(node, "address"),
+            &find_free_address(),
+        );
+    }
+    fs::write(path, inventory).unwrap();
+    for node in ["a", "b"] {
+        assert_output(&installation.run_init(), 1, "keep one node's address");
+        installation.stop_agent(node);
+    }
+    assert_output(&installation.run_init(), 0, "inventory 2 has 2 nodes");
+}
+
 /// The agents of `new_nodes` are ready only once the hosts of `old_nodes` answer.
 fn check_isolated_nodes(old_nodes: &[&str], new_nodes: &[&str]) {
     let installation = Installation::create(old_nodes);
