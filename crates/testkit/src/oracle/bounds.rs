@@ -5,6 +5,7 @@ use super::claims::{Claims, Inclusion, is_unread};
 use crate::Query;
 use crate::answer::Certainty::{self, Certain, Possible};
 use crate::reference::DEFAULT_CLOCK_SKEW;
+use crate::reference::copies::remove_possible_copies;
 use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern, measure_duration};
 use crate::time::Micros;
 
@@ -106,7 +107,28 @@ impl Evaluator {
             max: choose(left.max, right.max),
         };
         match expression {
-            Expression::Sequence(_) => self.evaluate_sequence(expression, operands),
+            Expression::Sequence(_) => {
+                let mut bounds = self.evaluate_sequence(expression, operands);
+                if bounds.min == Some(Certain)
+                    && operands
+                        .required
+                        .iter()
+                        .any(|event| event.is_on_node_with_copies)
+                {
+                    let distinct =
+                        &remove_possible_copies(operands.required, expression.get_repeated_steps());
+                    let operands = Operands {
+                        required: distinct,
+                        allowed: distinct,
+                        ..*operands
+                    };
+                    bounds.min = self
+                        .evaluate_sequence(expression, &operands)
+                        .min
+                        .max(Some(Possible));
+                }
+                bounds
+            }
             Expression::MinDuration(duration) => Bounds {
                 min: (measure_duration(operands.required) >= *duration).then_some(Certain),
                 max: (measure_duration(operands.allowed) >= *duration).then_some(Certain),

@@ -3,6 +3,7 @@
 use super::require;
 use crate::Query;
 use crate::answer::{Answer, Certainty, NodeCoverage, NodeStatus, Status};
+use crate::time::Micros;
 use anyhow::Result;
 
 /// A longer result may send timelines before a later page loses a node. They are checked to be whole.
@@ -30,7 +31,8 @@ pub fn check_revision_sequence(query: &Query, answer: &Answer) -> Result<()> {
     Ok(())
 }
 
-pub fn check_flags(query: &Query, answer: &Answer) -> Result<()> {
+/// `query_start` is the earliest time at which the query can have started, on any clock.
+pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Result<()> {
     let summary = &answer.summary;
     let status = summary.status;
     let result_count = answer.lines.len() + answer.traces.len();
@@ -103,8 +105,10 @@ pub fn check_flags(query: &Query, answer: &Answer) -> Result<()> {
             "the timeline of {} looks whole although a node has a gap",
             trace.trace_id
         );
+        // Only a node that the query has reached late has searched the time of such a line.
+        let has_late_line = trace.events.iter().any(|line| line.time > query_start);
         require!(
-            trace.whole != Some(false) || status != Status::Complete,
+            trace.whole != Some(false) || status != Status::Complete || has_late_line,
             Flags,
             "the timeline of {} is not whole in a complete result",
             trace.trace_id

@@ -109,6 +109,8 @@ pub struct KnownEvent {
     pub groups: Vec<Group>,
     /// The numbers in the field of `--value`.
     pub values: Vec<f64>,
+    /// Hashes of its words and fields, if it matches a step with `times`.
+    pub content: std::collections::BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -214,7 +216,9 @@ pub fn check_answer(source: &dyn EventSource, query: &Query, answer: &Answer) ->
 }
 
 fn check_revision(source: &dyn EventSource, query: &Query, answer: &Answer) -> Result<()> {
-    flags::check_flags(query, answer)?;
+    let timing = source.get_timing();
+    let query_start = timing.period.start + timing.clock_offsets.iter().min().unwrap_or(&0);
+    flags::check_flags(query, answer, query_start)?;
     if answer.summary.status == Status::Refused {
         return Ok(());
     }

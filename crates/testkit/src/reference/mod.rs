@@ -1,5 +1,6 @@
 //! The reference: a cluster's logs without an index, a network or a plan. Each query reads every event.
 
+pub(crate) mod copies;
 mod expected;
 mod filter;
 mod operands;

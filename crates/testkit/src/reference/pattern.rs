@@ -65,6 +65,8 @@ pub struct Occurrence {
     pub logged_duration: Micros,
     /// Bit `i` is set if the event matches step `i` within that step's window.
     pub steps: u32,
+    /// Two files of its node may hold one record of a step with `times`.
+    pub is_on_node_with_copies: bool,
 }
 
 /// The assumptions under which a trace is evaluated.
@@ -126,6 +128,19 @@ pub fn measure_duration(events: &[Occurrence]) -> Micros {
 }
 
 impl Expression {
+    /// The mask of the steps with `times`.
+    pub fn get_repeated_steps(&self) -> u32 {
+        match self {
+            Expression::Sequence(sequence) => (sequence.groups.iter()).fold(0, |steps, group| {
+                steps | u32::from(group.count > 1) << group.step
+            }),
+            Expression::MinDuration(_) => 0,
+            Expression::And(left, right)
+            | Expression::AndNot(left, right)
+            | Expression::Or(left, right) => left.get_repeated_steps() | right.get_repeated_steps(),
+        }
+    }
+
     pub fn tests_duration(&self) -> bool {
         match self {
             Expression::Sequence(_) => false,
