@@ -51,9 +51,11 @@ impl NodeSnapshot {
         window: Window,
         spec: &AggregateSpec,
     ) -> Aggregate {
-        let permit = LargeAggregatePermit::default();
-        permit.run_with_retry(&self.work, || {
-            self.compute_aggregate(filter, window, spec, &permit)
+        self.retry_on_damage(|| {
+            let permit = LargeAggregatePermit::default();
+            permit.run_with_retry(&self.work, || {
+                self.compute_aggregate(filter, window, spec, &permit)
+            })
         })
     }
 

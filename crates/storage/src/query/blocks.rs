@@ -112,7 +112,7 @@ impl NodeSnapshot {
             } else if is_grouped && !output.find_varying_shapes(task) {
                 Ok(())
             } else {
-                view.find_matches(goal, &mut matches, &mut verifier, &mut output)
+                view.find_matches(goal, &mut matches, &mut verifier, &mut output, sink)
             };
             if let Err(error) = result {
                 plan.segment.mark_damaged(&error);
@@ -228,6 +228,7 @@ impl BlockView<'_> {
         matches: &mut Vec<RowMatch>,
         verifier: &mut Verifier,
         output: &mut Output<'_>,
+        sink: &dyn Sink,
     ) -> Result<()> {
         let task = self.task;
         self.reader.rows.clear();
@@ -256,7 +257,7 @@ impl BlockView<'_> {
             }
             output.move_unprojected(self, matches, verifier);
         }
-        verifier.verify_rows(self, matches, output)?;
+        verifier.verify_rows(self, matches, output, sink)?;
         let Goal::Counts(counts) = goal else {
             return output.add_matches(self, matches, verifier);
         };

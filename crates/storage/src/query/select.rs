@@ -408,6 +408,23 @@ fn estimate_plan_cost(used: &SegmentUse) -> Cost {
 }
 
 impl NodeSnapshot {
+    /// The scan that replaces a damaged block repeats its events, so a run of `compute` that finds damage is discarded.
+    pub(super) fn retry_on_damage<T>(&self, compute: impl Fn() -> T) -> T {
+        let count_damaged = || {
+            (self.segments.iter())
+                .filter(|used| used.segment.is_damaged())
+                .count()
+        };
+        loop {
+            let damaged_count = count_damaged();
+            let result = compute();
+            if count_damaged() == damaged_count {
+                return result;
+            }
+            self.last_count.lock().take();
+        }
+    }
+
     /// Selects the events that match `steps` and have an ID.
     pub(super) fn select_tuples(
         &self,
@@ -471,8 +488,10 @@ impl NodeSnapshot {
             let create_input = |&used| (used, cached.create_recorder(used));
             let inputs = Vec::from_iter(planned_segments.iter().map(create_input));
             let results = self.shared.pool.map(&inputs, cost, |(used, recorder)| {
-                // A visitor would see the events of a damaged block twice.
-                if selection.visit.is_some() && used.segment.is_damaged() {
+                // A visitor or an aggregate would see the events of a damaged block twice.
+                if (selection.visit.is_some() || selection.projection.aggregate.is_some())
+                    && used.segment.is_damaged()
+                {
                     return Err(IndexError::Stale);
                 }
                 SegmentPlan::create(self, used, &predicates, recorder)

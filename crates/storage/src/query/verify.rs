@@ -8,7 +8,7 @@ use super::decide::PredicateMask;
 use super::json_member::MemberReader;
 use super::output::Output;
 use super::read_causes::ReadCauses;
-use super::select::Value;
+use super::select::{Sink, Value};
 use crate::content::{Locator, Reader};
 use crate::index::block::Column;
 use crate::index::codec::{IndexError, Result};
@@ -83,11 +83,15 @@ impl Verifier {
     }
 
     /// Decides the pending and the prefiltered rows. Those that match without a parse are added to `matches`.
+    ///
+    /// The parsed values of a block can take 10 MB on each thread of each query, so `sink` gets those of an aggregate
+    /// after each read. It then has some of the block's matches even if the block fails.
     pub fn verify_rows(
         &mut self,
         view: &mut BlockView<'_>,
         matches: &mut Vec<RowMatch>,
         output: &mut Output<'_>,
+        sink: &dyn Sink,
     ) -> Result<()> {
         if self.pending.is_empty() && view.task.prefiltered_count == 0 {
             return Ok(());
@@ -101,7 +105,23 @@ impl Verifier {
         self.pending.sort_by_key(|pending| pending.candidate.row);
         let match_count = matches.len();
         let mut reads = VecDeque::from(self.list_reads(view));
+        let is_aggregate = view
+            .plan
+            .decider
+            .predicates
+            .selection
+            .projection
+            .aggregate
+            .is_some();
         while let Some(rows) = reads.pop_front() {
+            if is_aggregate && self.parsed_tuples.len() >= sink.get_batch_length() {
+                self.parsed_matches.clear();
+                output.batch.tuples.append(&mut self.parsed_tuples);
+                output.batch.values.append(&mut self.parsed_values);
+                if output.batch.flush(view.task.file, sink).is_break() {
+                    break;
+                }
+            }
             match self.verify_range(view, rows.clone(), matches, output) {
                 Ok(()) => {}
                 // The copy that copytruncate has made may end within `rows`.

@@ -67,22 +67,11 @@ struct TemplateCounter<'a> {
 }
 
 impl NodeSnapshot {
-    /// The scan that replaces a damaged block repeats its events, so a run that finds damage is discarded.
     pub(in crate::query) fn collect_templates(&self, filter: &Filter, window: Window) -> Templates {
-        let count_damaged = || {
-            (self.segments.iter())
-                .filter(|used| used.segment.is_damaged())
-                .count()
-        };
-        loop {
-            let damaged_count = count_damaged();
+        self.retry_on_damage(|| {
             let permit = LargeAggregatePermit::default();
-            let templates =
-                permit.run_with_retry(&self.work, || self.read_templates(filter, window, &permit));
-            if count_damaged() == damaged_count {
-                return templates;
-            }
-        }
+            permit.run_with_retry(&self.work, || self.read_templates(filter, window, &permit))
+        })
     }
 
     fn read_templates(
