@@ -1,4 +1,4 @@
-# Bug 516: many large aggregates at once took an agent past 256 MB (partly open)
+# Bug 516: many large aggregates at once took an agent past 256 MB
 
 - **Found by** the review of the project's own records, run by a model.
 - **Symptom.** Two agents with 500,000 lines each, nearly all in groups of their own. One query peaks at about 160 MB, and 32 at once at up to 617 MB.
@@ -17,13 +17,21 @@
 | And later calls of a huge query wait before they start | 263, 249 | | 239 | |
 | And the fixes of bugs 1091 to 1106 | 268 | 210 | | 225 |
 
-- **Left.** A caller reads the replies of all its callees at once, and each channel has a window of 1 MiB or more. With 48 nodes of 7 MB each, four queries and short pauses of the coordinator, that reached 900 MB.
-  Reading in turn would leave the windows. A bound needs callees that announce a reply and wait for the caller's reservation, also on relays, which was not built.
-  And 32 scans that start together each fill one batch before they ask for their permit, which causes the peaks over 256 MB in the table. Afterwards the agent stays near 190 MB. With the replies that the fix of bug 1132 keeps, 32 `patterns` of 90,000 templates reached 284 MB.
+- **Replies in transit.** A caller read the replies of all its callees at once, and each channel has a window of 1 MiB or more. With 48 nodes of 7 MB each, four queries and short pauses of the coordinator, that reached 900 MB.
+  A callee now offers an output of 256 KiB or more, and sends it once its caller has reserved a part of 16 MiB. The same test peaks at 175 MiB. A reservation ends after 500 ms without progress, in a task of its own, so neither a stalled sender nor a cycle of relays blocks it.
+  That costs such a reply one round trip for each hop. Agents that run f0cb4ee still send at once.
+- **Scans that start together.** heaptrack on 24 such queries showed 170 MB at the peak. Only 13 MB were groups. 110 MB were the parsed values of whole blocks and their copies in batches, which each thread held while it waited for its next slice.
+  An aggregate now takes them after each read of 256 KiB. A run that meets a damaged index is repeated, as for templates, since it has counted a part of that block.
+
+| Peak with 32 queries at once, MiB (dev build, busy machine, two runs) | Before | After |
+| --- | --- | --- |
+| `stats --by user,level --top 10` | 184, 194 | 168, 166 |
+| The same by four fields | 257, 236 | 170, 167 |
+| `stats` by four extracted fields | 275, 283 | 159, 159 |
+
 - **Rejected.** A coordinator that stops reading while it waits: its nodes would hold their replies, and block the query whose memory it waits for. One permit for all large scans: one slow scan would block every query with a few thousand groups.
 - **Cost.** A query that has waited may scan again. A long scan with over 25,000 groups delays another such scan on its node by one slice. 32 such queries at once take two to several times as long in all. Where one `patterns` took 9 s on a busy machine, only 3 of 32 finished within 4 minutes, probably since their first scans ran before any repeated one. A reply that neither side can keep ends the early revisions, which would otherwise never cover all nodes at once.
-- **Tests.** `host::many_large_aggregates_wait_within_the_memory_bound`, and `aggregates` in the simulation. `known_issue_516_replies_in_transit_exceed_the_memory_bound` is expected to fail.
+- **Tests.** `host::many_large_aggregates_wait_within_the_memory_bound`, and `aggregates` in the simulation. `replies_in_transit_stay_within_the_memory_bound` and `scans_that_start_together_stay_within_the_memory_bound`.
 - **A failure of the first test.** On a busy machine it once measured 268 MiB, against 194 to 211 MiB in 12 other runs. Pausing the agent so that 6 or more of its queries start together gives 272 to 307 MiB,
-  so that was the open part of this bug. These did not bring that case under the bound: asking for the permit within a batch (246 to 297 MiB; batches are small already), purging at once
-  (272 to 295), two running scans (339), four arenas (290), and small or no thread caches (184 to 281). The test keeps its workload and bound, but no longer runs beside other tests.
-  An independent review, run by a model, found that weaker: the old failure was real, and no test now shows scans that start together. That case stays under the bound in some runs, so it cannot be an expected failure.
+  so that was the open part of this bug. These did not bring that case under the bound: asking for the permit within a batch (246 to 297 MiB; the values were parsed before any batch), purging at once
+  (272 to 295), two running scans (339), four arenas (290), and small or no thread caches (184 to 281). For a time the test ran alone, which an independent review, run by a model, found weaker. It runs beside other tests again, and measured 170 to 203 MiB in 12 runs at a load of over 100 on 32 cores.

@@ -85,6 +85,9 @@ pub struct Clocks {
 /// Exceeds the distance between any two timestamps of years 0 to 9999, and adding it to one cannot overflow.
 const MAX_SKEW: Micros = 1 << 61;
 
+/// A ping makes no interval of offsets this wide. Only a step of a clock does.
+const MIN_STEP_WIDTH: Micros = 1_000_000;
+
 /// An event with its clock looked up, for a search that tests it several times.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ResolvedEvent {
@@ -95,6 +98,8 @@ pub(crate) struct ResolvedEvent {
     logged: (Micros, Micros),
     /// The same on the reference clock, if the node's offset was measured at that time.
     measured: Option<(Micros, Micros)>,
+    /// See [`Clocks::spans_step`].
+    is_near_step: bool,
 }
 
 /// Bounds on the true time from one event to another.
@@ -138,7 +143,8 @@ impl Clocks {
             ..
         } = *event;
         let end = start.wrapping_add(resolution.as_micros() - 1);
-        let measured = self.get_offset(event).map(|offset| {
+        let offset = self.get_offset(event);
+        let measured = offset.map(|offset| {
             (
                 start.wrapping_sub(offset.high),
                 end.wrapping_sub(offset.low),
@@ -150,7 +156,15 @@ impl Clocks {
             position,
             logged: (start, end),
             measured,
+            is_near_step: offset.is_some_and(|offset| self.spans_step(offset)),
         }
+    }
+
+    /// Whether `period` has the offsets from both sides of a step beyond the bound. If that holds for two nodes at once,
+    /// the step is that of the reference clock.
+    #[inline(always)]
+    fn spans_step(&self, period: &OffsetPeriod) -> bool {
+        period.high.saturating_sub(period.low) > self.skew.saturating_mul(2).max(MIN_STEP_WIDTH)
     }
 
     #[inline(always)]
@@ -195,10 +209,16 @@ impl Clocks {
     /// Whether the clocks of some of `events` were measured further apart than the bound.
     pub(crate) fn is_beyond_bound(&self, events: &[TraceEvent]) -> bool {
         let offsets = events.iter().filter_map(|event| self.get_offset(event));
+        let has_event = |is_near_step| {
+            offsets
+                .clone()
+                .any(|offset| self.spans_step(offset) == is_near_step)
+        };
+        let has_step = has_event(true) && has_event(false);
         let (low, high) = offsets.fold((Micros::MIN, Micros::MAX), |(low, high), offset| {
             (low.max(offset.low), high.min(offset.high))
         });
-        low.saturating_sub(high) > self.skew
+        has_step || low.saturating_sub(high) > self.skew
     }
 
     /// Whether some clock was measured further behind the reference clock than the bound.
@@ -258,8 +278,9 @@ impl Clocks {
             };
         };
         let worst = subtract(to, from);
-        let is_beyond_bound =
-            (worst.0.wrapping_sub(logged.0) > skew) | (logged.1.wrapping_sub(worst.1) > skew);
+        let is_beyond_bound = (worst.0.wrapping_sub(logged.0) > skew)
+            | (logged.1.wrapping_sub(worst.1) > skew)
+            | (first.is_near_step != second.is_near_step);
         let best = match is_beyond_bound {
             true => (worst.0.min(bounded.0), worst.1.max(bounded.1)),
             false => bounded,

@@ -50,6 +50,8 @@ pub(crate) struct Budgets {
     pub scan_memory: Arc<Budget>,
     /// For a coordinator's merged aggregate and its rows.
     pub merge_memory: Arc<Budget>,
+    /// For the large replies that are on their way to this node.
+    pub transfer_memory: Arc<Budget>,
 }
 
 /// A weighted semaphore whose waiters are served in the order of their rank.
@@ -104,6 +106,7 @@ impl Budgets {
             cache_memory: create_memory_budget(1),
             scan_memory: create_memory_budget(2),
             merge_memory: create_memory_budget(3),
+            transfer_memory: create_memory_budget(1),
         }
     }
 
@@ -129,6 +132,7 @@ impl Budgets {
             revision_memory,
             scan_memory,
             merge_memory,
+            transfer_memory,
         } = other;
         self.scans.resize_like(&scans);
         self.partition_scans.resize_like(&partition_scans);
@@ -141,6 +145,7 @@ impl Budgets {
         self.revision_memory.resize_like(&revision_memory);
         self.scan_memory.resize_like(&scan_memory);
         self.merge_memory.resize_like(&merge_memory);
+        self.transfer_memory.resize_like(&transfer_memory);
     }
 }
 

@@ -28,6 +28,8 @@ use tokio::time::{sleep, timeout};
 
 /// How long a link outlives its query's timeout, which covers the rounds that follow the deadline.
 const IDLE_MARGIN: Duration = Duration::from_secs(5);
+/// An output of this size leaves only once the caller has memory for it, since all its callees may answer at once.
+const MIN_OFFERED_BYTES: usize = 256 << 10;
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Open, mut wire: Wire) {
@@ -128,7 +130,9 @@ async fn request_inventory(wire: &mut Wire) -> Result<Bytes, WireError> {
         match wire.reader.receive().await? {
             ToCallee::Inventory(signed) => return Ok(signed),
             ToCallee::Poll => wire.writer.send(&ToCaller::Heartbeat).await?,
-            ToCallee::Call(_) | ToCallee::End(_) => return Err(WireError::Closed),
+            ToCallee::Call(_) | ToCallee::End(_) | ToCallee::Accept => {
+                return Err(WireError::Closed);
+            }
         }
     }
 }
@@ -145,6 +149,7 @@ async fn serve_session(
         session: &session,
         caller,
         is_forwarded: open.is_forwarded,
+        accepts_offers: open.accepts_offers,
         may_make_first_call,
         wire,
         contact: Arc::new(Contact::new()),
@@ -165,6 +170,7 @@ struct Callee<'a> {
     session: &'a Arc<Session>,
     caller: &'a str,
     is_forwarded: bool,
+    accepts_offers: bool,
     /// The link has passed [`check_first_call`].
     may_make_first_call: bool,
     wire: Wire,
@@ -179,15 +185,19 @@ impl Callee<'_> {
     /// Returns when the link or the query has ended.
     async fn serve_calls(&mut self, first_call: Call) -> Option<()> {
         let mut events = self.start_call(first_call).await?;
+        let mut offered_event = None;
         loop {
             // The caller comes first, so that a call that it abandoned during a pause is not started.
             let message = tokio::select! {
                 biased;
                 message = self.wire.reader.receive() => message.ok()?,
-                Some(event) = events.next() => {
-                    let send = send_event(&mut self.wire.writer, event, &mut self.has_replied);
-                    // If the caller has gone, the end of the query may still be among its unread messages.
-                    run_until(send, wait_for_idle_timeout(self.session, self.caller)).await?.ok();
+                Some(event) = events.next(), if offered_event.is_none() => {
+                    if let Some(byte_count) = measure_large_output(&event).filter(|_| self.accepts_offers) {
+                        self.wire.writer.send(&ToCaller::Offer(byte_count)).await.ok();
+                        offered_event = Some(event);
+                    } else {
+                        self.send_event(event).await?;
+                    }
                     continue;
                 }
                 () = wait_for_idle_timeout(self.session, self.caller) => return None,
@@ -195,7 +205,10 @@ impl Callee<'_> {
                 () = wait_until_blocking(self.session), if self.is_owner && !events.is_done() => return None,
             };
             match message {
-                ToCallee::Call(call) => events = self.start_call(call).await?,
+                ToCallee::Call(call) => {
+                    (events, offered_event) = (self.start_call(call).await?, None)
+                }
+                ToCallee::Accept => self.send_event(offered_event.take()?).await?,
                 ToCallee::Poll => {
                     self.contact.renew();
                     // After the call's last update, the heartbeat would be taken for a part of the next call.
@@ -210,6 +223,15 @@ impl Callee<'_> {
                 ToCallee::Inventory(_) => {}
             }
         }
+    }
+
+    /// `None` if the caller has stopped reading.
+    async fn send_event(&mut self, event: LocalEvent) -> Option<()> {
+        let send = send_event(&mut self.wire.writer, event, &mut self.has_replied);
+        // If the caller has gone, the end of the query may still be among its unread messages.
+        run_until(send, wait_for_idle_timeout(self.session, self.caller))
+            .await
+            .map(drop)
     }
 
     fn check_access(&mut self, call: &Call) -> Result<(), GapReason> {
@@ -312,6 +334,15 @@ impl Callee<'_> {
         };
         events.then(pace_event).boxed().fuse()
     }
+}
+
+/// The size of the output in `event`, if that is at least [`MIN_OFFERED_BYTES`].
+fn measure_large_output(event: &LocalEvent) -> Option<u64> {
+    let LocalEvent::Update(update) = event else {
+        return None;
+    };
+    let byte_count = update.block.as_ref()?.output.len();
+    (byte_count >= MIN_OFFERED_BYTES).then_some(byte_count as u64)
 }
 
 async fn send_event(

@@ -7,7 +7,7 @@ use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
-use insitu_trust::{TrustError, Visibility, write_atomically};
+use insitu_trust::{Inventory, TrustError, Visibility, write_atomically};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -29,7 +29,13 @@ const MAX_PERIODS: usize = 6;
 const MAX_MERGE_WIDENING: Micros = 2_000;
 const FILE_NAME: &str = "clock-offsets-v1";
 
-/// By peer, in time order: this node's clock minus the peer's.
+/// The name of `peer` in the history of `own_node`. An offset holds between two machines, so it has both addresses.
+pub(super) fn build_peer_key(inventory: &Inventory, own_node: &str, peer: &str) -> String {
+    let get_address = |name| inventory.find_node(name).map_or("", |node| &node.address);
+    format!("{peer} {} {}", get_address(peer), get_address(own_node))
+}
+
+/// By [`build_peer_key`], in time order: this node's clock minus the peer's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ClockHistory(BTreeMap<String, Vec<Segment>>);
 
@@ -103,16 +109,31 @@ impl ClockHistory {
             .first()?
             .window
             .unite(peer_offset.periods.last()?.window);
-        let segments = self
-            .0
-            .get(peer)?
-            .iter()
-            .filter(|segment| segment.window.overlaps(window));
+        let segments = self.0.get(peer)?.iter().filter(|segment| {
+            segment
+                .window
+                .overlaps(window.unite(shift_window(window, segment)))
+        });
         let mut periods = Vec::new();
         for own in list_periods(&Vec::from_iter(segments.copied())) {
+            let convert_period = |other: &OffsetPeriod| {
+                let mut shifted = shift_window(other.window, &own);
+                // The outer bounds may be those of the query, which apply to every clock as it is.
+                if other.window.since == window.since {
+                    shifted.since = shifted.since.min(window.since);
+                }
+                if other.window.until == window.until {
+                    shifted.until = shifted.until.max(window.until);
+                }
+                OffsetPeriod {
+                    window: shifted,
+                    ..*other
+                }
+            };
             let overlapping = peer_offset
                 .periods
                 .iter()
+                .map(convert_period)
                 .filter(|other| other.window.overlaps(own.window));
             periods.extend(overlapping.map(|other| {
                 OffsetPeriod {
@@ -138,6 +159,16 @@ impl ClockHistory {
         decode_state_file(&bytes).unwrap_or_default()
     }
 
+    /// Earlier releases have saved each peer under its name alone. Their samples are assigned to the current addresses.
+    pub fn upgrade_keys(&mut self, inventory: &Inventory, own_node: &str) {
+        for node in &inventory.nodes {
+            if let Some(segments) = self.0.remove(&node.name) {
+                self.0
+                    .insert(build_peer_key(inventory, own_node, &node.name), segments);
+            }
+        }
+    }
+
     pub fn save(&self, directory: &Path) -> Result<(), TrustError> {
         let bytes = encode_state_file(self);
         write_atomically(
@@ -146,6 +177,15 @@ impl ClockHistory {
             Visibility::Public,
             false,
         )
+    }
+}
+
+/// `window`, which is on the peer's clock, on this node's clock during `segment`.
+fn shift_window(window: Window, segment: &Segment) -> Window {
+    let offset = segment.get_least_offset();
+    Window {
+        since: window.since.saturating_add(offset),
+        until: window.until.saturating_add(offset),
     }
 }
 
@@ -175,29 +215,30 @@ fn shrink_segments(segments: &mut Vec<Segment>) {
 /// Splits time into disjoint periods. Between a segment's pings its own interval holds. Near a change of the offset,
 /// which may have happened at any time between two pings, the hull of the segments on both sides does.
 fn list_periods(segments: &[Segment]) -> Vec<OffsetPeriod> {
-    let get_pinged_window = |segment: &Segment| {
-        // Times on the two clocks differ by the offset, and both are compared with this window.
-        let margin = VALIDITY.saturating_add(segment.get_least_offset().saturating_abs());
-        segment.window.widen(-margin, -margin)
-    };
-    let windows = segments
-        .iter()
-        .flat_map(|segment| [segment.window, get_pinged_window(segment)]);
+    let mut pinged = segments.to_vec();
+    (pinged.iter_mut())
+        .for_each(|segment| segment.window = segment.window.widen(-VALIDITY, -VALIDITY));
+    for (index, [earlier, later]) in segments.array_windows().enumerate() {
+        // If this clock was set back, it has shown that many of the times on either side twice.
+        let repeated_duration = earlier.low.saturating_sub(later.high).max(0);
+        pinged[index].window = pinged[index].window.widen(0, -repeated_duration);
+        pinged[index + 1].window = pinged[index + 1].window.widen(-repeated_duration, 0);
+    }
+    let windows = segments.iter().chain(&pinged).map(|segment| segment.window);
     let non_empty = windows.filter(|window| window.since < window.until);
     let mut bounds = Vec::from_iter(non_empty.flat_map(|window| [window.since, window.until]));
     bounds.sort_unstable();
     bounds.dedup();
     let get_period = |&[since, until]: &[Micros; 2]| {
-        let find_hull = |get_window: &dyn Fn(&Segment) -> Window| {
+        let find_hull = |segments: &[Segment]| {
             let containing = segments
                 .iter()
-                .filter(|segment| get_window(segment).contains(since));
+                .filter(|segment| segment.window.contains(since));
             containing
                 .copied()
                 .reduce(|hull, segment| get_hull(&hull, &segment))
         };
-        let hull =
-            find_hull(&get_pinged_window).or_else(|| find_hull(&|segment| segment.window))?;
+        let hull = find_hull(&pinged).or_else(|| find_hull(segments))?;
         Some(OffsetPeriod {
             window: Window { since, until },
             ..hull
@@ -303,6 +344,31 @@ mod tests {
     }
 
     #[test]
+    fn relay_offset_covers_the_latest_events_of_a_clock_that_is_far_off() {
+        for offset in [120, -120] {
+            let history = build_history(
+                [0, 15, 30]
+                    .into_iter()
+                    .map(|second| (second + offset, offset * SECOND)),
+            );
+            let composed = get_offset(&history, -30, 60).unwrap();
+            let period = composed.find_period((20 + offset) * SECOND).unwrap();
+            assert!((period.low..period.high).contains(&(offset * SECOND)));
+        }
+    }
+
+    #[test]
+    fn times_that_a_corrected_clock_has_shown_twice_have_both_offsets() {
+        let before = (0..=20).map(|index| (index * 15, 60 * SECOND));
+        let history = build_history(before.chain((17..40).map(|index| (index * 15, 0))));
+        assert_eq!(get_bounds(&history, 200), Some((59_999_700, 60_000_300)));
+        for second in [245, 260, 290, 310] {
+            assert_eq!(get_bounds(&history, second), Some((-300, 60_000_300)));
+        }
+        assert_eq!(get_bounds(&history, 320), Some((-300, 300)));
+    }
+
+    #[test]
     fn limited_periods_cover_no_unmeasured_time() {
         let history = build_history((1..20).map(|index| (index * index * 100, 0)));
         let offset = get_offset(&history, 0, 40_000).unwrap();
@@ -346,6 +412,27 @@ mod tests {
                 .unwrap()
                 .periods[0];
             assert!((offset.low..=offset.high).contains(&(index * 1000)));
+        }
+    }
+
+    #[test]
+    fn history_survives_an_upgrade_but_no_move_of_either_node() {
+        let build_node = |name: &str| insitu_trust::Node {
+            name: name.into(),
+            address: format!("{name}:7441"),
+            ..Default::default()
+        };
+        let inventory = Inventory {
+            nodes: ["a", "b"].map(build_node).into(),
+            ..Default::default()
+        };
+        let mut history = build_history([(0, 5)].into_iter());
+        history.upgrade_keys(&inventory, "b");
+        assert!(history.has_peer(&build_peer_key(&inventory, "b", "a")));
+        for moved_index in 0..2 {
+            let mut moved = inventory.clone();
+            moved.nodes[moved_index].address = "new:7441".into();
+            assert!(!history.has_peer(&build_peer_key(&moved, "b", "a")));
         }
     }
 

@@ -4,6 +4,7 @@ use super::admission::Reservation;
 use super::session::Session;
 use crate::fanout::{Host, Route, RouteChecker, Routes, Topology, Updates};
 use crate::leaf::run_call;
+use crate::liveness::timeouts::IDLE_TRANSFER_TIMEOUT;
 use crate::liveness::{Contact, Peers};
 use crate::protocol::{Call, Delegation, Hello, NodeIndex, Open, ToCallee, Wire};
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use insitu_trust::Node;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use tokio::sync::watch;
 
 const END_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -81,6 +83,7 @@ impl Host for Session {
             start: (call.number == 0).then(|| self.start.clone()),
             call,
             is_forwarded: false,
+            accepts_offers: true,
         };
         let send_open = async move {
             let mut wire = self
@@ -119,6 +122,20 @@ impl Host for Session {
             bytes,
             _reservation: reservation,
         }))
+    }
+
+    fn reserve_transfer(&self, byte_count: u64) -> Option<watch::Sender<()>> {
+        let budget = &self.agent.budgets.transfer_memory;
+        let reservation = budget.try_reserve(byte_count.min(budget.get_capacity() / 2))?;
+        let (sender, mut progress) = watch::channel(());
+        // A task of its own frees it even if nothing polls the call, so two relays cannot wait for each other.
+        self.agent.spawn(async move {
+            while let Ok(Ok(())) =
+                tokio::time::timeout(IDLE_TRANSFER_TIMEOUT, progress.changed()).await
+            {}
+            drop(reservation);
+        });
+        Some(sender)
     }
 
     fn count_hedge(&self) {

@@ -29,7 +29,7 @@ use crate::membership::Membership;
 use crate::protocol::{Hello, NodeIndex, ToCaller, ToClient, Wire, WireError};
 use crate::runtime::{Runtime, SystemRuntime, run_until, run_with};
 use admission::Budgets;
-use clock_history::ClockHistory;
+use clock_history::{ClockHistory, build_peer_key};
 use coordinator::serve_client;
 use futures::future::join4;
 use insitu_join::ClockOffset;
@@ -102,6 +102,10 @@ pub async fn run_agent_on(
 ) {
     let metrics = &config.metrics;
     let limits = config.limits.borrow().clone();
+    let mut clock_history = (config.state_directory.as_deref())
+        .map(ClockHistory::load)
+        .unwrap_or_default();
+    clock_history.upgrade_keys(&verifier.get_inventory(), &config.node);
     let agent = Arc::new(Agent {
         sessions: Sessions::new(config.limits.clone(), metrics.clone()),
         peers: Peers::new(metrics.clone()),
@@ -121,13 +125,7 @@ pub async fn run_agent_on(
         file_lists: FileLists::default(),
         cancelled_queries: cancelled_queries::CancelledQueries::default(),
         served_queries: ServedQueries::new(config.state_directory.is_some()),
-        clock_history: Mutex::new(
-            config
-                .state_directory
-                .as_deref()
-                .map(ClockHistory::load)
-                .unwrap_or_default(),
-        ),
+        clock_history: Mutex::new(clock_history),
         shutdown: CancellationToken::new(),
         config,
         runtime,
@@ -285,6 +283,7 @@ impl Agent {
 
     /// This node's clock minus the coordinator's, given the offset of `caller`.
     fn compose_offset(&self, caller: &str, offset: Option<ClockOffset>) -> Option<ClockOffset> {
-        self.clock_history.lock().compose(caller, &offset?)
+        let key = build_peer_key(&self.verifier.get_inventory(), &self.config.node, caller);
+        self.clock_history.lock().compose(&key, &offset?)
     }
 }

@@ -1,6 +1,7 @@
 //! Pings each grid peer, which keeps the connection warm, measures the clock offset, carries the gossip of
 //! `membership`, and finds and clears suspects.
 
+use super::clock_history::build_peer_key;
 use super::{Agent, find_node};
 use crate::liveness::Ticker;
 use crate::membership::Exchange;
@@ -46,6 +47,8 @@ struct PingChannel<'a> {
     exchange: Exchange<'a>,
     /// The peer's address when the channel was opened.
     address: String,
+    /// From [`build_peer_key`] at that time.
+    clock_key: String,
 }
 
 /// Pings the peers for as long as the agent runs, and reports when the fleet knows this node.
@@ -218,7 +221,11 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
             sleep(delay).await;
             continue;
         }
-        let uncertainty = agent.clock_history.lock().get_uncertainty(name);
+        let uncertainty = agent.clock_history.lock().get_uncertainty(&build_peer_key(
+            &inventory,
+            &agent.config.node,
+            name,
+        ));
         if uncertainty > std::mem::replace(&mut last_uncertainty, uncertainty) {
             extra_ping_count = 0;
         }
@@ -304,7 +311,13 @@ async fn ping_node<'a>(
         agent.verifier.confirm_inventory();
     }
     // Only release 0.2.0 can have pinged that node. It has left this state directory, and would have stored any newer inventory there.
-    if result == Err(GapReason::Version) && agent.clock_history.lock().has_peer(&node.name) {
+    if result == Err(GapReason::Version)
+        && agent.clock_history.lock().has_peer(&build_peer_key(
+            &inventory,
+            &agent.config.node,
+            &node.name,
+        ))
+    {
         agent.verifier.confirm_inventory();
     }
     result
@@ -343,6 +356,7 @@ async fn exchange_ping<'a>(
         wire,
         exchange,
         address,
+        clock_key,
     } = match channel {
         Some(channel) => channel,
         None => {
@@ -352,6 +366,7 @@ async fn exchange_ping<'a>(
                 wire,
                 exchange: Exchange::new(&agent.membership, name),
                 address: inventory.nodes[peer as usize].address.clone(),
+                clock_key: build_peer_key(&inventory, &agent.config.node, name),
             })
         }
     };
@@ -371,7 +386,7 @@ async fn exchange_ping<'a>(
     agent
         .clock_history
         .lock()
-        .add_sample(name, sent, pong.time, received);
+        .add_sample(clock_key, sent, pong.time, received);
     Ok(exchange.accept_pong(pong.gossip, address, sent_instant, pong.time))
 }
 

@@ -3,7 +3,9 @@
 //! Until the count is frozen, a node that misses a round leaves the pass with everything that it has sent. After that,
 //! it stays counted, and has a `fetch` gap.
 
+mod reference_clock;
 mod resumption;
+mod snapshots;
 
 use super::plan::NodeScope;
 use crate::agent::session::Session;
@@ -59,6 +61,8 @@ struct NodeState {
     loss: Option<(GapReason, Option<Round>)>,
     /// Set while the node is counted.
     snapshot_time: Option<Micros>,
+    /// When the pass took the node's first reply, on the coordinator's clock.
+    report_time: Micros,
     /// The start of the node's range if it has not finished, and the reason of the gap before.
     frontier: Option<(Micros, GapReason)>,
     /// The frontier that the node has reported, which is earlier if the pass covers only the newest range.
@@ -215,11 +219,12 @@ impl Manifest {
 
     /// By node index, the offsets of `nodes`, which are in increasing order, or else of all.
     pub fn list_clock_offsets(&self, nodes: Option<&[NodeIndex]>) -> Vec<Option<ClockOffset>> {
-        let get_offset = |(node, state): (NodeIndex, &NodeState)| {
-            let is_listed = nodes.is_none_or(|nodes| nodes.binary_search(&node).is_ok());
-            state.clock_offset.as_ref().filter(|_| is_listed).cloned()
-        };
-        (0..).zip(&self.nodes).map(get_offset).collect()
+        let mut offsets = Vec::from_iter(self.nodes.iter().map(|state| state.clock_offset.clone()));
+        reference_clock::remove_reference_steps(&mut offsets, self.session.agent.config.clock_skew);
+        for (node, offset) in (0..).zip(&mut offsets) {
+            offset.take_if(|_| nodes.is_some_and(|nodes| nodes.binary_search(&node).is_err()));
+        }
+        offsets
     }
 
     /// Of all counted nodes.
@@ -302,6 +307,7 @@ impl Manifest {
     pub fn add_first_report(&mut self, node: NodeIndex, mut report: LeafReport, reason: GapReason) {
         let state = &mut self.nodes[node as usize];
         state.snapshot_time = Some(report.store.snapshot_time);
+        state.report_time = self.session.agent.runtime.get_time();
         state.frontier = report.frontier.map(|frontier| (frontier, reason));
         state.reported_frontier = report.frontier;
         state.clock_offset.clone_from(&report.clock_offset);
@@ -514,13 +520,6 @@ impl Manifest {
         notices
     }
 
-    fn get_bounded_window(&self) -> Window {
-        bound_window(
-            self.session.get_request().window,
-            self.session.start.parameters.started,
-        )
-    }
-
     /// An unbounded range is reported to end with the window, so one that extends past the window needs its own bound.
     fn get_timeline_range(&self) -> Window {
         let request = self.session.get_request();
@@ -536,19 +535,23 @@ impl Manifest {
             Operation::Traces { .. } | Operation::Trace { .. }
         );
         let nodes = (0..).zip(self.session.get_nodes());
+        let end = self
+            .find_snapshot_end()
+            .unwrap_or(self.session.start.parameters.started);
         Coverage {
             window: request.window,
             timeline_window: has_timelines.then(|| self.get_timeline_range()),
             nodes: nodes
-                .map(|(index, node)| self.build_node_coverage(index, node))
+                .map(|(index, node)| self.build_node_coverage(index, node, end))
                 .collect(),
         }
     }
 
-    fn build_node_coverage(&self, index: NodeIndex, node: &Node) -> NodeCoverage {
+    /// `end` is from [`Manifest::find_snapshot_end`].
+    fn build_node_coverage(&self, index: NodeIndex, node: &Node, end: Micros) -> NodeCoverage {
         let state = &self.nodes[index as usize];
-        let range = self.get_range(state);
-        let gaps = self.list_gaps(node, state, range);
+        let range = self.get_range(state, end);
+        let gaps = self.list_gaps(node, state, range, end);
         let reason = gaps
             .iter()
             .find(|gap| !is_retention_gap(gap))
@@ -579,7 +582,7 @@ impl Manifest {
     }
 
     /// The part of the window that the count includes.
-    fn get_range(&self, state: &NodeState) -> Option<Window> {
+    fn get_range(&self, state: &NodeState, end: Micros) -> Option<Window> {
         let window = Window {
             since: self
                 .covered_since
@@ -589,10 +592,22 @@ impl Manifest {
         // The records from the first coordinator stand for an earlier snapshot.
         let resume = self.session.query.resume.as_ref();
         let first_start = resume.map_or(Micros::MAX, |resume| resume.started);
-        Some(bound_window(window, state.snapshot_time?.min(first_start)))
+        let snapshot_time = state.snapshot_time?.min(first_start);
+        let mut range = bound_window(window, snapshot_time);
+        // A range that starts after the end still stands for its lookback, and for lines that are dated ahead.
+        if self.is_window_open() && snapshot_time.min(end) > range.since {
+            range.until = range.until.min(snapshot_time).min(end);
+        }
+        Some(range)
     }
 
-    fn list_gaps(&self, node: &Node, state: &NodeState, range: Option<Window>) -> Vec<Gap> {
+    fn list_gaps(
+        &self,
+        node: &Node,
+        state: &NodeState,
+        range: Option<Window>,
+        end: Micros,
+    ) -> Vec<Gap> {
         let window = self.session.get_request().window;
         let mut gaps = Vec::new();
         if let Some((reason, round)) = state.loss {
@@ -601,7 +616,8 @@ impl Manifest {
             } else {
                 Window::ALL
             };
-            let whole = range.unwrap_or(self.get_bounded_window());
+            let end = end.max(self.session.start.parameters.started);
+            let whole = range.unwrap_or(bound_window(window, end));
             let gap = build_gap(find_overlap(whole, lifetime).unwrap_or(whole), reason);
             gaps.push(Gap { round, ..gap });
         }

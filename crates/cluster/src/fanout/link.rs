@@ -43,6 +43,10 @@ struct Exchange {
     /// Announces the frame that comes next.
     frame_header: Option<FrameHeader>,
     poll_due: Arc<Notify>,
+    /// Those of a [`ToCaller::Offer`] that is not accepted yet.
+    offered_bytes: Option<u64>,
+    /// From [`Host::reserve_transfer`], until the accepted update has arrived.
+    transfer: Option<tokio::sync::watch::Sender<()>>,
 }
 
 enum Part {
@@ -68,6 +72,8 @@ pub(super) fn call_route(
         frame_bytes: 0,
         frame_header: None,
         poll_due: poll_due.clone(),
+        offered_bytes: None,
+        transfer: None,
     };
     let messages = stream::unfold(Some(exchange), async |exchange| {
         let mut exchange = exchange?;
@@ -93,7 +99,18 @@ impl Exchange {
         let host = &self.tree.host;
         let wire = self.link.as_mut().ok_or(GapReason::Failed)?.get_wire();
         let is_direct = self.route.forwarder.is_none();
-        let part = receive_part(wire, self.frame_header, &self.poll_due, is_direct).await?;
+        let part = loop {
+            tokio::select! {
+                biased;
+                transfer = wait_for_transfer(&**host, self.offered_bytes) => self.transfer = Some(transfer),
+                part = receive_part(wire, self.frame_header, &self.poll_due, is_direct) => break part?,
+            }
+            self.offered_bytes = None;
+            wire.writer.send(&ToCallee::Accept).await?;
+        };
+        if let Some(transfer) = &self.transfer {
+            transfer.send_replace(());
+        }
         host.get_peers()
             .record_answer(self.route.get_first_hop(), self.route.node);
         let message = match part {
@@ -115,7 +132,9 @@ impl Exchange {
             }
             Some(ToCaller::Frame(header)) => self.frame_header = Some(header),
             Some(ToCaller::Refusal(reason)) => return Err(reason),
+            Some(ToCaller::Offer(byte_count)) => self.offered_bytes = Some(byte_count),
             Some(ToCaller::Update(mut update)) => {
+                self.transfer = None;
                 let sent_bytes = std::mem::take(&mut wire.writer.byte_count);
                 let received_bytes = std::mem::take(&mut wire.reader.byte_count);
                 let counts = &mut update.usage.received_bytes;
@@ -174,6 +193,22 @@ impl Exchange {
                 .remove(index.map_err(|_| GapReason::Failed)?);
         }
         Ok(())
+    }
+}
+
+/// Never returns without `offered_bytes`. It joins no queue, where a call that nothing polls would get memory.
+async fn wait_for_transfer(
+    host: &dyn Host,
+    offered_bytes: Option<u64>,
+) -> tokio::sync::watch::Sender<()> {
+    let Some(byte_count) = offered_bytes else {
+        return std::future::pending().await;
+    };
+    loop {
+        if let Some(transfer) = host.reserve_transfer(byte_count) {
+            return transfer;
+        }
+        sleep(MIN_POLL_PERIOD).await;
     }
 }
 

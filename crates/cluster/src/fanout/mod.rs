@@ -92,6 +92,9 @@ pub(crate) trait Host: Send + Sync {
 
     /// Counts `bytes` towards this node's memory until their last copy is dropped. `None` if they do not fit.
     fn reserve_frame(&self, bytes: Bytes) -> Option<Bytes>;
+
+    /// Reserves memory to receive a reply of `byte_count`, for as long as the returned sender reports progress.
+    fn reserve_transfer(&self, byte_count: u64) -> Option<tokio::sync::watch::Sender<()>>;
 }
 
 impl Route {

@@ -85,3 +85,5 @@ pub const ABANDONED_OWNER_TIMEOUT: Duration = Duration::from_secs(2);
 pub const BLOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After the deadline or an interrupt, a node has this long to repeat a finished scan whose reply nobody could keep.
 pub const REPEATED_SCAN_TIMEOUT: Duration = Duration::from_secs(5);
+/// A large reply that has not advanced for this long gives its memory to the next, so a stalled sender blocks no other.
+pub const IDLE_TRANSFER_TIMEOUT: Duration = from_millis(500);

@@ -292,13 +292,16 @@ pub(crate) struct Open {
     pub call: Call,
     /// Set by the node that copies the messages, so that the callee does not take it for the caller.
     pub is_forwarded: bool,
+    /// The caller answers a [`ToCaller::Offer`].
+    pub accepts_offers: bool,
 }
 tag_struct!(Open {
     1: query_id,
     2: forward_to,
     3: start,
     4: call,
-    5: is_forwarded
+    5: is_forwarded,
+    6: accepts_offers
 });
 
 #[derive(Clone)]
@@ -355,12 +358,15 @@ pub(crate) enum ToCallee {
     Poll,
     Inventory(Bytes),
     End(End),
+    /// The caller has memory for the update of the last [`ToCaller::Offer`].
+    Accept,
 }
 tag_enum!(ToCallee {
     1: Call(value),
     2: Poll,
     3: Inventory(value),
-    4: End(value)
+    4: End(value),
+    5: Accept
 });
 
 /// Ends a query, with what its coordinator has learned about the nodes.
@@ -384,6 +390,8 @@ pub(crate) enum ToCaller {
     Update(Box<Update>),
     /// The callee cannot take its role.
     Refusal(GapReason),
+    /// An update with an output of this many bytes waits for [`ToCallee::Accept`].
+    Offer(u64),
 }
 tag_enum!(ToCaller {
     1: Heartbeat,
@@ -391,6 +399,7 @@ tag_enum!(ToCaller {
     3: Frame(value),
     4: Update(value),
     5: Refusal(value),
+    6: Offer(value),
 });
 
 pub(crate) struct Ping {

@@ -222,9 +222,11 @@ impl TimelineBuilder {
                 "the events that decide the match could not all be fetched".into()
             })
         });
+        let has_late_line = (self.page.late_window)
+            .is_some_and(|window| lines.iter().any(|line| window.contains(line.key.time)));
         let (events, spans) = stitch_timeline(lines, &|node, time| self.get_clock(node, time));
         Trace {
-            is_whole: self.page.is_whole && !is_truncated,
+            is_whole: self.page.is_whole && !is_truncated && !has_late_line,
             trace_id,
             certainty,
             reason,
@@ -318,6 +320,7 @@ mod tests {
             max_count: 1,
             line_groups: Vec::new(),
             kept_groups: Vec::new(),
+            late_window: None,
         };
         let runtime = SystemRuntime {
             clock_offset: 0,

@@ -16,6 +16,7 @@ pub(crate) use received_lines::{PageLines, ReceivedLines};
 
 use crate::protocol::{Cursor, tag_struct};
 use insitu_join::{Match, TraceEvent, Winner};
+use insitu_query::time::Window;
 use std::collections::BTreeMap;
 
 /// What the client needs besides the lines, to build the records of some traces.
@@ -38,6 +39,8 @@ pub(crate) struct TimelinePage {
     pub line_groups: Vec<u32>,
     /// The groups that a later page may refer to.
     pub kept_groups: Vec<u32>,
+    /// Only some nodes' snapshots reach these times, so a timeline with a line in them is not whole.
+    pub late_window: Option<Window>,
 }
 tag_struct!(TimelinePage {
     1: winners,
@@ -49,6 +52,7 @@ tag_struct!(TimelinePage {
     7: max_count,
     8: line_groups,
     9: kept_groups,
+    10: late_window,
 });
 
 /// For a trace that is too large to fetch whole: one match among all its events.

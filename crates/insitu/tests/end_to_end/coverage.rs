@@ -2,7 +2,7 @@
 
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::Status;
-use insitu_testkit::time::{HOUR, Micros, SECOND, format_time};
+use insitu_testkit::time::{HOUR, Micros, SECOND, format_time, get_current_time};
 use insitu_testkit::{Query, ScriptedLogs, wait_until};
 use std::fs;
 use std::io::Write;
@@ -267,4 +267,121 @@ fn equal_files_of_nodes_that_share_none_cause_no_restart() {
     )
     .unwrap();
     assert_eq!(count_queries("banner"), 1);
+}
+
+/// Both nodes log one trace after the snapshot of "a" and before that of "b". Returns the records of the final revision,
+/// and the time of that trace.
+fn run_with_late_snapshot(arguments: &[&str]) -> (Vec<serde_json::Value>, Micros) {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let paths = ["a/app.log", "b/app.log"].map(|name| logs.path().join(name));
+    for (index, path) in paths.iter().enumerate() {
+        write_log(
+            path,
+            &format_lines(index..index + 1, FLEET_START, "request"),
+        );
+    }
+    let cluster = start_cluster(logs.path());
+    cluster.pause_agent("b").unwrap();
+    let options = [
+        "--since=all",
+        "--revisions",
+        "--coordinator=a",
+        "--stall-timeout=5m",
+        "--timeout=5m",
+        "--output=ndjson",
+    ];
+    let mut command = cluster
+        .client
+        .build_command(&[arguments, &options].concat());
+    let mut query = command
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut records = serde_json::Deserializer::from_reader(query.stdout.take().unwrap())
+        .into_iter::<serde_json::Value>()
+        .map(Result::unwrap);
+    records
+        .find(|record| record["type"] == "summary" && record["count"]["total"] == 1)
+        .unwrap();
+    let time = get_current_time() + 2 * SECOND;
+    wait_until("the trace's time", Duration::from_secs(120), || {
+        Ok(get_current_time() > time)
+    })
+    .unwrap();
+    for path in paths {
+        let mut file = fs::File::options().append(true).open(path).unwrap();
+        file.write_all(format_lines(2..3, time, "request").as_bytes())
+            .unwrap();
+    }
+    cluster.resume_agent("b").unwrap();
+    let mut records = Vec::from_iter(records);
+    assert!(query.wait().unwrap().success());
+    let earlier_end = records.iter().rposition(|record| record["final"] == false);
+    (
+        records.split_off(earlier_end.map_or(0, |index| index + 1)),
+        time,
+    )
+}
+
+#[test]
+fn late_snapshot_extends_no_coverage() {
+    let (records, time) = run_with_late_snapshot(&["stats", "--step=1s"]);
+    let [old_row, late_row, summary] = &records[..] else {
+        panic!("{records:?}")
+    };
+    assert!(summary["coverage"]["until"].as_str().unwrap() < format_time(time - SECOND).as_str());
+    assert!(old_row["covered"].is_null());
+    assert_eq!(late_row["covered"]["to"], late_row["time"]);
+}
+
+#[test]
+fn timeline_that_only_a_late_snapshot_reaches_is_not_whole() {
+    let (records, _) = run_with_late_snapshot(&["traces", "{request}"]);
+    let flags = records
+        .iter()
+        .filter_map(|record| record["whole"].as_bool());
+    assert_eq!(Vec::from_iter(flags), [false, true, true]);
+}
+
+#[test]
+fn future_end_of_a_window_is_not_covered() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let now = get_current_time();
+    write_log(
+        &logs.path().join("a/app.log"),
+        &format_lines(0..1, now + HOUR, "request"),
+    );
+    let cluster = start_cluster(logs.path());
+    let query = Query::search("request", now - HOUR..now + 2 * HOUR);
+    let answer = cluster.client.run_query(&query).unwrap();
+    assert_eq!(
+        (answer.summary.status, answer.lines.len()),
+        (Status::Complete, 1)
+    );
+    let end = answer.summary.coverage.nodes[0].ranges[0].to.unwrap();
+    assert!((now..get_current_time()).contains(&end));
+}
+
+#[test]
+fn gap_of_a_missing_node_does_not_end_by_a_coordinator_clock_that_is_behind() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let now = get_current_time();
+    for node in ["a", "b", "c"] {
+        write_log(
+            &logs.path().join(node).join("app.log"),
+            &format_lines(0..1, now, node),
+        );
+    }
+    write_log(
+        &logs.path().join("a/insitu.toml"),
+        "simulated_clock_offset = '-8m'",
+    );
+    let mut cluster = start_cluster(logs.path());
+    cluster.kill_agent("c").unwrap();
+    let client = cluster.client.with_coordinators(&["a".into()]).unwrap();
+    let answer = client.run_query(&Query::search("*", ALL_TIME)).unwrap();
+    assert!(answer.summary.coverage.nodes[2].gaps[0].to >= Some(now));
 }

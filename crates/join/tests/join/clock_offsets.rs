@@ -57,6 +57,8 @@ fn only_a_measurement_beyond_the_bound_adds_a_match() {
         ((0, 4 * SKEW), (0, 4 * SKEW), None),
         ((4 * SKEW, 4 * SKEW), (4 * SKEW, 4 * SKEW), None),
         ((4 * SKEW, 4 * SKEW), (0, 0), Some(Verdict::Certain)),
+        // Only the first node's clock has stepped.
+        ((0, 4 * SKEW), (0, 0), Some(Verdict::Possible)),
     ] {
         let create_offset = |(low, high)| {
             let window = Window::ALL;

@@ -22,7 +22,7 @@ pub struct Row {
     pub distinct: Option<DistinctCount>,
     /// A gap in the coverage overlaps the row's time, so `count` may be too low.
     pub is_partial: bool,
-    /// The part of the bucket that lies in the window, unless that is all of it.
+    /// The part of the bucket that lies in the window, unless that is all of it. It is empty after the end of the coverage.
     pub covered: Option<Window>,
 }
 
@@ -150,6 +150,16 @@ impl Aggregate {
                 false => name,
             }
         };
+        let find_covered_part = |bucket: Window| {
+            if window.until > Micros::MIN && bucket.since >= window.until {
+                return Some(Window {
+                    until: bucket.since,
+                    ..bucket
+                });
+            }
+            Some(bucket.intersect(window))
+                .filter(|covered| *covered != bucket && covered.since < covered.until)
+        };
         let empty_cell = Cell::default();
         let mut rows = Vec::with_capacity(groups.iter().map(|group| group.cells.len()).sum());
         for Group { key, mut cells, .. } in groups {
@@ -172,9 +182,7 @@ impl Aggregate {
                         Some(sketch) => sketch.count_values(),
                         None => DistinctCount::ZERO,
                     }),
-                    covered: range
-                        .map(|range| range.intersect(window))
-                        .filter(|covered| Some(*covered) != range && covered.since < covered.until),
+                    covered: range.and_then(find_covered_part),
                     is_partial: gaps
                         .iter()
                         .any(|gap| gap.overlaps(range.unwrap_or(Window::ALL))),

@@ -103,7 +103,13 @@ impl Manifest {
             return Vec::new();
         }
         let node = &self.session.get_nodes()[node as usize];
-        let gaps = self.list_gaps(node, state, self.get_range(state));
+        // Only the gap of the loss depends on the end.
+        let gaps = self.list_gaps(
+            node,
+            state,
+            self.get_range(state, Window::ALL.until),
+            Window::ALL.until,
+        );
         let gaps = gaps.into_iter().skip(usize::from(state.loss.is_some()));
         gaps.filter(|gap| !is_retention_gap(gap)).collect()
     }

@@ -56,8 +56,10 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
 /// The coverage with an end, and with each gap as wide as the times of the rows that it may change.
 fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
     let mut coverage = pass.manifest.build_coverage();
-    if coverage.get_end().is_none() {
-        coverage.window.until = pass.session.agent.runtime.get_time();
+    if pass.manifest.is_window_open() {
+        let end =
+            (pass.manifest.find_snapshot_end()).unwrap_or(pass.session.agent.runtime.get_time());
+        coverage.window.until = coverage.window.until.min(end.max(coverage.window.since));
     }
     if pass.session.leaf.statement.get_pattern().is_some() {
         let options = &pass.request.options;

@@ -492,6 +492,7 @@ impl Fetch<'_, '_> {
             max_count: pass.get_remaining_count(),
             line_groups: Vec::new(),
             kept_groups: Vec::new(),
+            late_window: pass.manifest.find_late_window(),
         };
         pass.emit_timelines(page, reply.frames).await;
     }
