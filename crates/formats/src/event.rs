@@ -18,15 +18,34 @@ pub enum Resolution {
     Microsecond,
     Millisecond,
     Second,
+    /// The whole-second timestamp of an earlier event, as in each line of a Rails request after `Started`.
+    InheritedSecond,
 }
 
 impl Resolution {
+    /// An event without a timestamp keeps the previous timestamp unless it was written more than this much later.
+    pub const MAX_INHERITED_AGE: Micros = 10_000_000;
+
+    #[inline]
+    pub fn is_whole_second(self) -> bool {
+        self >= Resolution::Second
+    }
+
+    /// The event happened less than this much after its time.
+    #[inline]
+    pub fn get_max_delay(self) -> Micros {
+        match self {
+            Resolution::InheritedSecond => self.as_micros() + Resolution::MAX_INHERITED_AGE,
+            _ => self.as_micros(),
+        }
+    }
+
     #[inline]
     pub fn as_micros(self) -> Micros {
         match self {
             Resolution::Microsecond => 1,
             Resolution::Millisecond => 1_000,
-            Resolution::Second => 1_000_000,
+            Resolution::Second | Resolution::InheritedSecond => 1_000_000,
         }
     }
 }

@@ -147,7 +147,8 @@ impl FieldLayout {
         let resolution = match attributes % (1 << RESOLUTION_BITS) {
             0 => Resolution::Microsecond,
             1 => Resolution::Millisecond,
-            _ => Resolution::Second,
+            2 => Resolution::Second,
+            _ => Resolution::InheritedSecond,
         };
         (
             self.min_time.wrapping_add_unsigned(time),

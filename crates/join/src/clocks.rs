@@ -30,7 +30,8 @@ impl TraceEvent {
 
     /// The last microsecond that the timestamp can stand for.
     pub(crate) fn get_end(&self) -> Micros {
-        self.time.saturating_add(self.resolution.as_micros() - 1)
+        self.time
+            .saturating_add(self.resolution.get_max_delay() - 1)
     }
 }
 
@@ -142,7 +143,7 @@ impl Clocks {
             resolution,
             ..
         } = *event;
-        let end = start.wrapping_add(resolution.as_micros() - 1);
+        let end = start.wrapping_add(resolution.get_max_delay() - 1);
         let offset = self.get_offset(event);
         let measured = offset.map(|offset| {
             (

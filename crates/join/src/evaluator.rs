@@ -7,9 +7,9 @@ use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
 use insitu_model::record::Certainty;
-use insitu_query::Micros;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::time::Window;
+use insitu_query::{Micros, Resolution};
 
 /// Why a trace that is named by a request ID is only possible while there is a gap.
 pub const UNPAIRED_REASON: &str = "a missing or partial node may link this request ID to a trace";
@@ -176,7 +176,7 @@ impl Outcome {
 fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> String {
     let to_milliseconds = |micros: Micros| micros as f64 / 1e3;
     let distance = to_milliseconds(first.time.saturating_sub(second.time).saturating_abs());
-    let resolution = first.resolution.max(second.resolution).as_micros();
+    let resolution = first.resolution.max(second.resolution);
     let mut reason = format!("{distance} ms apart on ");
     reason += &match (
         first.node == second.node,
@@ -200,8 +200,13 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
             to_milliseconds(clocks.skew)
         ),
     };
-    if resolution > 1 {
-        reason += &format!(", timestamp resolution {} ms", to_milliseconds(resolution));
+    if resolution == Resolution::InheritedSecond {
+        reason += ", and an event has only an earlier line's timestamp";
+    } else if resolution > Resolution::Microsecond {
+        reason += &format!(
+            ", timestamp resolution {} ms",
+            to_milliseconds(resolution.as_micros())
+        );
     }
     reason
 }

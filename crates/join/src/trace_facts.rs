@@ -23,7 +23,7 @@ pub fn measure_duration(events: &mut [(TraceEvent, Micros)]) -> Micros {
 fn measure_extent(events: &[(TraceEvent, Micros)]) -> Micros {
     let find_range = |is_coarse: bool| {
         let events = events.iter().map(|(event, _)| event);
-        let events = events.filter(|event| (event.resolution == Resolution::Second) == is_coarse);
+        let events = events.filter(|event| event.resolution.is_whole_second() == is_coarse);
         let first = events.clone().min_by_key(|event| event.time)?;
         Some((first, events.map(|event| event.time).max()?))
     };
@@ -31,7 +31,11 @@ fn measure_extent(events: &[(TraceEvent, Micros)]) -> Micros {
     let own_extents =
         (ranges.iter().flatten()).map(|(first, last_time)| last_time.saturating_sub(first.time));
     let mixed_extent = ranges[0].zip(ranges[1]).map(|(precise, coarse)| {
-        (precise.1.saturating_sub(coarse.0.get_end())).max(coarse.1.saturating_sub(precise.0.time))
+        let coarse_end = coarse
+            .0
+            .time
+            .saturating_add(Resolution::Second.as_micros() - 1);
+        (precise.1.saturating_sub(coarse_end)).max(coarse.1.saturating_sub(precise.0.time))
     });
     own_extents.chain(mixed_extent).fold(0, Micros::max)
 }

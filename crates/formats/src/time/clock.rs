@@ -199,7 +199,13 @@ impl Clock {
                 });
                 (time, resolution, TimeSource::Own)
             }
-            (None, Some(previous)) => (previous.time, previous.resolution, TimeSource::Previous),
+            (None, Some(previous)) => {
+                let resolution = match previous.resolution {
+                    Resolution::Second => Resolution::InheritedSecond,
+                    finer => finer,
+                };
+                (previous.time, resolution, TimeSource::Previous)
+            }
             (None, None) => (self.modified, Resolution::Second, TimeSource::Modified),
         }
     }

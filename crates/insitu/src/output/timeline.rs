@@ -9,8 +9,8 @@ use super::style::{
 use foldhash::HashSet;
 use insitu_model::display::{EventParser, EventText};
 use insitu_model::record::{Certainty, ClockCorrection, Line, Span, Trace};
+use insitu_query::Micros;
 use insitu_query::time::MILLISECOND;
-use insitu_query::{Micros, Resolution};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 
@@ -198,7 +198,7 @@ fn describe_repeats(lines: &[&Line]) -> String {
 }
 
 fn has_whole_seconds(trace: &Trace) -> bool {
-    (trace.events.iter()).any(|line| line.resolution == Resolution::Second)
+    (trace.events.iter()).any(|line| line.resolution.is_whole_second())
 }
 
 /// `16.0 ms`, or `≈16.0 ms` if a timestamp in whole seconds makes it an estimate.

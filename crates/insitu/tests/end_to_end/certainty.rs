@@ -1,11 +1,14 @@
 //! A `certain` match holds in true time, also if a clock is wrong or a line has no timestamp.
 
 use crate::partial_answers::RELAY_PLAN;
-use crate::support::{ALL_TIME, share_machine, start_cluster};
+use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::{Status, Summary};
-use insitu_testkit::time::{MINUTE, get_current_time};
-use insitu_testkit::{Query, ScriptedLogs, wait_until};
-use std::time::Duration;
+use insitu_testkit::time::{MINUTE, SECOND, format_time, get_current_time};
+use insitu_testkit::{LocalCluster, Query, ScriptedLogs, wait_until};
+use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
+
+const REQUEST_ID: &str = "c41b9d0e-77a2-4358-a1de-40ab93c7e215";
 
 /// The total and the certain count.
 fn get_counts(summary: &Summary) -> (u64, u64) {
@@ -71,4 +74,80 @@ fn offsets_of_local_agents_do_not_apply_to_the_logs_of_other_hosts() {
     query.clock_skew = None;
     let summary = cluster.client.run_query(&query).unwrap().summary;
     assert_eq!(get_counts(&summary), (1, 0));
+}
+
+/// The node `web` has `web_log`, which was last written 30 s after `FLEET_START`. `payment` logs `declined` after `delay`.
+fn start_request_cluster(web_log: &str, delay: i64) -> (ScriptedLogs, LocalCluster) {
+    let logs = ScriptedLogs::new(&["payment", "web"]).unwrap();
+    let time = format_time(FLEET_START + delay);
+    let line = format!("{time} WARN declined request_id={REQUEST_ID}\n");
+    fs::write(logs.get_log_path("payment"), line).unwrap();
+    fs::write(logs.get_log_path("web"), web_log).unwrap();
+    let modified = UNIX_EPOCH + Duration::from_micros((FLEET_START + 30 * SECOND) as u64);
+    let file = fs::File::open(logs.get_log_path("web")).unwrap();
+    file.set_modified(modified).unwrap();
+    let cluster = start_cluster(logs.get_directory());
+    (logs, cluster)
+}
+
+/// Only `Started` has a time. The next request starts 30 s later.
+fn format_rails_log() -> String {
+    let [start, next_start] =
+        [0, 30].map(|second| format_time(FLEET_START + second * SECOND)[..19].replace('T', " "));
+    format!(
+        "[{REQUEST_ID}] Started POST \"/checkout\" for 10.0.0.7 at {start} +0000\n\
+         [{REQUEST_ID}] Processing by CheckoutController#create as JSON\n\
+         [{REQUEST_ID}] Completed 500 Internal Server Error\n\
+         [2d94b7e1-a60c-4835-971f-e4a8c03b5d72] Started GET \"/\" for 10.0.0.7 at {next_start} +0000\n"
+    )
+}
+
+fn count_matches(cluster: &LocalCluster, pattern: &str) -> (u64, u64) {
+    let query = Query::traces(pattern, ALL_TIME).with_clock_skew(SECOND / 2);
+    let answer = cluster.client.run_query(&query).unwrap();
+    assert_eq!(answer.traces.len() as u64, answer.summary.count.total);
+    get_counts(&answer.summary)
+}
+
+#[test]
+fn inherited_timestamp_is_only_a_lower_bound() {
+    let _machine = share_machine();
+    let (_logs, cluster) = start_request_cluster(&format_rails_log(), 4 * SECOND);
+    for is_indexed in [false, true] {
+        if is_indexed {
+            cluster.client.wait_until_indexed().unwrap();
+        }
+        for (pattern, expected) in [
+            ("{declined} then {Completed}", (1, 0)),
+            ("{Completed} then {declined}", (1, 0)),
+            ("{Started} then {declined}", (1, 1)),
+            ("{declined} then {Started}", (0, 0)),
+            ("{Started} then {Processing} then {Completed}", (1, 1)),
+            ("{Completed} then {Processing}", (0, 0)),
+            ("{Started} then {Completed} within 3s", (1, 0)),
+            ("{Started} then {Completed} within 30s", (1, 1)),
+        ] {
+            assert_eq!(count_matches(&cluster, pattern), expected, "{pattern}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the true order has no match")]
+fn known_issue_1241_old_line_inherits_a_much_earlier_timestamp() {
+    let _machine = share_machine();
+    let (_logs, cluster) = start_request_cluster(&format_rails_log(), 20 * SECOND);
+    let (total, _) = count_matches(&cluster, "{declined} then {Completed}");
+    assert_eq!(total, 1, "the true order has no match");
+}
+
+#[test]
+#[should_panic(expected = "the true order has no match")]
+fn known_issue_1241_write_time_is_only_an_upper_bound() {
+    let _machine = share_machine();
+    let web_log = format!("Started checkout request_id={REQUEST_ID}\nHealth check\n");
+    let (_logs, cluster) = start_request_cluster(&web_log, 4 * SECOND);
+    assert_eq!(count_matches(&cluster, "{Started} and {declined}"), (1, 1));
+    let (total, _) = count_matches(&cluster, "{Started} then {declined}");
+    assert_eq!(total, 1, "the true order has no match");
 }

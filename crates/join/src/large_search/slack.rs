@@ -36,7 +36,7 @@ impl TraceSlack {
     pub fn new(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros) -> TraceSlack {
         let resolution = events
             .iter()
-            .map(|event| event.resolution.as_micros())
+            .map(|event| event.resolution.get_max_delay())
             .max()
             .unwrap_or(0);
         let disorder = measure_disorder(events);

@@ -38,8 +38,8 @@ fn get_elapsed(
     }
     let logged = second.time - first.time;
     (
-        logged - (first.resolution.as_micros() - 1) + low_error,
-        logged + second.resolution.as_micros() - 1 + high_error,
+        logged - (first.resolution.get_max_delay() - 1) + low_error,
+        logged + second.resolution.get_max_delay() - 1 + high_error,
     )
 }
 
@@ -199,6 +199,22 @@ fn generate_events(random: &mut StdRng) -> Vec<TraceEvent> {
 
 #[test]
 fn sequences_equal_an_exhaustive_search() {
+    compare_with_exhaustive_search(|event| event);
+}
+
+#[test]
+fn sequences_with_inherited_seconds_equal_an_exhaustive_search() {
+    compare_with_exhaustive_search(|event| TraceEvent {
+        time: event.time * 4,
+        resolution: match event.resolution {
+            Resolution::Millisecond => Resolution::InheritedSecond,
+            other => other,
+        },
+        ..event
+    });
+}
+
+fn compare_with_exhaustive_search(change_event: fn(TraceEvent) -> TraceEvent) {
     let mut verdict_counts = [0; 3];
     for seed in 0..30_000 {
         let random = &mut StdRng::seed_from_u64(seed);
@@ -208,7 +224,7 @@ fn sequences_equal_an_exhaustive_search() {
         let Expression::Sequence(sequence) = &pattern.root else {
             panic!("{text} is not a sequence")
         };
-        let events = generate_events(random);
+        let events = Vec::from_iter(generate_events(random).into_iter().map(change_event));
         let offsets = (0..random.random_range(0..4)).map(|_| {
             let low = random.random_range(-8..8) * 50 * MILLISECOND;
             let period = OffsetPeriod {

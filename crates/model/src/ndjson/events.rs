@@ -366,7 +366,7 @@ impl JsonTrace {
             span: Some(line.placement.span),
             offset_ms: Some(JsonMillis(line.placement.offset)),
             first_error: line.placement.is_first_error,
-            whole_second: line.resolution == Resolution::Second,
+            whole_second: line.resolution.is_whole_second(),
             ..JsonLine::new(line, parser.as_deref_mut())
         };
         JsonTrace {

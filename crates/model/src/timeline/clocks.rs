@@ -2,8 +2,8 @@
 
 use super::spans::SpanTree;
 use crate::record::{ClockCorrection, Line};
+use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, SECOND};
-use insitu_query::{Micros, Resolution};
 
 /// Limits the work on a trace whose spans contradict each other.
 const MAX_FITTING_PASSES: usize = 16;
@@ -229,7 +229,7 @@ fn solve_constraints(constraints: &[Constraint], node_count: usize) -> Vec<Micro
 /// Moves each event with a whole-second timestamp, within that second, to the precise events around it. A logged
 /// duration is centred on those that it can contain.
 fn place_coarse_events(lines: &[Line], times: &mut [Micros]) {
-    let is_coarse = |line: &Line| line.resolution == Resolution::Second;
+    let is_coarse = |line: &Line| line.resolution.is_whole_second();
     if !lines.iter().any(is_coarse) {
         return;
     }

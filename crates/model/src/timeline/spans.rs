@@ -40,7 +40,7 @@ pub(super) struct TreeSpan {
 
 impl TreeSpan {
     pub fn is_coarse(&self) -> bool {
-        self.resolution == Resolution::Second
+        self.resolution.is_whole_second()
     }
 }
 

@@ -4,7 +4,7 @@ use insitu_model::coverage::NodeStatus;
 use insitu_model::display::EventParser;
 use insitu_model::ndjson::encode_invalid_text;
 use insitu_model::record::{Line, Span, Status, Summary, Trace};
-use insitu_query::{Level, Micros, Resolution};
+use insitu_query::{Level, Micros};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use std::collections::HashSet;
@@ -71,7 +71,7 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
 /// The time that offsets count from, by the clock of the first event with a precise timestamp.
 fn get_start_time(trace: &Trace) -> Micros {
     let events = trace.events.iter();
-    let first = events.min_by_key(|event| event.resolution == Resolution::Second);
+    let first = events.min_by_key(|event| event.resolution.is_whole_second());
     first.map_or(trace.match_time, |event| {
         event.key.time - event.placement.offset
     })

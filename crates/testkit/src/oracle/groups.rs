@@ -100,7 +100,7 @@ pub fn list_first_errors<'a>(
         } else {
             max_shift
         };
-        event.time > other.time + other.resolution + slack
+        event.time > other.time + other.resolution.min(crate::time::SECOND) + slack
             && (event.stream != other.stream || event.position > other.position)
     };
     let list_required = || {

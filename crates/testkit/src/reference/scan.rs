@@ -62,7 +62,7 @@ impl Reference {
             source.visit_events(|event, offset, line_id| {
                 occurrence.position += 1;
                 occurrence.time = event.time;
-                occurrence.resolution = event.resolution.as_micros();
+                occurrence.resolution = event.resolution.get_max_delay();
                 if window.contains(&event.time) {
                     let fields = extractor.as_ref().map(|regex| extract_fields(regex, event));
                     let event = &Event {

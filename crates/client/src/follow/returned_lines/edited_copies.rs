@@ -6,7 +6,7 @@
 use super::{Digest, FileKey, ReturnedLines, get_file_key};
 use foldhash::{HashMap, HashSet};
 use insitu_model::record::Line;
-use insitu_query::{Micros, Resolution};
+use insitu_query::Micros;
 
 /// The files and offsets of returned events, by node, time and text.
 type EventLocations = HashMap<(String, Micros, Digest), Vec<(FileKey, u64)>>;
@@ -37,7 +37,7 @@ impl ReturnedLines {
                 continue;
             };
             // A writer can log one text twice in the second in which its log is truncated.
-            let is_ambiguous = line.resolution == Resolution::Second
+            let is_ambiguous = line.resolution.is_whole_second()
                 && self.0[&old_key].max_time == Some(line.key.time)
                 && !self.0.get(&key).is_some_and(|file| file.is_edited_copy);
             if !is_ambiguous

@@ -4,5 +4,6 @@
 mod causes;
 mod join;
 mod requests;
+mod resolution;
 mod results;
 mod standard;

@@ -9,7 +9,7 @@ use insitu_model::record::{
 };
 use insitu_model::store::{SnapshotReport, StoreStatus};
 use insitu_model::timeline::LoggedDuration;
-use insitu_query::{Level, Resolution};
+use insitu_query::Level;
 
 tag_enum!(Record {
     1: Line(value),
@@ -263,9 +263,4 @@ tag_enum!(Level {
     4: Warn,
     5: Error,
     6: Fatal
-});
-tag_enum!(Resolution {
-    1: Microsecond,
-    2: Millisecond,
-    3: Second
 });
