@@ -24,8 +24,8 @@ pub(super) fn hash_content(event: &Event<'_>) -> BTreeSet<u64> {
 fn overlap_in_two_files(left: &Occurrence, right: &Occurrence) -> bool {
     left.node == right.node
         && left.stream != right.stream
-        && left.time < right.time + right.resolution
-        && right.time < left.time + left.resolution
+        && left.time < right.time + right.resolution.min(crate::time::SECOND)
+        && right.time < left.time + left.resolution.min(crate::time::SECOND)
 }
 
 /// Sets [`Occurrence::is_on_node_with_copies`].

@@ -119,7 +119,7 @@ pub fn measure_duration(events: &[Occurrence]) -> Micros {
         duration = duration.max(first.logged_duration);
         for last in events.iter().filter(|last| last.node == first.node) {
             // A timestamp in whole seconds may stand for the end of its second.
-            let is_truncated = first.resolution == SECOND && last.resolution < SECOND;
+            let is_truncated = first.resolution >= SECOND && last.resolution < SECOND;
             let start = first.time + if is_truncated { SECOND - 1 } else { 0 };
             duration = duration.max(last.time - start);
         }
