@@ -8,7 +8,7 @@ use insitu_model::record::Line;
 use insitu_model::request::Operation;
 use insitu_model::store::ParsedEvent;
 use insitu_query::Micros;
-use insitu_query::ids::{IdFields, KEY_RANK};
+use insitu_query::ids::{IdFields, KEY_RANK, LoggedId};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::ops::ControlFlow;
@@ -56,17 +56,28 @@ impl TraceSet {
             return false;
         };
         let parse_id = |rank| fields.parse_id(seed, rank, trace_id.as_bytes());
-        let own = parse_id(KEY_RANK).map(|id| id.fingerprint);
-        let keys = members
-            .iter()
-            .filter(|member| member.id.rank == KEY_RANK)
-            .map(|member| member.id.fingerprint);
-        let mut fingerprints = self.list_fingerprints().into_iter().chain(keys);
-        fields
-            .list_ranks()
-            .filter_map(parse_id)
-            .all(|id| id.rank == KEY_RANK)
-            && fingerprints.any(|fingerprint| Some(fingerprint) != own)
+        if (fields.list_ranks().filter_map(parse_id)).any(|id| id.rank != KEY_RANK) {
+            return false;
+        }
+        let own_id = parse_id(KEY_RANK);
+        let low_half = own_id.and_then(|id| {
+            let text = trace_id.as_bytes();
+            fields.find_low_half(
+                seed,
+                &LoggedId {
+                    id,
+                    text,
+                    is_primary: true,
+                },
+            )
+        });
+        let is_other = |fingerprint| own_id.is_none_or(|id| id.fingerprint != fingerprint);
+        let is_other_member = |member: &Member| {
+            (member.id.rank == KEY_RANK || fields.is_low_half(member.id.rank, KEY_RANK))
+                && is_other(member.id.fingerprint)
+                && Some(member.id) != low_half
+        };
+        self.list_fingerprints().into_iter().any(is_other) || members.iter().any(is_other_member)
     }
 
     pub fn is_allowed(operation: &Operation) -> bool {
@@ -142,7 +153,9 @@ mod tests {
         let parse_id = |text: &str| fields.parse_id(7, KEY_RANK, text.as_bytes()).unwrap();
         let trace = parse_id(trace_id).fingerprint;
         let member = Member {
-            id: parse_id(member_id),
+            id: fields
+                .parse_id(7, u8::from(member_id.len() == 16), member_id.as_bytes())
+                .unwrap(),
             trace,
             times: vec![Window::ALL],
         };
@@ -157,6 +170,8 @@ mod tests {
         assert!(!is_refused(false, OWN_ID, OWN_ID));
         assert!(is_refused(false, OTHER_ID, OWN_ID));
         assert!(is_refused(false, OWN_ID, OTHER_ID));
+        assert!(!is_refused(false, OWN_ID, &OWN_ID[16..]));
+        assert!(is_refused(false, OWN_ID, &OTHER_ID[16..]));
         assert!(!TraceSet::is_allowed(&Operation::Status));
     }
 
