@@ -382,6 +382,6 @@ fn gap_of_a_missing_node_does_not_end_by_a_coordinator_clock_that_is_behind() {
     let mut cluster = start_cluster(logs.path());
     cluster.kill_agent("c").unwrap();
     let client = cluster.client.with_coordinators(&["a".into()]).unwrap();
-    let answer = client.run_query(&Query::search("*", ALL_TIME)).unwrap();
+    let answer = client.run_ndjson(&["search", "*", "--since=all"]).unwrap();
     assert!(answer.summary.coverage.nodes[2].gaps[0].to >= Some(now));
 }

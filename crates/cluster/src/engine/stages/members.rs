@@ -5,7 +5,7 @@ use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
 use crate::operators::find_links::{FindLinks, decode_link_frames};
 use crate::operators::measure_traces::MeasureTraces;
-use crate::protocol::NodeIndex;
+use crate::protocol::{LINK_FALLBACK_LEVEL, NodeIndex};
 use crate::timelines::TraceSize;
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, Member, MemberSearch, ParentSearch,
@@ -97,6 +97,9 @@ pub(super) async fn prefetch_parents(
     else {
         return;
     };
+    if pass.manifest.get_feature_level() < LINK_FALLBACK_LEVEL {
+        return;
+    }
     traces.sort_unstable();
     let request = LinkRequest::Parents {
         rank,
