@@ -309,14 +309,20 @@ pub(crate) fn update_identities(
         });
     }
     for orphan in &orphans {
-        if !group_history.is_in_named_group(orphan.id)
-            || !(orphan.fingerprint.is_distinctive() || orphan.fingerprint.prefix_hash.is_some())
-        {
+        if !group_history.is_in_named_group(orphan.id) {
             continue;
         }
+        let is_unique =
+            orphan.fingerprint.is_distinctive() || orphan.fingerprint.prefix_hash.is_some();
+        // Text that can recur passes its groups only from a live file to a rotation of that name, as in an `olddir`.
+        let may_inherit = |stream: &&StreamObservation| {
+            is_unique
+                || (!stream.files.has_live_file()
+                    && Path::new(&*orphan.real_path).file_name() == Some(stream.files.get_name()))
+        };
         for StreamObservation {
             files, contents, ..
-        } in observations
+        } in observations.iter().filter(may_inherit)
         {
             for (member_index, fingerprint) in contents {
                 let member = &files.members[*member_index];

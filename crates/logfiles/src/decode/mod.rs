@@ -100,6 +100,16 @@ enum Decoder {
     Gzip(Box<GzipDecoder>),
     Zstd(Box<ZstdDecoder>),
     Sequential(Box<SequentialDecoder>),
+    Failed(FailedDecoder),
+}
+
+/// Stands for a decoder whose first input is damaged, so that its cause is reported like any later damage.
+struct FailedDecoder(String);
+
+impl Read for FailedDecoder {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(io::Error::new(io::ErrorKind::InvalidData, self.0.clone()))
+    }
 }
 
 impl Decoder {
@@ -107,7 +117,7 @@ impl Decoder {
         match self {
             Decoder::Gzip(decoder) => decoder.checkpoint_writer.take(),
             Decoder::Zstd(decoder) => decoder.checkpoint_writer.take(),
-            Decoder::Sequential(_) => None,
+            Decoder::Sequential(_) | Decoder::Failed(_) => None,
         }
     }
 }
@@ -246,7 +256,12 @@ impl Decompressor {
             if checkpoint.is_some() || !can_continue {
                 // The old decoder's memory must not delay the new one.
                 self.decoder = None;
-                self.decoder = Some(self.create_decoder(checkpoint.as_ref())?);
+                self.decoder = Some(match self.create_decoder(checkpoint.as_ref()) {
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        Decoder::Failed(FailedDecoder(error.to_string()))
+                    }
+                    result => result?,
+                });
                 self.position = checkpoint.map_or(0, |checkpoint| checkpoint.content_offset);
                 self.history.clear();
                 self.reached_end = None;
@@ -323,10 +338,12 @@ impl Decompressor {
     /// Fills `buffer` from the decoder unless it stops, and keeps the last `history_length` bytes.
     fn decode(&mut self, buffer: &mut [u8], history_length: usize) -> io::Result<usize> {
         let decoder: &mut dyn Read = match &mut self.decoder {
-            Some(Decoder::Gzip(decoder)) if self.reached_end.is_none() => decoder,
-            Some(Decoder::Zstd(decoder)) if self.reached_end.is_none() => decoder,
-            Some(Decoder::Sequential(decoder)) if self.reached_end.is_none() => decoder,
-            _ => return Ok(0),
+            None => return Ok(0),
+            Some(_) if self.reached_end.is_some() => return Ok(0),
+            Some(Decoder::Gzip(decoder)) => decoder,
+            Some(Decoder::Zstd(decoder)) => decoder,
+            Some(Decoder::Sequential(decoder)) => decoder,
+            Some(Decoder::Failed(decoder)) => decoder,
         };
         let (mut filled, mut damage) = (0, None);
         while filled < buffer.len() && damage.is_none() {

@@ -381,6 +381,34 @@ mod tests {
     use crate::{CatalogConfig, SourcePaths};
 
     #[test]
+    fn each_pattern_compiles_only_the_stems_that_it_selects() {
+        let root = tempfile::tempdir().unwrap();
+        for name in ["a.log", "b.log", "c.log"] {
+            std::fs::write(root.path().join(name), "").unwrap();
+        }
+        let globs =
+            ["a.log", "b*.log", "*.log"].map(|glob| format!("{}/{glob}", root.path().display()));
+        let config = CatalogConfig {
+            sources: vec![(SourcePaths::Globs(globs.into()), None)],
+            ..CatalogConfig::default()
+        };
+        let guard = MountGuard::new(&Mounts::open().into(), false);
+        let patterns = Pattern::parse_sources(&config).unwrap();
+        let previous = Discovery::new(&patterns, &guard, &Discovery::default());
+        let mut walk = Walk::new(&guard, &previous.parsed_names);
+        patterns
+            .iter()
+            .for_each(|pattern| walk.visit_pattern(pattern));
+        let stem_counts = walk.selections.iter().map(|(selector, parent)| {
+            compile_stems(*selector, parent, &previous)
+                .unwrap()
+                .stream_names
+                .len()
+        });
+        assert_eq!(Vec::from_iter(stem_counts), [1, 1, 3]);
+    }
+
+    #[test]
     fn directory_whose_names_only_contain_the_stem_is_not_read() {
         let root = tempfile::tempdir().unwrap();
         std::fs::create_dir(root.path().join("out")).unwrap();

@@ -765,3 +765,22 @@ fn the_copy_of_the_state_is_used_only_if_it_has_later_changes() {
         assert_views(&directory, &open_catalog(), ["saved.log", "b.log"]);
     }
 }
+
+#[test]
+fn a_small_undated_copy_gets_the_group_of_a_live_file_that_is_then_truncated() {
+    for (name, expected) in [
+        ("p/a.log", ["kept/a.log.1", ""]),
+        ("p/a.log.1", ["", "kept/a.log.1"]),
+        ("p/b.log", ["", "kept/a.log.1"]),
+    ] {
+        let directory = LogDirectory::new();
+        directory.write(name, "card declined\n");
+        let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
+        directory.wait_for_settled_stamps();
+        catalog.list();
+        directory.copy(name, "kept/a.log.1");
+        catalog.list();
+        directory.write(name, "");
+        assert_views(&directory, &catalog, expected);
+    }
+}

@@ -509,8 +509,8 @@ fn zstd_checkpoint_restores_repeat_offsets_that_are_used_late() {
     }
 }
 
-/// Flips a bit in the middle of an archive of `content` that has been read once, and returns the result of a read around it.
-fn read_after_bit_flip(content: &str, archive: Vec<u8>) -> Result<usize, ReadError> {
+/// Flips a bit in the middle of an archive of `content` that has been read once, and returns the result of reading `length` bytes around it.
+fn read_after_bit_flip(content: &str, archive: Vec<u8>, length: usize) -> Result<usize, ReadError> {
     let logs = LogDirectory::new();
     let write_archive = |bytes: &[u8]| {
         logs.write("a.log.1", bytes);
@@ -525,10 +525,7 @@ fn read_after_bit_flip(content: &str, archive: Vec<u8>) -> Result<usize, ReadErr
     corrupt_archive[archive.len() / 2] ^= 4;
     write_archive(&corrupt_archive);
     let mut reader = list_generations(&catalog)[0].open_reader();
-    let result = reader.read_at(
-        content.len() as u64 * 2 / 5,
-        &mut vec![0; content.len() / 5],
-    );
+    let result = reader.read_at((content.len() - length) as u64 / 2, &mut vec![0; length]);
     write_archive(&archive);
     assert_content(&catalog, content);
     result
@@ -541,7 +538,7 @@ fn bit_that_flips_after_the_checkpoints_were_recorded_is_damage() {
         compress_gzip_at(content.as_bytes(), 0),
         zstd::encode_all(content.as_bytes(), 1).unwrap(),
     ] {
-        let result = read_after_bit_flip(&content, archive);
+        let result = read_after_bit_flip(&content, archive, content.len() / 5);
         assert!(matches!(result, Err(ReadError::Damaged(_))), "{result:?}");
     }
 }
@@ -550,6 +547,17 @@ fn bit_that_flips_after_the_checkpoints_were_recorded_is_damage() {
 #[should_panic(expected = "altered bytes are returned")]
 fn known_issue_1271_bit_that_flips_in_an_archive_without_checkpoints_is_damage() {
     let content = generate_lines(0..5000);
-    let result = read_after_bit_flip(&content, compress_gzip_at(content.as_bytes(), 0));
+    let result = read_after_bit_flip(
+        &content,
+        compress_gzip_at(content.as_bytes(), 0),
+        content.len() / 5,
+    );
     assert!(result.is_err(), "altered bytes are returned");
+}
+
+#[test]
+fn bit_that_flips_directly_after_a_checkpoint_is_damage() {
+    let content = &generate_lines(0..60_000)[..(4 << 20) + (160 << 10)];
+    let result = read_after_bit_flip(content, compress_gzip_at(content.as_bytes(), 0), 100);
+    assert!(matches!(result, Err(ReadError::Damaged(_))), "{result:?}");
 }
