@@ -6,3 +6,5 @@
 - **Fix.** It compares samples of the content, also for undated logs of 64 KiB or more. A smaller one can be another job's equal output.
 - **Test.** `an_archived_copy_gets_the_group_of_its_deleted_source` in crates/logfiles/tests/files/access.rs.
 - **Left.** Such a small copy has the group of its path, since bug 1102 showed that it looks like another instance's log. `known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group` shows it.
+- **Later fix.** Such a copy gets the group once its source is truncated or deleted, if that was a live file and the copy is a rotation of its name without a live file. A listing in the middle of a `copytruncate`
+  had leaked it for good. It is still open until then. `a_small_undated_copy_gets_the_group_of_a_live_file_that_is_then_truncated` tests it.

@@ -4,6 +4,7 @@
 - **Symptom.** After one bit of an indexed gzip or zstd file flipped, exports had lines that were never logged, and were `complete`.
 - **Cause.** A decoder that starts at a checkpoint cannot verify the archive's checksum.
 - **Fix.** The checkpoints file has a CRC-32 for each 32 KiB of the archive, and each read verifies its blocks. A mismatch is a `damaged` gap until the file changes again.
+- **Fault of the first version.** A mismatch in the first bytes after a checkpoint was `unreadable`. `bit_that_flips_directly_after_a_checkpoint_is_damage` tests that.
 - **Rejected.** Reading the archive again when its change time moves. Each rotation renames all archives, and a failing disk changes no time.
 - **Cost.** 8 bytes per 32 KiB of archive, and a checksum and a copy of the compressed bytes in each read. The time was not measured.
 - **Left.** Archives without checkpoints. Verifying one takes a pass to its end for each fetched line, and for the head of each archive after a restart.
