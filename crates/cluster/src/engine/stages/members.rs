@@ -3,13 +3,10 @@
 use super::links::find_links;
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
-use crate::operators::find_links::{FindLinks, decode_link_frames};
 use crate::operators::measure_traces::MeasureTraces;
-use crate::protocol::{LINK_FALLBACK_LEVEL, NodeIndex};
+use crate::protocol::NodeIndex;
 use crate::timelines::TraceSize;
-use insitu_join::links::{
-    Link, LinkGraph, LinkReply, LinkRequest, Member, MemberSearch, ParentSearch,
-};
+use insitu_join::links::{LinkGraph, LinkReply, LinkRequest, Member, MemberSearch, ParentSearch};
 use insitu_query::Micros;
 use insitu_query::ids::{Id, IdField};
 use insitu_query::time::Window;
@@ -80,47 +77,6 @@ pub(super) async fn find_members(
     Members {
         members,
         names: names.into_iter().collect(),
-    }
-}
-
-/// Adds to `graph` the pairs that make one of `traces` the request ID of another trace. Without its pair, a line with
-/// only that request ID would enter the first trace, so a fetch of many pages reads them before it can lose their node.
-pub(super) async fn prefetch_parents(
-    pass: &mut Pass<'_>,
-    mut traces: Vec<u64>,
-    graph: &mut LinkGraph,
-) {
-    let fields = &pass.session.leaf.statement.fields.ids;
-    let linked_ranks = pass.manifest.get_id_presence().get_linked_ranks();
-    let rank = fields.find_rank(&IdField::Request);
-    let Some(rank) = rank.filter(|&rank| fields.is_root(rank) && linked_ranks >> rank & 1 == 1)
-    else {
-        return;
-    };
-    if pass.manifest.get_feature_level() < LINK_FALLBACK_LEVEL {
-        return;
-    }
-    traces.sort_unstable();
-    let request = LinkRequest::Parents {
-        rank,
-        children: traces,
-    };
-    let presences = pass.manifest.list_id_presences().into_iter();
-    let nodes = presences.filter(|entry| request.is_for_node(entry.1));
-    let targets = Vec::from_iter(nodes.map(|entry| (entry.0, ())));
-    let operator = FindLinks::<true> {
-        request: request.clone().compress(),
-        window: pass.session.leaf.get_timeline_window(),
-        link_set: None,
-        // Each page also asks for the pairs that it needs.
-        has_fallback: true,
-    };
-    let reply = pass.gather(operator, targets).await;
-    let is_needed = |link: &Link| {
-        request.has_child(link.child) && link.child.fingerprint != link.parent.fingerprint
-    };
-    if let Ok(reply) = decode_link_frames(reply.output, &reply.frames, is_needed) {
-        graph.add_links(reply.links);
     }
 }
 

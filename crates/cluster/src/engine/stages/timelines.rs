@@ -22,7 +22,7 @@ use insitu_query::time::Window;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-pub(super) const FIRST_PAGE_TRACES: usize = 128;
+const FIRST_PAGE_TRACES: usize = 128;
 /// Every node receives a page's fingerprints, so this bounds the page's traces times the nodes.
 const MAX_PAGE_FINGERPRINTS: usize = 1 << 20;
 pub(super) const MAX_PAGE_TRACES: usize = 512;

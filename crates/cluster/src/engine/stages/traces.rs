@@ -4,15 +4,12 @@ use super::aggregates::emit_rows;
 use super::estimates::add_estimate;
 use super::first_errors::group_by_timelines;
 use super::joins::{JoinPage, join_tuples};
-use super::members::prefetch_parents;
 use super::newest_range::join_counted;
 use super::resumption::skip_preceding_matches;
 use super::selections::{Selections, count_tuples};
-use super::timelines::{FIRST_PAGE_TRACES, build_matcher, emit_winners};
+use super::timelines::{build_matcher, emit_winners};
 use crate::engine::pass::Pass;
 use crate::timelines::Matcher;
-use insitu_join::Winner;
-use insitu_join::links::LinkGraph;
 use insitu_model::aggregate::AggregateSpec;
 
 /// The first page of a pattern's matches, and what further pages and the fetch need.
@@ -66,7 +63,7 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
     let undecided_count = page.result.undecided_count;
     while let winners =
         skip_preceding_matches(pass, &page.result.winners, &selections.links.graph).await
-        && emit_join_page(pass, winners, &matcher, &mut selections.links.graph).await
+        && emit_winners(pass, winners, &matcher, &selections.links.graph).await
         && pass.get_remaining_count() > 0
         && let Some(previous_min) = page.min_match_time
         && pass.may_start_page()
@@ -90,23 +87,4 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
         emit_rows(pass, aggregate_result, spec).await;
         pass.summary.returned_count = trace_count;
     }
-}
-
-/// Like [`emit_winners`], and adds to `graph` the links that must outlast the loss of a node.
-async fn emit_join_page(
-    pass: &mut Pass<'_>,
-    winners: &[Winner],
-    matcher: &Matcher,
-    graph: &mut LinkGraph,
-) -> bool {
-    let returned = winners.iter().take(pass.get_remaining_count() as usize);
-    if returned.len() > FIRST_PAGE_TRACES {
-        prefetch_parents(
-            pass,
-            returned.map(|winner| winner.fingerprint).collect(),
-            graph,
-        )
-        .await;
-    }
-    emit_winners(pass, winners, matcher, graph).await
 }
