@@ -167,8 +167,7 @@ impl Deployment {
         };
         if deployment.inventory.serial > 0 && !directory.join(USERS_DIRECTORY_NAME).try_exists()? {
             deployment.mark_restored()?;
-        }
-        if deployment.inventory.serial > 0 && !deployment.is_restored()? {
+        } else if deployment.inventory.serial > 0 {
             deployment.record_existing_users()?;
         }
         Ok(deployment)
@@ -191,12 +190,15 @@ impl Deployment {
         let Ok(mut records) = self.read_user_records() else {
             return Ok(());
         };
+        let is_restored = self.is_restored()?;
         for entry in self.directory.join(USERS_DIRECTORY_NAME).read_dir()? {
             let directory = entry?.path();
             if let Ok(credential) =
                 Credential::load(&directory.join(CREDENTIAL_FILE_NAME), Role::User)
                 && (directory.ends_with(&credential.identity.name)
                     || !records.contains_key(&credential.identity.name))
+                // After a restore, only a user that was added since then has a credential that is known to be current.
+                && (!is_restored || records.get(&credential.identity.name).is_some_and(|record| !record.may_be_outdated))
             {
                 let groups = credential.get_groups();
                 records.insert(

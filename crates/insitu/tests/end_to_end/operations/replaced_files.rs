@@ -127,22 +127,32 @@ fn directory_of_an_interrupted_first_init_is_no_backup() {
 
 #[test]
 fn limit_that_an_earlier_release_gave_outlives_the_users_directory() {
+    check_limit_of_earlier_release(&Installation::start(&["a"]), &["ann", "bob"]);
+}
+
+#[test]
+fn restored_directory_records_the_limit_that_an_earlier_release_gave() {
     let installation = Installation::start(&["a"]);
+    assert_output(&installation.run_operator_command(&["node", "pull"]), 0, "");
+    check_limit_of_earlier_release(&installation, &["bob"]);
+}
+
+fn check_limit_of_earlier_release(installation: &Installation, names: &[&str]) {
     let run_user_command = |arguments: &[&str], expected: &str| {
         let output = installation.run_operator_command(&[&["user"], arguments].concat());
         assert_output(&output, 0, expected);
     };
-    run_user_command(&["add", "bob"], "");
+    run_user_command(&["add", "bob", "--all-groups"], "");
     installation.copy_directory("cluster/users/bob", "cluster/users/bob.old");
     // An earlier release does not update this file.
     let path = installation.get_path("cluster/user-groups.toml");
     let records = fs::read(&path).unwrap();
-    for name in ["ann", "bob"] {
+    for name in names {
         run_user_command(&["add", name, "--groups=web"], "");
     }
     fs::write(path, records).unwrap();
-    run_user_command(&["add", "carol"], "");
-    for name in ["ann", "bob"] {
+    run_user_command(&["add", "carol", "--all-groups"], "");
+    for name in names {
         let directory = installation.get_path("cluster/users").join(name);
         fs::remove_dir_all(&directory).unwrap();
         run_user_command(&["add", name], "in the groups web");
