@@ -144,6 +144,17 @@ pub(crate) fn suggests_archive(name: &OsStr) -> bool {
     WORD.is_match(name.as_bytes())
 }
 
+/// Like [`suggests_archive`], but false for the names that a program can have, such as `order-history` or `bakery`.
+pub(crate) fn is_likely_olddir(name: &OsStr) -> bool {
+    static NAME: LazyLock<Regex> = LazyLock::new(|| {
+        compile_regex(concat!(
+            r"(?i)(?:^|[^a-z])(?:archive[sd]?|attic|rotated|old)(?:logs?)?(?:$|[^a-z])",
+            r"|^(?:logs?)?[-_.]?(?:history|backups?|bak|prev(?:ious)?|past|saved)[-_.]?(?:logs?)?[-_.\d]*$",
+        ))
+    });
+    NAME.is_match(name.as_bytes())
+}
+
 /// Whether a directory is named after a year, month or day. If it `is_nested` in an archive, `03` is a month.
 pub(crate) fn is_date_directory(name: &OsStr, is_nested: bool) -> bool {
     static DATE_NAME: LazyLock<Regex> =

@@ -63,7 +63,7 @@ impl Claims {
         });
     }
 
-    /// Sets the `groups` and the `parent_stream` of each member, and gives a rotation to the first source that reads it.
+    /// Sets the `groups` and the `parent_stream` of each member, and gives a rotation to the source of its stream's first file, if that reads it.
     pub fn assign_groups(&self, stream: &mut StreamFiles) {
         for member in &mut stream.members {
             let Some(claims) = self.0.get(&member.real_path) else {
@@ -78,6 +78,7 @@ impl Claims {
                 if is_own_stream
                     && rotation.evidence != Evidence::Possible
                     && !claims.is_named
+                    && rotation.source_index == stream.source_index
                     && !has_ambiguous_extension(stream.real_path.as_os_str())
                 {
                     member.source_index = member.source_index.min(rotation.source_index);

@@ -42,7 +42,7 @@ impl<'a> Walk<'a> {
         if selector.groups.is_empty() {
             return;
         }
-        let suggests_archive = (child.real_path.file_name()).is_some_and(names::suggests_archive);
+        let suggests_archive = (child.real_path.file_name()).is_some_and(names::is_likely_olddir);
         let rivals = self.find_rivals(selector, parent, child);
         for entry in child.entries.iter().filter(|it| it.file_type.is_file()) {
             let stem = (entry.numbered_stem.as_ref()).filter(|stem| {
@@ -59,7 +59,7 @@ impl<'a> Walk<'a> {
                     || previous.find_stream(&stream_path).is_some();
                 let is_renamed = !child.has_file(name);
                 let signs = [is_in_parent, is_renamed, suggests_archive];
-                let is_likely = is_in_parent || (is_archive && is_renamed);
+                let is_likely = is_renamed && (is_in_parent || is_archive);
                 if (is_archive || signs.into_iter().filter(|&sign| sign).count() >= 2)
                     && (rivals.list_owners(entry, name)).all(|it| is_likely && it.groups.is_empty())
                 {

@@ -695,6 +695,9 @@ fn a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation() {
         ("archiver/b.log archiver/b.log.1", ""),
         ("db-backup/b-20270107.log", "db-backup/*.log"),
         ("backup/b.log", "backup"),
+        ("history/a.log history/a.log.1", "history/*.log"),
+        ("order-history/a.log order-history/b-20270107.log", ""),
+        ("bakery/a.log bakery/a.log.1", ""),
         ("2027-01-07/b.log", "*/*.log"),
         ("jobs/a-1.log", "jobs/a-1.log"),
     ] {

@@ -638,3 +638,14 @@ fn renamecopy_into_an_olddir_repeats_no_log_of_several_instances() {
         }
     }
 }
+
+#[test]
+fn a_log_in_an_archive_directory_keeps_its_source_if_the_parent_lacks_it() {
+    let logs = create_logs("a.log backup/b-20270107.log backup/c.log backup/c.log.1");
+    let catalog = crate::access::open_catalog(&logs, &["*.log", "backup/*.log"]);
+    let files = list_generations(&catalog);
+    assert_eq!(
+        Vec::from_iter(files.iter().map(|it| it.source_index)),
+        [0, 1, 1, 1]
+    );
+}
