@@ -5,6 +5,7 @@ use super::walk::Selector;
 use crate::access::{GroupSet, PathGroups};
 use crate::names::has_ambiguous_extension;
 use foldhash::HashMap;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 /// How well a path shows that its file is a rotation, if another source finds a log of its own in it.
@@ -63,8 +64,15 @@ impl Claims {
         });
     }
 
-    /// Sets the `groups` and the `parent_stream` of each member, and gives a rotation to the source of its stream's first file, if that reads it.
+    /// Sets the `groups` and the `parent_stream` of each member, and gives a rotation to an earlier source that reads it and
+    /// has its stream's first file, or one outside the archive directories.
     pub fn assign_groups(&self, stream: &mut StreamFiles) {
+        let unarchived = stream.members.iter().filter(|it| !it.is_archived);
+        let source_indexes = BTreeSet::from_iter(
+            unarchived
+                .map(|it| it.source_index)
+                .chain([stream.source_index]),
+        );
         for member in &mut stream.members {
             let Some(claims) = self.0.get(&member.real_path) else {
                 continue;
@@ -78,7 +86,7 @@ impl Claims {
                 if is_own_stream
                     && rotation.evidence != Evidence::Possible
                     && !claims.is_named
-                    && rotation.source_index == stream.source_index
+                    && source_indexes.contains(&rotation.source_index)
                     && !has_ambiguous_extension(stream.real_path.as_os_str())
                 {
                     member.source_index = member.source_index.min(rotation.source_index);

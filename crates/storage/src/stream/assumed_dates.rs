@@ -72,15 +72,17 @@ fn correct_start(
         .and_then(|length| generation.write_history.find_last_write_time(length))
         .filter(|time| is_last_write(time) || !is_last_write(&generation.modified))
         .unwrap_or(generation.modified);
+    // logrotate's `dateext` names the day after the events.
+    let max_day_count = (modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY);
     let day_count = match content
         .format
         .get_file_day_start()
         .zip(content.assumed_start)
     {
         Some((day_start, first_time)) if !is_last_write(&modified) => {
-            -(first_time - day_start).div_euclid(DAY)
+            max_day_count.min(-(first_time - day_start).div_euclid(DAY))
         }
-        _ => (modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY),
+        _ => max_day_count,
     };
     if day_count == 0 {
         return Ok(None);

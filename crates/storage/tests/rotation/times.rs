@@ -345,3 +345,19 @@ fn times_of_day_keep_their_dates_if_they_are_compressed_days_later() {
         }
     }
 }
+
+#[test]
+fn date_in_a_name_moves_no_time_of_day_past_the_last_write() {
+    let mut node = Node::new(true);
+    let (path, times) = (
+        node.get_log_path("a.log"),
+        [MIDNIGHT + HOUR, MIDNIGHT + 2 * HOUR],
+    );
+    append_times_of_day(&path, &times);
+    set_modified(&path, MIDNIGHT + 3 * HOUR);
+    check_times(&mut node, &times);
+    fs::rename(path, node.get_log_path("a.log-20240306")).unwrap();
+    check_times(&mut node, &times);
+    node.close_store();
+    check_times(&mut node, &times);
+}
