@@ -32,6 +32,7 @@ struct FileClaims {
 
 struct RotationClaim {
     source_index: usize,
+    names_live_file: bool,
     groups: GroupSet,
     stream_path: PathBuf,
     evidence: Evidence,
@@ -58,6 +59,9 @@ impl Claims {
         let claims = self.0.entry(real_path.into()).or_default();
         claims.rotations.push(RotationClaim {
             source_index: selector.source_index,
+            names_live_file: stream_path
+                .file_name()
+                .is_some_and(|name| selector.file.is_literal(name)),
             groups: selector.groups.clone(),
             stream_path: stream_path.into(),
             evidence,
@@ -65,7 +69,7 @@ impl Claims {
     }
 
     /// Sets the `groups` and the `parent_stream` of each member, and gives a rotation to an earlier source that reads it and
-    /// has its stream's first file, or one outside the archive directories.
+    /// names its live file, or has its stream's first file or one outside the archive directories.
     pub fn assign_groups(&self, stream: &mut StreamFiles) {
         let unarchived = stream.members.iter().filter(|it| !it.is_archived);
         let source_indexes = BTreeSet::from_iter(
@@ -86,7 +90,8 @@ impl Claims {
                 if is_own_stream
                     && rotation.evidence != Evidence::Possible
                     && !claims.is_named
-                    && source_indexes.contains(&rotation.source_index)
+                    && (source_indexes.contains(&rotation.source_index)
+                        || (rotation.names_live_file && rotation.evidence == Evidence::Strong))
                     && !has_ambiguous_extension(stream.real_path.as_os_str())
                 {
                     member.source_index = member.source_index.min(rotation.source_index);
