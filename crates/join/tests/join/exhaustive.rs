@@ -38,8 +38,8 @@ fn get_elapsed(
     }
     let logged = second.time - first.time;
     (
-        logged - (first.resolution.get_max_delay() - 1) + low_error,
-        logged + second.resolution.get_max_delay() - 1 + high_error,
+        logged - (get_interval_length(first) - 1) + low_error,
+        logged + get_interval_length(second) - 1 + high_error,
     )
 }
 
@@ -171,6 +171,13 @@ fn generate_sequence(random: &mut StdRng, group_count: usize) -> String {
             [0, 100, 500, 1000, 3000].choose(random).unwrap()
         ),
         false => text,
+    }
+}
+
+fn get_interval_length(event: &TraceEvent) -> i64 {
+    match event.resolution {
+        Resolution::InheritedSecond => 11 * SECOND,
+        resolution => resolution.as_micros(),
     }
 }
 

@@ -62,7 +62,10 @@ impl Reference {
             source.visit_events(|event, offset, line_id| {
                 occurrence.position += 1;
                 occurrence.time = event.time;
-                occurrence.resolution = event.resolution.get_max_delay();
+                occurrence.resolution = match event.resolution {
+                    insitu_formats::Resolution::InheritedSecond => 11 * crate::time::SECOND,
+                    resolution => resolution.as_micros(),
+                };
                 if window.contains(&event.time) {
                     let fields = extractor.as_ref().map(|regex| extract_fields(regex, event));
                     let event = &Event {
