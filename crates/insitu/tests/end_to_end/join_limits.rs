@@ -321,6 +321,21 @@ fn known_issue_1083_record_without_a_message_is_no_copy_of_a_text_line() {
 }
 
 #[test]
+fn record_without_a_message_is_no_copy_of_a_text_line_without_its_values() {
+    let json = r#"{"time":"TIMEZ","service":"retrying","error":"disk full","trace_id":"ID"}"#;
+    check_copies(&[
+        (json, "TIMEZ WARN retrying the upload trace_id=ID", false),
+        (json, "TIMEZ WARN retrying (Disk) trace_id=ID", true),
+        (json, "TIMEZ WARN [full] retrying trace_id=ID", true),
+        (
+            &json.replace("disk full", ""),
+            "TIMEZ WARN retrying trace_id=ID",
+            true,
+        ),
+    ]);
+}
+
+#[test]
 fn copy_with_more_columns_is_no_certain_repetition() {
     let coarse = "TIMEZ WARN shop retrying trace_id=ID";
     let fine = "TIME.123Z WARN shop retrying trace_id=ID";
