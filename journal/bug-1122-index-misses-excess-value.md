@@ -8,4 +8,4 @@
 
 **Fix.** That scan is undone, with its test. A new attempt must first mark such events as undecided for every field in the index.
 
-**Test.** `known_issue_804_element_past_the_field_limit` shows the issue again. `values_past_the_field_limit_have_one_count_and_a_notice_with_and_without_the_index` compares the index with a scan. It was not run on the code that was undone.
+**Test.** `values_past_the_field_limit_have_one_count_and_a_notice_with_and_without_the_index` compares the index with a scan. With equal elements it passed on the undone code, so they are now distinct, and it fails there.

@@ -8,6 +8,6 @@
 
 **Fix.** Both rules are undone.
 
-**Test.** The first case of `record_without_a_message_is_no_copy_of_an_unrelated_message`, which was not run on the undone code.
+**Test.** The first case of `record_without_a_message_is_no_copy_of_an_unrelated_message`, which fails on the undone code.
 
 **Cost.** That part of bug 1083 is open again.

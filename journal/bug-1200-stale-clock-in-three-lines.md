@@ -8,6 +8,6 @@
 
 **Fix.** That attempt is undone.
 
-**Test.** `stale_clocks_at_boot_move_no_other_line_to_another_year`, with one more file, which was not run on the undone code.
+**Test.** `stale_clocks_at_boot_move_no_other_line_to_another_year`, with one more file, which fails on the undone code.
 
 **What is left.** With the tolerance of bug 1181, two pauses that add up to about a year read as a wrong clock, as in f0cb4ee. That is part of issue 1163.

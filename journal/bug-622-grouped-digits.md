@@ -16,4 +16,6 @@
 
 **Second follow-up.** Such a value is one number if the field's name is a single quantity, such as `elapsed_ms` or `bytes`. Otherwise it passes a comparison if it does as a number and as a list. If the two readings differ, it fails and the result has a notice. So has `stats --value` if it skips one. No rule can read the rest: `123,456` is the same bytes as one number and as two.
 
-**Tests.** `grouped_digits_are_a_number_unless_they_may_be_a_list`, `a_comparison_that_skips_a_number_like_a_list_has_a_notice`, and `known_issue_622_grouped_number_like_a_list`.
+**Tests.** `grouped_digits_are_a_number_unless_they_may_be_a_list` and `a_comparison_that_skips_a_number_like_a_list_has_a_notice`.
+
+**Gap.** The notice stood beside an exact count, and the tuple cache lost it. Its flag cannot set the status, since the index also tests values outside the window and in events that other conditions reject. So if the flag is set, the events with a comma in that field are read, and one is a gap if its two readings give the filter different results, or if it is summed. Only such queries pay for that read. Tests: `an_ambiguous_number_is_a_gap_only_for_a_filter_that_it_can_affect` and `a_result_that_lacks_an_ambiguous_or_excess_value_is_partial`.

@@ -14,6 +14,8 @@
 
 **Follow-up.** The byte before an undated event of a sequential archive is read when the call has released its decoder, which decodes that archive once more. The archive's test now has zstd too.
 
-**Still open.** Letting a filter scan a JSON object past the limit again was tried, and [undone](bug-1122-index-misses-excess-value.md) because the index did not agree. Lifting the limit would take hundreds of MB for one line. Test: `known_issue_804_element_past_the_field_limit`.
+**Failed attempt.** Letting a filter scan a JSON object past the limit again was tried, and [undone](bug-1122-index-misses-excess-value.md) because the index did not agree. Lifting the limit would take hundreds of MB for one line.
 
-**Notice.** The index and the scan cache now mark a chunk that has such an event, and each result whose window overlaps it has a notice. That does not fix the count. A gap was rejected, since it would make unrelated queries `partial`. Test: `values_past_the_field_limit_have_one_count_and_a_notice_with_and_without_the_index`.
+**Notice.** The index and the scan cache now mark a chunk that has such an event, and each result whose window overlaps it has a notice. That does not fix the count. A gap for the whole chunk was rejected, since it would make unrelated queries `partial`. Test: `values_past_the_field_limit_have_one_count_and_a_notice_with_and_without_the_index`.
+
+**Gap.** After a selection, the marked chunks are read. An event is a gap only if a lost value can change the filter's result, or is one that the aggregate needs. Each query whose window overlaps such a chunk reads it once. Tests: `the_field_limit_is_a_gap_only_for_a_filter_that_it_can_affect` and `a_result_that_lacks_an_ambiguous_or_excess_value_is_partial`.

@@ -10,7 +10,7 @@ pub const MAX_FIELD_COUNT: usize = 100_000;
 
 /// From this many fields on, a JSON array adds only its first [`MIN_ARRAY_LENGTH`] elements, which leaves room for the
 /// members after it.
-pub(crate) const MAX_ARRAY_FIELD_COUNT: usize = MAX_FIELD_COUNT / 10 * 9;
+pub const MAX_ARRAY_FIELD_COUNT: usize = MAX_FIELD_COUNT / 10 * 9;
 pub(crate) const MIN_ARRAY_LENGTH: usize = 100;
 
 /// A JSON value that is nested deeper is one field, whose value is its JSON text.

@@ -9,6 +9,7 @@ mod pairing;
 mod range;
 mod target;
 mod text;
+mod undecided;
 
 pub use line::{Spanning, has_closed_values};
 pub use literals::Alternatives;

@@ -42,6 +42,11 @@ pub fn is_within_name(logged: &[u8], name: &str) -> bool {
         || strip_name(logged, name.as_bytes()).is_some_and(|rest| rest.starts_with(b"."))
 }
 
+/// Whether `name` starts with a spelling of `logged`.
+pub fn starts_with_name(name: &str, logged: &[u8]) -> bool {
+    strip_name(name.as_bytes(), logged).is_some()
+}
+
 /// The value of the label `name`, in that spelling or else in any.
 pub fn find_label<'a>(labels: &'a BTreeMap<String, String>, name: &str) -> Option<&'a String> {
     let find_spelling = || (labels.iter()).find(|(label, _)| is_same_name(label.as_bytes(), name));

@@ -149,15 +149,3 @@ fn a_long_array_hides_no_later_field() {
         assert!(is_searchable(&event, "needle"));
     }
 }
-
-#[test]
-#[should_panic(expected = "the last element is no value of its field")]
-fn known_issue_804_element_past_the_field_limit() {
-    let line = format!(r#"{{"ids":[{}7]}}"#, "1,".repeat(MAX_FIELD_COUNT));
-    let event = read_between_neighbours(&line).remove(0);
-    let has_element = event
-        .fields
-        .iter()
-        .any(|field| field.name == "ids" && field.value == "7");
-    assert!(has_element, "the last element is no value of its field");
-}

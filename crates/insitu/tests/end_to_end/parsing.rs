@@ -175,3 +175,34 @@ fn a_byte_and_the_text_of_its_escape_are_groups_with_different_names() {
         ],
     );
 }
+
+#[test]
+fn a_result_that_lacks_an_ambiguous_or_excess_value_is_partial() {
+    let logs = tempfile::tempdir().unwrap();
+    let start = r#""time":"2024-03-05T10:00:00Z","trace_id":"4bf92f3577b34da6a3ce929d0e0e4736""#;
+    let ids = "1,".repeat(95_000);
+    let log =
+        format!("{{{start},\"delay\":\"123,456\",\"size\":5}}\n{{{start},\"ids\":[{ids}7]}}\n");
+    write_log(logs.path(), "a.log", &log);
+    let [partial, complete] = [
+        r#""summary","status":"partial""#,
+        r#""summary","status":"complete""#,
+    ];
+    check_outputs(
+        logs.path(),
+        &[
+            (&["stats", "--value=delay", "--since=all"], partial),
+            (&["stats", "--value=ids", "--since=all"], partial),
+            (
+                &["stats", "--value=size", "--by=delay", "--since=all"],
+                complete,
+            ),
+            (&["stats", "size:5", "--value=ids", "--since=all"], complete),
+            (&["traces", "{ids:7}", "--since=all"], partial),
+            (&["status", "--wait-indexed"], ""),
+            // The second query could use the tuple cache.
+            (&["traces", "{delay>900}", "--since=all"], partial),
+            (&["traces", "{delay>900}", "--since=all"], partial),
+        ],
+    );
+}

@@ -34,11 +34,20 @@ impl Compare {
     }
 
     pub fn matches(&self, value: &[u8]) -> bool {
+        self.decide(value).unwrap_or_else(|| {
+            self.has_skipped_value.store(true, Relaxed);
+            false
+        })
+    }
+
+    /// `None` if the commas of `value` have several readings, of which only one passes.
+    #[inline]
+    pub(super) fn decide(&self, value: &[u8]) -> Option<bool> {
         if let Some(number) = Number::parse(value) {
-            return self.matches_number(number);
+            return Some(self.matches_number(number));
         }
         if let Some(plain) = self.comma_meaning.remove_grouping(value) {
-            return self.matches_ungrouped(&plain);
+            return Some(self.matches_ungrouped(&plain));
         }
         let mut elements = value.split(|&byte| byte == b',');
         let passes_as_number = self.matches_ungrouped(&Vec::from_iter(elements.clone()).concat());
@@ -46,9 +55,7 @@ impl Compare {
             true => elements.any(|element| self.matches_ungrouped(element)),
             false => self.matches_ungrouped(&Vec::from_iter(elements).join(&b'.')),
         };
-        self.has_skipped_value
-            .fetch_or(passes_as_number != passes_otherwise, Relaxed);
-        passes_as_number && passes_otherwise
+        (passes_as_number == passes_otherwise).then_some(passes_as_number)
     }
 
     fn matches_ungrouped(&self, value: &[u8]) -> bool {

@@ -448,8 +448,3 @@ fn a_version_constraint_among_the_values_of_a_field_is_text() {
     );
 }
 
-#[test]
-#[should_panic(expected = "delay_ms>900")]
-fn known_issue_622_grouped_number_like_a_list() {
-    check_line("level=info delay_ms=123,456", &["delay_ms>900"], &[]);
-}

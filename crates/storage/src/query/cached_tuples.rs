@@ -168,7 +168,12 @@ impl Recorder<'_> {
     /// Call it after all of the segment's tasks have run. Stores nothing if any content could not be read.
     pub fn store_tuples(self) {
         let snapshot = self.selection.snapshot;
+        // A replay would not meet the ambiguous value again, and so would lack its gap.
+        let has_skipped_value = (self.selection.predicates.selection.steps.iter())
+            .flat_map(|(filter, _)| filter.get_predicates())
+            .any(|predicate| predicate.has_skipped_value());
         let is_complete = !self.is_incomplete.into_inner()
+            && !has_skipped_value
             && !self.used.segment.is_damaged()
             && !snapshot.work.is_cancelled.load(Relaxed)
             && !snapshot.findings.lock().has_read_error;

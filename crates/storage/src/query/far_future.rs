@@ -35,6 +35,7 @@ impl NodeSnapshot {
             }
         }
         self.select_in_windows(&included, sink);
+        self.report_undecided_events(&included);
         if let Some((_, window)) = excluded_steps.first()
             && self.has_events_since(window.since)
         {

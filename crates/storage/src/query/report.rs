@@ -1,5 +1,7 @@
 //! What a snapshot could not cover, and the node's status.
 
+mod undecided;
+
 use super::NodeSnapshot;
 use crate::content::{Cursor, LocatedEvent};
 use crate::layout::LogFile;
@@ -12,12 +14,13 @@ use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
 use insitu_query::ids::IdKinds;
 use insitu_query::time::{HOUR, Window};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 /// How much later than a file's modification time its timestamps can be: a zone's largest offset from UTC.
 const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 
+const EXCESS_NOTICE: &str = "an event reaches the field limit of 90,000 array elements or 100,000 fields: only bare words match its further values, and aggregates lack them";
 const CUT_NOTICE: &str = "a line or record over the size limit is split into several events";
 
 /// What a snapshot's calls have met so far.
@@ -29,6 +32,8 @@ pub struct Findings {
     pub has_read_error: bool,
     /// The indexes of the files whose unread content a call has skipped.
     pub assumed_files: BTreeSet<usize>,
+    /// By selection: the last window that was searched for undecided events.
+    pub checked_windows: BTreeMap<String, Window>,
     /// The generation, offset and time of each returned event that is the rest of a cut line unless a newline precedes it.
     unchecked_starts: BTreeSet<(u64, u64, Micros)>,
 }
@@ -163,7 +168,8 @@ impl NodeSnapshot {
             && read_previous_byte().is_some_and(is_inside_line)
     }
 
-    fn describe_excess_fields(&self, window: Window) -> Option<String> {
+    /// Whether the index or a scan has seen an event at the field limit that may lie in `window`.
+    pub(super) fn has_excess_fields(&self, window: Window) -> bool {
         let extents = self.segments.iter().flat_map(|used| &used.extents);
         let cached = self.files.iter().flat_map(|file| {
             let get_chunks = |(start, end): (&Cursor, _)| {
@@ -175,8 +181,9 @@ impl NodeSnapshot {
         (extents.map(|(_, extent)| extent.chunk.times))
             .chain(cached.map(|chunk| chunk.times))
             .chain(scanned)
-            .any(|times| times.ids.has_any(IdKinds::EXCESS_FIELDS) && times.to_window().overlaps(window))
-            .then(|| "an event reaches the field limit of 90,000 array elements or 100,000 fields: only bare words match its further values, and aggregates lack them".into())
+            .any(|times| {
+                times.ids.has_any(IdKinds::EXCESS_FIELDS) && times.to_window().overlaps(window)
+            })
     }
 
     /// Decodes each archive of [`Findings::unchecked_starts`] again, after the call has released its decoder.
@@ -280,7 +287,7 @@ impl NodeSnapshot {
                     .filter_map(<[LogFile]>::last)
                     .filter_map(describe_zone),
             )
-            .chain(self.describe_excess_fields(window))
+            .chain(self.has_excess_fields(window).then(|| EXCESS_NOTICE.into()))
             .chain(self.findings.lock().notices.clone())
             .collect();
         let assumed_files = Vec::from_iter(self.findings.lock().assumed_files.clone());

@@ -102,7 +102,8 @@ fn values_past_the_field_limit_have_one_count_and_a_notice_with_and_without_the_
         let create_line = |index: i64| {
             let time = format_utc(START + index);
             let ids = if index == 500 {
-                "1,".repeat(length) + "7"
+                String::from_iter((0..length).map(|index| format!("\"u{index}\",")))
+                    + r#"7,"alice""#
             } else {
                 "2".into()
             };
@@ -115,7 +116,7 @@ fn values_past_the_field_limit_have_one_count_and_a_notice_with_and_without_the_
             open_indexed(&node.logs, node.index.clone()),
             open_scanning(&node.logs),
         ];
-        for filter in ["ids:7", "not ids:7", "ids>6"] {
+        for filter in ["ids:7", "not ids:7", "ids>6", "ids:alice", "not ids:alice"] {
             let [actual, expected] = stores.each_ref().map(|store| {
                 let snapshot = store.open_snapshot(Default::default());
                 let (count, _) = find_lines(&*snapshot, filter, Window::ALL, 0);
@@ -126,4 +127,73 @@ fn values_past_the_field_limit_have_one_count_and_a_notice_with_and_without_the_
             assert_eq!(actual, expected, "{filter}");
         }
     }
+}
+
+/// Checks whether each filter has a gap at the time of `members`, which are those of one record among others.
+fn check_gaps(members: &str, cases: &[(&str, bool)]) {
+    let create_line = |index: i64| {
+        let members = if index == 500 {
+            members
+        } else {
+            r#""delay":5"#
+        };
+        format!(
+            "{{\"time\":\"{}\",\"msg\":\"batch\",{members}}}\n",
+            format_utc(START + index)
+        )
+    };
+    let node = Node::new(0);
+    let log = String::from_iter((0..1_000).map(create_line));
+    write_log(&node.logs.join("app.log"), log.as_bytes());
+    for store in [
+        open_indexed(&node.logs, node.index.clone()),
+        open_scanning(&node.logs),
+    ] {
+        for &(filter, has_gap) in cases {
+            let snapshot = store.open_snapshot(Default::default());
+            find_lines(&*snapshot, filter, Window::ALL, 0);
+            let gaps = snapshot.get_report(Window::ALL).gaps;
+            let windows = (gaps.iter().filter(|gap| gap.detail.is_some())).map(|gap| gap.window);
+            let expected = has_gap.then(|| Window::at(START + 500));
+            assert_eq!(
+                Vec::from_iter(windows),
+                Vec::from_iter(expected),
+                "{filter}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_field_limit_is_a_gap_only_for_a_filter_that_it_can_affect() {
+    check_gaps(
+        &format!(r#""ids":[{}77777],"outcome":"failed""#, "1,".repeat(95_000)),
+        &[
+            ("ids:77777", true),
+            ("not ids:77777", true),
+            ("ids>6", true),
+            ("ids:1", false),
+            ("ids:88888", false),
+            ("77777", false),
+            ("ids:77777 outcome:passed", false),
+            ("delay>9", false),
+        ],
+    );
+}
+
+#[test]
+fn an_ambiguous_number_is_a_gap_only_for_a_filter_that_it_can_affect() {
+    check_gaps(
+        r#""delay":"123,456""#,
+        &[
+            ("delay>900", true),
+            ("not delay>900", true),
+            ("delay<200", true),
+            ("delay>100", false),
+            ("delay>200000", false),
+            ("delay>900 level:error", false),
+            ("delay>900 or batch", false),
+            ("delay>900 not delay:*,*", false),
+        ],
+    );
 }

@@ -1,0 +1,89 @@
+//! Finds the events for which a filter has no answer: a number is ambiguous, or values lie past the field limit.
+
+use super::{Equals, Filter, Predicate, SourceFields, Target, Test};
+use crate::names::starts_with_name;
+use insitu_formats::Event;
+use insitu_formats::limits::{MAX_ARRAY_FIELD_COUNT, MAX_FIELD_COUNT};
+
+impl Target {
+    /// Whether the field limit may have left out values of this target.
+    pub fn may_have_excess_values(&self, event: &Event<'_>) -> bool {
+        let name = match self {
+            _ if !event.has_excess_fields() => return false,
+            Target::Named(name) => name,
+            Target::Extracted(field) => return field.logged.may_have_excess_values(event),
+            Target::TraceId => return !event.more_trace_ids.is_empty(),
+            _ => return false,
+        };
+        // A cut array has its last field at the limit or after it.
+        let mut late_fields = event.fields[MAX_ARRAY_FIELD_COUNT - 2..].array_windows();
+        event.fields.len() >= MAX_FIELD_COUNT
+            || late_fields.any(|[previous, field]| {
+                let mut objects = field.name.split(|&byte| byte == b'.');
+                (field.nesting.depth > 0 || field.name == previous.name)
+                    && objects
+                        .next()
+                        .is_some_and(|root| starts_with_name(name, root))
+            })
+    }
+
+    /// Matches the events in which a value of this target has a comma.
+    pub fn build_comma_filter(&self) -> Filter {
+        Filter::Predicate(Predicate {
+            target: self.clone(),
+            test: Test::Equals(Equals::new(&["", ",", ""].map(String::from))),
+        })
+    }
+}
+
+impl Predicate {
+    /// Whether this is a comparison that has so far rejected a value whose commas have several readings.
+    pub fn has_skipped_value(&self) -> bool {
+        matches!(&self.test, Test::Compare(compare) if compare.has_skipped_value())
+    }
+
+    fn decide(&self, event: &Event<'_>, source: &SourceFields) -> Option<bool> {
+        if self.matches(event, source) {
+            return Some(true);
+        }
+        if let Test::Compare(compare) = &self.test
+            && (self
+                .target
+                .find_value(event, source, |value| compare.decide(value).is_none()))
+            .is_some()
+        {
+            return None;
+        }
+        let may_match = self.target.may_have_excess_values(event)
+            && (self.test.get_required_words().iter())
+                .all(|word| event.fields().any(|field| word.occurs_in(field.value)));
+        (!may_match).then_some(false)
+    }
+}
+
+impl Filter {
+    /// Like [`Filter::matches`], but `None` if an ambiguous number or a value past the field limit can change the result.
+    pub fn decide(&self, event: &Event<'_>, source: &SourceFields) -> Option<bool> {
+        self.evaluate(&mut |predicate| predicate.decide(event, source))
+    }
+
+    /// This filter with `result` in place of each predicate that [has skipped a value](Predicate::has_skipped_value), or
+    /// its opposite under a negation.
+    pub fn assume_skipped_values(&self, result: bool) -> Filter {
+        let convert = |operands: &[Filter]| {
+            Vec::from_iter(
+                operands
+                    .iter()
+                    .map(|operand| operand.assume_skipped_values(result)),
+            )
+        };
+        match self {
+            Filter::Predicate(predicate) if !predicate.has_skipped_value() => self.clone(),
+            Filter::Predicate(_) if result => Filter::And(Vec::new()),
+            Filter::Predicate(_) => Filter::Not(Box::new(Filter::And(Vec::new()))),
+            Filter::Not(operand) => Filter::Not(Box::new(operand.assume_skipped_values(!result))),
+            Filter::And(operands) => Filter::And(convert(operands)),
+            Filter::Or(operands) => Filter::Or(convert(operands)),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Adds a gap for each event whose ambiguous number, or whose values past the field limit, can change an answer.
+//!
+//! The index only shows that such an event may exist. Then the candidates are read, after the selection itself.
+
+use crate::content::{LocatedEvent, TimeRange};
+use crate::layout::LogFile;
+use crate::query::NodeSnapshot;
+use crate::query::scan::ScanTask;
+use crate::query::select::Selection;
+use insitu_formats::limits::MAX_FIELD_COUNT;
+use insitu_logfiles::ReadError;
+use insitu_model::aggregate::AggregateSpec;
+use insitu_query::filter::{Filter, Target};
+use insitu_query::ids::IdKinds;
+use insitu_query::number::{CommaMeaning, split_list};
+use insitu_query::time::Window;
+use std::ops::ControlFlow;
+
+const AMBIGUOUS_DETAIL: &str = "a value such as 123,456 may be one number, a list or a decimal";
+const EXCESS_DETAIL: &str = "an event has values past the field limit";
+
+impl NodeSnapshot {
+    /// Call it after `selection` has run.
+    pub(in crate::query) fn report_undecided_events(&self, selection: &Selection<'_>) {
+        for &(filter, window) in &selection.steps {
+            let comma_filters = Vec::from_iter(
+                (filter.get_predicates().into_iter())
+                    .filter(|predicate| predicate.has_skipped_value())
+                    .map(|predicate| predicate.target.build_comma_filter()),
+            );
+            if !comma_filters.is_empty() {
+                let conditions = [
+                    filter.assume_skipped_values(true),
+                    Filter::Or(comma_filters),
+                ];
+                self.check_once(format!("{filter:?}"), window, || {
+                    self.report_ambiguous_events(conditions, window, |file, located| {
+                        filter.decide(located.event, file.get_fields()).is_none()
+                    })
+                });
+            }
+            if self.has_excess_fields(window) {
+                let Selection {
+                    ids, projection, ..
+                } = selection;
+                let key = (
+                    filter,
+                    ids,
+                    &projection.targets,
+                    projection.has_field_names(),
+                );
+                self.check_once(format!("{key:?}"), window, || {
+                    self.report_excess_values(selection, filter, window)
+                });
+            }
+        }
+    }
+
+    /// Call it if the aggregate of `spec` has skipped an ambiguous summand.
+    pub(in crate::query) fn report_ambiguous_summands(
+        &self,
+        filter: &Filter,
+        window: Window,
+        spec: &AggregateSpec,
+    ) {
+        let Some(name) = &spec.value else {
+            return;
+        };
+        let target = self.get_fields().extracts.find_target(name);
+        let meaning = CommaMeaning::from_name(name);
+        let conditions = [filter.clone(), target.build_comma_filter()];
+        let window = window.exclude_far_future(self.time);
+        self.report_ambiguous_events(conditions, window, |file, located| {
+            let values = target.list_elements(located.event, file.get_fields());
+            (values.flat_map(split_list)).any(|value| meaning.remove_grouping(value).is_none())
+        });
+    }
+
+    fn add_event_gap(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, detail: &str) {
+        self.findings.lock().add_gap(
+            Some(file.get_fields().path.clone()),
+            Window::at(located.locator.time),
+            &ReadError::Unreadable(detail.to_owned()),
+        );
+    }
+
+    /// Runs `check` unless it has run for `key` and all of `window`, as it has for the later pages of an export.
+    fn check_once(&self, key: String, window: Window, check: impl FnOnce()) {
+        let checked = self.findings.lock().checked_windows.get(&key).copied();
+        if checked.is_none_or(|checked| checked.intersect(window) != window) {
+            check();
+            if self.report_progress().is_continue() {
+                self.findings.lock().checked_windows.insert(key, window);
+            }
+        }
+    }
+
+    fn report_ambiguous_events(
+        &self,
+        conditions: [Filter; 2],
+        window: Window,
+        is_undecided: impl Fn(&LogFile, &LocatedEvent<'_, '_>) -> bool + Sync,
+    ) {
+        let filter = Filter::And(conditions.into());
+        let visit = |file: &LogFile, located: &LocatedEvent<'_, '_>| {
+            if is_undecided(file, located) {
+                self.add_event_gap(file, located, AMBIGUOUS_DETAIL);
+            }
+        };
+        self.visit_matches(&filter, 0, window, &visit);
+    }
+
+    fn report_excess_values(&self, selection: &Selection<'_>, filter: &Filter, window: Window) {
+        let projection = &selection.projection;
+        let id_target = selection.ids.map(|_| Target::TraceId);
+        let targets = Vec::from_iter(projection.targets.iter().chain(&id_target));
+        let is_affected = |file: &LogFile, located: &LocatedEvent<'_, '_>| {
+            let event = located.event;
+            let lacks_values = || {
+                targets
+                    .iter()
+                    .any(|target| target.may_have_excess_values(event))
+                    || projection.has_field_names() && event.fields.len() >= MAX_FIELD_COUNT
+            };
+            event.has_excess_fields()
+                && window.contains(located.locator.time)
+                && (filter.decide(event, file.get_fields()))
+                    .is_none_or(|is_match| is_match && lacks_values())
+        };
+        let tasks = self.list_excess_tasks(window);
+        let cost = tasks.iter().map(ScanTask::estimate_cost).sum();
+        let _ = self.shared.pool.run(&tasks, cost, |task| {
+            self.scan(task, |located| {
+                if let Some(located) = located.filter(|located| is_affected(task.file, located)) {
+                    self.add_event_gap(task.file, &located, EXCESS_DETAIL);
+                }
+                ControlFlow::Continue(())
+            })
+        });
+    }
+
+    /// The ranges in `window` that may have an event at the field limit.
+    fn list_excess_tasks(&self, window: Window) -> Vec<ScanTask<'_>> {
+        let is_marked = |times: TimeRange| {
+            times.ids.has_any(IdKinds::EXCESS_FIELDS) && times.to_window().overlaps(window)
+        };
+        let has_marked_scan = |file: &LogFile| {
+            (self.scanned_ranges.lock().iter()).any(|range| {
+                range.generation == file.content.generation.id && is_marked(range.times)
+            })
+        };
+        let tasks = (self.segments.iter().flat_map(|used| &used.extents))
+            .map(|(index, extent)| ScanTask::from_chunk(&self.files[*index], &extent.chunk))
+            .chain(self.list_tasks(window, false));
+        Vec::from_iter(tasks.filter(|task| {
+            task.times
+                .map_or_else(|| has_marked_scan(task.file), is_marked)
+        }))
+    }
+}
