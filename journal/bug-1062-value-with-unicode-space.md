@@ -12,4 +12,6 @@
 
 **Cost and attempts.** Widening such a space in a regex was tried and undone: a regex that looks for U+00A0 then matches every space. A regex without a field sees the logged bytes, and `\s` matches both.
 
-**What is left.** A field's regex sees an ASCII space in such a text line. Widening it only if the line has the Unicode space was tried, and undone because it caused bug 1205. Keeping that space in the fields would lose the lines that a phrase with an ASCII space finds today. Test: `known_issue_1062_regex_with_a_unicode_space`.
+**Follow-up.** A named value is also kept as logged, as a second field that aggregates leave out. So the index needs no rule. Test: `a_regex_sees_the_unicode_spaces_of_only_its_own_field`.
+
+**What is left.** An event has only one message, so a regex on `message` sees an ASCII space in such a text line. Widening it only if the line has the Unicode space was tried, and undone because it caused bug 1205. Keeping that space in the fields would lose the lines that a phrase with an ASCII space finds today. Test: `known_issue_1062_regex_with_a_unicode_space`.

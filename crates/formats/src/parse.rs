@@ -63,6 +63,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
             .arena
             .alloc_slice_copy(&[spaced, &text[line_end..]].concat());
         text::add_fields(record, file, joined, spaced.len());
+        add_logged_spellings(record, &joined[..spaced.len()], line);
     } else {
         text::add_fields(record, file, text, line_end);
     }
@@ -73,6 +74,42 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
             quoted_object::add_time_and_level(record, line);
         } else {
             layout::TIME_ROWS.add_fields(record, line, 0);
+        }
+    }
+}
+
+/// Adds again, as it is in `line`, each named value whose Unicode spaces `spaced` has replaced. Filters match both
+/// spellings. Aggregates take the first, since the second is not derived.
+#[cold]
+fn add_logged_spellings<'a>(record: &mut Record<'a>, spaced: &[u8], line: &'a [u8]) {
+    // For each replaced space: its index in `spaced`, and how much later the bytes after it are in `line`.
+    let mut shifts: Vec<(usize, usize)> = Vec::new();
+    for index in memchr::memchr_iter(b' ', spaced) {
+        let shift = shifts.last().map_or(0, |last| last.1);
+        if let length @ 2.. = line[index + shift].leading_ones() as usize {
+            shifts.push((index, shift + length - 1));
+        }
+    }
+    let convert_index = |index: usize| {
+        let earlier = &shifts[..shifts.partition_point(|shift| shift.0 < index)];
+        index + earlier.last().map_or(0, |last| last.1)
+    };
+    for index in 0..record.fields.len() {
+        let field = record.fields[index];
+        let start = (field.value.as_ptr().addr()).wrapping_sub(spaced.as_ptr().addr());
+        if !field.name.is_empty()
+            && !record.is_full()
+            && start < spaced.len()
+            && let Some(value) =
+                line.get(convert_index(start)..convert_index(start + field.value.len()))
+            && value != field.value
+        {
+            record.fields.push(Field {
+                value,
+                role: Role::Other,
+                is_derived: false,
+                ..field
+            });
         }
     }
 }

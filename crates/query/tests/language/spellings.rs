@@ -422,10 +422,21 @@ fn a_unicode_space_in_a_regex_matches_no_ascii_space() {
 }
 
 #[test]
-#[should_panic(expected = "name~")]
+fn a_regex_sees_the_unicode_spaces_of_only_its_own_field() {
+    let line = "2027-01-07\u{202f}10:00:00Z INFO name=\"Ann\u{a0}Lee\" payer=\"Ann Lee\" booked";
+    let matching = [
+        "name~\"\u{a0}\"",
+        "name~\"^Ann\u{a0}Lee$\"",
+        "name:\"Ann Lee\"",
+    ];
+    check_line(line, &matching, &["payer~\"\u{a0}\""]);
+}
+
+#[test]
+#[should_panic(expected = "message~")]
 fn known_issue_1062_regex_with_a_unicode_space() {
     let line = "2027-01-07T10:00:00Z INFO name=\"Ann\u{a0}Lee\" booked";
-    check_line(line, &["name~\"\u{a0}\""], &[]);
+    check_line(line, &["message~\"\u{a0}\""], &[]);
 }
 
 #[test]
@@ -447,4 +458,3 @@ fn a_version_constraint_among_the_values_of_a_field_is_text() {
         &["constraint:(>=1.2.4)"],
     );
 }
-
