@@ -185,8 +185,8 @@ fn a_result_that_lacks_an_ambiguous_or_excess_value_is_partial() {
         format!("{{{start},\"delay\":\"123,456\",\"size\":5}}\n{{{start},\"ids\":[{ids}7]}}\n");
     write_log(logs.path(), "a.log", &log);
     let [partial, complete] = [
-        r#""summary","status":"partial""#,
-        r#""summary","status":"complete""#,
+        r#""final":true,"status":"partial""#,
+        r#""final":true,"status":"complete""#,
     ];
     check_outputs(
         logs.path(),

@@ -51,12 +51,16 @@ impl NodeSnapshot {
         window: Window,
         spec: &AggregateSpec,
     ) -> Aggregate {
-        self.retry_on_damage(|| {
+        let aggregate = self.retry_on_damage(|| {
             let permit = LargeAggregatePermit::default();
             permit.run_with_retry(&self.work, || {
                 self.compute_aggregate(filter, window, spec, &permit)
             })
-        })
+        });
+        if aggregate.value_kinds.has_ambiguous_numbers {
+            self.report_ambiguous_summands(filter, window, spec);
+        }
+        aggregate
     }
 
     fn compute_aggregate(
