@@ -13,3 +13,5 @@
 **Attempts.** Dropping every quoted trace ID was rejected: a consumer's logged envelope, and the request that an error has sent, name the line's real trace.
 
 **Cost.** If the callee shares the trace, that line no longer pairs it with the request ID.
+
+**Narrowed** after bug 1299. Of quoted bodies, only problem details with a `traceparent` count. Another equals a logger's own object. Test: `known_issue_1245_trace_of_another_error_body_replaces_the_request`.

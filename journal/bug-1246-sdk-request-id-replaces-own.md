@@ -6,8 +6,6 @@
 
 **Cause.** Monolog's objects were not parsed, and in the others the foreign name had an equal or higher rank.
 
-**Fix.** Monolog's context and extra rank as a trailing object does. `response.headers.*`, and a label after AWS's status code, rank as payload. `requestID` with `req_` gives way to another spelling of that name.
+**Attempt.** Monolog's context and extra rank as a trailing object does. `response.headers.*`, and a label after AWS's status code, rank as payload. `requestID` with `req_` gives way to another spelling of that name.
 
-**Test.** `the_request_id_of_an_sdk_does_not_replace_the_loggers`.
-
-**Cost.** The parser version is raised.
+**Partly open.** Only the last rule remains, with the test `a_line_keeps_its_own_id_beside_another`. The others caused bugs 1301 and 1302: the same forms hold the line's own ID in other logs. Test: `known_issue_1246_request_id_of_an_sdk_replaces_the_loggers`.

@@ -6,8 +6,6 @@
 
 **Cause.** All nested trace IDs had one rank, and so had a JSON member and a pair in a message.
 
-**Fix.** A direct member of a logger's context object outranks other nested IDs. In a message, a pair outranks a JSON member.
+**Attempt.** A direct member of a logger's context object outranks other nested IDs. In a message, a pair outranks a JSON member.
 
-**Test.** `the_trace_of_a_payload_does_not_count_beside_the_loggers_context`.
-
-**Cost.** A batch line is in its items' traces only if it lists them, as already beside a top-level trace ID.
+**It is open.** That caused bug 1300, and was undone: one logger's context object is another's payload, and losing the own trace is worse than being in two. Test: `known_issue_1247_trace_of_a_payload_counts_beside_the_loggers`.

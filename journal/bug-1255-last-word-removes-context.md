@@ -6,8 +6,6 @@
 
 **Cause.** The word `query` marked the object as a client's text.
 
-**Fix.** It does not if no colon or `=` follows it, the line has no other ID, and the file's first lines have their IDs in such objects.
+**Attempt.** It does not if no colon or `=` follows it, the line has no other ID, and the file's first lines have their IDs in such objects.
 
-**Test.** `the_last_word_of_a_message_does_not_hide_the_loggers_context`.
-
-**Cost.** The segment format has one more flag, so its version is raised. Without that evidence the line equals a logged request body, and still supplies no ID.
+**It is open.** That caused bug 1305, and was undone: a logged request body has the same bytes, and a client chooses its ID. Test: `known_issue_1255_last_word_of_a_message_hides_the_loggers_context`.

@@ -11,3 +11,5 @@
 **Tests.** `a_group_or_a_property_hides_no_field_of_the_logger` and `an_uncaught_exception_group_is_no_part_of_a_record_that_reports_no_failure`.
 
 **Cost.** The parser version is raised.
+
+**Partly open.** The rule for the third group caused bug 1303, and was undone. Test: `known_issue_1256_application_group_of_spring_boot`.

@@ -61,8 +61,6 @@ pub(crate) struct FileLayout {
     pub id_style: IdStyle,
     pub request_id_form: Option<IdForm>,
     pub has_wrapped_ids: bool,
-    /// Most text lines with an ID, and at least two, have it in the JSON object that ends them.
-    pub has_ids_in_object: bool,
 }
 
 /// How the logger of a file's text lines writes trace and request IDs.
@@ -229,7 +227,7 @@ impl FileLayout {
             .filter(|(_, header)| is_event(header))
             .count();
         let (mut line_count, mut service_count, mut undated_count) = (0, 0, 0);
-        let (mut labelled_count, mut object_id_count) = (0, 0);
+        let mut labelled_count = 0;
         let (mut banner_count, mut has_dated_object) = (0, false);
         for (line, header) in headers
             .iter()
@@ -249,7 +247,6 @@ impl FileLayout {
                         .is_some_and(|field| field.is_mention),
                 );
                 labelled_count += usize::from(record.has_labelled_id());
-                object_id_count += usize::from(text::has_id_in_trailing_object(&record, line));
                 has_time |= record.has(Role::Time);
             }
             line_count += 1;
@@ -268,7 +265,6 @@ impl FileLayout {
         } else if prefix_count > labelled_count {
             self.id_style = IdStyle::MessagePrefix;
         }
-        self.has_ids_in_object = object_id_count >= 2 && 2 * object_id_count > labelled_count;
         let dated_count = line_count - undated_count;
         if dated_count > 1 {
             undated_count -= banner_count;

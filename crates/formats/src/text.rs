@@ -73,7 +73,6 @@ fn add_any_fields<'a>(
     };
     record.depends_on_digits |= header.has_second_timestamp;
     record.has_plain_messages = file.has_plain_messages;
-    record.has_ids_in_object = file.has_ids_in_object;
     let message = &text[header.message_start..];
     let origin = match message {
         [b'{', ..] => find_object_origin(record, &header, text, header.message_start),
@@ -284,12 +283,7 @@ fn add_derived_fields<'a>(
     pairs::add_pairs_and_ids(record, &text[time.end..start], free_text);
     let origin = match &line[..start] {
         [.., b'\t'] => record.origin,
-        before if client_text::ends_with_client_label(before) => {
-            match is_logger_context(record, header, before) {
-                true => Origin::Message,
-                false => Origin::Client,
-            }
-        }
+        before if client_text::ends_with_client_label(before) => Origin::Client,
         _ if header.time.is_none()
             || start == time.end
             || !free_text.contains(start - time.end - 1) =>
@@ -302,16 +296,6 @@ fn add_derived_fields<'a>(
         json::add_object(record, &line[start..], true)
     });
     pairs::add_pairs_and_ids(record, &text[line_length..], FreeText::ALL);
-}
-
-/// Whether the object after `before` is the one in which the file's logger writes its IDs, although the message ends in
-/// a word such as `query`.
-fn is_logger_context(record: &Record<'_>, header: &Header<'_>, before: &[u8]) -> bool {
-    record.has_ids_in_object
-        && header.level.is_some()
-        && !record.has(Role::TraceId)
-        && !record.has(Role::RequestId)
-        && matches!(before, [.., last, b' '] if last.is_ascii_alphabetic())
 }
 
 /// Who wrote a JSON object that no free text precedes. It is at `start` of `text`. The object is a logged body if the
@@ -380,13 +364,6 @@ fn find_trailing_object(line: &[u8]) -> Option<usize> {
     line.strip_suffix(b"}")?;
     let start = memchr::memmem::find(line, b"{\"")?;
     (Scanner::new(&line[start..]).skip_value()?.len() == line.len() - start).then_some(start)
-}
-
-/// Whether `record`, which has the fields of `line`, has its ID from the JSON object that ends `line`.
-pub fn has_id_in_trailing_object(record: &Record<'_>, line: &[u8]) -> bool {
-    let id = (record.get_field(Role::TraceId)).or(record.get_field(Role::RequestId));
-    (id.zip(find_trailing_object(line)))
-        .is_some_and(|(id, start)| line[start..].as_ptr_range().contains(&id.value.as_ptr()))
 }
 
 /// Adds the timestamp, and the text of the header around it.

@@ -3,9 +3,10 @@
 use crate::fields::meaning::fold_name;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
+use crate::id::carrier::Carrier;
 use crate::tables::equals_any;
 use crate::tables::names::{
-    API_REQUEST_NAME, API_REQUEST_PREFIX, ERROR_BODY_MEMBERS, PROBLEM_MEMBERS, RESPONSE_OBJECTS,
+    API_REQUEST_NAME, API_REQUEST_PREFIX, PROBLEM_MEMBERS, PROBLEM_TRACE_NAME, RESPONSE_OBJECTS,
     SDK_ERROR_NAMES, SDK_REQUEST_NAME, SENT_REQUEST_OBJECTS,
 };
 use crate::{Field, Role};
@@ -54,24 +55,21 @@ impl Record<'_> {
                         .any(|object| RESPONSE_OBJECTS.contains(object))
                         && !objects.any(|object| SENT_REQUEST_OBJECTS.contains(object))
                 }
-                rank => rank < Rank::new(Origin::Record, 0) && self.is_error_body(trace, request),
+                rank => {
+                    rank < Rank::new(Origin::Record, 0) && self.is_problem_trace(trace, request)
+                }
             }
     }
 
-    /// Whether the message quotes the JSON body of an error that has `trace` and lacks `request`.
-    fn is_error_body(&self, trace: &Field<'_>, request: &Field<'_>) -> bool {
-        let Some(message) = self.get_field(Role::Message) else {
-            return false;
-        };
-        let is_member = |field: &Field<'_>| {
-            let key = field.name.rsplit(|&byte| byte == b'.').next();
-            key.is_some_and(|key| !key.is_empty() && has_member(message.value, key))
-        };
-        let is_present = |name: &&str| has_member(message.value, name.as_bytes());
-        // In a text line, an object with an `error` may be the logger's context.
-        is_member(trace)
-            && !is_member(request)
-            && (PROBLEM_MEMBERS.iter().all(is_present)
-                || !message.name.is_empty() && ERROR_BODY_MEMBERS.iter().any(is_present))
+    /// Whether `trace` is the record's only trace ID, and is the `traceparent` in quoted problem details that lack `request`.
+    fn is_problem_trace(&self, trace: &Field<'_>, request: &Field<'_>) -> bool {
+        let message = self.canonical.message.unwrap_or_default();
+        let request_key = request.name.rsplit(|&byte| byte == b'.').next();
+        trace.name == PROBLEM_TRACE_NAME.as_bytes()
+            && self.more_trace_ids.is_empty()
+            && Carrier::parse_traceparent(trace.value).is_some()
+            && has_member(message, trace.name)
+            && !request_key.is_some_and(|key| !key.is_empty() && has_member(message, key))
+            && (PROBLEM_MEMBERS.iter()).all(|name| has_member(message, name.as_bytes()))
     }
 }

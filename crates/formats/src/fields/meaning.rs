@@ -4,8 +4,7 @@ use crate::Role;
 use crate::fields::rank::priority;
 use crate::tables::names::{
     CLIENT_OBJECTS, CONTEXT_OBJECTS, EXACT_NAMES, FOREIGN_OBJECTS, ID_NAMES, NameRow, OTHER_NAMES,
-    OTHER_TIME_WORDS, PROPAGATED_REQUEST_SUFFIX, RESPONSE_HEADERS_PREFIX, TRACE_CONTEXT_OBJECTS,
-    WRAPPERS,
+    OTHER_TIME_WORDS, PROPAGATED_REQUEST_SUFFIX, WRAPPERS,
 };
 use crate::tables::starts_with_any;
 use foldhash::HashMap;
@@ -126,8 +125,8 @@ pub fn fold_name(name: &[u8]) -> Vec<u8> {
         .collect()
 }
 
-/// The highest priority of an ID of `role` inside the objects of the dotted `name`, which end at `objects_end`.
-fn find_nested_priority(name: &[u8], objects_end: usize, role: Role) -> u8 {
+/// The highest priority of an ID of `role` inside the objects of the dotted `name`.
+fn find_nested_priority(name: &[u8], role: Role) -> u8 {
     let mut objects = name.split(|&byte| byte == b'.');
     if objects
         .clone()
@@ -135,13 +134,7 @@ fn find_nested_priority(name: &[u8], objects_end: usize, role: Role) -> u8 {
     {
         priority::FOREIGN
     } else if role != Role::RequestId {
-        let mut parents = name[..objects_end].split(|&byte| byte == b'.');
-        match parents.all(|object| TRACE_CONTEXT_OBJECTS.contains(object)) {
-            true => priority::CONTEXT,
-            false => priority::NESTED,
-        }
-    } else if name.starts_with(RESPONSE_HEADERS_PREFIX.as_bytes()) {
-        priority::PAYLOAD
+        priority::NESTED
     } else if starts_with_any(name, &WRAPPERS)
         || fold_name(name).ends_with(PROPAGATED_REQUEST_SUFFIX.as_bytes())
         || objects
@@ -170,13 +163,13 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
     if memchr::memrchr(b'.', name).is_some_and(|dot| is_client_name(&name[..dot])) {
         return Meaning::NONE;
     }
-    if let Some((index, &meaning)) = memchr::memchr_iter(b'.', name)
-        .find_map(|index| Some((index, ID_INDEX.get(&fold_name(&name[index..])[..])?)))
+    if let Some(&meaning) = memchr::memchr_iter(b'.', name)
+        .find_map(|index| ID_INDEX.get(&fold_name(&name[index..])[..]))
     {
         return Meaning {
             priority: meaning
                 .priority
-                .min(find_nested_priority(name, index, meaning.role)),
+                .min(find_nested_priority(name, meaning.role)),
             ..meaning
         };
     }

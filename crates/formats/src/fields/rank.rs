@@ -22,10 +22,8 @@ pub mod priority {
     /// The source's `fields` name it. That outranks any origin.
     pub const CONFIGURED: u8 = 0xff;
     pub const HEADER: u8 = 10;
-    pub const USUAL: u8 = 9;
-    pub const ALTERNATIVE: u8 = 8;
-    /// The value is directly inside an object in which loggers put their own fields.
-    pub const CONTEXT: u8 = 7;
+    pub const USUAL: u8 = 8;
+    pub const ALTERNATIVE: u8 = 7;
     pub const NESTED: u8 = 6;
     pub const CARRIER: u8 = 5;
     pub const FALLBACK: u8 = 4;

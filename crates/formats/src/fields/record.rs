@@ -68,8 +68,6 @@ pub struct Record<'a> {
     pub is_undated: bool,
     /// The file's logger writes no JSON object after its header.
     pub has_plain_messages: bool,
-    /// The file's logger writes its IDs in a JSON object after the message.
-    pub has_ids_in_object: bool,
     pub id_style: IdStyle,
     pub request_id_form: Option<IdForm>,
     /// The text goes on after its JSON object, or after a syntax error in it.
@@ -98,7 +96,6 @@ impl<'a> Record<'a> {
             has_service_in_message: false,
             is_undated: false,
             has_plain_messages: false,
-            has_ids_in_object: false,
             id_style: IdStyle::Unknown,
             request_id_form: None,
             has_text_after_object: false,

@@ -80,12 +80,6 @@ pub static CONTEXT_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
     "req request http httprequest headers request_headers context ctx extra meta span spans attributes",
 )]);
 
-/// Objects whose direct members are the event's own trace and span, in contrast to those of its payload.
-pub static TRACE_CONTEXT_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
-    (),
-    "fields @fields jsonpayload labels mdc contextmap properties context ctx extra record span spans attributes otel",
-)]);
-
 /// Inside an error: the parts of an answer, and the request that was sent, which has the event's own trace.
 pub static RESPONSE_OBJECTS: super::WordTable<()> =
     super::WordTable::new(&[((), "response $response headers httpheaders body")]);
@@ -112,16 +106,9 @@ pub const SDK_ERROR_NAMES: [&str; 5] = [
 pub const API_REQUEST_NAME: &str = "requestID";
 pub const API_REQUEST_PREFIX: &str = "req_";
 
-/// What precedes the request ID in the error messages of AWS's SDKs.
-pub const SDK_STATUS_LABELS: [&str; 3] = ["StatusCode: ", "Status Code: ", "status code: "];
-
 /// The members of RFC 9457's problem details, in which ASP.NET Core adds its server's trace.
 pub const PROBLEM_MEMBERS: [&str; 2] = ["title", "status"];
-/// The members of other bodies of errors.
-pub const ERROR_BODY_MEMBERS: [&str; 2] = ["error", "errors"];
-
-/// The headers of an answer, which is usually another system's.
-pub const RESPONSE_HEADERS_PREFIX: &str = "response.headers.";
+pub const PROBLEM_TRACE_NAME: &str = "traceId";
 
 /// The end of the header that carries a request ID between services.
 pub const PROPAGATED_REQUEST_SUFFIX: &str = "xrequestid";

@@ -591,21 +591,18 @@ fn find_application(line: &[u8], index: usize, rules: HeaderRules) -> Option<&[u
     let is_java_name = thread.text.iter().any(u8::is_ascii_uppercase)
         && thread.text.iter().any(u8::is_ascii_lowercase)
         && !thread.text.iter().any(|byte| b"=,".contains(byte));
-    // `spring.application.group` adds a column between the application and the thread.
-    let is_group = || {
-        parse_group(thread.end).is_some_and(|next| {
-            is_standard_thread(next.text) || has_thread_width(next) && next.whole.starts_with(b"[ ")
-        })
-    };
     let is_thread = is_console_thread
-        || may_be_application && is_group()
         || rules.application_hash == Some(hash_application(application.text))
         || may_be_application && is_standard_thread(thread.text)
         || may_be_application
             && !is_numbered_name(application.text, usize::MAX)
             && thread.find_ids().is_none()
             && (is_numbered_name(thread.text, MAX_THREAD_DIGITS) || is_lowercase && is_java_name);
-    (application.is_bracketed && thread.is_bracketed && is_thread).then_some(application.text)
+    (application.is_bracketed
+        && thread.is_bracketed
+        && is_thread
+        && application.find_ids().is_none())
+    .then_some(application.text)
 }
 
 /// Ignores digits, since a skeleton does not compare them.

@@ -9,7 +9,6 @@ use crate::id::is_uuid;
 use crate::id::key::decode_base64;
 use crate::scan::{is_word_byte, skip_alphanumeric, skip_while};
 use crate::tables::ids::{ROOT_MEMBER, UUID_PREFIX};
-use crate::tables::names::SDK_STATUS_LABELS;
 use crate::text::client_text::{self, ClientText};
 use crate::text::free_text::FreeText;
 use crate::{LineFormat, Role};
@@ -19,8 +18,6 @@ use crate::text::pairs::{find_key_start, find_separator};
 const MAX_LABELLED_ID_BYTES: usize = 128;
 /// The length of `defaced`, the longest word that is also a hex number.
 const MAX_HEX_WORD_BYTES: usize = 7;
-/// How far before its request ID the error of an SDK has its status.
-const MAX_SDK_STATUS_DISTANCE: usize = 80;
 /// The most IDs without a label that are checked in one text.
 const MAX_UNLABELLED_IDS: usize = 8;
 
@@ -82,21 +79,7 @@ pub(super) fn add_id_after_label<'a>(
     let mut meaning = record.names.look_up(key).meaning;
     // The errors of SDKs quote their server's request ID in this form, and a logger appends its own as a pair.
     if meaning.role == Role::RequestId && record.origin == Origin::Message {
-        let before = &text[key_start.saturating_sub(MAX_SDK_STATUS_DISTANCE)..key_start];
-        let has_label = |label: &&str| memchr::memmem::find(before, label.as_bytes()).is_some();
-        let is_sdk_error = (key.starts_with(b"R") || key.contains(&b' '))
-            && SDK_STATUS_LABELS.iter().any(has_label);
-        meaning.priority = meaning.priority.min(match is_sdk_error {
-            true => priority::PAYLOAD,
-            false => priority::FALLBACK,
-        });
-    } else if record.origin == Origin::Message && text[key_end] == b'"' {
-        // A member of a JSON body ranks below the pair that a logger appends.
-        meaning.priority = match meaning.priority {
-            priority::USUAL => priority::CONTEXT,
-            priority::ALTERNATIVE => priority::NESTED,
-            other => other,
-        };
+        meaning.priority = meaning.priority.min(priority::FALLBACK);
     }
     let is_outranked = match meaning.role {
         Role::TraceId => {

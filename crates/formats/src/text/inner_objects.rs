@@ -3,12 +3,16 @@
 use crate::fields::rank::Origin;
 use crate::fields::record::Record;
 use crate::parse::remove_repeated_names;
+use crate::scan::find_any;
 use crate::structured::json;
 use crate::structured::json_scanner::Scanner;
 use crate::text::client_text::ends_with_client_label;
+use crate::text::find_trailing_object;
+use crate::{Event, Field};
+use std::cell::LazyCell;
 
-/// The members supply no canonical field, except in Monolog's layout `message {context} {extra}`, where an empty object
-/// is `[]`. A name that the record already has is left out, since it would count twice in an aggregate.
+/// The members supply no canonical field. A name that the record already has is left out, since it would count twice in an
+/// aggregate.
 pub fn add_members<'a>(record: &mut Record<'a>, message: &'a [u8]) {
     let (field_count, mut end) = (record.fields.len(), 0);
     while !record.is_full() {
@@ -20,15 +24,34 @@ pub fn add_members<'a>(record: &mut Record<'a>, message: &'a [u8]) {
             break;
         };
         end = start + object.len();
-        let is_context = match (&message[..start], message[end..].trim_ascii_end()) {
-            (before, b" []") => !ends_with_client_label(before),
-            (before, rest) => before.ends_with(b"} ") && rest.is_empty(),
-        };
-        let origin = match is_context {
-            true => Origin::Message.min(record.origin),
-            false => Origin::Client,
-        };
-        record.with_origin(origin, |record| json::add_object(record, object, true));
+        record.with_origin(Origin::Client, |record| {
+            json::add_object(record, object, true)
+        });
     }
     remove_repeated_names(record, field_count);
+}
+
+impl<'a> Event<'a> {
+    /// The first line of the message, unless it ends in a JSON object that may be the logger's own.
+    fn find_payload_line(&self) -> &'a [u8] {
+        let line = &self.message[..find_any(self.message, 0, [b'\n'])];
+        let is_payload = find_trailing_object(line).is_none_or(|start| {
+            let label = line[..start].trim_ascii_end();
+            matches!(label, [.., b':' | b'=']) && ends_with_client_label(label)
+        });
+        if is_payload { line } else { b"" }
+    }
+
+    /// The fields other than the members of a JSON object inside the message, or after a label such as `body:`.
+    pub fn list_own_fields(&self) -> impl Iterator<Item = Field<'a>> {
+        let line = LazyCell::new(|| self.find_payload_line());
+        self.fields().filter(move |field| {
+            !field.is_mention || {
+                let offset = (field.value.as_ptr().addr()).wrapping_sub(line.as_ptr().addr());
+                let before = line.get(..offset).unwrap_or_default();
+                let before = before.strip_suffix(b"\"").unwrap_or(before);
+                !before.trim_ascii_end().ends_with(b"\":")
+            }
+        })
+    }
 }

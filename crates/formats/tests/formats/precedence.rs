@@ -261,12 +261,12 @@ fn a_group_or_a_property_hides_no_field_of_the_logger() {
     let time = "2024-03-05T10:00:00Z";
     for (log, name, expected) in [
         (
-            "TIME  INFO 7 --- [pay] [billing] [           main] c.e.A : a",
+            "TIME  INFO 7 --- [TRACE_ID] [nio-8080-exec-1] c.e.A : a",
             "service",
-            "pay",
+            "-",
         ),
         (
-            "TIME  INFO 7 --- [main] [acme] [           main] c.e.A : a",
+            "TIME  INFO 7 --- [acme] [bob] [nio-8080-exec-1] c.e.A : a",
             "service",
             "-",
         ),
@@ -295,4 +295,15 @@ fn a_group_or_a_property_hides_no_field_of_the_logger() {
         let values = list_values(&log.replace("TIME", time), name);
         assert_eq!(values.last().unwrap(), expected, "{log}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the group hides the application")]
+fn known_issue_1256_application_group_of_spring_boot() {
+    let log = "2024-03-05T10:00:00Z  INFO 7 --- [pay] [billing] [           main] c.e.A : a";
+    assert_eq!(
+        list_values(log, "service"),
+        ["pay"],
+        "the group hides the application"
+    );
 }

@@ -180,9 +180,9 @@ fn a_byte_and_the_text_of_its_escape_are_groups_with_different_names() {
 fn a_result_that_lacks_an_ambiguous_or_excess_value_is_partial() {
     let logs = tempfile::tempdir().unwrap();
     let start = r#""time":"2024-03-05T10:00:00Z","trace_id":"4bf92f3577b34da6a3ce929d0e0e4736""#;
-    let ids = "1,".repeat(95_000);
+    let ids = r#"{"a":1,"b":1},"#.repeat(47_000) + r#"{"a":7}"#;
     let log =
-        format!("{{{start},\"delay\":\"123,456\",\"size\":5}}\n{{{start},\"ids\":[{ids}7]}}\n");
+        format!("{{{start},\"delay\":\"123,456\",\"size\":5}}\n{{{start},\"ids\":[{ids}]}}\n");
     write_log(logs.path(), "a.log", &log);
     let [partial, complete] = [
         r#""final":true,"status":"partial""#,
@@ -192,17 +192,50 @@ fn a_result_that_lacks_an_ambiguous_or_excess_value_is_partial() {
         logs.path(),
         &[
             (&["stats", "--value=delay", "--since=all"], partial),
-            (&["stats", "--value=ids", "--since=all"], partial),
+            (&["stats", "--value=ids.a", "--since=all"], partial),
             (
                 &["stats", "--value=size", "--by=delay", "--since=all"],
                 complete,
             ),
-            (&["stats", "size:5", "--value=ids", "--since=all"], complete),
-            (&["traces", "{ids:7}", "--since=all"], partial),
+            (
+                &["stats", "size:5", "--value=ids.a", "--since=all"],
+                complete,
+            ),
+            (&["traces", "{ids.a:7}", "--since=all"], partial),
             (&["status", "--wait-indexed"], ""),
             // The second query could use the tuple cache.
             (&["traces", "{delay>900}", "--since=all"], partial),
             (&["traces", "{delay>900}", "--since=all"], partial),
+        ],
+    );
+}
+
+#[test]
+fn a_payload_states_no_duration_of_its_trace() {
+    let logs = tempfile::tempdir().unwrap();
+    let messages = [
+        "saved OBJECT to db",
+        "request body: OBJECT",
+        "Slow query OBJECT",
+    ];
+    let lines = messages.iter().enumerate().map(|(index, message)| {
+        let message = message.replace("OBJECT", r#"{"duration_ms":9000}"#);
+        format!(
+            "2024-03-05T10:00:00Z INFO trace_id=4bf92f3577b34da6a3ce929d0e0e473{index} {message}\n"
+        )
+    });
+    write_log(logs.path(), "a.log", &String::from_iter(lines));
+    check_outputs(
+        logs.path(),
+        &[
+            (
+                &["traces", "{not query} and duration>5s", "--since=all"],
+                r#""total":0"#,
+            ),
+            (
+                &["traces", "{query} and duration>5s", "--since=all"],
+                r#""total":1"#,
+            ),
         ],
     );
 }

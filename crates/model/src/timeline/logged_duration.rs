@@ -79,7 +79,9 @@ impl LoggedDuration {
 
 /// The longest duration that `event` states. A number whose unit is unknown is none.
 pub fn find_logged_duration(event: &Event<'_>) -> Option<LoggedDuration> {
-    let fields = event.fields().filter(|field| field.role == Role::Other);
+    let fields = event
+        .list_own_fields()
+        .filter(|field| field.role == Role::Other);
     let lengths =
         fields.filter_map(|field| Some((read_field(field.name, field.value)?, field.name)));
     let (length, name) = lengths.max().or_else(|| {
