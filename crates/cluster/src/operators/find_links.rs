@@ -2,7 +2,7 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall};
-use crate::protocol::{Block, Frame, FrameKind, LINK_FALLBACK_LEVEL, tag_struct};
+use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
 };
@@ -48,15 +48,13 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     }
 
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        let has_fallback =
-            self.has_fallback && call.session.agent.config.feature_level >= LINK_FALLBACK_LEVEL;
-        let find_links = move |operator: &Self, leaf: &Leaf, range| {
+        let find_links = |operator: &Self, leaf: &Leaf, range| {
             let context = leaf.get_link_context(operator.window, range);
             if !operator.request.is_valid(context.fields) {
                 return Err(GapReason::Version);
             }
             let output = answer_request(&*leaf.get_snapshot(), context, &operator.request);
-            if output.is_err() && has_fallback {
+            if output.is_err() && operator.has_fallback {
                 return Ok(Reply {
                     output: LinkReply::default(),
                     frames: vec![Frame::new(leaf.node, FrameKind::Binary, Vec::new())],

@@ -20,8 +20,6 @@ pub const FEATURE_LEVEL: FeatureLevel = 2;
 pub(crate) const RESUMPTION_LEVEL: FeatureLevel = 2;
 /// From this level on, `-/health` is a negation, brackets are no part of an ID, and a long group value ends in its hash.
 pub(crate) const VALUE_LEVEL: FeatureLevel = 2;
-/// From this level on, a node with too many links stays in the query if the caller has a fallback.
-pub(crate) const LINK_FALLBACK_LEVEL: FeatureLevel = 2;
 /// That of the first release with tagged messages.
 pub(crate) const BASE_LEVEL: FeatureLevel = 1;
 

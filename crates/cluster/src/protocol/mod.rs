@@ -18,8 +18,7 @@ pub(crate) use call::{
 pub(crate) use codec::{Value, decode, encode, tag_enum, tag_struct};
 pub(crate) use features::RESUMPTION_LEVEL;
 pub(crate) use features::{
-    BASE_LEVEL, LINK_FALLBACK_LEVEL, VALUE_LEVEL, build_mixed_fleet_gap, describe_outdated_agent,
-    get_required_level,
+    BASE_LEVEL, VALUE_LEVEL, build_mixed_fleet_gap, describe_outdated_agent, get_required_level,
 };
 pub use features::{FEATURE_LEVEL, FeatureLevel};
 pub(crate) use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};

@@ -208,11 +208,17 @@ fn replies_in_transit_stay_within_the_memory_bound() {
         "--coordinator=node-0",
         "--timeout=5m",
     ];
-    // Whether the replies coincide is a race, so there is a second attempt.
-    for _ in 0..2 {
+    // Whether the replies coincide is a race, so there are several attempts.
+    for _ in 0..10 {
         std::thread::scope(|scope| {
             for _ in 0..4 {
-                scope.spawn(|| cluster.client.run(&arguments).unwrap());
+                scope.spawn(|| {
+                    let summary = cluster.client.run_ndjson(&arguments).unwrap().summary;
+                    assert_eq!(
+                        (summary.status, summary.count.total),
+                        (Status::Complete, 8_000 * NODE_COUNT as u64)
+                    );
+                });
             }
             // The nodes scan meanwhile, and their replies then arrive together.
             for _ in 0..8 {

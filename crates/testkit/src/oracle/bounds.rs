@@ -5,7 +5,7 @@ use super::claims::{Claims, Inclusion, is_unread};
 use crate::Query;
 use crate::answer::Certainty::{self, Certain, Possible};
 use crate::reference::DEFAULT_CLOCK_SKEW;
-use crate::reference::copies::remove_possible_copies;
+use crate::reference::copies::list_distinct_choices;
 use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern, measure_duration};
 use crate::time::Micros;
 
@@ -115,17 +115,17 @@ impl Evaluator {
                         .iter()
                         .any(|event| event.is_on_node_with_copies)
                 {
-                    let distinct =
-                        &remove_possible_copies(operands.required, expression.get_repeated_steps());
-                    let operands = Operands {
-                        required: distinct,
-                        allowed: distinct,
-                        ..*operands
+                    let is_certain = |distinct: &Vec<Occurrence>| {
+                        let operands = Operands {
+                            required: distinct,
+                            allowed: distinct,
+                            ..*operands
+                        };
+                        self.evaluate_sequence(expression, &operands).min == Some(Certain)
                     };
-                    bounds.min = self
-                        .evaluate_sequence(expression, &operands)
-                        .min
-                        .max(Some(Possible));
+                    let choices =
+                        list_distinct_choices(operands.required, expression.get_repeated_steps());
+                    bounds.min = get_certainty(choices.iter().all(is_certain));
                 }
                 bounds
             }

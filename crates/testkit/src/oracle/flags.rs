@@ -3,7 +3,7 @@
 use super::require;
 use crate::Query;
 use crate::answer::{Answer, Certainty, NodeCoverage, NodeStatus, Status};
-use crate::time::Micros;
+use crate::time::{Micros, SECOND};
 use anyhow::Result;
 
 /// A longer result may send timelines before a later page loses a node. They are checked to be whole.
@@ -94,6 +94,13 @@ pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Resul
     let may_be_resumed = summary.is_final()
         && !summary.count.exact
         && gaps.all(|gap| gap.round.as_deref() == Some("fetch"));
+    // The clocks of a test are less than a second apart.
+    let ranges = summary.coverage.nodes.iter().flat_map(|node| &node.ranges);
+    let first_end = ranges
+        .map(|range| range.get_bounds().end)
+        .min()
+        .unwrap_or(Micros::MAX);
+    let min_late_time = query_start.max(first_end - SECOND);
     for trace in &answer.traces {
         // Only such a timeline is compared with the complete logs.
         let is_verified = trace.whole == Some(true) && !trace.has_unknown_id();
@@ -106,7 +113,7 @@ pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Resul
             trace.trace_id
         );
         // Only a node that the query has reached late has searched the time of such a line.
-        let has_late_line = trace.events.iter().any(|line| line.time > query_start);
+        let has_late_line = trace.events.iter().any(|line| line.time > min_late_time);
         require!(
             trace.whole != Some(false) || status != Status::Complete || has_late_line,
             Flags,

@@ -49,16 +49,51 @@ pub(super) fn mark_nodes_with_copies(events: &mut [KnownEvent]) {
     }
 }
 
-/// `events` of one trace, without the `repeated_steps` that such a node has at the same time in another file.
-pub fn remove_possible_copies(events: &[Occurrence], repeated_steps: u32) -> Vec<Occurrence> {
-    let remove_steps = |event: &Occurrence| {
-        let others = (events.iter())
-            .filter(|other| event.is_on_node_with_copies && overlap_in_two_files(event, other));
-        let other_steps = others.fold(0, |steps, other| steps | other.steps);
-        Occurrence {
-            steps: event.steps & !(other_steps & repeated_steps),
-            ..*event
+/// `events` of one trace, in each way to leave the `repeated_steps` of an overlap on such a node to one of its files
+/// with the most events. Fewer choices only make the oracle stricter, so there are at most 256.
+pub fn list_distinct_choices(events: &[Occurrence], repeated_steps: u32) -> Vec<Vec<Occurrence>> {
+    let mut choices = vec![events.to_vec()];
+    for step in (0..u32::BITS).map(|index| 1 << index & repeated_steps) {
+        for overlap in list_overlaps(events, step) {
+            let list_streams = || overlap.iter().map(|&index| events[index].stream);
+            let count_events = |stream| list_streams().filter(|&other| other == stream).count();
+            let max_count = list_streams().map(count_events).max();
+            let streams = BTreeSet::from_iter(
+                list_streams().filter(|&stream| Some(count_events(stream)) == max_count),
+            );
+            let keep_stream = |(choice, stream): (&Vec<Occurrence>, &u32)| {
+                let mut choice = choice.clone();
+                for &index in overlap
+                    .iter()
+                    .filter(|&&index| events[index].stream != *stream)
+                {
+                    choice[index].steps &= !step;
+                }
+                choice
+            };
+            let pairs = choices
+                .iter()
+                .flat_map(|choice| std::iter::repeat(choice).zip(&streams));
+            choices = pairs.take(256).map(keep_stream).collect();
         }
-    };
-    events.iter().map(remove_steps).collect()
+    }
+    choices
+}
+
+/// The indexes of each group of `events` with `step` whose times overlap on such a node, directly or through others.
+fn list_overlaps(events: &[Occurrence], step: u32) -> Vec<Vec<usize>> {
+    let is_selected =
+        |&index: &usize| events[index].is_on_node_with_copies && events[index].steps & step != 0;
+    let mut indexes = Vec::from_iter((0..events.len()).filter(is_selected));
+    indexes.sort_by_key(|&index| (events[index].node, events[index].time));
+    let mut end = None;
+    let overlaps = indexes.chunk_by(|&left, &right| {
+        let (left, right) = (&events[left], &events[right]);
+        end = end.max(Some((
+            left.node,
+            left.time + left.resolution.min(crate::time::SECOND),
+        )));
+        Some((right.node, right.time)) < end
+    });
+    overlaps.map(Vec::from).collect()
 }

@@ -45,12 +45,15 @@ impl Manifest {
         })
     }
 
-    /// The time of the last snapshot that is not late.
+    /// The time of the last snapshot. A late one counts as if its node had taken it with the first.
     pub fn find_snapshot_end(&self) -> Option<Micros> {
-        let late_window = self.find_late_window();
-        let times = self.list_snapshot_times();
-        let times = times.filter(|times| late_window.is_none_or(|window| times.1 <= window.since));
-        times.map(|times| times.0).max()
+        let first_time = self.list_snapshot_times().map(|times| times.1).min()?;
+        let remove_delay =
+            |(time, corrected): (Micros, Micros)| match corrected.saturating_sub(first_time) {
+                ..=MAX_SNAPSHOT_DELAY => time,
+                delay => time.saturating_sub(delay),
+            };
+        self.list_snapshot_times().map(remove_delay).max()
     }
 
     /// Whether the window has no end, or one that no clock within the bound had reached when the query started.
