@@ -240,7 +240,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     follower.add_fetched_counts(&lines);
     follower
         .growing_events
-        .update(&lines, &follower.known_files, None, start);
+        .update(&lines, &follower.known_files, None, &BTreeSet::new(), start);
     // A last line that has lacked its newline since long before the start is returned at once.
     follower
         .send_new_lines(lines, |line| line.key.time.min(start))
@@ -594,14 +594,10 @@ impl Follower<'_> {
             );
         }
         let now = get_current_time();
-        let has_all_nodes =
-            summary.status <= Status::Partial && list_lost_nodes(&summary.coverage).is_empty();
-        self.growing_events.update(
-            &lines,
-            &self.known_files,
-            has_all_nodes.then_some(window),
-            now,
-        );
+        let complete_window = (summary.status <= Status::Partial).then_some(window);
+        let lost_nodes = list_lost_nodes(&summary.coverage);
+        self.growing_events
+            .update(&lines, &self.known_files, complete_window, &lost_nodes, now);
         self.send_new_lines(lines, |_| now).await?;
         Ok(summary)
     }

@@ -6,7 +6,7 @@ use super::returned_lines::{FileKey, get_file_key};
 use insitu_model::record::Line;
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The time to the next fetch is the time for which an event has been the last of its file, divided by this.
 const INTERVAL_DIVISOR: Micros = 4;
@@ -27,47 +27,54 @@ struct Schedule {
 pub struct GrowingEvents(BTreeMap<Micros, Schedule>);
 
 impl GrowingEvents {
-    /// Adds the seconds of those `lines`, fetched at `now`, that are the last of their files. Removes the other
-    /// seconds of `complete_window`, from which no line is missing in `lines`.
+    /// Adds the seconds of those `lines`, fetched at `now`, that are the last of their files. Forgets the other files of
+    /// `complete_window`, from which `lines` lacks only those of `lost_nodes`.
     pub fn update(
         &mut self,
         lines: &[Line],
         known_files: &KnownFiles,
         complete_window: Option<Window>,
+        lost_nodes: &BTreeSet<String>,
         now: Micros,
     ) {
-        let mut previous = BTreeMap::new();
-        if let Some(window) = complete_window {
-            previous.extend(
-                self.0
-                    .extract_if(floor_time(window.since, SECOND)..window.until, |_, _| true),
-            );
+        let seconds = complete_window.map_or(0..0, |window| {
+            floor_time(window.since, SECOND)..window.until
+        });
+        for (_, schedule) in self.0.range_mut(seconds.clone()) {
+            (schedule.file_lengths).retain(|(node, _), _| lost_nodes.contains(node));
         }
         for line in lines.iter().filter(|line| line.is_last_in_file) {
-            let second = floor_time(line.key.time, SECOND);
-            let schedule = self.0.entry(second).or_insert_with(|| {
-                previous.remove(&second).unwrap_or(Schedule {
+            let schedule = self
+                .0
+                .entry(floor_time(line.key.time, SECOND))
+                .or_insert(Schedule {
                     first_fetch_time: now,
                     due_time: now,
                     file_lengths: BTreeMap::new(),
-                })
-            });
+                });
             let key = get_file_key(line);
             let length = known_files.get_length(&key);
             schedule.file_lengths.insert(key, length);
         }
+        (self
+            .0
+            .extract_if(seconds, |_, schedule| schedule.file_lengths.is_empty()))
+        .for_each(drop);
     }
 
-    /// The newest `max_count` seconds with a file that has grown since their last fetch.
+    /// The newest `max_count` seconds with a file that has grown since they were last fetched or taken.
     pub fn take_grown_seconds(
         &mut self,
         known_files: &KnownFiles,
         max_count: usize,
     ) -> Vec<Micros> {
         let take_second = |(&second, schedule): (&Micros, &mut Schedule)| {
-            let grown = (schedule.file_lengths)
-                .extract_if(.., |key, length| known_files.get_length(key) > *length);
-            (grown.count() > 0).then_some(second)
+            let mut has_grown = false;
+            for (key, length) in &mut schedule.file_lengths {
+                let new_length = known_files.get_length(key).max(*length);
+                has_grown |= std::mem::replace(length, new_length) < new_length;
+            }
+            has_grown.then_some(second)
         };
         self.0
             .iter_mut()
@@ -93,5 +100,29 @@ impl GrowingEvents {
             second
         };
         due.into_iter().map(postpone).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::returned_lines::tests::create_line;
+    use super::*;
+
+    #[test]
+    fn finished_second_is_fetched_again_only_if_its_own_node_was_lost() {
+        let (files, window) = (KnownFiles::default(), Some(Window::at(0)));
+        for (lost_node, expected_count) in [("a", 1), ("unrelated", 0)] {
+            let lost_nodes = BTreeSet::from([lost_node.to_owned()]);
+            let mut events = GrowingEvents::default();
+            events.update(
+                &[create_line(0, 0, "failed\n")],
+                &files,
+                window,
+                &lost_nodes,
+                0,
+            );
+            events.update(&[], &files, window, &lost_nodes, 0);
+            assert_eq!(events.take_due_seconds(SECOND).len(), expected_count);
+        }
     }
 }

@@ -549,6 +549,23 @@ fn resumed_limit_inside_a_tie_skips_nothing() {
 }
 
 #[test]
+fn export_resumes_inside_a_tie_that_is_not_ordered_by_id() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let message = format!("request {}", "padding ".repeat(300));
+    let lines = (0..LINE_COUNT).map(|trace| format_line(0, trace, &message));
+    append_text(&logs.get_path("app.log"), &String::from_iter(lines));
+    let query = Query::traces("{request}", ALL_TIME).with_limit(None);
+    let answer = logs.resume_query(&query, "first", || ());
+    let trace_ids =
+        HashSet::<&String>::from_iter(answer.traces.iter().map(|trace| &trace.trace_id));
+    assert_eq!(
+        (answer.traces.len(), trace_ids.len(), answer.summary.status),
+        (LINE_COUNT, LINE_COUNT, Status::Complete)
+    );
+}
+
+#[test]
 fn new_events_move_no_trace_ahead_of_the_cursor() {
     let _machine = share_machine();
     for (coordinator, is_compressed) in [("first", false), ("data", false), ("first", true)] {

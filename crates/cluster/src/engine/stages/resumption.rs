@@ -3,11 +3,18 @@
 //! A second coordinator has other snapshots, nodes and clock offsets than the first, so a match can move ahead of the
 //! cursor.
 
-use super::timelines::{MAX_PAGE_TRACES, measure_winners};
+use super::timelines::{MAX_PAGE_TRACES, MAX_TIED_TRACES, measure_winners};
 use crate::engine::pass::Pass;
 use crate::protocol::{Cursor, ToClient};
 use insitu_join::Winner;
 use insitu_join::links::LinkGraph;
+
+/// Whether so many of `winners` have the time of `cursor` that its ID does not tell which were returned. All are then
+/// sent, and the client drops those that it has.
+pub(super) fn has_unordered_ties(cursor: &Cursor, winners: &[Winner]) -> bool {
+    let is_tie = |winner: &&Winner| matches!(cursor, Cursor::Trace { match_time, .. } if *match_time == winner.match_time);
+    winners.iter().filter(is_tie).count() > MAX_TIED_TRACES
+}
 
 /// Sends the client the fingerprints of the `winners` that are not behind the cursor. Returns those that are not
 /// newer, whose fetch leaves out the returned ties.
@@ -28,8 +35,12 @@ pub(super) async fn skip_preceding_matches<'w>(
     };
     let match_time = *match_time;
     let preceding = (winners.iter().copied()).take_while(|winner| winner.match_time >= match_time);
-    let (ties, others): (Vec<_>, Vec<_>) = preceding.partition(|it| it.match_time == match_time);
+    let (mut ties, others): (Vec<_>, Vec<_>) =
+        preceding.partition(|it| it.match_time == match_time);
     let mut fingerprints = Vec::from_iter(others.iter().map(|winner| winner.fingerprint));
+    if has_unordered_ties(&resume.cursor, &ties) {
+        ties.clear();
+    }
     for page in ties.chunks(MAX_PAGE_TRACES) {
         let sizes = match pass.may_start_page() {
             true => measure_winners(pass, page, graph).await,

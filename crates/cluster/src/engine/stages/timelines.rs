@@ -2,7 +2,7 @@
 
 use super::incremental_fetch::IncrementalFetch;
 use super::members::{Members, find_members, find_traces_of_id};
-use super::resumption::skip_preceding_matches;
+use super::resumption::{has_unordered_ties, skip_preceding_matches};
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
 use crate::operators::fetch_step_events::FetchStepEvents;
@@ -30,7 +30,7 @@ const PAGE_BYTES: u64 = 24 << 20;
 /// A page of one trace may be this large, which holds the default of 100,000 usual events.
 const MAX_TRACE_BYTES: u64 = 80 << 20;
 /// More traces with one match time are ordered by fingerprint instead of ID.
-const MAX_TIED_TRACES: usize = 20_000;
+pub(super) const MAX_TIED_TRACES: usize = 20_000;
 
 /// The matcher of the manifest as it is now, with the clocks of `nodes`, or else of all.
 pub(super) fn build_matcher(
@@ -121,7 +121,9 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
         if has_lines { &winners } else { &[] },
         has_own_lines,
     );
-    fetch.emit_page(&winners, Some(reply)).await;
+    fetch
+        .emit_page(&winners, Some(reply), fetch.pass.get_cursor())
+        .await;
 }
 
 /// A trace that is named by a request ID would be replaced by a pair that a gap hides.
@@ -166,6 +168,7 @@ pub(super) async fn emit_winners(
     let max_length = (MAX_PAGE_FINGERPRINTS / pass.session.get_nodes().len())
         .clamp(FIRST_PAGE_TRACES, MAX_PAGE_TRACES);
     let mut page_length = FIRST_PAGE_TRACES;
+    let cursor = (pass.get_cursor()).filter(|cursor| !has_unordered_ties(cursor, winners));
     while !winners.is_empty() && pass.get_remaining_count() > 0 {
         let length = page_length
             .min(winners.len())
@@ -196,7 +199,7 @@ pub(super) async fn emit_winners(
             }
             false => Some(fetch.fetch_page(page, Some(graph)).await),
         };
-        if !fetch.emit_page(page, reply).await
+        if !fetch.emit_page(page, reply, cursor).await
             || (!winners.is_empty() && pass.get_remaining_count() > 0 && !pass.may_start_page())
         {
             return false;
@@ -263,13 +266,18 @@ impl Fetch<'_, '_> {
 
     /// Usually `reply`, which is that of [`Self::fetch_page`], has all lines. Otherwise one round returns each trace's
     /// ID and size, and the lines follow in as many rounds as the budget needs.
-    async fn emit_page(&mut self, page: &[Winner], reply: Option<Reply<FetchedLines>>) -> bool {
+    async fn emit_page(
+        &mut self,
+        page: &[Winner],
+        reply: Option<Reply<FetchedLines>>,
+        cursor: Option<&Cursor>,
+    ) -> bool {
         let page_bytes = self.get_page_bytes();
         if let Some(reply) = reply.filter(|reply| !reply.output.is_oversized) {
             self.forward_lines(page, reply, None).await;
             return true;
         }
-        let sized = self.measure_page(page).await;
+        let sized = self.measure_page(page, cursor).await;
         let max_events = u64::from(self.pass.request.options.max_timeline_events);
         let mut rest = &sized[..];
         while let Some((first, first_size)) = rest.first() {
@@ -345,8 +353,12 @@ impl Fetch<'_, '_> {
         self.pass.gather(operator, arguments).await
     }
 
-    /// The winners of `page` that the result has, in its order.
-    async fn measure_page(&mut self, page: &[Winner]) -> Vec<(Winner, TraceSize)> {
+    /// The winners of `page` that the result has behind `cursor`, in its order.
+    async fn measure_page(
+        &mut self,
+        page: &[Winner],
+        cursor: Option<&Cursor>,
+    ) -> Vec<(Winner, TraceSize)> {
         let mut sizes = self.measure_traces(page).await;
         let take_size = |winner: &Winner| {
             (
@@ -361,7 +373,7 @@ impl Fetch<'_, '_> {
         if let Some(Cursor::Trace {
             match_time,
             trace_id,
-        }) = self.pass.get_cursor()
+        }) = cursor
         {
             sized.retain(|(winner, size)| {
                 (winner.match_time, &size.trace_id) < (*match_time, trace_id)

@@ -59,6 +59,7 @@ fn run_under_combined_faults(query: &Query, is_following: bool) -> Answer {
         read_records(1);
         // An export would fail while its only coordinator is down.
         kill_process(pid, Signal::STOP).unwrap();
+        let running_count = client.run_ndjson(&["queries"]).unwrap().other_records.len();
         cluster.kill_agent("first").unwrap();
         fs::rename(get_path(PATHS[0]), get_path("renaming/app.log.1")).unwrap();
         append_text(&get_path(PATHS[0]), &format_event(LINE_COUNT));
@@ -72,11 +73,49 @@ fn run_under_combined_faults(query: &Query, is_following: bool) -> Answer {
         )
         .unwrap();
         kill_process(pid, Signal::CONT).unwrap();
+        assert!(
+            is_following || running_count == 1,
+            "{query} had ended before its failover"
+        );
         if is_following {
             read_records(LINE_COUNT);
             kill_process(pid, Signal::INT).unwrap();
         }
     })
+}
+
+/// Each line is in its own trace, or rightly a match or context, and the summary counts the records.
+fn check_records(query: &Query, answer: &Answer) {
+    let trace_ids =
+        HashSet::<&String>::from_iter(answer.traces.iter().map(|trace| &trace.trace_id));
+    assert_eq!(
+        trace_ids.len(),
+        answer.traces.len(),
+        "{query} repeats a trace"
+    );
+    let timelines =
+        (answer.traces.iter()).map(|trace| (&trace.events, format!("trace_id={}", trace.trace_id)));
+    let searches = [
+        (&answer.lines, "msg=\"request".into()),
+        (&answer.context_lines, "msg=\"other".into()),
+    ];
+    for (lines, expected_text) in timelines.chain(
+        searches
+            .into_iter()
+            .filter(|_| !answer.context_lines.is_empty()),
+    ) {
+        let mut texts = lines.iter().map(|line| line.text.as_deref().unwrap());
+        assert!(
+            texts.all(|text| text.contains(&expected_text)),
+            "{query}: a line lacks {expected_text}"
+        );
+    }
+    let result_count = (answer.lines.len() + answer.traces.len()) as u64;
+    assert_eq!(answer.summary.returned, result_count, "{query}");
+    assert!(
+        answer.summary.count.total >= result_count && !answer.summary.count.exact,
+        "{query}"
+    );
 }
 
 #[test]
@@ -113,6 +152,7 @@ fn streamed_results_have_each_readable_line_once_and_name_the_others() {
             );
         }
         assert!(texts.is_empty(), "{query} invents lines");
+        check_records(&query, &answer);
         let expected_nodes = &["deleting", "unreadable"][usize::from(is_following)..];
         assert_eq!(answer.get_uncovered_nodes(), expected_nodes, "{query}");
         assert_eq!(
