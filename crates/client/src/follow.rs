@@ -576,7 +576,9 @@ impl Follower<'_> {
         self.known_files.add_listings(&summary);
         let may_be_copy = |key: &_| self.known_files.may_be_edited_copy(key);
         self.returned_lines
-            .move_to_edited_copies(&lines, may_be_copy);
+            .move_to_edited_copies(&lines, may_be_copy, |key| {
+                self.known_files.get_start_time(key)
+            });
         let buckets = Window {
             since: start,
             ..window

@@ -1,7 +1,9 @@
 //! The readable part of an event: its message and its other fields, without JSON syntax or an envelope.
 
 use crate::record::Line;
-use insitu_formats::{Event, EventReader, Format, FormatConfig, Level, ReadState, Role};
+use insitu_formats::{
+    Event, EventReader, Format, FormatConfig, Level, LineFormat, ReadState, Role,
+};
 use insitu_query::Micros;
 use insitu_query::time::get_current_time;
 use std::ops::ControlFlow;
@@ -144,13 +146,13 @@ impl EventParser {
         fields
     }
 
-    /// The whole text becomes the message unless it parses as exactly one event.
+    /// The whole text becomes the message unless it parses as exactly one event that is no row of a table.
     pub fn parse_line(&mut self, line: &Line) -> EventText {
         let mut text = None;
         let mut event_count = 0;
         self.read_events(line.content.get_text(), line.key.time, |event| {
             event_count += 1;
-            text = Some(describe_event(event, line));
+            text = Some(describe_event(event, line)).filter(|text| !may_be_table_row(event, text));
         });
         let text = text.filter(|text| {
             event_count == 1 && !(text.message.is_empty() && text.fields.is_empty())
@@ -162,16 +164,39 @@ impl EventParser {
     }
 }
 
+/// Whether the header of `text` has a word in a cell before the level's. Only the first line of a CSV or TSV file tells
+/// whether that cell is the message.
+fn may_be_table_row(event: &Event<'_>, text: &EventText) -> bool {
+    let is_header_word = |cell: &[u8]| {
+        str::from_utf8(cell)
+            .is_ok_and(|cell| cell.contains(char::is_alphabetic) && text.header.contains(cell))
+    };
+    event.format == LineFormat::Text
+        && !text.header.is_empty()
+        && b",;|\t".iter().any(|separator| {
+            let cells = event.raw.split(|byte| byte == separator);
+            let level_index = cells.clone().position(|cell| {
+                cell.first().is_some_and(u8::is_ascii_alphabetic)
+                    && Level::parse(cell).is_some_and(|level| Some(level) == event.level)
+            });
+            cells.take(level_index.unwrap_or(0)).any(is_header_word)
+        })
+}
+
 fn format_message(message: &[u8]) -> String {
     String::from_utf8_lossy(message.trim_ascii_end()).into_owned()
 }
 
 fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
     let (mut header, mut fields) = (String::new(), String::new());
-    for field in event
-        .fields()
-        .filter(|field| matches!(field.role, Role::Other | Role::RequestId) && !field.is_derived)
-    {
+    for field in event.fields().filter(|field| match field.role {
+        Role::Other | Role::RequestId => !field.is_derived,
+        // The source may take the service from another field.
+        Role::Service => {
+            field.name == b"service" && field.value != line.content.get_service().as_bytes()
+        }
+        _ => false,
+    }) {
         let value = field.value.trim_ascii();
         if field.name.is_empty() {
             header.extend([" ", &String::from_utf8_lossy(value)]);
@@ -301,6 +326,17 @@ mod tests {
         ] {
             assert_eq!(get_message(text), None, "{text}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "a table row has no fields")]
+    fn known_issue_1288_inspector_lists_the_fields_of_a_table_row() {
+        // The file's header is `time,message,level,user`.
+        let fields = EventParser::default().list_fields(b"2026-03-01T10:00:00Z,declined,ERROR,bob");
+        assert!(
+            fields.iter().any(|(_, value)| value == "bob"),
+            "a table row has no fields"
+        );
     }
 
     #[test]

@@ -4,6 +4,7 @@ use super::list_lost_nodes;
 use super::returned_lines::FileKey;
 use foldhash::{HashMap, HashSet};
 use insitu_model::record::{Status, Summary};
+use insitu_query::Micros;
 use insitu_query::time::{MINUTE, Window};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,8 +12,8 @@ struct KnownFile {
     identity: u64,
     window: Window,
     path_hash: u64,
-    /// It has appeared at the path of another file.
-    is_replacement: bool,
+    /// The files at whose path it has appeared, until a sweep shows that they were only rotated.
+    replaced_generations: Vec<u64>,
     length: Option<u64>,
     /// As of the last sweep.
     swept_length: Option<u64>,
@@ -38,7 +39,7 @@ impl KnownFiles {
     /// Whether the file may have the lines of an earlier one under new IDs, as after `sed -i`.
     pub fn may_be_edited_copy(&self, (node, generation): &FileKey) -> bool {
         let file = self.files.get(node).and_then(|files| files.get(generation));
-        file.is_none_or(|file| file.is_replacement)
+        file.is_none_or(|file| !file.replaced_generations.is_empty())
     }
 
     /// As of the last listing that had the file.
@@ -46,10 +47,21 @@ impl KnownFiles {
         self.files.get(node)?.get(generation)?.length
     }
 
+    /// The time of the file's first event, whether or not that matches.
+    pub fn get_start_time(&self, (node, generation): &FileKey) -> Option<Micros> {
+        Some(self.files.get(node)?.get(generation)?.window.since)
+    }
+
     pub fn add_listings(&mut self, summary: &Summary) {
         for (node, files) in summary.files.iter().filter(|(_, files)| !files.is_empty()) {
             let known_files = self.files.entry(node.clone()).or_default();
-            let known_paths = HashSet::from_iter(known_files.values().map(|file| file.path_hash));
+            let mut known_paths: HashMap<u64, Vec<u64>> = HashMap::default();
+            for (&generation, file) in &*known_files {
+                known_paths
+                    .entry(file.path_hash)
+                    .or_default()
+                    .push(generation);
+            }
             for file in files {
                 let known = known_files.entry(file.generation).or_insert(KnownFile {
                     identity: file.identity,
@@ -57,7 +69,7 @@ impl KnownFiles {
                     length: None,
                     swept_length: Some(0),
                     path_hash: file.path_hash,
-                    is_replacement: known_paths.contains(&file.path_hash),
+                    replaced_generations: known_paths.remove(&file.path_hash).unwrap_or_default(),
                 });
                 (known.path_hash, known.length) = (file.path_hash, file.length);
                 (known.identity, known.window) = (file.identity, known.window.unite(file.window));
@@ -98,6 +110,9 @@ impl KnownFiles {
                 }
             }
             let generations = HashSet::from_iter(files.iter().map(|file| file.generation));
+            for file in known_files.values_mut() {
+                (file.replaced_generations).retain(|generation| !generations.contains(generation));
+            }
             let deleted = known_files.extract_if(|generation, _| !generations.contains(generation));
             if let Some(window) = deleted.map(|(_, file)| file.window).reduce(Window::unite)
                 && let Some(since) = grown_starts.into_iter().min()

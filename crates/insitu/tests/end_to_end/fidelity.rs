@@ -165,3 +165,48 @@ fn text_output_leaves_out_only_the_envelope_and_the_nodes_own_name() {
     );
     assert!(output.contains("wrapped stream=orders\n"), "{output}");
 }
+
+#[test]
+fn text_output_has_the_message_of_a_table_row() {
+    let _machine = share_machine();
+    let (cluster, logs) = start_with_log("2026-03-01T10:00:00Z|INFO|Shop.Cart|emptied\n");
+    for (name, separator) in [
+        ("comma", ","),
+        ("semicolon", ";"),
+        ("pipe", "|"),
+        ("tab", "\t"),
+    ] {
+        let table = "time,message,level,user\n2026-03-01T10:00:00Z,declined,ERROR,bob\n";
+        fs::write(
+            logs.path().join(format!("beta/{name}.log")),
+            table.replace(',', separator),
+        )
+        .unwrap();
+    }
+    let output = read_output(&cluster, &["search", "message:(declined or emptied)"]);
+    assert_eq!(output.matches("declined").count(), 4, "{output}");
+    assert!(
+        output.contains("emptied") && !output.contains("|INFO|"),
+        "{output}"
+    );
+}
+
+#[test]
+fn text_output_has_a_service_field_that_is_not_the_service() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |name| logs.path().join("alpha").join(name);
+    fs::create_dir(get_path("")).unwrap();
+    fs::write(
+        get_path("app.log"),
+        format_event("called", r#""app":"shop","service":"billing""#),
+    )
+    .unwrap();
+    fs::write(
+        get_path("insitu.toml"),
+        "[[source]]\npaths = ['app.log']\nfields = { service = 'app' }\n",
+    )
+    .unwrap();
+    let output = read_output(&start_cluster(logs.path()), &["search", "service:shop"]);
+    assert!(output.contains("service=billing"), "{output}");
+}

@@ -890,3 +890,46 @@ fn node_that_goes_missing_is_named_among_many_missing_ones() {
     cluster.kill_agent("payment").unwrap();
     follower.wait_for_text("delayed from payment");
 }
+
+#[test]
+fn a_deletion_cancels_no_late_line_of_a_log_that_was_rotated() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [path, rotation, pod] =
+        ["app.log", "app.log.1", "pod.log"].map(|name| logs.path().join("alpha").join(name));
+    let deleted_line = format_line(600, "deleted");
+    // The second of a file's last event is fetched again anyway.
+    append_text(
+        &pod,
+        &(deleted_line.clone() + &deleted_line.replace("ERROR", "INFO")),
+    );
+    let newest_line = format_line(300, "newest");
+    append_text(
+        &path,
+        &(newest_line.clone() + &newest_line.replace("ERROR", "INFO")),
+    );
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["level:error"]);
+    follower.wait_for_text("newest");
+    fs::remove_file(pod).unwrap();
+    fs::rename(&path, rotation).unwrap();
+    append_text(&path, &deleted_line.replace("deleted", "late"));
+    follower.wait_for_text("late\n");
+}
+
+#[test]
+fn edit_repeats_no_line_of_the_last_whole_second() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [path, copy] = ["alpha/app.log", "copy"].map(|name| logs.path().join(name));
+    let time = jiff::Timestamp::now() - Duration::from_secs(300);
+    let start = format!("{:.0} INFO started\n", time - Duration::from_secs(60));
+    let [kept, secret] = ["kept", "secret"].map(|word| format!("{time:.0} ERROR {word}\n"));
+    append_text(&path, &[&*start, &secret, &kept].concat());
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["level:error"]);
+    follower.wait_for_text("kept");
+    append_text(&copy, &(start + &kept));
+    fs::rename(copy, path).unwrap();
+    assert_eq!(follower.read_summary()["returned"], 2);
+}

@@ -7,6 +7,10 @@ use super::{Digest, FileKey, ReturnedLines, get_file_key};
 use foldhash::{HashMap, HashSet};
 use insitu_model::record::Line;
 use insitu_query::Micros;
+use insitu_query::time::SECOND;
+
+/// A file whose first event is this much older than a line was not started in that line's second.
+const MAX_WRITE_DELAY: Micros = 10 * SECOND;
 
 /// The files and offsets of returned events, by node, time and text.
 type EventLocations = HashMap<(String, Micros, Digest), Vec<(FileKey, u64)>>;
@@ -18,6 +22,7 @@ impl ReturnedLines {
         &mut self,
         lines: &[Line],
         may_be_copy: impl Fn(&FileKey) -> bool,
+        get_start_time: impl Fn(&FileKey) -> Option<Micros>,
     ) {
         let mut vanished = self.list_vanished_events(lines);
         if vanished.is_empty() {
@@ -39,6 +44,8 @@ impl ReturnedLines {
             // A writer can log one text twice in the second in which its log is truncated.
             let is_ambiguous = line.resolution.is_whole_second()
                 && self.0[&old_key].max_time == Some(line.key.time)
+                && get_start_time(&key)
+                    .is_none_or(|start| start >= line.key.time - MAX_WRITE_DELAY)
                 && !self.0.get(&key).is_some_and(|file| file.is_edited_copy);
             if !is_ambiguous
                 && let Some(event) =
@@ -84,6 +91,11 @@ mod tests {
 
     /// Each fetch has the generation and the time of equal lines, oldest first. Returns how many of each are new.
     fn count_new_lines(fetches: &[&[(u64, Micros)]]) -> Vec<usize> {
+        count_new_lines_since(0, fetches)
+    }
+
+    /// Every file starts at `start_time`.
+    fn count_new_lines_since(start_time: Micros, fetches: &[&[(u64, Micros)]]) -> Vec<usize> {
         let mut returned = ReturnedLines::default();
         let count_fetch = |fetch: &&[(u64, Micros)]| {
             let lines = fetch
@@ -96,7 +108,7 @@ mod tests {
                     line
                 });
             let lines = Vec::from_iter(lines);
-            returned.move_to_edited_copies(&lines, |_| true);
+            returned.move_to_edited_copies(&lines, |_| true, |_| Some(start_time));
             (lines.into_iter())
                 .filter_map(|line| returned.take_new_text(line, 0, 0))
                 .count()
@@ -112,6 +124,12 @@ mod tests {
             &[(3, 1), (3, 2)],
         ];
         assert_eq!(count_new_lines(&fetches), [2, 1, 0]);
+    }
+
+    #[test]
+    fn last_second_of_an_edited_log_with_older_events_is_returned_once() {
+        let counts = count_new_lines_since(-60 * SECOND, &[&[(1, 2), (1, 2)], &[(2, 2)]]);
+        assert_eq!(counts, [2, 0]);
     }
 
     #[test]
