@@ -10,6 +10,7 @@ mod counted_lengths;
 mod deletions;
 mod growing_events;
 mod known_files;
+mod line_batches;
 mod node_counts;
 mod repeated_files;
 pub(crate) mod returned_lines;
@@ -28,6 +29,7 @@ use insitu_query::Micros;
 use insitu_query::syntax::quote_value;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window, format_utc, get_current_time};
 use known_files::KnownFiles;
+use line_batches::LineBatches;
 use node_counts::{CountKey, NodeCounts, is_included};
 use repeated_files::remove_repeated_files;
 use returned_lines::{ReturnedLines, get_file_key};
@@ -160,22 +162,30 @@ async fn search_newest_lines(
     runner: &Runner<'_>,
     request: &Request,
     start: Micros,
-) -> Result<(Vec<Line>, Option<LineKey>, Summary), Stop> {
+) -> Result<(LineBatches, Option<LineKey>, Summary), Stop> {
     let limit = request.options.limit;
     // The newest match tells where the left-out lines end, also if none is to be returned.
     let mut request = request.clone();
     request.options.limit = limit.map(|limit| limit.max(1));
     request.options.lists_files = true;
-    let (records, mut summary) = runner.collect(request).await?;
-    let mut lines = select_lines(records);
+    request.options.revisions = false;
+    // Left-out lines are counted with all of a limited result.
+    let batch_length = limit.map_or(FETCH_LINE_COUNT, |_| u64::MAX);
+    let add_record = |batches: &mut LineBatches, record| {
+        if let Record::Line(line) = record {
+            batches.add_line(line, batch_length);
+        }
+    };
+    let (mut batches, mut summary) = runner.fold_records(request, add_record).await?;
+    let lines = &mut batches.last_batch;
     let mut first_key = lines.last().map(|line| line.key.clone());
     if limit == Some(0) {
         first_key = first_key.map(|key| create_min_key(key.time + 1));
-        (lines, summary.returned) = (Vec::new(), 0);
+        (*lines, summary.returned) = (Vec::new(), 0);
     }
     let first_key = has_left_out_lines(limit, lines.len() as u64, summary.count.total)
         .then(|| first_key.unwrap_or(create_min_key(start)));
-    Ok((lines, first_key, summary))
+    Ok((batches, first_key, summary))
 }
 
 /// Returns when it is interrupted, with the coverage of the whole window as of a last sweep, or else of the last
@@ -188,10 +198,14 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     let mut request = request.clone();
     request.options.matches_live_paths = true;
     let request = &request;
-    let (mut lines, first_key, mut summary) = search_newest_lines(runner, request, start).await?;
+    let (batches, first_key, mut summary) = search_newest_lines(runner, request, start).await?;
     if summary.status > Status::Partial {
-        let records = lines.into_iter().map(Record::Line).collect();
-        return runner.send(records).await.map(|()| summary);
+        for lines in batches.into_batches() {
+            runner
+                .send(lines?.into_iter().map(Record::Line).collect())
+                .await?;
+        }
+        return Ok(summary);
     }
     let last_runner = Runner {
         interrupt: &CancellationToken::new(),
@@ -228,23 +242,30 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     follower.known_files.remove_deleted_files(&summary);
     if let Some(first_key) = first_key {
         follower
-            .count_skipped_lines(first_key, &lines, &summary, start)
+            .count_skipped_lines(first_key, &batches.last_batch, &summary, start)
             .await?;
     } else if request.options.limit.is_some() {
         follower.unsearched_nodes = UnsearchedNodes::new(&summary, start);
     }
-    if remove_repeated_files(&mut lines, &summary.coverage) {
-        // It has the repeated lines too.
-        summary.count.total = 0;
+    for lines in batches.into_batches().rev() {
+        let mut lines = lines?;
+        if remove_repeated_files(&mut lines, &summary.coverage) {
+            // It has the repeated lines too.
+            summary.count.total = 0;
+        }
+        follower.add_fetched_counts(&lines);
+        follower.growing_events.update(
+            &lines,
+            &follower.known_files,
+            None,
+            &BTreeSet::new(),
+            start,
+        );
+        // A last line that has lacked its newline since long before the start is returned at once.
+        follower
+            .send_new_lines(lines, |line| line.key.time.min(start))
+            .await?;
     }
-    follower.add_fetched_counts(&lines);
-    follower
-        .growing_events
-        .update(&lines, &follower.known_files, None, &BTreeSet::new(), start);
-    // A last line that has lacked its newline since long before the start is returned at once.
-    follower
-        .send_new_lines(lines, |line| line.key.time.min(start))
-        .await?;
     let (mut long_poll_time, mut sweep_time) =
         (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
     let mut lost_nodes = list_lost_nodes(&summary.coverage);

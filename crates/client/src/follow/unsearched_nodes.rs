@@ -43,12 +43,13 @@ impl Follower<'_> {
         };
         let mut request = self.request.clone();
         request.window.until = start.max(request.window.since);
-        let (mut lines, first_key, summary) =
+        let (batches, first_key, summary) =
             search_newest_lines(self.runner, &request, start).await?;
         self.add_failed_nodes(window, &summary);
         if self.runner.interrupt.is_cancelled() {
             self.unsearched_nodes = Some(UnsearchedNodes { names, start });
         } else if let Some(first_key) = first_key.filter(|_| summary.status <= Status::Partial) {
+            let mut lines = batches.last_batch;
             lines.retain(|line| names.contains(line.key.node.as_str()));
             let mut skipped_lines = SkippedLines::new(first_key, &lines, &summary, start);
             // Without lengths, no line of the other nodes is left out.

@@ -933,3 +933,44 @@ fn edit_repeats_no_line_of_the_last_whole_second() {
     fs::rename(copy, path).unwrap();
     assert_eq!(follower.read_summary()["returned"], 2);
 }
+
+#[test]
+fn first_search_without_a_limit_is_not_held_in_memory() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let (start, padding) = (
+        jiff::Timestamp::now() - Duration::from_secs(600),
+        "padding ".repeat(100),
+    );
+    let format_event = |index| {
+        format!(
+            "{:.3} ERROR {padding}{index}\n",
+            start + Duration::from_millis(index)
+        )
+    };
+    let text = String::from_iter((0..300_000).map(format_event));
+    append_text(&logs.path().join("alpha/app.log"), &text);
+    let cluster = start_cluster(logs.path());
+    let mut command = cluster.client.build_command(&[
+        "search",
+        "*",
+        "--follow",
+        "--since=1h",
+        "--limit=all",
+        "--output=raw",
+    ]);
+    let mut follower = KillOnDrop(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(follower.0.stdout.take().unwrap())
+        .lines()
+        .peekable();
+    lines.peek();
+    let status = fs::read_to_string(format!("/proc/{}/status", follower.0.id())).unwrap();
+    let mut words = status
+        .split_whitespace()
+        .skip_while(|word| *word != "VmHWM:");
+    let peak_bytes = words.nth(1).unwrap().parse::<usize>().unwrap() << 10;
+    assert!(peak_bytes < 3 * text.len() / 2, "{peak_bytes} bytes");
+    for expected in text.lines() {
+        assert_eq!(lines.next().unwrap().unwrap(), expected);
+    }
+}
