@@ -36,6 +36,7 @@ use returned_lines::{ReturnedLines, get_file_key};
 use run_coverage::LostContent;
 use skipped_lines::{SkippedLines, create_min_key};
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 use unsearched_nodes::UnsearchedNodes;
@@ -196,7 +197,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
     };
     let start = get_current_time();
     let mut request = request.clone();
-    request.options.matches_live_paths = true;
+    request.options.follower_id = Some(RandomState::new().hash_one(start));
     let request = &request;
     let (batches, first_key, mut summary) = search_newest_lines(runner, request, start).await?;
     if summary.status > Status::Partial {
@@ -244,7 +245,8 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         follower
             .count_skipped_lines(first_key, &batches.last_batch, &summary, start)
             .await?;
-    } else if request.options.limit.is_some() {
+    }
+    if request.options.limit.is_some() {
         follower.unsearched_nodes = UnsearchedNodes::new(&summary, start);
     }
     for lines in batches.into_batches().rev() {

@@ -92,8 +92,8 @@ pub struct Options {
     pub min_feature_level: u32,
     /// Fills [`crate::record::Summary::files`].
     pub lists_files: bool,
-    /// `path:` tests a rotation under the path of its live file, unless a `path:` predicate matches only the rotation.
-    pub matches_live_paths: bool,
+    /// Equal for all requests of one follower. `path:` tests the path at which the first of them saw a file.
+    pub follower_id: Option<u64>,
     pub plan: PlanOverrides,
     /// For a search or a pattern query. `limit` then counts its rows.
     pub analysis: Option<Analysis>,
@@ -117,7 +117,7 @@ impl Default for Options {
             revisions: false,
             min_feature_level: 0,
             lists_files: false,
-            matches_live_paths: false,
+            follower_id: None,
             plan: PlanOverrides::default(),
             analysis: None,
         }

@@ -195,12 +195,8 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         None
     }
 
-    /// A snapshot that replaces this one, in which filters test a rotation under the path of its live file if
-    /// `is_live_path_used(path, live_path)`. Its lines keep their own path.
-    fn apply_live_paths(
-        &self,
-        _is_live_path_used: &dyn Fn(&str, &str) -> bool,
-    ) -> Option<Arc<dyn Snapshot>> {
+    /// A snapshot that replaces this one, in which filters test `paths`, which are by generation. Lines keep their own.
+    fn apply_filter_paths(&self, _paths: &BTreeMap<u64, String>) -> Option<Arc<dyn Snapshot>> {
         None
     }
 

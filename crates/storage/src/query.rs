@@ -68,13 +68,13 @@ use insitu_query::Micros;
 use insitu_query::filter::Filter;
 use insitu_query::ids::{Id, Rank, RankMask};
 use insitu_query::time::Window;
-use insitu_streams::order::FileNaming;
 use pairs::ScannedRange;
 use parking_lot::Mutex;
 use report::Findings;
 use search::LastSearch;
 use select::Projection;
 use sinks::{CountSink, TupleSink};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -273,18 +273,10 @@ impl Snapshot for NodeSnapshot {
         Some(Arc::new(self.apply_shared_files(files)))
     }
 
-    fn apply_live_paths(
-        &self,
-        is_live_path_used: &dyn Fn(&str, &str) -> bool,
-    ) -> Option<Arc<dyn Snapshot>> {
+    fn apply_filter_paths(&self, paths: &BTreeMap<u64, String>) -> Option<Arc<dyn Snapshot>> {
         let mut snapshot = self.apply_current_index();
         for file in &mut snapshot.files {
-            let (path, stream) = (&file.content.generation.path, file.get_stream());
-            if stream.naming != FileNaming::Writers
-                && is_live_path_used(&path.to_string_lossy(), &stream.path.to_string_lossy())
-            {
-                file.filter_path = Some(stream.path.clone());
-            }
+            file.filter_path = paths.get(&file.content.generation.id).map(Into::into);
         }
         Some(Arc::new(snapshot))
     }

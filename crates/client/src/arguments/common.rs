@@ -177,7 +177,7 @@ impl CommonArguments {
             revisions: false,
             min_feature_level: self.min_feature_level.unwrap_or(0),
             lists_files: false,
-            matches_live_paths: false,
+            follower_id: None,
             analysis: None,
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,

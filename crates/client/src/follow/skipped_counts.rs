@@ -71,22 +71,31 @@ impl Follower<'_> {
             return Ok(());
         };
         // A line from the future must not hide those that were written since the start.
-        let end_key = create_min_key(skipped_lines.start).min(skipped_lines.first_key.clone());
+        let end_key = create_min_key(skipped_lines.start);
         self.count_new_nodes(coverage, &end_key).await
     }
 
-    /// Takes the lines before `end_key` as left out, on the uncounted nodes that `coverage` includes.
+    /// Takes the lines before `end_key` and their node's first key as left out, on the uncounted nodes that `coverage` includes.
     async fn count_new_nodes(
         &mut self,
         coverage: &Coverage,
         end_key: &LineKey,
     ) -> Result<(), Stop> {
         let mut lost_nodes = list_lost_nodes(coverage);
+        lost_nodes.extend(
+            self.unsearched_nodes
+                .iter()
+                .flat_map(|nodes| nodes.names.clone()),
+        );
         while let Some(skipped_lines) = &self.skipped_lines {
             let mut nodes = &skipped_lines.uncounted_nodes - &lost_nodes;
-            if nodes.is_empty() || get_current_time() < skipped_lines.retry_time {
+            let get_end_key = |node: &String| skipped_lines.get_first_key(node).min(end_key);
+            let end_key = nodes.first().map(get_end_key);
+            let Some(end_key) = end_key.filter(|_| get_current_time() >= skipped_lines.retry_time)
+            else {
                 break;
-            }
+            };
+            nodes.retain(|node| get_end_key(node) == end_key);
             let all_nodes = coverage.nodes.iter().map(|node| &node.node);
             let filter = restrict_filter(self.filter, &mut nodes, all_nodes);
             let result = self

@@ -21,6 +21,8 @@ const MAX_NODE_COUNTS: u64 = 250_000;
 pub struct SkippedLines {
     /// The lines before this key were left out. It is after `start` if lines are dated ahead.
     pub first_key: LineKey,
+    /// They replace `first_key` for the nodes that the first search has lacked.
+    pub node_first_keys: HashMap<String, LineKey>,
     /// When the first search began.
     pub start: Micros,
     /// The buckets before this time are minutes.
@@ -79,6 +81,7 @@ impl SkippedLines {
         };
         SkippedLines {
             first_key,
+            node_first_keys: HashMap::default(),
             start,
             seconds_start,
             by_node_start,
@@ -90,6 +93,10 @@ impl SkippedLines {
             counts: NodeCounts::default(),
             initial_offsets,
         }
+    }
+
+    pub fn get_first_key(&self, node: &str) -> &LineKey {
+        self.node_first_keys.get(node).unwrap_or(&self.first_key)
     }
 
     /// The length of the bucket that contains `time`.
@@ -148,7 +155,9 @@ impl SkippedLines {
     ) {
         // Each has its new value in `counts`, and the lines that `counted_lengths` does not decide.
         let mut buckets: BTreeMap<CountKey, (u64, Vec<Line>)> = BTreeMap::new();
-        for line in lines.split_off(lines.partition_point(|line| line.key >= self.first_key)) {
+        let older_lines =
+            lines.extract_if(.., |line| line.key < *self.get_first_key(&line.key.node));
+        for line in Vec::from_iter(older_lines) {
             let key = self.get_count_key(&line);
             if self.uncounted_nodes.contains(line.key.node.as_str()) {
                 lines.extend((line.key.time >= self.start).then_some(line));

@@ -23,7 +23,7 @@ pub use pings::UNCONFIRMED_INVENTORY_MESSAGE;
 use crate::config::AgentConfig;
 use crate::engine_threads::EngineThreads;
 use crate::fanout::{Routes, Topology};
-use crate::leaf::{FileLists, StoreCalls};
+use crate::leaf::{FileLists, FollowedPaths, StoreCalls};
 use crate::liveness::Peers;
 use crate::membership::Membership;
 use crate::protocol::{Hello, NodeIndex, ToCaller, ToClient, Wire, WireError};
@@ -66,6 +66,7 @@ pub(crate) struct Agent {
     pacer: pacer::Pacer,
     pub store_calls: Arc<StoreCalls>,
     pub file_lists: FileLists,
+    pub followed_paths: FollowedPaths,
     pub cancelled_queries: cancelled_queries::CancelledQueries,
     served_queries: ServedQueries,
     clock_history: Mutex<ClockHistory>,
@@ -123,6 +124,7 @@ pub async fn run_agent_on(
         pacer: pacer::Pacer::default(),
         store_calls: Arc::default(),
         file_lists: FileLists::default(),
+        followed_paths: FollowedPaths::default(),
         cancelled_queries: cancelled_queries::CancelledQueries::default(),
         served_queries: ServedQueries::new(config.state_directory.is_some()),
         clock_history: Mutex::new(clock_history),

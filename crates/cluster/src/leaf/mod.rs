@@ -31,6 +31,7 @@ mod trace_lines;
 pub(crate) use call::{LocalEvent, NodeCall, run_call, run_call_with_early_frames};
 pub(crate) use file_lists::FileLists;
 pub(crate) use links::{IdPartition, MAX_COORDINATOR_IDS};
+pub(crate) use path_filters::FollowedPaths;
 pub(crate) use pull::{OwnerOutput, Senders, is_pulled};
 pub(crate) use selections::{ENCODED_TUPLE_BYTES, Selection, SelectionKey};
 pub(crate) use slicer::Slicing;
@@ -154,7 +155,7 @@ impl Leaf {
                 Some(bounds) => self.get_store().reopen_snapshot(self.work.clone(), &bounds),
                 None => self.get_store().open_snapshot(self.work.clone()),
             };
-            let snapshot = self.exclude_shared_files(self.apply_live_paths(snapshot));
+            let snapshot = self.exclude_shared_files(self.apply_followed_paths(snapshot));
             snapshot.bind_fields(self.statement.fields.clone());
             if self.statement.groups.is_some() && self.agent.membership.has_shared_streams() {
                 let streams = self.get_store().list_stream_identities().into_iter();

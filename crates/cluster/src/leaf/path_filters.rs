@@ -1,9 +1,43 @@
 //! Keeps a rename from changing the matches of a `path:` filter between the requests of one result.
 
 use super::Leaf;
-use insitu_model::store::Snapshot;
+use crate::state_file::encode_state_file;
+use insitu_model::store::{Snapshot, SnapshotFile};
 use insitu_query::filter::{Filter, Target, Test};
+use lru::LruCache;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Of all followers in memory. The state directory has the others.
+const MAX_CACHED_PATH_COUNT: usize = 100_000;
+/// A follower keeps the paths of this many absent files, which may be unreadable only for a while.
+const MAX_ABSENT_PATH_COUNT: usize = 1_024;
+
+/// By generation, the path at which one follower first saw it.
+type FirstPaths = BTreeMap<u64, String>;
+
+pub(crate) struct FollowedPaths(Mutex<LruCache<u64, Arc<FirstPaths>>>);
+
+impl Default for FollowedPaths {
+    fn default() -> FollowedPaths {
+        FollowedPaths(Mutex::new(LruCache::unbounded()))
+    }
+}
+
+impl FollowedPaths {
+    fn insert_paths(&self, key: u64, paths: Arc<FirstPaths>) {
+        let mut followers = self.0.lock();
+        followers.put(key, paths);
+        let mut path_count: usize = followers.iter().map(|(_, paths)| paths.len() + 1).sum();
+        while path_count > MAX_CACHED_PATH_COUNT
+            && let Some((_, paths)) = followers.pop_lru()
+        {
+            path_count -= paths.len() + 1;
+        }
+    }
+}
 
 impl Leaf {
     pub(super) fn list_path_tests(&self) -> Vec<&Test> {
@@ -18,21 +52,53 @@ impl Leaf {
             .collect()
     }
 
-    /// See [`insitu_model::request::Options::matches_live_paths`].
-    pub(super) fn apply_live_paths(&self, snapshot: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
-        let tests = self.list_path_tests();
-        if !self.request.options.matches_live_paths || tests.is_empty() {
+    /// See [`insitu_model::request::Options::follower_id`].
+    pub(super) fn apply_followed_paths(&self, snapshot: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
+        let follower_id = self.request.options.follower_id;
+        if follower_id.is_none() || self.list_path_tests().is_empty() {
             return snapshot;
         }
-        let is_live_path_used = |path: &str, live_path: &str| {
-            let matches_only = |path: &str, other: &str| {
-                (tests.iter())
-                    .any(|test| test.matches(path.as_bytes()) && !test.matches(other.as_bytes()))
-            };
-            matches_only(live_path, path) && !matches_only(path, live_path)
-        };
-        snapshot
-            .apply_live_paths(&is_live_path_used)
-            .unwrap_or(snapshot)
+        let key = xxh3_64(&encode_state_file(&(follower_id, &self.statement.groups)));
+        let cached_paths = self.agent.followed_paths.0.lock().get(&key).cloned();
+        let mut paths = (cached_paths.clone())
+            .unwrap_or_else(|| Arc::new(self.load_snapshot_state(key).unwrap_or_default()));
+        let files = snapshot.list_files();
+        let has_new_file = files
+            .iter()
+            .any(|file| !paths.contains_key(&file.generation));
+        if has_new_file {
+            add_first_paths(Arc::make_mut(&mut paths), &files);
+            self.save_snapshot_state(key, encode_state_file(&*paths));
+        }
+        if has_new_file || cached_paths.is_none() {
+            self.agent.followed_paths.insert_paths(key, paths.clone());
+        }
+        match files
+            .iter()
+            .all(|file| paths[&file.generation] == file.path)
+        {
+            true => snapshot,
+            false => snapshot.apply_filter_paths(&paths).unwrap_or(snapshot),
+        }
+    }
+}
+
+/// Adds the new ones of `files` to `paths`. Those between a known file and a new one at its first path were written
+/// at that path too, and rotated between two requests.
+fn add_first_paths(paths: &mut FirstPaths, files: &[SnapshotFile]) {
+    let runs = files.chunk_by(|older, newer| {
+        older.stream_index == newer.stream_index && !paths.contains_key(&newer.generation)
+    });
+    for run in Vec::from_iter(runs) {
+        let first_path = paths.get(&run[0].generation);
+        let successor_index = run.iter().position(|file| Some(&file.path) == first_path);
+        for (index, file) in run.iter().enumerate() {
+            let path = &run[index.max(successor_index.unwrap_or(0))].path;
+            paths.entry(file.generation).or_insert_with(|| path.clone());
+        }
+    }
+    if paths.len() > files.len() + MAX_ABSENT_PATH_COUNT {
+        let generations = HashSet::<u64>::from_iter(files.iter().map(|file| file.generation));
+        paths.retain(|generation, _| generations.contains(generation));
     }
 }

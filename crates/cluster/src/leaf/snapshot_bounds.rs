@@ -10,6 +10,7 @@ use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_model::request::Operation;
 use insitu_model::store::SnapshotBounds;
 use insitu_trust::{Visibility, write_atomically};
+use serde::de::DeserializeOwned;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -34,7 +35,8 @@ impl Leaf {
         let is_needed = match self.request.operation {
             Operation::Search { context: 1.., .. } => true,
             Operation::Search { .. }
-                if self.list_path_tests().is_empty() || self.request.options.matches_live_paths =>
+                if self.list_path_tests().is_empty()
+                    || self.request.options.follower_id.is_some() =>
             {
                 false
             }
@@ -42,6 +44,11 @@ impl Leaf {
         };
         let bytes = is_needed.then(|| encode_state_file(&self.get_snapshot().get_bounds()))?;
         let hash = xxh3_64(&bytes);
+        self.save_snapshot_state(hash, bytes).map(|()| hash)
+    }
+
+    /// Starts saving `bytes` under `hash`. `None` without a state directory.
+    pub(super) fn save_snapshot_state(&self, hash: u64, bytes: Vec<u8>) -> Option<()> {
         let path = self.get_bounds_path(hash)?;
         let runtime = self.agent.runtime.clone();
         self.agent.spawn(async move {
@@ -52,14 +59,18 @@ impl Leaf {
                 tracing::debug!(%error, "cannot save the bounds of a snapshot");
             }
         });
-        Some(hash)
+        Some(())
+    }
+
+    pub(super) fn load_snapshot_state<T: DeserializeOwned>(&self, hash: u64) -> Option<T> {
+        decode_state_file(&fs::read(self.get_bounds_path(hash)?).ok()?)
     }
 
     /// Those of the first snapshot, if the query is resumed and the node still has them.
     pub(super) fn load_bounds(&self) -> Option<SnapshotBounds> {
         self.start.parameters.first_started?;
         let digest = self.resume.as_ref()?.lost.file_digests.get(&self.node)?;
-        decode_state_file(&fs::read(self.get_bounds_path(digest.bounds_hash?)?).ok()?)
+        self.load_snapshot_state(digest.bounds_hash?)
     }
 }
 

@@ -825,10 +825,13 @@ fn stack_trace_is_printed_although_many_logs_end_with_a_match() {
 #[test]
 fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
     let _machine = share_machine();
-    for (limit, old_count) in [(3, 10), (5, 2)] {
+    for (limit, old_count, other_count) in [(3, 10, 1), (5, 2, 1), (3, 10, 4)] {
         let logs = tempfile::tempdir().unwrap();
         let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
-        append_text(&alpha, &format_line(300, "oldest"));
+        append_text(
+            &alpha,
+            &format_line(300, "oldest").repeat(other_count as usize),
+        );
         for index in 0..old_count {
             append_text(
                 &beta,
@@ -850,7 +853,7 @@ fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
         let output = follower.wait_for_text("late");
         assert_eq!(
             output.lines().count() as u64,
-            3 + old_count.min(limit),
+            2 + old_count.min(limit) + limit.min(other_count),
             "{output}"
         );
     }
@@ -973,4 +976,53 @@ fn first_search_without_a_limit_is_not_held_in_memory() {
     for expected in text.lines() {
         assert_eq!(lines.next().unwrap().unwrap(), expected);
     }
+}
+
+#[test]
+fn path_filter_tells_two_live_logs_of_one_name_apart() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let paths = ["worker.log", "worker.1.log"].map(|name| logs.path().join("alpha").join(name));
+    let write_lines = |age, word: &str| {
+        [0, 1].map(|index| {
+            let line = format_line(age, &format!("{word} of worker {index}"));
+            append_text(&paths[index], &line);
+            line
+        })
+    };
+    let first_lines = write_lines(9, "start");
+    let cluster = start_cluster(logs.path());
+    let followers = ["path:*/worker.log", "not path:*/worker.log"]
+        .map(|filter| Follower::start(&cluster, &[filter]));
+    assert_eq!(followers[0].wait_for_text(&first_lines[0]), first_lines[0]);
+    for (index, line) in write_lines(0, "end").iter().enumerate() {
+        assert_eq!(
+            followers[index].wait_for_text(line),
+            first_lines[index].clone() + line
+        );
+    }
+}
+
+#[test]
+fn path_filter_follows_a_dated_log_across_two_rotations_while_its_agent_is_down() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |suffix| {
+        logs.path()
+            .join(format!("alpha/app-2026-01-09.log{suffix}"))
+    };
+    let lines = [9, 8, 7, 6].map(|age| format_line(age, &format!("request {age}")));
+    append_text(&get_path(""), &lines[0]);
+    let mut cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["path:*/app-2026-01-09.log"]);
+    follower.wait_for_text(&lines[0]);
+    crate::resumption::wait_for_snapshot_state(&cluster, "alpha");
+    cluster.kill_agent("alpha").unwrap();
+    for (line, suffix) in lines[1..].iter().zip([".2", ".1", ""]) {
+        append_text(&get_path(""), line);
+        fs::rename(get_path(""), get_path(suffix)).unwrap();
+    }
+    cluster.restart_agent("alpha").unwrap();
+    let outputs = lines.each_ref().map(|line| follower.wait_for_text(line));
+    assert_eq!(outputs[3].lines().count(), 4);
 }

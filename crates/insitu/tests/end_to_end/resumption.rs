@@ -415,7 +415,11 @@ fn remove_snapshot_bounds(cluster: &LocalCluster) {
 
 /// Returns their directory on `data`.
 fn wait_for_snapshot_bounds(cluster: &LocalCluster) -> PathBuf {
-    let directory = cluster.get_node_directory("data").join("snapshot-bounds");
+    wait_for_snapshot_state(cluster, "data")
+}
+
+pub fn wait_for_snapshot_state(cluster: &LocalCluster, node: &str) -> PathBuf {
+    let directory = cluster.get_node_directory(node).join("snapshot-bounds");
     let is_saved = || {
         let mut entries = fs::read_dir(&directory).into_iter().flatten().flatten();
         Ok(entries.any(|entry| !entry.file_name().to_string_lossy().starts_with('.')))

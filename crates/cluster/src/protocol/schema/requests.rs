@@ -50,7 +50,7 @@ tag_struct!(Options {
     14: nodes,
     15: min_feature_level,
     16: lists_files,
-    17: matches_live_paths,
+    18: follower_id,
     20: analysis
 });
 tag_struct!(PlanOverrides {
