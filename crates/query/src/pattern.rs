@@ -45,6 +45,18 @@ impl Expression {
         }
     }
 
+    /// How long before and how long after an event the matches that depend on it can end.
+    pub fn get_event_reach(&self) -> (Micros, Micros) {
+        match self {
+            Expression::Sequence(sequence) => (0, sequence.get_max_length()),
+            Expression::Or(left, right) => {
+                let (left, right) = (left.get_event_reach(), right.get_event_reach());
+                (left.0.max(right.0), left.1.max(right.1))
+            }
+            _ => (Micros::MAX, Micros::MAX),
+        }
+    }
+
     /// Whether it tests the trace's duration anywhere.
     pub fn has_duration(&self) -> bool {
         match self {
@@ -66,6 +78,21 @@ pub struct Sequence {
 }
 
 impl Sequence {
+    /// The longest time from the first event to the last. It is `Micros::MAX` unless one limit covers both.
+    fn get_max_length(&self) -> Micros {
+        if let [Group { count: 1, .. }] = self.groups[..] {
+            return 0;
+        }
+        let is_outermost =
+            |limit: &&Within| limit.first_group == 0 && limit.last_group + 1 == self.groups.len();
+        let durations = self
+            .limits
+            .iter()
+            .filter(is_outermost)
+            .map(|limit| limit.duration);
+        durations.min().unwrap_or(Micros::MAX)
+    }
+
     /// The sum of the limits that lie inside no limit on more groups.
     fn get_max_span(&self) -> Micros {
         let is_nested = |inner: &&Within| {

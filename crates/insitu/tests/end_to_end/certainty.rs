@@ -1,11 +1,13 @@
 //! A `certain` match holds in true time, also if a clock is wrong or a line has no timestamp.
 
+use crate::causes::write_log;
 use crate::partial_answers::RELAY_PLAN;
 use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
 use insitu_testkit::answer::{Status, Summary};
 use insitu_testkit::time::{MINUTE, SECOND, format_time, get_current_time};
-use insitu_testkit::{LocalCluster, Query, ScriptedLogs, wait_until};
+use insitu_testkit::{Client, LocalCluster, Query, ScriptedLogs, wait_until};
 use std::fs;
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 const REQUEST_ID: &str = "c41b9d0e-77a2-4358-a1de-40ab93c7e215";
@@ -150,4 +152,66 @@ fn known_issue_1241_write_time_is_only_an_upper_bound() {
     assert_eq!(count_matches(&cluster, "{Started} and {declined}"), (1, 1));
     let (total, _) = count_matches(&cluster, "{Started} then {declined}");
     assert_eq!(total, 1, "the true order has no match");
+}
+
+#[test]
+#[should_panic(expected = "left: (3010, 3010)")]
+fn known_issue_1258_absence_is_not_certain_in_the_time_of_a_deleted_log() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    // Request N starts at second 2N, and is charged a second later. They are enough for presence sets.
+    let write_requests = |node, service, message, requests: Vec<i64>| {
+        let events = requests.into_iter().map(|request| {
+            let id = ScriptedLogs::format_trace_id(request as usize);
+            (
+                2 * request + i64::from(message == "charged"),
+                serde_json::json!({"msg": message, "trace_id": id}),
+            )
+        });
+        write_log(logs.path(), node, service, events);
+    };
+    let list_charged =
+        |requests: Range<i64>| Vec::from_iter(requests.filter(|request| request % 100 != 50));
+    let get_path = |name| logs.path().join("payment").join(name);
+    write_requests("shop", "app", "started", (0..4_000).collect());
+    write_requests("shop", "debug", "traced", (0..4_000).collect());
+    write_requests("payment", "app", "charged", list_charged(0..3_000));
+    fs::rename(get_path("app.log"), get_path("app.log.1")).unwrap();
+    write_requests("payment", "app", "charged", list_charged(3_000..4_000));
+    write_requests("payment", "late", "listening", vec![3_999]);
+    let mut cluster = start_cluster(logs.path());
+    let assert_counts = |client: &Client, expected| {
+        for arguments in [&[][..], &RELAY_PLAN] {
+            let query = Query::traces("{started} and not {node:payment charged}", ALL_TIME);
+            let query = query.with_limit(Some(1)).with_arguments(arguments);
+            let summary = client.run_query(&query).unwrap().summary;
+            assert_eq!(get_counts(&summary), expected, "{query}");
+        }
+    };
+    assert_counts(&cluster.client, (40, 40));
+
+    // Neither a rename nor a deletion on a node that the negated step rules out costs certainty.
+    fs::rename(get_path("app.log.1"), get_path("app.log.2")).unwrap();
+    fs::remove_file(logs.path().join("shop/debug.log")).unwrap();
+    assert_counts(&cluster.client, (40, 40));
+
+    let backup_path = logs.path().join("backup");
+    fs::copy(get_path("app.log.2"), &backup_path).unwrap();
+    fs::remove_file(get_path("app.log.2")).unwrap();
+    assert_counts(&cluster.client, (3_010, 10));
+
+    let state_path = cluster
+        .get_node_directory("payment")
+        .join("files/deleted-logs-v1");
+    wait_until("the deletion is stored", Duration::from_secs(90), || {
+        Ok(state_path.exists())
+    })
+    .unwrap();
+    cluster.kill_agent("payment").unwrap();
+    cluster.restart_agent("payment").unwrap();
+    cluster.wait_until_complete().unwrap();
+    assert_counts(&cluster.client, (3_010, 10));
+
+    fs::rename(backup_path, get_path("app.log.2")).unwrap();
+    assert_counts(&cluster.client, (40, 40));
 }

@@ -462,17 +462,43 @@ fn buckets_are_partial_if_no_selected_node_answers() {
 
 #[test]
 fn buckets_of_traces_are_partial_within_the_margin_of_a_gap() {
-    assert_eq!(list_partial_flags_after_a_gap(""), [true, false, false]);
+    for pattern in ["{end}", "{end} or ({work} then {end} within 1s)"] {
+        assert_eq!(
+            list_partial_flags_after_a_gap(pattern, ""),
+            [true, false, false]
+        );
+    }
+}
+
+#[test]
+fn buckets_of_traces_are_partial_as_far_from_a_gap_as_their_steps_can_be() {
+    for (pattern, expected) in [
+        ("{end} and not {work}", [true; 3]),
+        ("{end} or ({work} then {end})", [true; 3]),
+        (
+            "{end} or ({work} then {end} within 100m)",
+            [true, true, false],
+        ),
+    ] {
+        assert_eq!(
+            list_partial_flags_after_a_gap(pattern, ""),
+            expected,
+            "{pattern}"
+        );
+    }
 }
 
 #[test]
 fn buckets_of_linked_traces_are_partial_within_two_margins_of_a_gap() {
     let proxy_log = "2026-06-02T04:30:00Z INFO work request_id=3333333333333333ccccccccccccccc3\n";
-    assert_eq!(list_partial_flags_after_a_gap(proxy_log)[..2], [true, true]);
+    assert_eq!(
+        list_partial_flags_after_a_gap("{end} or {work}", proxy_log)[..2],
+        [true, true]
+    );
 }
 
 /// The flags of the rows of the matches 30, 90 and 120 minutes after a gap.
-fn list_partial_flags_after_a_gap(proxy_log: &str) -> Vec<bool> {
+fn list_partial_flags_after_a_gap(pattern: &str, proxy_log: &str) -> Vec<bool> {
     let _machine = share_machine();
     let mut logs = ScriptedLogs::new(&NODES).unwrap();
     // The gap of a file ends 14 hours after its modification time.
@@ -495,7 +521,7 @@ fn list_partial_flags_after_a_gap(proxy_log: &str) -> Vec<bool> {
         .unwrap();
     let cluster = crate::support::start_cluster(logs.get_directory());
     let window = FLEET_START..FLEET_START + 17 * 3_600 * SECOND;
-    let query = Query::traces("{end} and not {work}", window).with_arguments(&["--step=10m"]);
+    let query = Query::traces(pattern, window).with_arguments(&["--step=10m"]);
     let rows = cluster.client.run_query(&query).unwrap().rows;
     let flags = rows
         .iter()

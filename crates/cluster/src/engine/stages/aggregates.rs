@@ -61,12 +61,21 @@ fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
             (pass.manifest.find_snapshot_end()).unwrap_or(pass.session.agent.runtime.get_time());
         coverage.window.until = coverage.window.until.min(end.max(coverage.window.since));
     }
-    if pass.session.leaf.statement.get_pattern().is_some() {
+    let statement = &pass.session.leaf.statement;
+    if let Some(pattern) = statement.get_pattern() {
         let options = &pass.request.options;
+        let (mut before, after) = pattern.root.get_event_reach();
+        // A later event moves a match out of its row, and the margin does not bound the lifetime of a `--key` value.
+        if !statement.fields.ids.has_trace_key() {
+            before = insitu_query::Micros::MAX;
+        }
         let gaps = coverage.nodes.iter_mut().flat_map(|node| &mut node.gaps);
         // A budget gives all nodes a later start, with its own lookback and margin.
         for gap in gaps.filter(|gap| gap.reason != GapReason::Budget) {
-            gap.window = (gap.window).widen(options.margin, options.margin.max(options.lookback));
+            gap.window = (gap.window).widen(
+                before.max(options.margin),
+                after.max(options.margin).max(options.lookback),
+            );
             // A pair may lie another margin away from the event that it links.
             if pass.manifest.get_id_presence().has_keyless_events() {
                 gap.window = gap.window.widen(options.margin, options.margin);
