@@ -92,6 +92,7 @@ fn measure_join(
         pattern: &pattern,
         window: Window::ALL,
         settled_until: Micros::MAX,
+        deleted_times: &[],
         has_gaps: false,
         copy_free_nodes: &[],
         clocks: &clocks,

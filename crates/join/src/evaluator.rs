@@ -46,6 +46,8 @@ pub struct MatchContext<'a> {
     pub settled_until: Micros,
     /// A node is known to be missing or partial, so no absence is certain, and none excludes a trace.
     pub has_gaps: bool,
+    /// Ascending and disjoint. A deleted log may have refuted an absence in a trace whose steps overlap one of them.
+    pub deleted_times: &'a [Window],
     pub clocks: &'a Clocks,
     /// The nodes that have found no record of a repeated step in two files, in increasing order.
     pub copy_free_nodes: &'a [u32],
@@ -129,6 +131,7 @@ pub(crate) enum Outcome {
     UnpairedRequest,
     UncoveredAbsence,
     UnsettledAbsence,
+    DeletedLogAbsence,
     PossibleNegatedMatch,
     /// A `times` needs events that may be one record in several files.
     PossibleCopies,
@@ -160,6 +163,9 @@ impl Outcome {
             Outcome::UnpairedRequest => UNPAIRED_REASON.into(),
             Outcome::UnsettledAbsence => {
                 "newer than --settle, so a negated step may still occur".into()
+            }
+            Outcome::DeletedLogAbsence => {
+                "a log of that time has been deleted, so a negated step may have occurred".into()
             }
             Outcome::PossibleNegatedMatch => "the negated pattern has a possible match".into(),
             Outcome::PossibleCopies => {
@@ -277,6 +283,24 @@ impl<'a> Evaluator<'a> {
             return Some((Outcome::UnpairedRequest, match_time));
         }
         Some((outcome, match_time))
+    }
+
+    #[inline]
+    fn overlaps_deleted_time(&self, events: &[TraceEvent]) -> bool {
+        let deleted_times = self.context.deleted_times;
+        if deleted_times.is_empty() {
+            return false;
+        }
+        let times = (events.iter())
+            .filter(|event| event.steps & self.positive_steps != 0)
+            .map(|event| Window::at(event.time));
+        times.reduce(Window::unite).is_some_and(|extent| {
+            let extent = extent.widen(self.max_skew, self.max_skew);
+            let index = deleted_times.partition_point(|window| window.until <= extent.since);
+            deleted_times
+                .get(index)
+                .is_some_and(|window| window.overlaps(extent))
+        })
     }
 
     /// A clock that is behind makes its node's events seem older than they are.
@@ -408,6 +432,7 @@ impl<'a> Evaluator<'a> {
                 self.ignores_offsets = outer_ignores;
                 let absence = match negated {
                     None if self.context.has_gaps => Outcome::UncoveredAbsence,
+                    None if self.overlaps_deleted_time(events) => Outcome::DeletedLogAbsence,
                     None if is_settled => Outcome::Absence,
                     None => Outcome::UnsettledAbsence,
                     Some(Outcome::Certain | Outcome::Absence) => return None,

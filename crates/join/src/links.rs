@@ -23,6 +23,8 @@ mod packing;
 mod parents;
 mod time_set;
 
+pub use time_set::normalize_times;
+
 pub use children::ChildSearch;
 pub use collect::MAX_PARENT_COUNT;
 pub use graph::{LinkGraph, LinkGraphBuilder};

@@ -157,6 +157,11 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
+    /// The times of the logs that the node has listed and no longer has. They may overlap.
+    fn list_deleted_windows(&self) -> Vec<Window> {
+        Vec::new()
+    }
+
     /// Whether the node is known to have events before or after `window`, without reading any.
     fn has_events_outside(&self, _window: Window) -> bool {
         false

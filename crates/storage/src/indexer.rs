@@ -170,6 +170,7 @@ impl Indexer {
         self.shared.index.build_key_filters(&self.control.work);
         let layout = Layout::create(&self.shared, None, &self.control.work);
         self.disk.update_cache(&layout.listing);
+        self.shared.deleted_logs.save_state();
         let interval =
             (INTERVAL_PER_FILE * layout.files.len() as u32).clamp(INTERVAL, MAX_INTERVAL);
         self.rechecker

@@ -21,6 +21,7 @@ use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Layout {
@@ -208,7 +209,7 @@ impl Layout {
     ) -> Layout {
         // The index is taken first, so that it covers no byte past a listed length.
         let segments = shared.index.get_segments();
-        let time = get_current_time();
+        let (time, started) = (get_current_time(), Instant::now());
         let mut listing = shared.list_files(groups);
         if let Some(bounds) = bounds {
             apply_bounds(&mut listing, bounds);
@@ -277,6 +278,12 @@ impl Layout {
             }
             let stream_files = &mut files[first_index..];
             order_files(stream_files, first_index, stream, &shared.scan_cache, work);
+        }
+        if groups.is_none() && bounds.is_none() {
+            (shared.deleted_logs).record_listing(&files, started, &shared.scan_cache);
+            if shared.indexer.is_none() {
+                shared.deleted_logs.save_state();
+            }
         }
         Layout {
             time,

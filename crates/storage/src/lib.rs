@@ -20,6 +20,7 @@
 mod boundary;
 mod config;
 mod content;
+mod deleted_logs;
 mod id_row_cache;
 mod index;
 mod indexer;

@@ -228,6 +228,10 @@ impl Snapshot for NodeSnapshot {
         self.read_sample(selection, is_sampled, visit);
     }
 
+    fn list_deleted_windows(&self) -> Vec<Window> {
+        self.shared.deleted_logs.list_windows()
+    }
+
     fn has_events_outside(&self, window: Window) -> bool {
         let is_outside = |file: &LogFile| {
             let known = file.get_known_window(&self.shared.scan_cache);

@@ -4,6 +4,7 @@ mod identities;
 
 use crate::config::{AgentDirectories, OpenError, StoreConfig};
 use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
+use crate::deleted_logs::DeletedLogs;
 use crate::id_row_cache::IdRowCache;
 use crate::index::Index;
 use crate::indexer::{CheckedFiles, Control, IndexerHandle};
@@ -39,6 +40,7 @@ pub struct Shared {
     pub id_row_cache: IdRowCache,
     pub index: Index,
     pub checked_files: CheckedFiles,
+    pub deleted_logs: DeletedLogs,
     pub pool: Pool,
     /// `None` without an index.
     pub indexer: Option<Arc<Control>>,
@@ -80,6 +82,7 @@ impl Store {
     /// Stores what is known about the files, which otherwise happens in the indexer's next pass.
     pub fn save_state(&self) {
         self.shared.catalog.save_final_state();
+        self.shared.deleted_logs.save_state();
     }
 
     /// Like [`open_store`], for an agent.
@@ -116,7 +119,7 @@ impl Store {
                     .map(|source| (source.paths.clone(), source.group.clone())),
             ),
             cache_directory: (config.index.as_ref()).map(|index| index.directory.join("files")),
-            state_directory: directories.file_state,
+            state_directory: directories.file_state.clone(),
             private_directory: directories.private,
         };
         let catalog = match predecessor {
@@ -126,6 +129,9 @@ impl Store {
         let catalog = catalog.map_err(|error| OpenError(error.to_string()))?;
         if let Some(indexer) = predecessor.and_then(|store| store.indexer.as_ref()) {
             indexer.stop_indexer();
+        }
+        if let Some(store) = predecessor {
+            store.shared.deleted_logs.save_state();
         }
         let shared = Arc::new(Shared {
             node: config.node.clone(),
@@ -138,6 +144,7 @@ impl Store {
             id_row_cache: IdRowCache::default(),
             index: Index::default(),
             checked_files: CheckedFiles::default(),
+            deleted_logs: DeletedLogs::open(directories.file_state.as_deref()),
             indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
             pool: Pool {
                 scheduler: config.scheduler,

@@ -8,11 +8,13 @@ mod resumption;
 mod snapshots;
 
 use super::plan::NodeScope;
+use super::planner::may_refute_absence;
 use crate::agent::session::Session;
 use crate::protocol::{
     BASE_LEVEL, FeatureLevel, FileDigest, FileLength, LeafReport, Loss, NodeIndex, VALUE_LEVEL,
 };
 use crate::statement::{get_timeline_window, is_administrative};
+use insitu_join::links::normalize_times;
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_model::links::IdPresence;
@@ -76,6 +78,7 @@ struct NodeState {
     file_digest: Option<FileDigest>,
     file_lengths: Vec<FileLength>,
     lacks_file_list: bool,
+    deleted_times: Vec<Window>,
 }
 
 impl Manifest {
@@ -312,6 +315,7 @@ impl Manifest {
         state.reported_frontier = report.frontier;
         state.clock_offset.clone_from(&report.clock_offset);
         state.ids = report.ids;
+        state.deleted_times = std::mem::take(&mut report.deleted_times);
         state.file_digest = report.file_digest;
         state.file_lengths = std::mem::take(&mut report.file_lengths);
         state.lacks_file_list = report.lacks_file_list;
@@ -442,6 +446,25 @@ impl Manifest {
                 || !self.is_whole_window_searched()
                 || self.nodes.iter().any(has_gap)
         })
+    }
+
+    /// See [`insitu_join::MatchContext::deleted_times`].
+    pub fn list_deleted_times(&self) -> Vec<Window> {
+        let statement = &self.session.leaf.statement;
+        // Any node's event can lengthen a trace, or be the pair that links an event of a negated step.
+        let needs_every_node = self.get_id_presence().has_keyless_events()
+            || statement
+                .get_pattern()
+                .is_some_and(|pattern| pattern.root.has_duration());
+        let states = (self.nodes.iter().zip(self.session.get_nodes())).filter(|(state, node)| {
+            !state.deleted_times.is_empty()
+                && (needs_every_node || may_refute_absence(statement, node))
+        });
+        normalize_times(
+            states
+                .flat_map(|(state, _)| state.deleted_times.clone())
+                .collect(),
+        )
     }
 
     /// Whether every loss and gap came after the matches were counted, or is on a node that can have none.

@@ -137,7 +137,7 @@ fn is_selected(statement: &Statement, node: &Node) -> bool {
 }
 
 /// Whether `node` can have an event of a negated step, by its name.
-fn may_refute_absence(statement: &Statement, node: &Node) -> bool {
+pub(super) fn may_refute_absence(statement: &Statement, node: &Node) -> bool {
     let mut decide = |Predicate { target, test }: &Predicate| {
         matches!(target, Target::Node).then(|| test.matches(node.name.as_bytes()))
     };

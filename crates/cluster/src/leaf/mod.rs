@@ -169,6 +169,22 @@ impl Leaf {
             .clone()
     }
 
+    /// The time of each deleted log, and the margin before it, since a negated step may follow that much later.
+    pub fn list_deleted_times(&self) -> Vec<Window> {
+        let tests_duration = self
+            .statement
+            .get_pattern()
+            .is_some_and(|pattern| pattern.root.has_duration());
+        if !self.statement.has_absence() && !tests_duration {
+            return Vec::new();
+        }
+        let searched_window = self.get_searched_window();
+        let windows = (self.get_snapshot().list_deleted_windows().into_iter())
+            .filter(|window| window.overlaps(searched_window))
+            .map(|window| window.widen(self.request.options.margin, 0));
+        insitu_join::links::normalize_times(windows.collect())
+    }
+
     /// Lets the indexer read what `window` needs, once for all queries. A regex would have to read the log again.
     fn wait_for_index(&self, window: Window) {
         let filters = self.statement.list_filters();

@@ -8,6 +8,7 @@ use insitu_model::links::IdPresence;
 use insitu_model::record::LogReadCause;
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
+use insitu_query::time::Window;
 use insitu_trust::Token;
 
 /// Asks the callee to have `targets` run `task`. It ends once its updates have accounted for each target.
@@ -179,6 +180,8 @@ pub(crate) struct LeafReport {
     pub file_lengths: Vec<FileLength>,
     /// The query is resumed, and the node lacks the list of its first files, as after a restart.
     pub lacks_file_list: bool,
+    /// The times whose absences a deleted log may have refuted. Only the first round of a pattern with an absence has them.
+    pub deleted_times: Vec<Window>,
 }
 tag_struct!(LeafReport {
     1: store,
@@ -190,6 +193,7 @@ tag_struct!(LeafReport {
     7: files,
     8: file_lengths,
     9: lacks_file_list,
+    10: deleted_times,
 });
 
 /// Identifies the files of one node's snapshot that a result depends on.

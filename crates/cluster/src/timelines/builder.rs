@@ -305,6 +305,7 @@ mod tests {
                 window: Window::ALL,
                 settled_until: 0,
                 has_gaps: false,
+                deleted_times: Vec::new(),
                 clocks: Clocks {
                     skew: 0,
                     offsets: Default::default(),

@@ -14,13 +14,15 @@ pub(crate) struct Matcher {
     pub has_gaps: bool,
     pub clocks: Clocks,
     pub copy_free_nodes: Vec<u32>,
+    pub deleted_times: Vec<Window>,
 }
 tag_struct!(Matcher {
     1: window,
     2: settled_until,
     3: has_gaps,
     4: clocks,
-    5: copy_free_nodes
+    5: copy_free_nodes,
+    6: deleted_times
 });
 
 impl Matcher {
@@ -30,6 +32,7 @@ impl Matcher {
             window: self.window,
             settled_until: self.settled_until,
             has_gaps: self.has_gaps,
+            deleted_times: &self.deleted_times,
             clocks: &self.clocks,
             copy_free_nodes: &self.copy_free_nodes,
         }

@@ -155,8 +155,7 @@ fn known_issue_1241_write_time_is_only_an_upper_bound() {
 }
 
 #[test]
-#[should_panic(expected = "left: (3010, 3010)")]
-fn known_issue_1258_absence_is_not_certain_in_the_time_of_a_deleted_log() {
+fn absence_is_not_certain_in_the_time_of_a_deleted_log() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     // Request N starts at second 2N, and is charged a second later. They are enough for presence sets.
@@ -214,4 +213,23 @@ fn known_issue_1258_absence_is_not_certain_in_the_time_of_a_deleted_log() {
 
     fs::rename(backup_path, get_path("app.log.2")).unwrap();
     assert_counts(&cluster.client, (40, 40));
+}
+
+#[test]
+#[should_panic(expected = "the absence is certain")]
+fn known_issue_1258_log_is_deleted_while_its_agent_is_down() {
+    let _machine = share_machine();
+    let mut logs = ScriptedLogs::new(&["payment", "shop"]).unwrap();
+    logs.add_event("shop", FLEET_START, 0, "started");
+    logs.add_event("payment", FLEET_START + SECOND, 0, "charged");
+    logs.write_files().unwrap();
+    let mut cluster = start_cluster(logs.get_directory());
+    let pattern = "{started} and not {charged}";
+    assert_eq!(count_matches(&cluster, pattern), (0, 0));
+    cluster.kill_agent("payment").unwrap();
+    fs::remove_file(logs.get_log_path("payment")).unwrap();
+    cluster.restart_agent("payment").unwrap();
+    cluster.wait_until_complete().unwrap();
+    let (_, certain_count) = count_matches(&cluster, pattern);
+    assert_eq!(certain_count, 0, "the absence is certain");
 }

@@ -4,7 +4,7 @@ use insitu_query::Micros;
 use insitu_query::time::Window;
 
 /// Makes a set of any `windows`.
-pub(super) fn normalize_times(mut windows: Vec<Window>) -> Vec<Window> {
+pub fn normalize_times(mut windows: Vec<Window>) -> Vec<Window> {
     windows.retain(|window| window.since < window.until);
     windows.sort_unstable_by_key(|window| window.since);
     windows.dedup_by(|next, merged| {

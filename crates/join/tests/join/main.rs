@@ -32,6 +32,7 @@ fn create_context<'a>(pattern: &'a Pattern, clocks: &'a Clocks) -> MatchContext<
         pattern,
         window: Window::ALL,
         settled_until: Micros::MAX,
+        deleted_times: &[],
         has_gaps: false,
         copy_free_nodes: &[],
         clocks,

@@ -205,9 +205,11 @@ fn plan_presence(
         .get_aggregate()
         .and_then(|spec| spec.step);
     let estimate = pass.context.early_revisions.lock().estimate;
-    // Whether an absence has settled then depends on each tuple's node and time, which a set lacks.
-    let needs_times = pattern.steps.iter().any(|step| step.is_negated)
-        && (build_matcher(pass, selections.key.since, None).clocks).has_lagging_clock();
+    // Whether an absence is certain then depends on each tuple's node and time, which a set lacks.
+    let needs_times = pattern.steps.iter().any(|step| step.is_negated) && {
+        let matcher = build_matcher(pass, selections.key.since, None);
+        matcher.clocks.has_lagging_clock() || !matcher.deleted_times.is_empty()
+    };
     let case = PresenceCase {
         shuffle,
         tuple_count: selections.count_tuples(),

@@ -51,6 +51,7 @@ pub(super) fn build_matcher(
             .get_first_start()
             .saturating_sub(options.settle),
         has_gaps: pass.manifest.has_tuple_gaps(),
+        deleted_times: pass.manifest.list_deleted_times(),
         copy_free_nodes: pass.copy_free_nodes.clone(),
         clocks: Clocks {
             skew: options
