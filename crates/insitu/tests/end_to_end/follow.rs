@@ -808,7 +808,10 @@ fn stack_trace_is_printed_although_many_logs_end_with_a_match() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let get_path = |age: u64| logs.path().join(format!("alpha/pod{age}x.log"));
-    for age in 200..1_000 {
+    // Every poll counts a line that is dated ahead, so the test needs no sweep.
+    let time = jiff::Timestamp::now() + Duration::from_secs(1_800);
+    append_text(&get_path(200), &format!("{time:.3} ERROR job 200 failed\n"));
+    for age in 201..1_000 {
         append_text(
             &get_path(age),
             &format_line(2 * age, &format!("job {age} failed")),
@@ -846,10 +849,11 @@ fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
         );
         follower.wait_for_text("oldest");
         append_text(&beta, &format_line(0, "during the outage"));
+        // The node's return starts a sweep at once.
+        append_text(&alpha, &format_line(400, "late"));
         cluster.restart_agent("beta").unwrap();
         follower.wait_for_text("during the outage");
         follower.wait_for_text(&format!("request {}", old_count - 1));
-        append_text(&alpha, &format_line(400, "late"));
         let output = follower.wait_for_text("late");
         assert_eq!(
             output.lines().count() as u64,
@@ -1025,4 +1029,27 @@ fn path_filter_follows_a_dated_log_across_two_rotations_while_its_agent_is_down(
     cluster.restart_agent("alpha").unwrap();
     let outputs = lines.each_ref().map(|line| follower.wait_for_text(line));
     assert_eq!(outputs[3].lines().count(), 4);
+}
+
+#[test]
+#[should_panic(expected = "the line before the rename is missing")]
+fn known_issue_1295_service_filter_follows_a_renamed_log() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let path = logs.path().join("alpha/shop.log");
+    append_text(&path, &format_line(9, "started"));
+    append_text(&logs.path().join("beta/app.log"), "");
+    let mut cluster = start_cluster(logs.path());
+    let follower =
+        Follower::start_with_format(&cluster, "ndjson", &["service:shop", "--coordinator=beta"]);
+    follower.wait_for_text("started");
+    cluster.kill_agent("alpha").unwrap();
+    append_text(&path, &format_line(0, "failed"));
+    fs::rename(&path, path.with_file_name("saved.log")).unwrap();
+    cluster.restart_agent("alpha").unwrap();
+    assert_eq!(
+        follower.read_summary()["returned"],
+        2,
+        "the line before the rename is missing"
+    );
 }

@@ -982,9 +982,13 @@ fn undated_line_that_moves_behind_the_cursor_is_not_repeated() {
 
 #[test]
 fn undated_line_that_moves_ahead_of_the_cursor_truncates_the_result() {
-    for (limit, late_count) in [(None, 0), (None, 1), (Some(2 * LINE_COUNT - 10), 0)] {
+    for (limit, time_ms, late_count) in [
+        (None, 0, 0),
+        (None, 0, 1),
+        (Some(2 * LINE_COUNT - 10), 100, 0),
+    ] {
         let query = build_search().with_limit(limit);
-        let answer = resume_beside_undated_line(&query, [100, 3 * LINE_COUNT], late_count);
+        let answer = resume_beside_undated_line(&query, [time_ms, 3 * LINE_COUNT], late_count);
         assert!(
             count_undated_lines(&answer) == 1 || answer.summary.status == Status::Truncated,
             "the undated line is missing without a flag: {query}, late_count: {late_count}"
@@ -1134,4 +1138,34 @@ fn gap_of_the_first_count_explains_no_missing_match_of_a_resumed_export() {
         kill_process(pid, Signal::CONT).unwrap();
     });
     assert_eq!(answer.summary.status, Status::Truncated);
+    let reason = answer.summary.reason.unwrap();
+    assert!(reason.contains("did not find all matches"), "{reason}");
+}
+
+#[test]
+#[should_panic(expected = "a whole result is truncated")]
+fn known_issue_1306_event_that_grows_into_a_match_truncates_no_resumed_search() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    let (end, path) = (2 * LINE_COUNT, logs.get_path("quiet.log"));
+    logs.append_lines("app.log", 0..end, "request");
+    let time = format_time(FLEET_START + HOUR);
+    append_text(
+        &path,
+        &format!("{time} INFO request\n{time} ERROR failed\n"),
+    );
+    let modified = std::time::SystemTime::now() - Duration::from_secs(5);
+    fs::File::open(&path)
+        .unwrap()
+        .set_modified(modified)
+        .unwrap();
+    let answer = logs.resume_query(&build_search(), "data", || {
+        append_text(&path, "\tat request\n")
+    });
+    assert_eq!(answer.lines.len(), end + 1);
+    assert_eq!(
+        answer.summary.status,
+        Status::Complete,
+        "a whole result is truncated"
+    );
 }
