@@ -3,7 +3,6 @@
 //! Until the count is frozen, a node that misses a round leaves the pass with everything that it has sent. After that,
 //! it stays counted, and has a `fetch` gap.
 
-mod reference_clock;
 mod resumption;
 mod snapshots;
 
@@ -222,12 +221,11 @@ impl Manifest {
 
     /// By node index, the offsets of `nodes`, which are in increasing order, or else of all.
     pub fn list_clock_offsets(&self, nodes: Option<&[NodeIndex]>) -> Vec<Option<ClockOffset>> {
-        let mut offsets = Vec::from_iter(self.nodes.iter().map(|state| state.clock_offset.clone()));
-        reference_clock::remove_reference_steps(&mut offsets, self.session.agent.config.clock_skew);
-        for (node, offset) in (0..).zip(&mut offsets) {
-            offset.take_if(|_| nodes.is_some_and(|nodes| nodes.binary_search(&node).is_err()));
-        }
-        offsets
+        let get_offset = |(node, state): (NodeIndex, &NodeState)| {
+            let is_listed = nodes.is_none_or(|nodes| nodes.binary_search(&node).is_ok());
+            state.clock_offset.as_ref().filter(|_| is_listed).cloned()
+        };
+        (0..).zip(&self.nodes).map(get_offset).collect()
     }
 
     /// Of all counted nodes.

@@ -103,3 +103,47 @@ fn a_measurement_within_the_bound_removes_no_trace_by_an_absence() {
         }
     }
 }
+
+/// The verdict on `{a} then {b}` for "a" on node 0 at second 50, and "b" on node 1 at `b_second`. Both nodes have
+/// `periods`, each with its start, its end and the bounds of its offset in seconds.
+fn match_with_equal_offsets(b_second: i64, periods: &[[i64; 4]]) -> Option<Verdict> {
+    let periods = periods.iter().map(|period| {
+        let [since, until, low, high] = period.map(|seconds| seconds * SECOND);
+        OffsetPeriod {
+            low,
+            high,
+            window: Window { since, until },
+        }
+    });
+    let clocks = Clocks {
+        skew: SKEW,
+        offsets: vec![
+            Some(ClockOffset {
+                periods: periods.collect()
+            });
+            2
+        ],
+    };
+    let events = [
+        create_event(0, 0, 50 * SECOND, 1),
+        create_event(1, 0, b_second * SECOND, 2),
+    ];
+    let pattern = parse_pattern("{a} then {b}").unwrap();
+    find_match(create_context(&pattern, &clocks), &events).map(|found| found.verdict)
+}
+
+/// Both nodes' clocks are exact. The coordinator's was 2 minutes ahead until second 30.
+#[test]
+#[should_panic(expected = "a false order is certain")]
+fn known_issue_1277_step_of_the_coordinator_clock_reverses_no_order() {
+    let verdict = match_with_equal_offsets(10, &[[0, 30, -120, -120], [45, 90, 0, 0]]);
+    assert_ne!(verdict, Some(Verdict::Certain), "a false order is certain");
+}
+
+/// Both nodes' clocks were set back by 60 s between the two events.
+#[test]
+#[should_panic(expected = "a match is hidden")]
+fn known_issue_1317_step_of_two_clocks_hides_no_match() {
+    let verdict = match_with_equal_offsets(20, &[[0, 90, 0, 60]]);
+    assert!(verdict.is_some(), "a match is hidden");
+}
