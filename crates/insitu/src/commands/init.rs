@@ -4,6 +4,7 @@ use crate::ExitStatus;
 use crate::config::read_inventory_file;
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use crate::fleet::check_directory;
+use crate::inventory_sample::sample_inventories;
 use anyhow::ensure;
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
@@ -60,7 +61,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
             );
         }
     }
-    check_moves(&deployment, is_fleet_running)?;
+    check_moves(&deployment, is_fleet_running).await?;
     let is_changed = deployment.publish_inventory()?;
     for settings in &nodes {
         deployment.write_node_files(settings, arguments.lifetime)?;
@@ -84,17 +85,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     Ok(ExitStatus::Complete)
 }
 
-/// Old agents and clients learn of new addresses only through a node that keeps its own.
-fn check_moves(deployment: &Deployment, is_fleet_running: bool) -> anyhow::Result<()> {
+/// Old agents and clients learn of new addresses only through a running node that keeps its own.
+async fn check_moves(deployment: &Deployment, is_fleet_running: bool) -> anyhow::Result<()> {
     let old_nodes = &deployment.get_published_inventory().inventory.nodes;
-    let pairs = old_nodes.iter().zip(&deployment.inventory.nodes);
-    let mut pairs = pairs.filter(|(old, _)| old.retired.is_none()).peekable();
-    if pairs.peek().is_some() && pairs.all(|(old, new)| old.address != new.address) {
+    let (kept, moved): (Vec<_>, Vec<_>) = (old_nodes.iter().zip(&deployment.inventory.nodes))
+        .filter(|(old, _)| old.retired.is_none())
+        .partition(|(old, new)| old.address == new.address);
+    if !moved.is_empty() && is_fleet_running {
+        let kept_nodes = kept.iter().map(|(old, _)| *old).collect();
+        let sample = sample_inventories(&deployment.operator, kept_nodes).await?;
         ensure!(
-            !is_fleet_running,
-            "every node's address changes, so the running agents would go on answering from the old inventory; \
-             keep one node's address until the others have moved, or stop all agents first"
+            !sample.inventories.is_empty(),
+            "the address of every node that answers changes, so those agents would go on answering from the old inventory; \
+             keep one node's address, with its agent running, until the others have moved, or stop all agents first"
         );
+    } else if !moved.is_empty() && kept.is_empty() {
         eprintln!(
             "warning: every node's address changes; stop all old agents, and give each user the new inventory.signed"
         );

@@ -120,6 +120,19 @@ fn init_moves_all_nodes_only_after_their_agents_have_stopped() {
     assert_output(&installation.run_init(), 0, "inventory 2 has 2 nodes");
 }
 
+#[test]
+fn init_moves_no_last_running_node() {
+    let mut installation = Installation::start(&["a", "b"]);
+    installation.stop_agent("b");
+    let path = installation.get_path("inventory.toml");
+    let inventory = fs::read_to_string(&path).unwrap();
+    let address = installation.read_setting("a", "address");
+    fs::write(path, inventory.replace(&address, &find_free_address())).unwrap();
+    assert_output(&installation.run_init(), 1, "keep one node's address");
+    installation.start_agent("b");
+    assert_output(&installation.run_init(), 0, "inventory 2 has 2 nodes");
+}
+
 /// The agents of `new_nodes` are ready only once the hosts of `old_nodes` answer.
 fn check_isolated_nodes(old_nodes: &[&str], new_nodes: &[&str]) {
     let installation = Installation::create(old_nodes);
