@@ -82,8 +82,13 @@ impl StreamChange<'_> {
         let (known, unknown): (Vec<_>, Vec<_>) = (self.candidates.iter())
             .filter(|it| is_alike(&it.fingerprint))
             .partition(|it| self.find_identity(it).is_some());
+        // A live file that was touched or replaced succeeds its own generation, and its backup stays a copy.
+        let live_count = unknown
+            .iter()
+            .filter(|it| it.member.rank == NameRank::Live)
+            .count();
         (unknown.iter().filter(|it| it.member.rank != NameRank::Live))
-            .take(previous_count.saturating_sub(known.len()))
+            .take(previous_count.saturating_sub(known.len() + live_count))
             .any(|it| it.member_index == file.member_index)
     }
 

@@ -430,3 +430,15 @@ fn known_issue_1296_long_equal_outputs_that_precede_the_first_listing_each_count
         "a run is dropped as a copy"
     );
 }
+
+#[test]
+fn backup_of_a_long_log_adds_nothing_after_that_is_rewritten() {
+    let logs = LogDirectory::new();
+    write_old_file(&logs, "job.log", OUTPUT.repeat(10_000));
+    logs.copy("job.log", "job.log.1");
+    let catalog = logs.open_catalog();
+    describe_ages(&logs, &catalog);
+    logs.copy("job.log", ".edited");
+    logs.rename(".edited", "job.log");
+    assert_eq!(list_ids(&catalog).len(), 1);
+}

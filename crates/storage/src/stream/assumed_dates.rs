@@ -19,6 +19,8 @@ use std::sync::Arc;
 
 /// How far after its file's modification time the last event may be.
 const CLOCK_TOLERANCE: Micros = HOUR;
+/// The same if the file's name has a date, since its writer may be in a zone further east.
+const MAX_ZONE_OFFSET: Micros = 14 * HOUR;
 /// A modification time this near the last time of day is that of the last write, and not that of a copy.
 const MAX_WRITE_DELAY: Micros = 5 * MINUTE;
 
@@ -73,7 +75,7 @@ fn correct_start(
         .filter(|time| is_last_write(time) || !is_last_write(&generation.modified))
         .unwrap_or(generation.modified);
     // logrotate's `dateext` names the day after the events.
-    let max_day_count = (modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY);
+    let max_day_count = (modified + MAX_ZONE_OFFSET - last_time).div_euclid(DAY);
     let day_count = match content
         .format
         .get_file_day_start()
@@ -82,7 +84,7 @@ fn correct_start(
         Some((day_start, first_time)) if !is_last_write(&modified) => {
             max_day_count.min(-(first_time - day_start).div_euclid(DAY))
         }
-        _ => max_day_count,
+        _ => (modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY),
     };
     if day_count == 0 {
         return Ok(None);

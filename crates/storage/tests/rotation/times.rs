@@ -361,3 +361,15 @@ fn date_in_a_name_moves_no_time_of_day_past_the_last_write() {
     node.close_store();
     check_times(&mut node, &times);
 }
+
+#[test]
+fn times_of_day_from_an_eastern_zone_keep_the_date_in_their_name() {
+    let mut node = Node::new(false);
+    let (path, times) = (
+        node.get_log_path("a.2024-03-05.log"),
+        [MIDNIGHT + 12 * HOUR],
+    );
+    append_times_of_day(&path, &times);
+    set_modified(&path, MIDNIGHT + 3 * HOUR);
+    check_times(&mut node, &times);
+}
