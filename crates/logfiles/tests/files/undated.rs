@@ -441,4 +441,7 @@ fn backup_of_a_long_log_adds_nothing_after_that_is_rewritten() {
     logs.copy("job.log", ".edited");
     logs.rename(".edited", "job.log");
     assert_eq!(list_ids(&catalog).len(), 1);
+    logs.rename("job.log", "job.log.bak");
+    logs.copy("job.log.bak", "job.log");
+    assert_eq!(list_ids(&catalog).len(), 1);
 }
