@@ -9,6 +9,6 @@
 - **Measured.** Over 1,296 layouts, 6 assignments of groups and both orders of the sources, no user lacking a source's named group gained a file, and nothing changed where both sources have one group or none.
 - **Rejected.** A claim on every numbered or dated name in any subdirectory. `/var/log/*.log` would take `postgresql/postgresql-2027-01-07.log` from its users.
 - **Cost.** Users of only one of the groups get a gap for these files, and issue 1227 now includes `jobs/worker-1.log`.
-- **Left.** A rotation with only one sign, such as `kept/app-1.log` without any `app.log`. It has the names and the sources of another program's log.
+- **Left.** A rotation with only one sign, such as `kept/app-1.log` without any `app.log`. It has the names and the sources of another program's log. Since the fix of 1313, also `pay-backup/app.log`, and `attic/app.log` under a source for `attic`.
 - **Tests.** `a_possible_rotation_needs_its_group_although_only_another_source_reads_it`, `a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation` and
   `known_issue_1230_rotation_in_a_neutral_directory_without_its_live_file_keeps_its_group` in crates/logfiles/tests/files/access.rs.

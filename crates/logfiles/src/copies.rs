@@ -184,28 +184,7 @@ fn find_copy<'a, 'b>(
         };
     }
     let is_equal = shorter_end.offset == longer_end.offset;
-    let is_long_undated = |file: &Fingerprint| {
-        file.prefix_hash.is_some() && !file.has_date() && file.get_damage().is_none()
-    };
-    // An editor renames the file to `a.log.bak` and writes a new one, as a rotation and a new run do.
-    let has_backup_name = [shorter, longer]
-        .iter()
-        .any(|it| it.member.rank == NameRank::Renamed);
-    let mut are_separate_runs = false;
-    if is_equal
-        && !has_backup_name
-        && shorter.fingerprint.stamp.modified != longer.fingerprint.stamp.modified
-        && is_long_undated(&shorter.fingerprint)
-        && is_long_undated(&longer.fingerprint)
-    {
-        match [shorter, longer].map(|file| change.has_own_origin(file)) {
-            [true, true] => are_separate_runs = true,
-            [true, false] => return Ok(Some(longer)),
-            [false, _] => return Ok(Some(shorter)),
-        }
-    }
-    let may_recur = are_separate_runs
-        || shorter.fingerprint.may_recur()
+    let may_recur = shorter.fingerprint.may_recur()
         || shorter
             .fingerprint
             .may_recur_unterminated(&longer.fingerprint);

@@ -1,7 +1,6 @@
-//! Tells a copy of an undated log from the equal output of another run, within one stream.
+//! Tells a copy of a small undated log from the equal output of another run, within one stream.
 
 use super::{Candidate, ContentComparer, MODIFICATION_TIME_RESOLUTION};
-use crate::fingerprint::Fingerprint;
 use crate::identity::{Identity, find_identity};
 use crate::names::{NameRank, strip_compression};
 use crate::reconcile::StreamState;
@@ -69,27 +68,6 @@ impl StreamChange<'_> {
             && self.find_identity(copy).is_none()
             && (is_made_from_temporary_file || (order < source_order && is_written_later()))
             && !self.may_succeed_orphan(copy)
-    }
-
-    /// Whether `file`, which has a prefix hash, is the live file, a known generation, or the successor of a vanished one.
-    pub fn has_own_origin(&self, file: &Candidate<'_>) -> bool {
-        if file.member.rank == NameRank::Live || self.find_identity(file).is_some() {
-            return true;
-        }
-        let is_alike = |other: &Fingerprint| other.prefix_hash == file.fingerprint.prefix_hash;
-        let identities = self.previous.iter().flat_map(|it| it.identities.values());
-        let previous_count = identities.filter(|it| is_alike(&it.fingerprint)).count();
-        let (known, unknown): (Vec<_>, Vec<_>) = (self.candidates.iter())
-            .filter(|it| is_alike(&it.fingerprint))
-            .partition(|it| self.find_identity(it).is_some());
-        // A live file that was touched or replaced succeeds its own generation, and its backup stays a copy.
-        let live_count = unknown
-            .iter()
-            .filter(|it| it.member.rank == NameRank::Live)
-            .count();
-        (unknown.iter().filter(|it| it.member.rank != NameRank::Live))
-            .take(previous_count.saturating_sub(known.len() + live_count))
-            .any(|it| it.member_index == file.member_index)
     }
 
     fn find_identity(&self, file: &Candidate<'_>) -> Option<&Identity> {

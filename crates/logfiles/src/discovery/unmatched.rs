@@ -213,7 +213,7 @@ impl<'a> Walk<'a> {
         previous: &Discovery,
     ) -> HashMap<&'b OsStr, &'b OsStr> {
         let may_keep_name =
-            is_archive || child.path.file_name().is_some_and(names::is_likely_olddir);
+            is_archive || child.path.file_name().is_some_and(names::suggests_archive);
         let find_stream = |entry: &'b Entry| {
             let own_name = entry.get_name();
             let stem_name = (entry.numbered_stem.as_ref())

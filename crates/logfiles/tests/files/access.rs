@@ -787,3 +787,12 @@ fn a_small_undated_copy_gets_the_group_of_a_live_file_that_is_then_truncated() {
         assert_views(&directory, &catalog, expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the rotation needs two groups")]
+fn known_issue_1316_rotation_without_a_recorded_group_needs_only_that_of_its_log() {
+    let directory = create_logs("a.log attic/a.log.1");
+    let catalog = open_catalog(&directory, &["*.log partner", ""]);
+    let view = describe_view(&directory, &catalog, "partner");
+    assert_eq!(view, "a.log attic/a.log.1", "the rotation needs two groups");
+}

@@ -561,6 +561,7 @@ fn a_log_that_is_moved_into_an_archive_directory_is_read() {
         ("app-2.log", "attic/app-2.log"),
         ("app-2.log", "archive/app-2.log"),
         ("app.log", "attic/app.log"),
+        ("app.log", "app-backup/app.log"),
         ("app.log", "2027-01-07/app.log"),
         ("web.log", "kept/web-1.log"),
         ("app.log", "archive/app-1.log"),

@@ -389,36 +389,6 @@ fn new_archive_of_an_unreadable_plain_log_has_its_id() {
 }
 
 #[test]
-fn long_equal_outputs_each_count_and_their_copies_do_not() {
-    for operation in ["rename", "copytruncate"] {
-        let logs = LogDirectory::new();
-        let catalog = logs.open_catalog();
-        for run_count in 1..=3 {
-            let assert_count = |step: &str| {
-                logs.wait_for_settled_stamps();
-                assert_eq!(list_ids(&catalog).len(), run_count, "{operation}, {step}");
-            };
-            logs.write("job.log", OUTPUT.repeat(10_000));
-            assert_count("run");
-            let name = format!("job.log-2027010{run_count}");
-            match operation {
-                "rename" => logs.rename("job.log", &name),
-                _ => logs.copy("job.log", &name),
-            }
-            assert_count("rotation");
-            logs.write("job.log", "");
-            assert_count("truncation");
-            logs.copy(&name, &format!("{name}.bak"));
-            assert_count("backup");
-            logs.compress(&name, &format!("{name}.gz"));
-            assert_count("compression");
-            logs.remove(&format!("{name}.bak"));
-            assert_count("removal");
-        }
-    }
-}
-
-#[test]
 #[should_panic(expected = "a run is dropped as a copy")]
 fn known_issue_1296_long_equal_outputs_that_precede_the_first_listing_each_count() {
     let logs = LogDirectory::new();
