@@ -53,6 +53,8 @@ pub(crate) struct FileLayout {
     pub is_undated: bool,
     /// At most half of the text lines with a level have a JSON object, so the logger does not write one.
     pub has_plain_messages: bool,
+    /// At most two of many text lines have a level, so they may all be startup output.
+    pub has_rare_levels: bool,
     pub prevalent_names: PrevalentNames,
     /// The offset in seconds, if the zone of the timestamps is a number that could also start their messages.
     pub offset_before_message: Option<i32>,
@@ -202,6 +204,7 @@ impl FileLayout {
             .clone()
             .filter(|(line, _)| !line.ends_with(b"}"))
             .count();
+        self.has_rare_levels = with_level.clone().count() <= 2 && headers.len() > 20;
         self.has_plain_messages = plain_count > 0 && 2 * plain_count >= with_level.count();
 
         let mut names = NameTable::new(Vec::new());

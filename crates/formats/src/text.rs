@@ -72,7 +72,11 @@ fn add_any_fields<'a>(
         LineFormat::Text
     };
     record.depends_on_digits |= header.has_second_timestamp;
-    record.has_plain_messages = file.has_plain_messages;
+    // winston writes `error: message {…}`, and startup output is no evidence against that.
+    let is_winston_line =
+        || header.time.is_none() && line.first().is_some_and(u8::is_ascii_lowercase);
+    record.has_plain_messages =
+        file.has_plain_messages && !(file.has_rare_levels && is_winston_line());
     let message = &text[header.message_start..];
     let origin = match message {
         [b'{', ..] => find_object_origin(record, &header, text, header.message_start),

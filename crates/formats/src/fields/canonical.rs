@@ -93,7 +93,10 @@ impl<'a> Canonical<'a> {
                 self.request_id = Some(spell_id(decode_carrier(value, meaning)?.trace_id, arena)?)
             }
             Role::SpanId => self.span_id = Some(spell_id(value, arena)?),
-            Role::ParentSpanId => self.parent_span_id = Some(spell_id(value, arena)?),
+            Role::ParentSpanId => {
+                let carried = Carrier::parse_traceparent(value).and_then(|ids| ids.parent_span_id);
+                self.parent_span_id = Some(spell_id(carried.unwrap_or(value), arena)?)
+            }
             role => self.decode_usual(value, role)?,
         }
         Some(())

@@ -229,6 +229,7 @@ impl<'a> Record<'a> {
         if self.has_sdk_request_id() {
             self.replace_foreign_request_id();
         }
+        self.prefer_metadata_request_id();
         // If a header has the event's own UUID, another UUID that the message calls a trace is another request.
         if self.get_rank(Role::RequestId) == COLUMN_ID_RANK
             && self.get_rank(Role::TraceId) < COLUMN_ID_RANK

@@ -614,6 +614,8 @@ impl<'a> Trial<'a> {
         let header = self.parse_header(line);
         header.time.as_ref().is_some_and(|(_, range)| {
             header.is_time_leading
+                // The bullet of a list is no column.
+                && line.iter().take(range.start).any(u8::is_ascii_alphanumeric)
                 && (Some(range.start) == state.time_start || is_banner && header.is_level_leading)
         })
     }

@@ -90,11 +90,12 @@ pub const LINE_NAMES: [&str; 7] = [
 pub const SHIPPER_LINE_NAMES: [&str; 3] = ["log", "MESSAGE", "textPayload"];
 
 /// The fields of shippers and their syslog sources: those of Vector, Filebeat, Logstash, Fluent Bit and rsyslog.
-pub const SHIPPER_MARKERS: [Marker; 7] = [
+pub const SHIPPER_MARKERS: [Marker; 8] = [
     Marker::Name("facility"),
     Marker::Name("source_type"),
     Marker::Name("agent.type"),
     Marker::Name("syslogtag"),
+    Marker::Name("programname"),
     Marker::Prefix("log.syslog."),
     Marker::Prefix("log.file."),
     Marker::Prefix("kubernetes."),

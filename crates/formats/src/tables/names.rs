@@ -77,7 +77,7 @@ pub const WRAPPERS: [&str; 9] = [
 /// Top-level objects beside [`WRAPPERS`] that describe the event's own request.
 pub static CONTEXT_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
     (),
-    "req request http httprequest headers request_headers context ctx extra meta span spans attributes",
+    "req request http httprequest headers request_headers context ctx extra meta span spans attributes named_tags",
 )]);
 
 /// Inside an error: the parts of an answer, and the request that was sent, which has the event's own trace.
@@ -109,6 +109,10 @@ pub const API_REQUEST_PREFIX: &str = "req_";
 /// The members of RFC 9457's problem details, in which ASP.NET Core adds its server's trace.
 pub const PROBLEM_MEMBERS: [&str; 2] = ["title", "status"];
 pub const PROBLEM_TRACE_NAME: &str = "traceId";
+
+/// The request ID of Elixir's LoggerJSON, and a logged response beside it.
+pub const METADATA_REQUEST_NAME: &str = "metadata.request_id";
+pub const METADATA_RESPONSE_PREFIX: &str = "metadata.response.";
 
 /// The end of the header that carries a request ID between services.
 pub const PROPAGATED_REQUEST_SUFFIX: &str = "xrequestid";

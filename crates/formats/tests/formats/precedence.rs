@@ -307,3 +307,46 @@ fn known_issue_1256_application_group_of_spring_boot() {
         "the group hides the application"
     );
 }
+
+#[test]
+fn startup_output_a_list_and_a_transport_hide_no_time_or_level() {
+    let banner = "WARNING: no config\n".to_owned() + &"Executing: CREATE TABLE a\n".repeat(400);
+    let time = "2024-03-05T10:00:00Z";
+    for (log, name, expected) in [
+        (
+            &*(banner.clone() + r#"error: failed {"timestamp":"TIME"}"#),
+            "time",
+            time,
+        ),
+        (
+            &(banner + r#"INFO:root:got {"timestamp":"TIME"}"#),
+            "time",
+            crate::support::MODIFIED,
+        ),
+        (
+            "ERROR TIME late:\n    - 2020-01-01T00:00:00Z ORD-7",
+            "time",
+            time,
+        ),
+        (
+            r#"{"severity":"info","programname":"a","message":"level=error msg=b"}"#,
+            "level",
+            "error",
+        ),
+    ] {
+        let values = list_values(&log.replace("TIME", time), name);
+        assert_eq!(values.last().unwrap(), expected, "{:?}", log.lines().last());
+    }
+}
+
+#[test]
+#[should_panic(expected = "2020-01-01")]
+fn known_issue_1310_payload_has_the_time_name_of_another_logger() {
+    let head = "{\"timestamp\":\"2024-03-05T10:00:00Z\",\"message\":\"a\"}\n".repeat(5);
+    let line =
+        r#"{"time":"2024-03-05T10:00:00Z","timestamp":"2020-01-01T00:00:00Z","message":"b"}"#;
+    assert_eq!(
+        list_values(&(head + line), "time")[5],
+        "2024-03-05T10:00:00Z"
+    );
+}

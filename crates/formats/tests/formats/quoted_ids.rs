@@ -1,6 +1,6 @@
 //! An event keeps its own IDs beside those of payloads and of other systems' answers.
 
-use crate::support::{TRACE, list_values};
+use crate::support::{SPAN, TRACE, list_values};
 
 const REQUEST: &str = "3f2b8c1e-7a4d-4e9b-b1c6-5d8e2f0a9c47";
 
@@ -147,4 +147,30 @@ fn the_members_of_an_object_inside_a_message_are_fields() {
             r#"TIME changed {"a":1} {"level":"fatal"}"#,
         ],
     );
+}
+
+#[test]
+fn a_nested_request_id_outranks_that_of_a_logged_response() {
+    check_values(
+        "request",
+        REQUEST,
+        &[
+            r#"{"named_tags":{"request_id":"OWN"},"payload":{"headers":{"x-request-id":"OTHER"}}}"#,
+            r#"{"metadata":{"request_id":"OWN","response":{"headers":{"x-request-id":"OTHER"}}}}"#,
+            r#"{"metadata":{"request_id":"OTHER"},"req":{"id":"OWN"}}"#,
+        ],
+    );
+}
+
+#[test]
+fn a_parent_id_may_be_a_traceparent() {
+    let log = r#"{"TraceId":"TRACE_ID","ParentId":"00-TRACE_ID-SPAN_ID-01"}"#;
+    check_values("parent_span_id", SPAN, &[log]);
+}
+
+#[test]
+#[should_panic(expected = "left: \"-\"")]
+fn known_issue_1309_traceparent_beside_a_trace_id_supplies_no_parent() {
+    let log = r#"{"trace_id":"TRACE_ID","traceparent":"00-TRACE_ID-SPAN_ID-01"}"#;
+    check_values("parent_span_id", SPAN, &[log]);
 }

@@ -1,0 +1,11 @@
+# Bug 1310: a list's row, a second logger and an rsyslog template were misread
+
+**Found by** the independent test of the kinds of fixed bugs, run by a model.
+
+**Symptom.** An indented row with a date became an event. A record took its payload's time. rsyslog's `severity` hid the inner level. No release had these.
+
+**Cause.** The rules of bugs 611, 603 and 606 were too wide.
+
+**Fix.** A padded column needs a letter or digit, and `programname` marks a shipper. Test: `startup_output_a_list_and_a_transport_hide_no_time_or_level`.
+
+**Partly open.** The second logger's record has the bytes of the first's with a payload `time`, which is bug 603 and needs only one logger. Test: `known_issue_1310_payload_has_the_time_name_of_another_logger`.
