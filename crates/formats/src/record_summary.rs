@@ -8,7 +8,6 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const MAX_FIELD_COUNT: usize = 32;
 const MAX_WORD_COUNT: usize = 16;
-const MAX_CONTENT_WORD_COUNT: usize = 64;
 /// The fields that syslog and container runtimes add.
 const TRANSPORT_NAMES: [&str; 3] = ["host", "msgid", "stream"];
 
@@ -29,8 +28,6 @@ pub struct RecordSummary {
     operands: Vec<u32>,
     /// The name and the value of the field that states the service.
     service: Option<(u32, u64)>,
-    /// See [`list_content_words`].
-    content_words: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,27 +56,6 @@ fn list_words(text: &[u8]) -> impl Iterator<Item = Word> {
         hash: xxh3_64(word) as u32,
         is_number: word.iter().all(u8::is_ascii_digit),
     })
-}
-
-/// The sorted hashes of the words in the message and in the values that supply no canonical field, whatever their letter
-/// case. Empty if there are over [`MAX_CONTENT_WORD_COUNT`].
-fn list_content_words(event: &Event<'_>) -> Vec<u32> {
-    let words = (event.fields())
-        .filter(|field| matches!(field.role, Role::Message | Role::Other) && !field.is_derived)
-        .filter(|field| !equals_any(field.name, &TRANSPORT_NAMES))
-        .flat_map(|field| {
-            field
-                .value
-                .split(|&byte| byte == b'_' || !is_word_byte(byte))
-        })
-        .filter(|word| !word.is_empty());
-    let hashes = words.map(|word| xxh3_64(&word.to_ascii_lowercase()) as u32);
-    let mut hashes = Vec::from_iter(hashes.take(MAX_CONTENT_WORD_COUNT + 1));
-    if hashes.len() > MAX_CONTENT_WORD_COUNT {
-        return Vec::new();
-    }
-    hashes.sort_unstable();
-    hashes
 }
 
 /// A duration has the hash of its nanoseconds, which is how Go's JSON handlers write it.
@@ -134,7 +110,6 @@ impl RecordSummary {
                     .map(|token| xxh3_64(token) as u32),
             ),
             service,
-            content_words: whole_message.map_or_else(|| list_content_words(event), |_| Vec::new()),
             words,
         }
     }
@@ -165,7 +140,6 @@ impl RecordSummary {
         };
         has_same_message
             && has_same_operands
-            && self.may_share_content(other)
             && (self.service.zip(other.service))
                 .is_none_or(|(own, other)| own.0 != other.0 || own == other)
             && self
@@ -174,14 +148,6 @@ impl RecordSummary {
                 .is_none_or(|(own, other)| own == other)
             // A formatter may leave out fields, but two seldom select different ones.
             && (self.has_fields_of(other) || other.has_fields_of(self))
-    }
-
-    /// False if both have content, and no word of it in common.
-    fn may_share_content(&self, other: &RecordSummary) -> bool {
-        let (own, other) = (&self.content_words, &other.content_words);
-        own.is_empty()
-            || other.is_empty()
-            || own.iter().any(|word| other.binary_search(word).is_ok())
     }
 
     /// False if the message has only tokens with punctuation, and `other` has none of them and none of the fields.

@@ -187,10 +187,21 @@ fn format_message(message: &[u8]) -> String {
     String::from_utf8_lossy(message.trim_ascii_end()).into_owned()
 }
 
+/// Whether `field` only repeats a pair of the message with its Unicode spaces.
+fn is_respelled_pair(event: &Event<'_>, field: &insitu_formats::Field<'_>) -> bool {
+    !field.value.is_ascii()
+        && event.fields().any(|pair| {
+            pair.is_derived && pair.name == field.name && pair.value != field.value && {
+                let [own, other] = [field.value, pair.value].map(String::from_utf8_lossy);
+                own.split_whitespace().eq(other.split_whitespace())
+            }
+        })
+}
+
 fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
     let (mut header, mut fields) = (String::new(), String::new());
     for field in event.fields().filter(|field| match field.role {
-        Role::Other | Role::RequestId => !field.is_derived,
+        Role::Other | Role::RequestId => !field.is_derived && !is_respelled_pair(event, field),
         // The source may take the service from another field.
         Role::Service => {
             field.name == b"service" && field.value != line.content.get_service().as_bytes()

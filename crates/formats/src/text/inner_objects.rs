@@ -37,7 +37,12 @@ impl<'a> Event<'a> {
         let line = &self.message[..find_any(self.message, 0, [b'\n'])];
         let is_payload = find_trailing_object(line).is_none_or(|start| {
             let label = line[..start].trim_ascii_end();
-            matches!(label, [.., b':' | b'=']) && ends_with_client_label(label)
+            // A database's `query:` is followed by the logger's own measurements.
+            matches!(label, [.., b':' | b'='])
+                && ends_with_client_label(label)
+                && !label
+                    .last_chunk::<6>()
+                    .is_some_and(|end| end.eq_ignore_ascii_case(b"query:"))
         });
         if is_payload { line } else { b"" }
     }

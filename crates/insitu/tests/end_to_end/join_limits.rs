@@ -321,18 +321,9 @@ fn known_issue_1083_record_without_a_message_is_no_copy_of_a_text_line() {
 }
 
 #[test]
-fn record_without_a_message_is_no_copy_of_a_text_line_without_its_values() {
-    let json = r#"{"time":"TIMEZ","service":"retrying","error":"disk full","trace_id":"ID"}"#;
-    check_copies(&[
-        (json, "TIMEZ WARN retrying the upload trace_id=ID", false),
-        (json, "TIMEZ WARN retrying (Disk) trace_id=ID", true),
-        (json, "TIMEZ WARN [full] retrying trace_id=ID", true),
-        (
-            &json.replace("disk full", ""),
-            "TIMEZ WARN retrying trace_id=ID",
-            true,
-        ),
-    ]);
+fn copy_that_prints_a_value_with_its_unit_is_no_certain_repetition() {
+    let json = r#"{"time":"TIMEZ","service":"retrying","elapsed_ms":120,"trace_id":"ID"}"#;
+    check_copies(&[(json, "TIMEZ WARN retrying took 120ms trace_id=ID", true)]);
 }
 
 #[test]

@@ -239,3 +239,71 @@ fn a_payload_states_no_duration_of_its_trace() {
         ],
     );
 }
+
+/// Writes one line for each of `messages`, 20 minutes apart. `TRACE` and a digit stand for a pair with a trace ID.
+fn write_messages(messages: &[&str]) -> tempfile::TempDir {
+    let logs = tempfile::tempdir().unwrap();
+    let lines = messages.iter().enumerate().map(|(index, message)| {
+        let message = message.replace("TRACE", "trace_id=4bf92f3577b34da6a3ce929d0e0e473");
+        format!("2024-03-05T10:{:02}:00Z INFO {message}\n", index * 20)
+    });
+    write_log(logs.path(), "a.log", &String::from_iter(lines));
+    logs
+}
+
+#[test]
+fn the_object_of_a_slow_query_states_its_duration() {
+    let logs = write_messages(&[r#"TRACE0 Slow query: {"duration_ms":6000}"#]);
+    let query = ["traces", "{slow} and duration>5s", "--since=all"];
+    check_outputs(logs.path(), &[(&query, r#""total":1"#)]);
+}
+
+#[test]
+fn an_ambiguous_value_outside_all_traces_is_no_gap_for_a_pattern() {
+    let logs = write_messages(&["took=2s TRACE0", "took=1,250ms", "took=2s TRACE1"]);
+    check_outputs(
+        logs.path(),
+        &[
+            (
+                &["traces", "{took>1s}", "--since=all"],
+                r#""summary","status":"complete""#,
+            ),
+            (
+                &["search", "took>1s", "--since=all"],
+                r#""summary","status":"partial""#,
+            ),
+        ],
+    );
+}
+
+#[test]
+#[should_panic(expected = r#""whole":false"#)]
+fn known_issue_1328_ambiguous_value_leaves_other_timelines_whole() {
+    let logs = write_messages(&["took=2s TRACE0", "took=1,250ms TRACE1"]);
+    let query = ["traces", "{took>1s}", "--since=all"];
+    check_outputs(logs.path(), &[(&query, r#""whole":true"#)]);
+}
+
+#[test]
+#[should_panic(expected = "an event has values past the field limit")]
+fn known_issue_1324_excess_array_is_no_gap_for_its_sibling() {
+    let logs = tempfile::tempdir().unwrap();
+    let data = format!(r#"{{"status":200,"ids":[{}7]}}"#, "1,".repeat(95_000));
+    let log = format!("{{\"time\":\"2024-03-05T10:00:00Z\",\"data\":{data}}}\n");
+    write_log(logs.path(), "a.log", &log);
+    let query = ["search", "data.status>=500", "--since=all"];
+    check_outputs(logs.path(), &[(&query, r#""summary","status":"complete""#)]);
+}
+
+#[test]
+fn text_output_has_a_value_with_a_unicode_space_once() {
+    let _machine = share_machine();
+    let logs = write_messages(&["user=\"Ann\u{3000}Lee\" logged in"]);
+    let cluster = start_cluster(logs.path());
+    let output = cluster
+        .client
+        .run(&["search", "logged", "--since=all"])
+        .unwrap();
+    let output = String::from_utf8_lossy(&output.stdout);
+    assert_eq!(output.matches("Lee").count(), 1, "{output}");
+}

@@ -11,7 +11,7 @@ use insitu_formats::limits::MAX_FIELD_COUNT;
 use insitu_logfiles::ReadError;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_query::filter::{Filter, Target};
-use insitu_query::ids::IdKinds;
+use insitu_query::ids::{IdKinds, RankMask};
 use insitu_query::number::{CommaMeaning, split_list};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
@@ -29,11 +29,14 @@ impl NodeSnapshot {
                     .map(|predicate| predicate.target.build_comma_filter()),
             );
             if !comma_filters.is_empty() {
-                let conditions = [
+                let mut conditions = vec![
                     filter.assume_skipped_values(true),
                     Filter::Or(comma_filters),
                 ];
-                self.check_once(format!("{filter:?}"), window, || {
+                let id_filter = (selection.ids).map(|ids| ids.build_presence_filter(RankMask::MAX));
+                let key = format!("{filter:?} {id_filter:?}");
+                conditions.extend(id_filter);
+                self.check_once(key, window, || {
                     self.report_ambiguous_events(conditions, window, |file, located| {
                         filter.decide(located.event, file.get_fields()).is_none()
                     })
@@ -68,7 +71,7 @@ impl NodeSnapshot {
         };
         let target = self.get_fields().extracts.find_target(name);
         let meaning = CommaMeaning::from_name(name);
-        let conditions = [filter.clone(), target.build_comma_filter()];
+        let conditions = vec![filter.clone(), target.build_comma_filter()];
         let window = window.exclude_far_future(self.time);
         self.report_ambiguous_events(conditions, window, |file, located| {
             let values = target.list_elements(located.event, file.get_fields());
@@ -97,11 +100,11 @@ impl NodeSnapshot {
 
     fn report_ambiguous_events(
         &self,
-        conditions: [Filter; 2],
+        conditions: Vec<Filter>,
         window: Window,
         is_undecided: impl Fn(&LogFile, &LocatedEvent<'_, '_>) -> bool + Sync,
     ) {
-        let filter = Filter::And(conditions.into());
+        let filter = Filter::And(conditions);
         let visit = |file: &LogFile, located: &LocatedEvent<'_, '_>| {
             if is_undecided(file, located) {
                 self.add_event_gap(file, located, AMBIGUOUS_DETAIL);
