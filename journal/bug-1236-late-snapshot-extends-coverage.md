@@ -7,3 +7,5 @@
 - **Rejected.** Leaving those lines out. A line that is dated ahead may have been on disk before the query, and must be included.
 - **Cost.** A `complete` result can have a timeline that is not `whole`. The oracle accepts that only for a trace with a line after the query's start.
 - **Tests.** `coverage::late_snapshot_extends_no_coverage` and `timeline_that_only_a_late_snapshot_reaches_is_not_whole`.
+
+**The oracle** accepts `whole: false` in a complete result only for a timeline with a late line. At first it ignored shared lines, and refused a right answer of `linked_ids_keep_the_promises` whose late line was a batch's.

@@ -4,7 +4,7 @@ use crate::layout::{LogFile, hash_path};
 use crate::scan_cache::ScanCache;
 use foldhash::HashMap;
 use insitu_query::Micros;
-use insitu_query::time::Window;
+use insitu_query::time::{MINUTE, Window};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -14,6 +14,8 @@ use std::{fs, io};
 const STATE_FILE_NAME: &str = "deleted-logs-v1";
 /// Past this, the oldest entries become one that spans their times.
 const MAX_DELETED_COUNT: usize = 1024;
+/// An event that is dated this much after its file's last write is misdated.
+const MAX_TIMESTAMP_LEAD: Micros = MINUTE;
 
 pub struct DeletedLogs {
     state: Mutex<State>,
@@ -186,7 +188,8 @@ fn describe_files(files: &[LogFile], scan_cache: &ScanCache) -> HashMap<u64, Lis
                     _ => known
                         .until
                         .max(generation.modified.min(next_time.unwrap_or(Micros::MAX))),
-                },
+                }
+                .min(generation.modified.saturating_add(MAX_TIMESTAMP_LEAD)),
                 is_live: index + 1 == files.len(),
                 listed_at: now,
                 first_listed_at: now,

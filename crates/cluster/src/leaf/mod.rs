@@ -169,7 +169,7 @@ impl Leaf {
             .clone()
     }
 
-    /// The time of each deleted log, and the margin before it, since a negated step may follow that much later.
+    /// The time of each deleted log, with the margin before it and the lookback after it, for the trace's other steps.
     pub fn list_deleted_times(&self) -> Vec<Window> {
         let tests_duration = self
             .statement
@@ -181,7 +181,7 @@ impl Leaf {
         let searched_window = self.get_searched_window();
         let windows = (self.get_snapshot().list_deleted_windows().into_iter())
             .filter(|window| window.overlaps(searched_window))
-            .map(|window| window.widen(self.request.options.margin, 0));
+            .map(|window| window.widen(self.request.options.margin, self.request.options.lookback));
         insitu_join::links::normalize_times(windows.collect())
     }
 

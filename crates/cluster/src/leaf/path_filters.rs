@@ -7,6 +7,7 @@ use insitu_query::filter::{Filter, Target, Test};
 use lru::LruCache;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashSet};
+use std::path::Path;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -63,6 +64,11 @@ impl Leaf {
         let mut paths = (cached_paths.clone())
             .unwrap_or_else(|| Arc::new(self.load_snapshot_state(key).unwrap_or_default()));
         let files = snapshot.list_files();
+        for file in &files {
+            if is_replacement(&paths, file) {
+                Arc::make_mut(&mut paths).remove(&file.generation);
+            }
+        }
         let has_new_file = files
             .iter()
             .any(|file| !paths.contains_key(&file.generation));
@@ -81,6 +87,24 @@ impl Leaf {
             false => snapshot.apply_filter_paths(&paths).unwrap_or(snapshot),
         }
     }
+}
+
+/// Whether `file` was renamed into the place of a log, as `app.log.tmp` is to `app.log`, and not rotated.
+fn is_replacement(paths: &FirstPaths, file: &SnapshotFile) -> bool {
+    let Some(first_path) = paths
+        .get(&file.generation)
+        .filter(|path| **path != file.path)
+    else {
+        return false;
+    };
+    let [first_stem, stem] = [first_path, &file.path].map(|path| {
+        Path::new(path)
+            .file_prefix()
+            .unwrap_or_default()
+            .as_encoded_bytes()
+    });
+    file.path.len() < first_path.len()
+        || !stem.starts_with(first_stem) && paths.values().any(|path| *path == file.path)
 }
 
 /// Adds the new ones of `files` to `paths`. Those between a known file and a new one at its first path were written

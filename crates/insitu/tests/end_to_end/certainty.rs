@@ -233,3 +233,67 @@ fn known_issue_1258_log_is_deleted_while_its_agent_is_down() {
     let (_, certain_count) = count_matches(&cluster, pattern);
     assert_eq!(certain_count, 0, "the absence is certain");
 }
+
+/// Counts `{shipped} and not {paid}` for one trace that is shipped at `shipped_second`, after the agent has seen the
+/// deletion of a rotation with `paid` at `paid_seconds` for `paid_trace`.
+fn count_unpaid_after_deletion(
+    paid_trace: usize,
+    paid_seconds: &[i64],
+    shipped_second: i64,
+    lookback: i64,
+) -> (u64, u64) {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let write_events = |node, message, trace, seconds: &[i64]| {
+        let event =
+            serde_json::json!({"msg": message, "trace_id": ScriptedLogs::format_trace_id(trace)});
+        write_log(
+            logs.path(),
+            node,
+            "app",
+            seconds.iter().map(|&second| (second, event.clone())),
+        );
+    };
+    write_events("shop", "shipped", 0, &[shipped_second]);
+    write_events("payment", "paid", paid_trace, paid_seconds);
+    let path = logs.path().join("payment/app.log.1");
+    fs::rename(logs.path().join("payment/app.log"), &path).unwrap();
+    let modified = UNIX_EPOCH + Duration::from_micros((FLEET_START + SECOND) as u64);
+    fs::File::open(&path)
+        .unwrap()
+        .set_modified(modified)
+        .unwrap();
+    write_events("payment", "listening", 2, &[2]);
+    let cluster = start_cluster(logs.path());
+    cluster.client.wait_until_indexed().unwrap();
+    let query = Query {
+        lookback,
+        ..Query::traces("{shipped} and not {paid}", ALL_TIME)
+    };
+    cluster.client.run_query(&query).unwrap();
+    fs::remove_file(path).unwrap();
+    get_counts(&cluster.client.run_query(&query).unwrap().summary)
+}
+
+#[test]
+fn misdated_line_of_a_deleted_log_leaves_later_absences_certain() {
+    assert_eq!(
+        count_unpaid_after_deletion(1, &[0, 900_000, 1], 300_000, MINUTE),
+        (1, 1)
+    );
+}
+
+#[test]
+fn absence_is_not_certain_within_the_lookback_after_a_deleted_log() {
+    assert_eq!(
+        count_unpaid_after_deletion(0, &[0, 1], 300, 10 * MINUTE),
+        (1, 0)
+    );
+}
+
+#[test]
+#[should_panic(expected = "the absence is certain")]
+fn known_issue_1329_negated_step_precedes_the_lookback_in_a_deleted_log() {
+    let counts = count_unpaid_after_deletion(0, &[0, 1], 300, MINUTE);
+    assert_eq!(counts.1, 0, "the absence is certain");
+}

@@ -1053,3 +1053,25 @@ fn known_issue_1295_service_filter_follows_a_renamed_log() {
         "the line before the rename is missing"
     );
 }
+
+#[test]
+fn path_filter_follows_a_file_that_is_renamed_to_its_path() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |name| logs.path().join("alpha").join(name);
+    let first_line = format_line(9, "started");
+    append_text(&get_path("app.log"), &first_line);
+    let names = ["app.log.tmp", "new.log"];
+    for name in names {
+        append_text(&get_path(name), &format_line(8, name));
+    }
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["path:*/app.log"]);
+    follower.wait_for_text(&first_line);
+    for name in names {
+        fs::rename(get_path(name), get_path("app.log")).unwrap();
+        let line = format_line(0, &format!("replaced by {name}"));
+        append_text(&get_path("app.log"), &line);
+        assert_eq!(follower.wait_for_text(&line).matches(&line).count(), 1);
+    }
+}

@@ -266,11 +266,11 @@ fn an_ambiguous_value_outside_all_traces_is_no_gap_for_a_pattern() {
         &[
             (
                 &["traces", "{took>1s}", "--since=all"],
-                r#""summary","status":"complete""#,
+                r#""final":true,"status":"complete""#,
             ),
             (
                 &["search", "took>1s", "--since=all"],
-                r#""summary","status":"partial""#,
+                r#""final":true,"status":"partial""#,
             ),
         ],
     );
@@ -292,7 +292,10 @@ fn known_issue_1324_excess_array_is_no_gap_for_its_sibling() {
     let log = format!("{{\"time\":\"2024-03-05T10:00:00Z\",\"data\":{data}}}\n");
     write_log(logs.path(), "a.log", &log);
     let query = ["search", "data.status>=500", "--since=all"];
-    check_outputs(logs.path(), &[(&query, r#""summary","status":"complete""#)]);
+    check_outputs(
+        logs.path(),
+        &[(&query, r#""final":true,"status":"complete""#)],
+    );
 }
 
 #[test]

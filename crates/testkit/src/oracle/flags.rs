@@ -5,6 +5,7 @@ use crate::Query;
 use crate::answer::{Answer, Certainty, NodeCoverage, NodeStatus, Status};
 use crate::time::{Micros, SECOND};
 use anyhow::Result;
+use std::collections::HashSet;
 
 /// A longer result may send timelines before a later page loses a node. They are checked to be whole.
 const MAX_SINGLE_PAGE_RESULTS: usize = 100;
@@ -101,6 +102,10 @@ pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Resul
         .min()
         .unwrap_or(Micros::MAX);
     let min_late_time = query_start.max(first_end - SECOND);
+    let lines = answer.traces.iter().flat_map(|trace| &trace.events);
+    let late_ids = HashSet::<&str>::from_iter(
+        (lines.filter(|line| line.time > min_late_time)).map(|line| &*line.id),
+    );
     for trace in &answer.traces {
         // Only such a timeline is compared with the complete logs.
         let is_verified = trace.whole == Some(true) && !trace.has_unknown_id();
@@ -113,7 +118,11 @@ pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Resul
             trace.trace_id
         );
         // Only a node that the query has reached late has searched the time of such a line.
-        let has_late_line = trace.events.iter().any(|line| line.time > min_late_time);
+        let has_late_line = trace.events.iter().any(|line| late_ids.contains(&*line.id))
+            || trace
+                .shared_events
+                .iter()
+                .any(|shared| late_ids.contains(&*shared.id));
         require!(
             trace.whole != Some(false) || status != Status::Complete || has_late_line,
             Flags,
