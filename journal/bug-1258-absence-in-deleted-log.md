@@ -8,3 +8,4 @@
 - **Rejected.** Treating every `before_oldest_log` gap as missing data: each new pod would cost all certainty. Making the node `partial`: retention is no fault. Ruling a deleted log out by `service:`: a line's own field overrides its file's service.
 - **Limit.** A log that was deleted while no agent ran, or before the node was rebuilt, counts as a stream that starts late: `known_issue_1258_log_is_deleted_while_its_agent_is_down`. A rebuilt node has no record of its logs. Storing the times of all listed files would cover the other case, and was not tried: it must tell a deletion from a source that was removed from the config. Agents before 0.3.0 neither report nor apply these times.
 - **Cost.** True absences in such a time, or within the margin before it, are only `possible`, which is frequent where pods are deleted all the time. Such a query sends tuples instead of presence sets. Each listing updates one map entry per file. Two optional protocol fields.
+- **Follow-up.** A review found that a stream that could not be listed counted as deleted. It no longer does. That race has no test.

@@ -5,3 +5,5 @@
 - **Cause.** The date in the name was taken for that of the first event, but logrotate names the day of the rotation.
 - **Fix.** A name cannot put the last event after the last write.
 - **Test.** `date_in_a_name_moves_no_time_of_day_past_the_last_write` in crates/storage/tests/rotation/times.rs.
+
+**What is left.** A last write over 10 hours after the last timestamp looks like another zone (bug 1320). Test: `known_issue_1314_date_in_a_name_moves_times_of_day_after_a_late_write`.

@@ -2,7 +2,8 @@
 
 use crate::layout::{LogFile, hash_path};
 use crate::scan_cache::ScanCache;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use insitu_logfiles::Problem;
 use insitu_query::Micros;
 use insitu_query::time::{MINUTE, Window};
 use parking_lot::Mutex;
@@ -67,8 +68,16 @@ impl DeletedLogs {
         }
     }
 
-    /// `files` are all those of a listing that began after `started`.
-    pub fn record_listing(&self, files: &[LogFile], started: Instant, scan_cache: &ScanCache) {
+    /// `files` are all those of a listing that began after `started`. It shows no deletion in a stream among its `problems`.
+    pub fn record_listing(
+        &self,
+        files: &[LogFile],
+        problems: &[Problem],
+        started: Instant,
+        scan_cache: &ScanCache,
+    ) {
+        let unlisted_streams =
+            HashSet::from_iter(problems.iter().map(|problem| hash_path(&problem.path)));
         let mut listed = describe_files(files, scan_cache);
         let state = &mut *self.state.lock();
         // A listing that began before a deletion was recorded does not show that the file has returned.
@@ -82,7 +91,9 @@ impl DeletedLogs {
         let mut has_changed = false;
         // A concurrent listing may have added a file that is newer than `files`.
         let is_deleted = |id: &u64, log: &mut ListedLog| {
-            !listed.contains_key(id) && log.first_listed_at <= started
+            !listed.contains_key(id)
+                && log.first_listed_at <= started
+                && !unlisted_streams.contains(&log.stream_hash)
         };
         for (generation_id, log) in state.listed.extract_if(is_deleted) {
             let unobserved = started.saturating_duration_since(log.listed_at).as_micros() as Micros;

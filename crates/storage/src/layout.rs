@@ -280,7 +280,12 @@ impl Layout {
             order_files(stream_files, first_index, stream, &shared.scan_cache, work);
         }
         if groups.is_none() && bounds.is_none() {
-            (shared.deleted_logs).record_listing(&files, started, &shared.scan_cache);
+            (shared.deleted_logs).record_listing(
+                &files,
+                &listing.problems,
+                started,
+                &shared.scan_cache,
+            );
             if shared.indexer.is_none() {
                 shared.deleted_logs.save_state();
             }

@@ -828,7 +828,7 @@ fn stack_trace_is_printed_although_many_logs_end_with_a_match() {
 #[test]
 fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
     let _machine = share_machine();
-    for (limit, old_count, other_count) in [(3, 10, 1), (5, 2, 1), (3, 10, 4)] {
+    for (limit, old_count, other_count) in [(3, 10_u64, 1), (5, 2, 1), (3, 10, 4)] {
         let logs = tempfile::tempdir().unwrap();
         let [alpha, beta] = ["alpha", "beta"].map(|node| logs.path().join(node).join("app.log"));
         append_text(
@@ -853,7 +853,9 @@ fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
         append_text(&alpha, &format_line(400, "late"));
         cluster.restart_agent("beta").unwrap();
         follower.wait_for_text("during the outage");
-        follower.wait_for_text(&format!("request {}", old_count - 1));
+        for index in old_count - old_count.min(limit)..old_count {
+            follower.wait_for_text(&format!("request {index}"));
+        }
         let output = follower.wait_for_text("late");
         assert_eq!(
             output.lines().count() as u64,

@@ -1225,3 +1225,41 @@ fn pairs_that_nodes_repeat_beyond_the_margin_are_linked() {
     assert_eq!(answer.summary["status"], "complete");
     assert_eq!(answer.get_counts(), (400, 400));
 }
+
+/// Each trace's ID is the request ID of 100 others. The links of all traces exceed one reply, and those of a page do not.
+#[test]
+fn export_asks_an_earlier_release_only_for_the_links_of_a_page() {
+    const TRACE_COUNT: usize = 5_300;
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let time = format_time(FLEET_START);
+    let (mut shop, mut worker) = (String::new(), format!("{time} INFO idle request_id={R}\n"));
+    for trace in 1..=TRACE_COUNT {
+        let id = format!("{}{trace:08x}", &T[..24]);
+        shop += &format!("{time} INFO ordered trace_id={id}\n");
+        for job in 0..100 {
+            worker += &format!(
+                "{time} INFO ran trace_id={}{job:02x}{trace:08x} request_id={id}\n",
+                &U[..22]
+            );
+        }
+    }
+    for (node, text) in [("shop", shop), ("worker", worker)] {
+        std::fs::create_dir(logs.path().join(node)).unwrap();
+        std::fs::write(logs.path().join(node).join("app.log"), text).unwrap();
+    }
+    std::fs::write(
+        logs.path().join("worker/insitu.toml"),
+        "simulated_feature_level = 1",
+    )
+    .unwrap();
+    let cluster = start_cluster(logs.path());
+    cluster.client.wait_until_indexed().unwrap();
+    let client = cluster.client.with_coordinators(&["shop".into()]).unwrap();
+    let query = Query::traces("{ordered}", ALL_TIME).with_limit(None);
+    let answer = client.run_query(&query).unwrap();
+    assert_eq!(
+        (answer.summary.reason, answer.traces.len()),
+        (None, TRACE_COUNT)
+    );
+}

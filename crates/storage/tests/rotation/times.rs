@@ -373,3 +373,13 @@ fn times_of_day_from_an_eastern_zone_keep_the_date_in_their_name() {
     set_modified(&path, MIDNIGHT + 3 * HOUR);
     check_times(&mut node, &times);
 }
+
+#[test]
+#[should_panic(expected = "time: 1709686800000000")]
+fn known_issue_1314_date_in_a_name_moves_times_of_day_after_a_late_write() {
+    let mut node = Node::new(false);
+    let (path, times) = (node.get_log_path("a.log-20240306"), [MIDNIGHT + HOUR]);
+    append_times_of_day(&path, &times);
+    set_modified(&path, MIDNIGHT + 13 * HOUR);
+    check_times(&mut node, &times);
+}
