@@ -5,4 +5,4 @@
 - **Cause.** The round before the fetch asks for the pairs of all winners. An agent of f0cb4ee leaves the query if they exceed its reply.
 - **Fix.** That round is removed, also for bug 1311.
 - **Cost.** Bug 1223 is open again.
-- **Test.** As for bug 1311.
+- **Test.** `export_asks_an_earlier_release_only_for_the_links_of_a_page`.

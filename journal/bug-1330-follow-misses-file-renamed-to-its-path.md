@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 1294 kept the first path of a file for good.
 
-**Fix.** A file takes its new path if that is shorter, or if it was another file's first path and does not extend the old name.
+**Fix.** A file takes its new path if that newly passes a path test. A first rule, which compared the two names, caused bugs 1332 and 1334.
 
 **Test.** `path_filter_follows_a_file_that_is_renamed_to_its_path`.
 

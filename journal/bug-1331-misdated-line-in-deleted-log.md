@@ -6,8 +6,8 @@
 
 **Cause.** The fix of bug 1258 took a deleted log to reach its latest timestamp.
 
-**Fix.** It reaches at most a minute past its last write.
+**Fix.** It reaches at most 14 hours past its last write.
 
 **Test.** `misdated_line_of_a_deleted_log_leaves_later_absences_certain`.
 
-**Cost and attempts.** A deleted log whose times are ahead because of a wrong zone affects too short a time.
+**Cost and attempts.** A limit of one minute caused bug 1333.

@@ -5,7 +5,7 @@ use crate::scan_cache::ScanCache;
 use foldhash::{HashMap, HashSet};
 use insitu_logfiles::Problem;
 use insitu_query::Micros;
-use insitu_query::time::{MINUTE, Window};
+use insitu_query::time::{HOUR, Window};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -15,8 +15,8 @@ use std::{fs, io};
 const STATE_FILE_NAME: &str = "deleted-logs-v1";
 /// Past this, the oldest entries become one that spans their times.
 const MAX_DELETED_COUNT: usize = 1024;
-/// An event that is dated this much after its file's last write is misdated.
-const MAX_TIMESTAMP_LEAD: Micros = MINUTE;
+/// An event that is dated this much after its file's last write is misdated, whatever its zone.
+const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
 
 pub struct DeletedLogs {
     state: Mutex<State>,

@@ -7,7 +7,6 @@ use insitu_query::filter::{Filter, Target, Test};
 use lru::LruCache;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashSet};
-use std::path::Path;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -56,7 +55,8 @@ impl Leaf {
     /// See [`insitu_model::request::Options::follower_id`].
     pub(super) fn apply_followed_paths(&self, snapshot: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
         let follower_id = self.request.options.follower_id;
-        if follower_id.is_none() || self.list_path_tests().is_empty() {
+        let tests = self.list_path_tests();
+        if follower_id.is_none() || tests.is_empty() {
             return snapshot;
         }
         let key = xxh3_64(&encode_state_file(&(follower_id, &self.statement.groups)));
@@ -65,7 +65,7 @@ impl Leaf {
             .unwrap_or_else(|| Arc::new(self.load_snapshot_state(key).unwrap_or_default()));
         let files = snapshot.list_files();
         for file in &files {
-            if is_replacement(&paths, file) {
+            if is_renamed_into_filter(&paths, file, &tests) {
                 Arc::make_mut(&mut paths).remove(&file.generation);
             }
         }
@@ -89,22 +89,15 @@ impl Leaf {
     }
 }
 
-/// Whether `file` was renamed into the place of a log, as `app.log.tmp` is to `app.log`, and not rotated.
-fn is_replacement(paths: &FirstPaths, file: &SnapshotFile) -> bool {
-    let Some(first_path) = paths
+/// Whether `file` was renamed to a path that newly passes one of `tests`, as `app.log.tmp` is to `app.log`.
+fn is_renamed_into_filter(paths: &FirstPaths, file: &SnapshotFile, tests: &[&Test]) -> bool {
+    let first_path = paths
         .get(&file.generation)
-        .filter(|path| **path != file.path)
-    else {
-        return false;
-    };
-    let [first_stem, stem] = [first_path, &file.path].map(|path| {
-        Path::new(path)
-            .file_prefix()
-            .unwrap_or_default()
-            .as_encoded_bytes()
-    });
-    file.path.len() < first_path.len()
-        || !stem.starts_with(first_stem) && paths.values().any(|path| *path == file.path)
+        .filter(|path| **path != file.path);
+    first_path.is_some_and(|path| {
+        (tests.iter())
+            .any(|test| test.matches(file.path.as_bytes()) && !test.matches(path.as_bytes()))
+    })
 }
 
 /// Adds the new ones of `files` to `paths`. Those between a known file and a new one at its first path were written

@@ -350,3 +350,27 @@ fn known_issue_1310_payload_has_the_time_name_of_another_logger() {
         "2024-03-05T10:00:00Z"
     );
 }
+
+#[test]
+#[should_panic(expected = "the line lacks its own time")]
+fn known_issue_1337_startup_output_with_three_warnings_hides_times() {
+    let banner = "WARNING: no config\n".repeat(3) + &"Executing: CREATE TABLE a\n".repeat(400);
+    let log = banner + r#"error: failed {"timestamp":"2024-03-05T10:00:00Z"}"#;
+    let times = list_values(&log, "time");
+    assert_eq!(
+        times.last().unwrap(),
+        "2024-03-05T10:00:00Z",
+        "the line lacks its own time"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a pair of the message is the service")]
+fn known_issue_1335_message_of_rsyslog_supplies_the_service() {
+    let log = r#"{"severity":"info","programname":"auth","message":"user=ann result=denied service=imap"}"#;
+    assert_ne!(
+        list_values(log, "service")[0],
+        "imap",
+        "a pair of the message is the service"
+    );
+}

@@ -174,3 +174,10 @@ fn known_issue_1309_traceparent_beside_a_trace_id_supplies_no_parent() {
     let log = r#"{"trace_id":"TRACE_ID","traceparent":"00-TRACE_ID-SPAN_ID-01"}"#;
     check_values("parent_span_id", SPAN, &[log]);
 }
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn known_issue_1336_nested_request_id_loses_to_that_of_a_logged_response() {
+    let log = r#"{"data":{"request_id":"OWN","response":{"headers":{"x-request-id":"OTHER"}}}}"#;
+    check_values("request", REQUEST, &[log]);
+}

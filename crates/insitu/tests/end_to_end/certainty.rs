@@ -297,3 +297,11 @@ fn known_issue_1329_negated_step_precedes_the_lookback_in_a_deleted_log() {
     let counts = count_unpaid_after_deletion(0, &[0, 1], 300, MINUTE);
     assert_eq!(counts.1, 0, "the absence is certain");
 }
+
+#[test]
+fn deleted_log_of_an_eastern_zone_leaves_no_absence_certain() {
+    assert_eq!(
+        count_unpaid_after_deletion(0, &[7_200, 7_201], 7_200, MINUTE),
+        (1, 0)
+    );
+}

@@ -1057,6 +1057,24 @@ fn known_issue_1295_service_filter_follows_a_renamed_log() {
 }
 
 #[test]
+fn path_filter_follows_a_file_to_a_new_longer_path() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let get_path = |name| logs.path().join("alpha").join(name);
+    append_text(&get_path("mail-failed.log"), &format_line(9, "bounced"));
+    append_text(&get_path("job.log"), &format_line(8, "started"));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["path:*-failed.log"]);
+    follower.wait_for_text("bounced");
+    fs::rename(get_path("job.log"), get_path("job-failed.log")).unwrap();
+    append_text(&get_path("job-failed.log"), &format_line(0, "aborted"));
+    assert_eq!(
+        follower.wait_for_text("aborted").matches("aborted").count(),
+        1
+    );
+}
+
+#[test]
 fn path_filter_follows_a_file_that_is_renamed_to_its_path() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
