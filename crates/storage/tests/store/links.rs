@@ -147,7 +147,8 @@ impl<'a> BruteForce<'a> {
         for ((_, _, child), pairs) in pairs_by_hour {
             let parents = BTreeSet::from_iter(pairs.iter().map(|pair| pair.0));
             let is_request_id = rule.fields[0] <= 1 && child.0 <= 1;
-            if parents.len() <= 100 || !is_request_id || (rule.fields[0], child.0) == (0, 0) {
+            let max_parent_count = if is_request_id { 100 } else { 10_000 };
+            if parents.len() <= max_parent_count || (rule.fields[0], child.0) == (0, 0) {
                 rule.pairs.extend(pairs);
             }
         }
