@@ -4,5 +4,5 @@
 - **Symptom.** After `touch` or a replacement of the live file, it and its equal backup both counted. It was never released.
 - **Cause.** The fix of 1296 let the backup succeed the vanished generation, and the live file count as a new run.
 - **Failed attempt.** Exceptions for a replaced live file, `.bak` and `cp -p` passed the finder's script, but could not cover a plain `cp` from the rotation.
-- **Fix.** That of 1296 is undone.
+- **Fix.** That attempt at 1296 is undone. Its later fix keeps a known backup a copy.
 - **Test.** `backup_of_a_long_log_adds_nothing_after_that_is_rewritten` in crates/logfiles/tests/files/undated.rs.

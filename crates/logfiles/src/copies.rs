@@ -11,12 +11,13 @@ use crate::cursor::FileCursor;
 use crate::discovery::Member;
 use crate::error::ReadError;
 use crate::file::LogFile;
-use crate::fingerprint::Fingerprint;
+use crate::fingerprint::{Fingerprint, LocalTime};
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::names::{NameRank, strip_compression};
 use crate::reconcile::StreamState;
 use crate::stamp::{Stamp, get_birth_time};
 use recurring::StreamChange;
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::fs;
 use std::path::Path;
@@ -26,12 +27,17 @@ use std::sync::Arc;
 pub(crate) const MODIFICATION_TIME_RESOLUTION: i64 = 2_000_000_000;
 /// Up to this size, a compressed file is decoded at each listing while it is written.
 const SMALL_ARCHIVE_SIZE: u64 = 64 << 10;
+/// The bytes at the end of a file that are searched for its last timestamp.
+const TAIL_LENGTH: usize = 16 << 10;
 
 /// A file that has content.
 pub(crate) struct Candidate<'a> {
     pub member_index: usize,
     pub member: &'a Member,
     pub fingerprint: Arc<Fingerprint>,
+    /// These two are read at most once for all the files that this one is compared with.
+    pub lacks_event_times: OnceCell<Result<bool, ReadError>>,
+    pub last_time: OnceCell<Option<LocalTime>>,
 }
 
 /// Keeps the longest file of each content, in the given order. [`ReadError::Gone`] asks for another listing.
@@ -102,6 +108,9 @@ pub(crate) trait ContentComparer {
 
     fn read_stamp(&self, path: &Path) -> Option<Stamp>;
 
+    /// The last time near the end of `file`, unless that is a long archive.
+    fn read_last_time(&self, file: ObservedFile<'_>) -> Option<LocalTime>;
+
     /// False only if the file at `path`, which has `fingerprint` and starts like `original`, is known to differ from it.
     fn may_continue(
         &self,
@@ -127,6 +136,14 @@ impl ContentComparer for Arc<Cache> {
 
     fn read_stamp(&self, path: &Path) -> Option<Stamp> {
         Stamp::read(path).ok()
+    }
+
+    fn read_last_time(&self, file: ObservedFile<'_>) -> Option<LocalTime> {
+        let content = file.fingerprint;
+        let is_cheap = content.compression.is_none() || content.prefix_hash.is_none();
+        let length = content.get_length().filter(|_| is_cheap)?;
+        let offset = length.saturating_sub(TAIL_LENGTH as u64);
+        LocalTime::find_last(&file.read_text(offset, TAIL_LENGTH, self).ok()?)
     }
 
     fn may_continue(
@@ -184,10 +201,20 @@ fn find_copy<'a, 'b>(
         };
     }
     let is_equal = shorter_end.offset == longer_end.offset;
-    let may_recur = shorter.fingerprint.may_recur()
+    let has_late_events = || {
+        !shorter.fingerprint.is_short_text()
+            && (shorter
+                .last_time
+                .get_or_init(|| cache.read_last_time(shorter.as_file())))
+            .is_some()
+    };
+    let may_recur = (shorter.fingerprint.may_recur() && !has_late_events())
         || shorter
             .fingerprint
             .may_recur_unterminated(&longer.fingerprint);
+    if !may_recur && change.are_separate_runs(shorter, longer, is_equal, cache)? {
+        return Ok(None);
+    }
     if !may_recur || change.is_copy(shorter, longer, cache) {
         return Ok(Some(shorter));
     }
@@ -349,6 +376,21 @@ impl ObservedFile<'_> {
             self.open_cursor(cache)?.decode_to_end(&|| ())?;
         }
         self.fingerprint.get_end_mark().ok_or(ReadError::Gone)
+    }
+
+    fn read_text(
+        &self,
+        offset: u64,
+        max_length: usize,
+        cache: &Arc<Cache>,
+    ) -> Result<Vec<u8>, ReadError> {
+        let mut text = vec![0; max_length];
+        let length = match self.open_cursor(cache)?.read_at(offset, &mut text) {
+            Err(ReadError::Damaged(_)) => 0,
+            result => result?,
+        };
+        text.truncate(length);
+        Ok(text)
     }
 
     fn has_mark(&self, mark: &ContentMark, cache: &Arc<Cache>) -> Result<bool, ReadError> {

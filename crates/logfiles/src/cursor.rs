@@ -1,7 +1,7 @@
 //! Reads one file for as long as it holds the content of a fingerprint.
 
 use crate::cache::Cache;
-use crate::decode::{Archive, Decompressor};
+use crate::decode::{Archive, Decompressor, get_hashed_range};
 use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
 use crate::fingerprint::Fingerprint;
@@ -19,6 +19,8 @@ pub(crate) struct FileCursor {
     file: Arc<LogFile>,
     fingerprint: Arc<Fingerprint>,
     decompressor: Option<Decompressor>,
+    /// The end of the archive's bytes that [`Self::check_input`] has hashed.
+    checked_input_end: u64,
     cache: Arc<Cache>,
 }
 
@@ -45,6 +47,7 @@ impl FileCursor {
             file,
             fingerprint: fingerprint.clone(),
             decompressor,
+            checked_input_end: 0,
             cache: cache.clone(),
         })
     }
@@ -97,12 +100,45 @@ impl FileCursor {
         if !self.fingerprint.matches(&self.file)? {
             return Err(ReadError::Gone);
         }
+        self.check_input()?;
         if self
             .decompressor
             .as_mut()
             .is_some_and(Decompressor::publish_end)
         {
             self.cache.mark_dirty();
+        }
+        Ok(())
+    }
+
+    /// Compares the decoder's input with what earlier readers had, since a read that stops early sees no checksum.
+    fn check_input(&mut self) -> Result<(), ReadError> {
+        let Some(decompressor) = &self.decompressor else {
+            return Ok(());
+        };
+        let fingerprint = &self.fingerprint;
+        let (input_end, hashes) = decompressor.take_input_hashes();
+        let check_range = |end, hash| {
+            let result = fingerprint.check_archive_range(end, hash);
+            if result != Ok(false) {
+                self.cache.mark_dirty();
+            }
+            result
+        };
+        for (end, hash) in hashes {
+            check_range(end, hash)?;
+            self.checked_input_end = self.checked_input_end.max(end);
+        }
+        while self.checked_input_end < input_end {
+            let range = get_hashed_range(self.checked_input_end, fingerprint.stamp.size);
+            if !fingerprint.has_archive_range(range.end) {
+                break;
+            }
+            check_range(
+                range.end,
+                fingerprint.hash_range(&self.file, range.clone())?,
+            )?;
+            self.checked_input_end = range.end;
         }
         Ok(())
     }

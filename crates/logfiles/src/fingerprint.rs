@@ -2,6 +2,8 @@
 
 mod timestamps;
 
+pub(crate) use timestamps::LocalTime;
+
 use crate::decode::{
     Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH, SPACING,
 };
@@ -15,6 +17,7 @@ use parking_lot::Mutex;
 use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
@@ -22,12 +25,12 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const HEAD_LENGTH: usize = MARK_LENGTH;
 /// Longer than any banner, so that files with the same prefix hash are nearly always copies.
-const PREFIX_LENGTH: usize = 64 << 10;
+pub(crate) const PREFIX_LENGTH: usize = 64 << 10;
 /// Bounds the marks of a live file, which an indexer may mark again at each growth.
 const MAX_MARK_COUNT: usize = 4096;
 /// Set in the offset of an entry of `marks` whose hash covers all the content before it. No file offset has this bit.
 const CONTENT_HASH_FLAG: u64 = 1 << 63;
-/// In place of the end of a content hash, for the hash of an archive's own bytes.
+/// In place of the end of a content hash, for the hash of an archive's own bytes. The end of a range of them is added to it.
 const ARCHIVE_HASH_END: u64 = 1 << 62;
 /// Padding of up to this length is read in full whenever the file has changed.
 const MAX_RESCANNED_PADDING_LENGTH: u64 = 64 << 20;
@@ -341,17 +344,51 @@ impl Fingerprint {
         if let Some(hash) = self.look_up_content_hash(ARCHIVE_HASH_END) {
             return Ok(hash);
         }
-        let file = LogFile::open(path)?;
-        let (mut hasher, mut buffer) = (Xxh3::new(), vec![0; 1 << 20]);
-        for offset in (0..self.stamp.size).step_by(buffer.len()) {
-            let count = file.read_at(offset, clip_buffer(&mut buffer, offset, self.stamp.size))?;
+        let hash = self.hash_range(&*LogFile::open(path)?, 0..self.stamp.size)?;
+        self.add_content_hash(ARCHIVE_HASH_END, hash);
+        Ok(hash)
+    }
+
+    /// Of the file's own bytes.
+    pub fn hash_range(&self, file: &LogFile, range: Range<u64>) -> Result<u64, ReadError> {
+        let buffer_length = (range.end - range.start).clamp(1, 1 << 20) as usize;
+        let (mut hasher, mut buffer) = (Xxh3::new(), vec![0; buffer_length]);
+        for offset in range.clone().step_by(buffer_length) {
+            let count = file.read_at(offset, clip_buffer(&mut buffer, offset, range.end))?;
             hasher.update(&buffer[..count]);
         }
-        if !self.matches(&file)? {
+        if !self.matches(file)? {
             return Err(ReadError::Gone);
         }
-        self.add_content_hash(ARCHIVE_HASH_END, hasher.digest());
         Ok(hasher.digest())
+    }
+
+    /// Whether a hash is known for the range of this archive's own bytes that ends at `range_end`.
+    pub fn has_archive_range(&self, range_end: u64) -> bool {
+        self.look_up_content_hash(ARCHIVE_HASH_END + range_end)
+            .is_some()
+    }
+
+    /// Records the `hash` of that range, and returns whether it is new. An archive that was decoded to its end and had
+    /// other bytes there is damaged.
+    pub fn check_archive_range(&self, range_end: u64, hash: u64) -> Result<bool, ReadError> {
+        let mark = ContentMark::from_hash((ARCHIVE_HASH_END + range_end) | CONTENT_HASH_FLAG, hash);
+        let marks = self.marks.lock();
+        let has_changed = !marks.contains(&mark) && marks.iter().any(|it| it.offset == mark.offset);
+        drop(marks);
+        if has_changed
+            && let Some(end) = self
+                .decoded_end
+                .lock()
+                .as_mut()
+                .filter(|end| end.is_verified)
+        {
+            let cause = "the archive has changed since it was first read";
+            return Err(ReadError::Damaged(
+                end.damage.get_or_insert_with(|| cause.into()).clone(),
+            ));
+        }
+        Ok(self.add_mark(mark))
     }
 
     /// Takes over what decoding has shown about `other`, an archive with the same bytes.

@@ -17,6 +17,7 @@ use crate::screening::{FileKind, screen_file};
 use crate::stamp::{FileId, Stamp, get_birth_time};
 use foldhash::{HashMap, HashSet};
 use rustix::fs::{Mode, OFlags};
+use std::cell::OnceCell;
 use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
@@ -294,6 +295,8 @@ impl Observer for FileObserver<'_> {
                     member_index,
                     member,
                     fingerprint,
+                    lacks_event_times: OnceCell::new(),
+                    last_time: OnceCell::new(),
                 }),
                 Ok(FileKind::Skipped(cause)) => observation.add_skipped_file(member, cause),
                 Ok(FileKind::Other) => {}

@@ -1,9 +1,13 @@
-//! Tells a copy of a small undated log from the equal output of another run, within one stream.
+//! Tells a copy of a log without dated events from the equal output of another run, within one stream.
 
 use super::{Candidate, ContentComparer, MODIFICATION_TIME_RESOLUTION};
+use crate::cache::Cache;
+use crate::error::ReadError;
+use crate::fingerprint::PREFIX_LENGTH;
 use crate::identity::{Identity, find_identity};
 use crate::names::{NameRank, strip_compression};
 use crate::reconcile::StreamState;
+use std::sync::Arc;
 
 /// The files of a stream in this listing and in the previous one.
 #[derive(Clone, Copy)]
@@ -22,6 +26,99 @@ impl StreamChange<'_> {
     ) -> bool {
         let may_be_copied = (copy.as_file()).may_be_copied_from(source.as_file(), comparer);
         (may_be_copied && !self.is_earlier_output(copy, source)) || self.is_later_copy(copy, source)
+    }
+
+    /// Whether two runs have written `shorter`, which is long or mentions a date, and `longer`, which starts with all of it.
+    /// Such text seldom recurs, so the names and the times of both files must show that.
+    pub fn are_separate_runs(
+        &self,
+        shorter: &Candidate<'_>,
+        longer: &Candidate<'_>,
+        is_equal: bool,
+        cache: &Arc<Cache>,
+    ) -> Result<bool, ReadError> {
+        let mut pair = [shorter, longer];
+        pair.sort_by_key(|file| &file.member.rank);
+        let [earlier, later] = pair;
+        let [modified, later_modified] = pair.map(|file| file.fingerprint.stamp.modified);
+        if earlier.member.rank == later.member.rank
+            || pair
+                .iter()
+                .any(|file| file.member.rank == NameRank::Renamed)
+            || modified == later_modified
+            || shorter.fingerprint.is_fragment()
+            || !self.lacks_event_times(shorter, cache)?
+        {
+            return Ok(false);
+        }
+        let is_new = |file: &Candidate<'_>| self.find_identity(file).is_none();
+        let has_new_live_file = later.member.rank == NameRank::Live && is_new(later);
+        let new_rotation_count =
+            pair.into_iter().filter(|file| is_new(file)).count() - usize::from(has_new_live_file);
+        let are_rotations_known = self.has_moved_generations(shorter, new_rotation_count);
+        if are_rotations_known && !has_new_live_file {
+            return Ok(true);
+        }
+        let has_overlap = self.find_identity(later).is_some_and(|identity| {
+            identity.write_history.get_write_time(0)
+                <= earlier.fingerprint.stamp.get_modified_micros()
+        });
+        if (!are_rotations_known && (has_overlap || self.was_dropped(shorter)))
+            || self.is_copy(shorter, longer, cache)
+        {
+            return Ok(false);
+        }
+        // `cp -r` writes the files of a directory in any order.
+        let end_time = match are_rotations_known {
+            true => modified,
+            false => modified.saturating_add(MODIFICATION_TIME_RESOLUTION),
+        };
+        // A source that has grown since it was copied is modified later too.
+        let may_have_grown = !are_rotations_known
+            && !is_equal
+            && later.member_index == longer.member_index
+            && shorter.fingerprint.prefix_hash.is_some()
+            && !(cache.read_birth_time(&later.member.real_path))
+                .is_some_and(|time| (modified..=later_modified).contains(&time));
+        Ok(later_modified > end_time && !may_have_grown)
+    }
+
+    fn lacks_event_times(
+        &self,
+        file: &Candidate<'_>,
+        cache: &Arc<Cache>,
+    ) -> Result<bool, ReadError> {
+        let content = &file.fingerprint;
+        let examine_text = || {
+            let mut write_times = vec![content.stamp.get_modified_micros()];
+            if let Some(Identity { write_history, .. }) = self.find_identity(file) {
+                write_times
+                    .extend([0, u64::MAX].map(|offset| write_history.get_write_time(offset)));
+            }
+            let text = (file.as_file()).read_text(content.start, PREFIX_LENGTH, cache)?;
+            Ok(content.get_damage().is_none() && content.lacks_event_times(&text, &write_times))
+        };
+        file.lacks_event_times.get_or_init(examine_text).clone()
+    }
+
+    /// Whether `count` generations that start like `file` have left their files. A live file that has been written again
+    /// does not count, since its rotation may be a backup.
+    fn has_moved_generations(&self, file: &Candidate<'_>, count: usize) -> bool {
+        let identities = self.previous.iter().flat_map(|it| it.identities.values());
+        let has_backup = self.was_dropped(file);
+        let moved = identities.filter(|identity| {
+            let is_holder = |it: &Candidate<'_>| {
+                it.fingerprint.has_same_lineage(&identity.fingerprint)
+                    || (has_backup
+                        && it.member.rank == NameRank::Live
+                        && *it.member.real_path == *identity.real_path
+                        && it.fingerprint.starts_like(&identity.fingerprint)
+                        && it.fingerprint.get_used_size() >= identity.fingerprint.get_used_size())
+            };
+            identity.fingerprint.starts_like(&file.fingerprint)
+                && !self.candidates.iter().any(is_holder)
+        });
+        moved.take(count).count() == count
     }
 
     /// Whether `file` holds a known generation, and all of `other` was written after it, as after a `copytruncate`.

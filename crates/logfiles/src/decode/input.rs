@@ -5,11 +5,15 @@ use crate::file::{LogFile, clip_buffer};
 use parking_lot::Mutex;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 const BLOCK_LENGTH: u64 = 32 << 10;
+/// An archive without checkpoints is hashed in ranges whose lengths double from the first of these to the second.
+const MIN_RANGE_LENGTH: u64 = 128 << 10;
+const MAX_RANGE_LENGTH: u64 = 4 << 20;
 
 /// A block's CRC-32, and a hash of that with the block's index, by which a corrupt entry counts as absent.
 type Entry = [[u8; 4]; 2];
@@ -57,6 +61,38 @@ impl ChecksumTable {
     }
 }
 
+/// The hashed range that starts at `start`, which is 0 or the end of another.
+pub(crate) fn get_hashed_range(start: u64, file_size: u64) -> Range<u64> {
+    start..file_size.min(start + start.clamp(MIN_RANGE_LENGTH, MAX_RANGE_LENGTH))
+}
+
+/// Hashes the ranges of an archive while it is read from its start.
+#[derive(Default)]
+pub(super) struct RangeHasher {
+    range_start: u64,
+    pub position: u64,
+    hasher: Xxh3,
+    /// The end and the hash of each finished range.
+    pub hashes: Vec<(u64, u64)>,
+}
+
+impl RangeHasher {
+    fn add_bytes(&mut self, offset: u64, bytes: &[u8], file_size: u64) {
+        let end = offset + bytes.len() as u64;
+        while (offset..end).contains(&self.position) {
+            let range_end = get_hashed_range(self.range_start, file_size).end;
+            let start = std::mem::replace(&mut self.position, end.min(range_end));
+            (self.hasher)
+                .update(&bytes[(start - offset) as usize..(self.position - offset) as usize]);
+            if self.position == range_end {
+                self.hashes
+                    .push((range_end, std::mem::take(&mut self.hasher).digest()));
+                self.range_start = range_end;
+            }
+        }
+    }
+}
+
 /// A file from `position` to its size `end`, as a byte stream.
 #[derive(Clone)]
 pub(super) struct FileRange {
@@ -64,6 +100,7 @@ pub(super) struct FileRange {
     pub position: u64,
     pub end: u64,
     pub checksums: Option<ChecksumTable>,
+    pub hasher: Option<Arc<Mutex<RangeHasher>>>,
 }
 
 impl io::Read for FileRange {
@@ -87,6 +124,11 @@ impl io::Read for FileRange {
                     .read(buffer)?
             }
         };
+        if let Some(hasher) = &self.hasher {
+            hasher
+                .lock()
+                .add_bytes(self.position, &buffer[..count], self.end);
+        }
         self.position += count as u64;
         Ok(count)
     }

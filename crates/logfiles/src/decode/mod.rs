@@ -10,13 +10,14 @@ mod zstd;
 mod zstd_frames;
 
 pub(crate) use checkpoints::{CheckpointFile, Checkpoints, SPACING};
+pub(crate) use input::get_hashed_range;
 
 use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
 use crate::mark::{ContentMark, MARK_LENGTH};
 use checkpoints::{Checkpoint, CheckpointWriter};
 use gzip::GzipDecoder;
-use input::{ChecksumTable, FileRange};
+use input::{ChecksumTable, FileRange, RangeHasher};
 use parking_lot::Mutex;
 use sequential::SequentialDecoder;
 use serde::{Deserialize, Serialize};
@@ -130,6 +131,8 @@ pub(crate) struct Decompressor {
     history: VecDeque<u8>,
     /// Set once the decoder has stopped at `position`.
     reached_end: Option<DecodedEnd>,
+    /// Of the decoders that have started without checkpoints, and so without the checksums of blocks.
+    input_hasher: Arc<Mutex<RangeHasher>>,
 }
 
 impl Decompressor {
@@ -140,7 +143,15 @@ impl Decompressor {
             position: 0,
             history: VecDeque::new(),
             reached_end: None,
+            input_hasher: Arc::default(),
         }
+    }
+
+    /// The end of the input that was read without checkpoints, and the end and the hash of each range of it that has
+    /// been finished since the last call.
+    pub fn take_input_hashes(&self) -> (u64, Vec<(u64, u64)>) {
+        let mut hasher = self.input_hasher.lock();
+        (hasher.position, std::mem::take(&mut hasher.hashes))
     }
 
     /// Fills `buffer`, and returns less only at the end of the content or before damage.
@@ -309,6 +320,7 @@ impl Decompressor {
         let writer = (checkpoint_file.clone())
             .filter(|_| known_end.is_none() && checkpoint.is_none())
             .map(|target| CheckpointWriter::new(target, *file_size));
+        let hasher = known_end.is_none().then(|| self.input_hasher.clone());
         let checksums = match checkpoint_file.as_ref().zip(known_end) {
             Some((_, end)) if end.damage.is_some() => None,
             Some((stored, end)) => stored.open_checksums(*file_size, end.mark.offset),
@@ -321,6 +333,7 @@ impl Decompressor {
             position: 0,
             end: *file_size,
             checksums,
+            hasher,
         };
         Ok(match (compression, checkpoint) {
             (Compression::Gzip, Some(checkpoint)) => {

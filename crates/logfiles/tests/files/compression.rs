@@ -544,15 +544,16 @@ fn bit_that_flips_after_the_checkpoints_were_recorded_is_damage() {
 }
 
 #[test]
-#[should_panic(expected = "altered bytes are returned")]
-fn known_issue_1271_bit_that_flips_in_an_archive_without_checkpoints_is_damage() {
+fn bit_that_flips_in_an_archive_without_checkpoints_is_damage() {
     let content = generate_lines(0..5000);
-    let result = read_after_bit_flip(
-        &content,
+    for archive in [
         compress_gzip_at(content.as_bytes(), 0),
-        content.len() / 5,
-    );
-    assert!(result.is_err(), "altered bytes are returned");
+        zstd::encode_all(content.as_bytes(), 1).unwrap(),
+        liblzma::encode_all(content.as_bytes(), 1).unwrap(),
+    ] {
+        let result = read_after_bit_flip(&content, archive, content.len() / 5);
+        assert!(matches!(result, Err(ReadError::Damaged(_))), "{result:?}");
+    }
 }
 
 #[test]

@@ -676,17 +676,116 @@ fn read_cpu_clock() -> Duration {
 }
 
 #[test]
+fn one_sign_of_an_epoch_time_proves_no_copy() {
+    let recent = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 200_000) | 1;
+    for (text, expected_count) in [
+        ("1431830529: no such account\n".repeat(2), 2),
+        (
+            "1431830529: no such account\n1731830529: no such account\n".to_owned(),
+            2,
+        ),
+        (format!("cannot load snapshot {recent}\n").repeat(2), 2),
+        (format!("{recent} served\n").repeat(2), 1),
+        (
+            format!("web1 {recent} served\nweb1 {} served\n", recent + 2),
+            1,
+        ),
+        ("1431830529 served\n1431830531 served\n".to_owned(), 1),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("checkout/stderr.log", &text);
+        set_modified(&logs, "checkout/stderr.log", recent + 100_000);
+        let catalog = logs.open_catalog();
+        list_settled_ids(&logs, &catalog);
+        logs.write("payment/stderr.log", &text);
+        assert_eq!(list_ids(&catalog).len(), expected_count, "{text}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "a number passes for a time")]
-fn known_issue_1208_number_at_the_start_of_a_line_proves_no_copy() {
-    let count = count_equal_instances(&"1431830529: no such account\n".repeat(2));
+fn known_issue_1208_ascending_numbers_at_the_start_of_lines_prove_no_copy() {
+    let count = count_equal_instances("1431830529: no such account\n1431830531: no such account\n");
     assert_eq!(count, 2, "a number passes for a time");
+}
+
+fn set_modified(logs: &LogDirectory, name: &str, seconds: u64) {
+    let file = File::open(logs.get_path(name)).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(seconds))
+        .unwrap();
+}
+
+/// 2023-11-14 22:13:20 UTC.
+const WRITE_SECONDS: u64 = 1_700_000_000;
+
+#[test]
+fn earlier_run_that_only_mentions_a_date_counts() {
+    let long_banner = "option = default value\n".repeat(80);
+    for (text, expected_count) in [
+        ("licensed until 2028-11-03 10:15:00\n".to_owned(), 2),
+        ("Release of Nov  3 10:15:00 2022\nready\n".to_owned(), 2),
+        (BANNERS[0].to_owned() + &long_banner, 2),
+        ("started at 2023-11-14 23:13:19\n".to_owned(), 1),
+        ("started on Nov 14 22:13:19\n".to_owned(), 1),
+        ("Nov  3 10:15:00 started\n".to_owned(), 1),
+        (generate_lines(20..21), 1),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("a.log.1", &text);
+        set_modified(&logs, "a.log.1", WRITE_SECONDS);
+        logs.write("a.log", text.clone() + &generate_lines(0..9));
+        assert_eq!(
+            list_ids(&logs.open_catalog()).len(),
+            expected_count,
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn compressed_copy_of_a_log_with_a_banner_adds_nothing_after_that_has_grown() {
+    for text in [
+        "licensed until 2028-11-03 10:15:00\n".to_owned(),
+        "option = default value\n".repeat(80) + "2023-11-14 22:13:19,250 INFO served\n",
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("a.log", &text);
+        set_modified(&logs, "a.log", WRITE_SECONDS);
+        let catalog = logs.open_catalog();
+        let ids = list_settled_ids(&logs, &catalog);
+        logs.write("a.log.1.gz", compress_gzip(&text));
+        set_modified(&logs, "a.log.1.gz", WRITE_SECONDS + 100);
+        logs.append("a.log", "done\n");
+        assert_eq!(list_ids(&catalog), ids, "{text}");
+    }
+}
+
+#[test]
+fn timestamp_of_the_last_write_proves_a_copy_after_a_long_banner() {
+    for (line, expected_count) in [
+        ("2023-11-14 22:13:19,250 INFO served\n", 1),
+        ("[2023-11-15T03:43:19.250+05:30] served\n", 1),
+        ("2023-11-13 22:13:19.250 first.csv\n", 2),
+        ("2023-11-14 22:13:19 4096 first.csv\n", 2),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("app.log", "option = default value\n".repeat(80) + line);
+        set_modified(&logs, "app.log", WRITE_SECONDS);
+        let catalog = logs.open_catalog();
+        list_settled_ids(&logs, &catalog);
+        logs.copy("app.log", "incident/saved.log");
+        assert_eq!(list_ids(&catalog).len(), expected_count, "{line}");
+        logs.append("app.log", "done\n");
+        logs.compress("app.log", "app.log.1.gz");
+        assert_eq!(list_ids(&catalog).len(), expected_count, "{line}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "a run that wrote only its banner is dropped")]
 fn known_issue_1195_rotation_with_another_dated_banner_counts() {
     let logs = LogDirectory::new();
-    let banner = "licensed until 2028-11-03 10:15:00\n";
+    let banner = "2026-11-03 10:15:00 is the date of this release\n";
     logs.write("a.log.1", banner);
     logs.wait_for_settled_stamps();
     logs.write("a.log", banner.to_owned() + &generate_lines(0..9));

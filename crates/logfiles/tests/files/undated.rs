@@ -389,8 +389,7 @@ fn new_archive_of_an_unreadable_plain_log_has_its_id() {
 }
 
 #[test]
-#[should_panic(expected = "a run is dropped as a copy")]
-fn known_issue_1296_long_equal_outputs_that_precede_the_first_listing_each_count() {
+fn long_equal_outputs_that_precede_the_first_listing_each_count() {
     let logs = LogDirectory::new();
     write_old_file(&logs, "job.log.2", OUTPUT.repeat(10_000));
     logs.write("job.log.1", OUTPUT.repeat(10_000));
@@ -414,4 +413,61 @@ fn backup_of_a_long_log_adds_nothing_after_that_is_rewritten() {
     logs.rename("job.log", "job.log.bak");
     logs.copy("job.log.bak", "job.log");
     assert_eq!(list_ids(&catalog).len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "a run is dropped as a copy")]
+fn known_issue_1296_long_equal_outputs_under_ascending_numbers_each_count() {
+    let logs = LogDirectory::new();
+    write_old_file(&logs, "job.log.1", OUTPUT.repeat(10_000));
+    logs.write("job.log.2", OUTPUT.repeat(10_000));
+    let ids = list_ids(&logs.open_catalog());
+    assert_eq!(ids.len(), 2, "a run is dropped as a copy");
+}
+
+#[test]
+fn long_equal_outputs_keep_their_ids_at_each_step_of_a_rotation() {
+    for is_copied in [false, true] {
+        let (logs, text) = (LogDirectory::new(), OUTPUT.repeat(10_000));
+        let catalog = logs.open_catalog();
+        for run_count in 1..=3 {
+            logs.write("job.log", &text);
+            let ids = list_ids(&catalog);
+            assert_eq!(ids.len(), run_count);
+            let check_ids = || {
+                logs.wait_for_settled_stamps();
+                assert_eq!(list_ids(&catalog), ids, "{is_copied}");
+            };
+            check_ids();
+            let name = format!("job.log-2027010{run_count}");
+            match is_copied {
+                true => logs.copy("job.log", &name),
+                false => logs.rename("job.log", &name),
+            }
+            check_ids();
+            logs.write("job.log", "");
+            check_ids();
+            logs.write(&format!("{name}.gz"), compress_gzip(&text));
+            check_ids();
+            logs.remove(&name);
+            check_ids();
+        }
+    }
+}
+
+/// As by logrotate's `copy`.
+#[test]
+fn copies_of_a_long_log_count_once_also_after_its_truncation() {
+    let logs = LogDirectory::new();
+    logs.write("job.log", OUTPUT.repeat(10_000));
+    let catalog = logs.open_catalog();
+    for name in ["job.log-20270101", "job.log-20270102"] {
+        logs.append("job.log", OUTPUT);
+        logs.copy("job.log", name);
+        assert_eq!(describe_ages(&logs, &catalog), "new");
+    }
+    logs.write("job.log", "");
+    for _ in 0..2 {
+        assert_eq!(describe_ages(&logs, &catalog), "new");
+    }
 }

@@ -209,6 +209,31 @@ impl NodeSnapshot {
         }
     }
 
+    /// Adds a gap for each file whose matches may be copies of those in another file.
+    fn add_possible_copies(&self) {
+        for files in (self.files).chunk_by(|left, right| left.stream_index == right.stream_index) {
+            let matched = files
+                .iter()
+                .filter(|file| file.has_matches.load(Ordering::Relaxed));
+            let mut generations = Vec::from_iter(matched.map(|file| &file.content.generation));
+            generations.sort_by_key(|generation| generation.get_start_key());
+            for pair in generations.windows(2) {
+                if pair[1].may_be_copy_of(pair[0]) {
+                    let cause = format!(
+                        "it repeats {}, and no timestamp shows whether it is a copy or the output of another run; the lines of both count",
+                        pair[0].path.display()
+                    );
+                    let path = Some(pair[1].path.to_string_lossy().into_owned());
+                    (self.findings.lock()).add_gap(
+                        path,
+                        Window::ALL,
+                        &ReadError::Unreadable(cause),
+                    );
+                }
+            }
+        }
+    }
+
     /// Also those of reads whose callers go on without their result. Such a read may affect any event of its file.
     fn list_read_gaps(&self) -> Vec<Gap> {
         let mut findings = self.findings.lock();
@@ -222,6 +247,7 @@ impl NodeSnapshot {
 
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
         self.check_line_starts();
+        self.add_possible_copies();
         let mut gaps = self.list_read_gaps();
         let untimed_paths: BTreeSet<&String> = self
             .files

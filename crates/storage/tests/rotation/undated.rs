@@ -1,6 +1,8 @@
 //! The times of events without a timestamp.
 
-use crate::support::{MIDNIGHT, Node, append, compress_gzip, search_lines, set_modified};
+use crate::support::{
+    MIDNIGHT, Node, append, compress_gzip, list_gaps, search_lines, set_modified,
+};
 use insitu_query::Micros;
 use insitu_query::time::{DAY, HOUR, SECOND, Window};
 use std::fs;
@@ -197,5 +199,30 @@ fn line_that_is_written_under_a_stale_clock_moves_no_earlier_line() {
         append(&node.get_log_path("a.log"), b"level=info msg=second\n");
         set_modified(&node.get_log_path("a.log"), MIDNIGHT + HOUR);
         check_times(&mut node, "*", &[HOUR, 3 * HOUR]);
+    }
+}
+
+#[test]
+fn matches_in_both_a_file_and_its_possible_copy_are_a_gap() {
+    for (names, line_count, expected_gap_count) in [
+        (["a.log.1", "a.log"], 8000, 1),
+        (["a.log.1", "old/a.log.1"], 1, 1),
+        (["a.log.1", "a.log"], 1, 0),
+        (["2024-03-05/a.log", "a.log"], 1, 0),
+    ] {
+        let mut node = Node::new(true);
+        for (name, time) in names.into_iter().zip([HOUR, DAY]) {
+            fs::create_dir_all(node.get_log_path(name).parent().unwrap()).unwrap();
+            write_at(&mut node, name, &"job failed\n".repeat(line_count), time);
+        }
+        for _ in 0..2 {
+            let snapshot = node.open_snapshot();
+            assert_eq!(search_lines(&*snapshot, "done", Window::ALL).0, 0);
+            assert_eq!(list_gaps(&*snapshot), []);
+            let (count, _) = search_lines(&*snapshot, "failed", Window::ALL);
+            assert_eq!(count, 2 * line_count as u64, "{names:?}");
+            assert_eq!(list_gaps(&*snapshot).len(), expected_gap_count, "{names:?}");
+            node.wait_until_indexed();
+        }
     }
 }
