@@ -8,4 +8,8 @@
 
 **Attempt.** A direct member of a logger's context object outranks other nested IDs. In a message, a pair outranks a JSON member.
 
-**It is open.** That caused bug 1300, and was undone: one logger's context object is another's payload, and losing the own trace is worse than being in two. Test: `known_issue_1247_trace_of_a_payload_counts_beside_the_loggers`.
+**Undone.** That caused bug 1300, and was undone: one logger's context object is another's payload, and losing the own trace is worse than being in two.
+
+**Fix.** The same two rules apply, but only if that field also supplies the ID in most of the file's first records that name one trace. IDs in arrays stay, since they are a batch's. Tests: `the_prevalent_trace_id_outranks_that_of_a_payload`, and the controls in `a_prevalent_payload_does_not_remove_the_trace_id_of_the_logger`.
+
+**What is left.** Without such records, or if both objects are usual for a context, the line stays in both traces. Test: `known_issue_1247_trace_of_a_payload_counts_beside_the_loggers`.

@@ -13,3 +13,5 @@
 **Cost.** The parser version is raised.
 
 **Partly open.** The rule for the third group caused bug 1303, and was undone. Test: `known_issue_1256_application_group_of_spring_boot`.
+
+**No rule can fix the rest.** After a rotation, every line of `--- [pay] [billing] [thread]` equals that of a server with one tenant and one user. Only the lines of the `main` thread differ, and a rule on those would give one stream different services before and after its first rotation.

@@ -8,4 +8,6 @@
 
 **Fix.** A parent's field may hold a `traceparent`. Test: `a_parent_id_may_be_a_traceparent`.
 
-**Partly open.** No fix was tried for the rest. A `traceparent` beside the line's own IDs may be an outgoing call's, whose span is a child, and a short `parentId` is often an entity's. One under `req.headers` could count. Test: `known_issue_1309_traceparent_beside_a_trace_id_supplies_no_parent`.
+**Second fix.** Beside a span ID, a `parentId` of 13 to 15 hex digits with a letter is the parent. So is the span in `req.headers.traceparent` or `http_traceparent`, which a server has received, if the trace is the same and the span is another. Test: `a_received_traceparent_or_an_unpadded_id_is_the_parent`.
+
+**Partly open.** Under any other name, the header that a server received and the one that a client sends give the same record. The second names a child, so taking it would reverse a right order. Test: `known_issue_1309_traceparent_beside_a_trace_id_supplies_no_parent`.

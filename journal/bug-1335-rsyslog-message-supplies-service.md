@@ -6,8 +6,8 @@
 
 **Cause.** The fix of bug 1310 treats such a record as a shipper's, whose message is the application's own record.
 
-**Fix.** None was tried. Undoing that fix would hide the inner level again.
+**Fix.** Beside a transport's level, pairs without a time, a level or a message are data, as in f0cb4ee.
 
-**Test.** `known_issue_1335_message_of_rsyslog_supplies_the_service`.
+**Test.** `pairs_without_a_time_level_or_message_supply_no_service_to_rsyslog`.
 
-**Cost and attempts.** It is open.
+**Cost.** Such a message is parsed once more.

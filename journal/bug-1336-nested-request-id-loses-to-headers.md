@@ -6,8 +6,8 @@
 
 **Cause.** The fix of bug 605 ranks such objects as payload, and that of bug 1308 covers only two names.
 
-**Fix.** None was tried.
+**Fix.** The name that supplies the request ID in most of the file's first records outranks a response's header, and a nested one also any header after it. Without such records, a member of an object outranks a response in that object, and one of `data` or `metadata` also a later response or later headers in that object. This replaces the rule for `metadata`.
 
-**Test.** `known_issue_1336_nested_request_id_loses_to_that_of_a_logged_response`.
+**Tests.** `the_request_id_of_an_object_outranks_that_of_a_response_in_it` and `the_prevalent_request_id_outranks_that_of_a_response_or_an_sdk`. `the_prevalent_request_id_does_not_outrank_a_propagated_one` has the controls.
 
-**Cost and attempts.** It is open.
+**Cost.** The parser and segment versions are raised.

@@ -12,6 +12,7 @@ use crate::structured::delimited::Columns;
 use crate::structured::{json, logfmt};
 use crate::tables::layouts::SERVICE_MARKER;
 use crate::tables::names::LOCAL_TIME_DIRECTIVE;
+use crate::text::context_objects::ContextMembers;
 use crate::text::header::{Header, HeaderRules, hash_application};
 use crate::time::suffix::{
     Evidence, SuffixRules, find_ambiguous_abbreviation, find_next_word, is_civil_offset,
@@ -55,7 +56,10 @@ pub(crate) struct FileLayout {
     pub has_plain_messages: bool,
     /// At most two of many text lines have a level, so they may all be startup output.
     pub has_rare_levels: bool,
+    /// Under a tenth of the text lines have winston's header without its object, so they may be another program's.
+    pub may_have_winston_objects: bool,
     pub prevalent_names: PrevalentNames,
+    pub context_members: ContextMembers,
     /// The offset in seconds, if the zone of the timestamps is a number that could also start their messages.
     pub offset_before_message: Option<i32>,
     /// The one of [`crate::tables::times::AMBIGUOUS_ABBREVIATIONS`] that follows every timestamp without being read as its zone, by index.
@@ -206,6 +210,14 @@ impl FileLayout {
             .count();
         self.has_rare_levels = with_level.clone().count() <= 2 && headers.len() > 20;
         self.has_plain_messages = plain_count > 0 && 2 * plain_count >= with_level.count();
+        let plain_winston_count = (headers.iter())
+            .filter(|(line, header)| {
+                header.is_level_leading
+                    && text::is_winston_line(header, line)
+                    && !line.ends_with(b"}")
+            })
+            .count();
+        self.may_have_winston_objects = 10 * plain_winston_count < headers.len();
 
         let mut names = NameTable::new(Vec::new());
         let mut name_counts = NameCounts::default();
@@ -229,6 +241,9 @@ impl FileLayout {
             .iter()
             .filter(|(_, header)| is_event(header))
             .count();
+        let event_lines = headers.iter().filter(|(_, header)| is_event(header));
+        self.context_members =
+            ContextMembers::detect(event_lines.map(|(line, _)| *line), &mut names, arena);
         let (mut line_count, mut service_count, mut undated_count) = (0, 0, 0);
         let mut labelled_count = 0;
         let (mut banner_count, mut has_dated_object) = (0, false);

@@ -5,6 +5,7 @@ pub mod conventions;
 mod foreign_ids;
 pub mod meaning;
 pub mod name_table;
+mod own_ids;
 pub mod predicted;
 pub mod prevalent;
 pub mod rank;

@@ -195,7 +195,8 @@ fn add_embedded_record<'a>(record: &mut Record<'a>, field: Field<'a>) {
         return;
     }
     let (checkpoint, outer_count) = (record.save(), record.fields.len());
-    let origin = if is_application {
+    let origin = if is_application || record.has_own_level() && !has_time_or_level(record, message)
+    {
         Origin::Message
     } else {
         Origin::Embedded
@@ -208,6 +209,17 @@ fn add_embedded_record<'a>(record: &mut Record<'a>, field: Field<'a>) {
         return record.restore(checkpoint);
     }
     remove_repeated_names(record, outer_count);
+}
+
+/// Whether the JSON or logfmt `message` of `outer` has a time or a level, which pairs that are only data lack.
+fn has_time_or_level(outer: &mut Record<'_>, message: &[u8]) -> bool {
+    let mut inner = Record::new(outer.arena, outer.names);
+    if json::add_object(&mut inner, message, true).is_none() {
+        logfmt::add_pairs(&mut inner, message, true);
+    }
+    let (has_time, has_level) = (inner.has(Role::Time), inner.has(Role::Level));
+    outer.depends_on_digits |= !has_level && (has_time || !inner.passed_over.is_empty());
+    has_time || has_level
 }
 
 /// Whether the level of `record` is a transport's: it has a shipper's fields, or it has no trace ID and `message` is a

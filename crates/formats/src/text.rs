@@ -5,6 +5,7 @@
 
 mod client_text;
 mod combined;
+pub mod context_objects;
 pub mod free_text;
 pub mod header;
 pub mod ids;
@@ -27,9 +28,11 @@ use crate::scan::{find_any, is_word_byte, skip_while};
 use crate::structured::json_scanner::Scanner;
 use crate::structured::{json, logfmt};
 use crate::tables::layouts::COMMENT_PREFIX;
+use crate::tables::names::WINSTON_TIME_MEMBER;
 use crate::time::suffix::is_civil_offset;
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Zone};
 use crate::{LineFormat, Micros, Role};
+use context_objects::ContextMembers;
 use free_text::FreeText;
 use header::{Header, HeaderRules};
 use inner_record::{InnerRecord, MAX_DELAY, ZONE_STEP};
@@ -73,10 +76,13 @@ fn add_any_fields<'a>(
     };
     record.depends_on_digits |= header.has_second_timestamp;
     // winston writes `error: message {…}`, and startup output is no evidence against that.
-    let is_winston_line =
-        || header.time.is_none() && line.first().is_some_and(u8::is_ascii_lowercase);
-    record.has_plain_messages =
-        file.has_plain_messages && !(file.has_rare_levels && is_winston_line());
+    let may_have_winston_object = || {
+        is_winston_line(&header, line)
+            && (file.has_rare_levels
+                || file.may_have_winston_objects
+                    && memchr::memmem::find(line, WINSTON_TIME_MEMBER.as_bytes()).is_some())
+    };
+    record.has_plain_messages = file.has_plain_messages && !may_have_winston_object();
     let message = &text[header.message_start..];
     let origin = match message {
         [b'{', ..] => find_object_origin(record, &header, text, header.message_start),
@@ -131,8 +137,13 @@ fn add_any_fields<'a>(
     if line_length < text.len() {
         add_continuation_fields(record, &header, text, line_length);
     }
-    add_derived_fields(record, &header, text, line_length);
+    add_derived_fields(record, &file.context_members, &header, text, line_length);
     add_doubtful_id(record, &header, text);
+}
+
+/// Whether `line`, which has `header`, may start as in winston's `simple` format: with a level in lower case and no time.
+pub fn is_winston_line(header: &Header<'_>, line: &[u8]) -> bool {
+    header.time.is_none() && line.first().is_some_and(u8::is_ascii_lowercase)
 }
 
 /// If only the timestamp of the syslog header states its zone, gives that of `record` the zone in which the two agree.
@@ -219,7 +230,13 @@ pub fn add_wrapped_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
                 );
             }
             add_header_values(record, &header, priority::HEADER);
-            add_derived_fields(record, &header, text, line_length);
+            add_derived_fields(
+                record,
+                &ContextMembers::default(),
+                &header,
+                text,
+                line_length,
+            );
             add_doubtful_id(record, &header, text);
         });
         record.format = format;
@@ -230,6 +247,7 @@ pub fn add_wrapped_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
 #[inline]
 fn add_derived_fields<'a>(
     record: &mut Record<'a>,
+    context_members: &ContextMembers,
     header: &Header<'a>,
     text: &'a [u8],
     line_length: usize,
@@ -282,12 +300,18 @@ fn add_derived_fields<'a>(
     }
     let Some(start) = find_trailing_object(line).filter(|&start| start >= time.end) else {
         pairs::add_pairs_and_ids(record, &text[time.end..], free_text);
+        context_objects::add_monolog_request_id(record, header, line);
         return inner_objects::add_members(record, &line[header.message_start..]);
     };
     pairs::add_pairs_and_ids(record, &text[time.end..start], free_text);
     let origin = match &line[..start] {
         [.., b'\t'] => record.origin,
-        before if client_text::ends_with_client_label(before) => Origin::Client,
+        before
+            if client_text::ends_with_client_label(before)
+                && !context_members.matches_object(record, header, line, start) =>
+        {
+            Origin::Client
+        }
         _ if header.time.is_none()
             || start == time.end
             || !free_text.contains(start - time.end - 1) =>

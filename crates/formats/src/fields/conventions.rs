@@ -64,8 +64,9 @@ impl Record<'_> {
         let (name, scale) = match *rule {
             MissingLevel::Constant(level) => return self.canonical.level = Some(level),
             MissingLevel::Error(name) => {
-                let error = self
-                    .find_field(name.as_bytes())
+                let error = (self.fields.iter())
+                    .skip_while(|field| field.role != Role::Message)
+                    .find(|field| field.name == name.as_bytes())
                     .map_or(&b""[..], |field| field.value);
                 let is_error =
                     error.iter().any(u8::is_ascii_alphabetic) && !NULL_VALUES.contains(error);

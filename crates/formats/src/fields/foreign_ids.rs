@@ -1,14 +1,13 @@
 //! Recognises the IDs that a record quotes from another system's answer.
 
-use crate::fields::meaning::{Meaning, fold_name};
+use crate::fields::meaning::fold_name;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::id::carrier::Carrier;
 use crate::tables::equals_any;
 use crate::tables::names::{
-    API_REQUEST_NAME, API_REQUEST_PREFIX, METADATA_REQUEST_NAME, METADATA_RESPONSE_PREFIX,
-    PROBLEM_MEMBERS, PROBLEM_TRACE_NAME, RESPONSE_OBJECTS, SDK_ERROR_NAMES, SDK_REQUEST_NAME,
-    SENT_REQUEST_OBJECTS,
+    API_REQUEST_NAME, API_REQUEST_PREFIX, PROBLEM_MEMBERS, PROBLEM_TRACE_NAME, RESPONSE_OBJECTS,
+    SDK_ERROR_NAMES, SDK_REQUEST_NAME, SENT_REQUEST_OBJECTS,
 };
 use crate::{Field, Role};
 
@@ -35,21 +34,6 @@ impl Record<'_> {
             request.name == API_REQUEST_NAME.as_bytes()
                 && request.value.starts_with(API_REQUEST_PREFIX.as_bytes())
                 && names.any(|name| name != request.name && fold_name(name) == b"requestid")
-        }
-    }
-
-    /// Takes [`METADATA_REQUEST_NAME`] in place of the request ID of a response in the same object.
-    #[inline]
-    pub(super) fn prefer_metadata_request_id(&mut self) {
-        if let Some(request) = self.get_field(Role::RequestId)
-            && request
-                .name
-                .starts_with(METADATA_RESPONSE_PREFIX.as_bytes())
-            && self.get_rank(Role::RequestId) == Rank::new(Origin::Record, priority::FALLBACK)
-            && let name = METADATA_REQUEST_NAME.as_bytes()
-            && let Some(index) = self.fields.iter().position(|field| field.name == name)
-        {
-            self.replace_supplier(index, Meaning::new(Role::RequestId, priority::FALLBACK));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The fields in which most records of a file have their time and level. A logger writes its own fields on every line,
+//! The fields in which most records of a file have their time, level and IDs. A logger writes its own fields on every line,
 //! so another name for the same role on a few of its lines belongs to their payload.
 
 use crate::Role;
@@ -6,27 +6,48 @@ use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::structured::otlp;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const ROLES: [Role; 2] = [Role::Time, Role::Level];
 
-/// For each of [`ROLES`]: the field's [`Record::hash_position`].
+const ID_ROLES: [Role; 2] = [Role::TraceId, Role::RequestId];
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PrevalentNames([Option<u64>; ROLES.len()]);
+pub struct PrevalentNames {
+    /// For each of [`ROLES`]: the field's [`Record::hash_position`].
+    position_hashes: [Option<u64>; ROLES.len()],
+    /// The logger writes its time before any payload, so a record with an earlier time field is another logger's.
+    is_time_before_payload: bool,
+    /// For each of [`ID_ROLES`]: the field's [`Record::hash_id_field`].
+    id_hashes: [Option<u64>; ID_ROLES.len()],
+}
 
 impl PrevalentNames {
     /// Makes the prevalent fields of `record` supply their roles. Call it after the last field.
     #[inline]
     pub fn apply(&self, record: &mut Record<'_>) {
-        for (role, hash) in ROLES.into_iter().zip(self.0) {
+        for (role, hash) in ROLES.into_iter().zip(self.position_hashes) {
             if let Some((hash, current)) = hash.zip(record.get_supplier_index(role))
                 && (Rank::new(Origin::Record, 0)..Rank::new(Origin::Record, priority::HEADER))
                     .contains(&record.get_rank(role))
                 && record.hash_position(current) != hash
             {
-                record.prefer_field(role, hash);
+                let is_before_payload = role == Role::Time && self.is_time_before_payload;
+                let end_index = if is_before_payload {
+                    current
+                } else {
+                    record.fields.len()
+                };
+                record.prefer_field(role, hash, end_index);
             }
+        }
+        let [trace_hash, request_hash] = self.id_hashes;
+        if (record.passed_over.iter()).any(|candidate| candidate.role == Role::RequestId) {
+            record.prefer_own_request_id(request_hash);
+        }
+        if let Some(hash) = trace_hash.filter(|_| !record.more_trace_ids.is_empty()) {
+            record.remove_payload_trace_ids(hash);
         }
     }
 }
@@ -46,8 +67,9 @@ impl Record<'_> {
         hash_names(self.fields[index].name, message_name, Some(index) < message)
     }
 
+    /// Makes the field with `hash` supply `role`, if its index is below `end_index`.
     #[cold]
-    fn prefer_field(&mut self, role: Role, hash: u64) {
+    fn prefer_field(&mut self, role: Role, hash: u64, end_index: usize) {
         // zerolog leaves out an empty message, which would follow the last field.
         let precedes_empty_message = |index: usize| {
             index + 1 == self.fields.len()
@@ -58,7 +80,7 @@ impl Record<'_> {
             !self.fields[index].is_mention
                 && (self.hash_position(index) == hash || precedes_empty_message(index))
         };
-        let Some(index) = (0..self.fields.len()).find(is_prevalent) else {
+        let Some(index) = (0..end_index).find(is_prevalent) else {
             return;
         };
         let field = self.fields[index];
@@ -80,6 +102,10 @@ pub struct NameCounts {
     record_counts: BTreeMap<u64, usize>,
     /// For each of [`ROLES`], by hash: the records in which the name supplies the role by default.
     supplier_counts: [BTreeMap<u64, usize>; ROLES.len()],
+    /// By hash of a time's supplier: its index and the field count, in each record with a named message.
+    time_positions: BTreeMap<u64, BTreeSet<(usize, usize)>>,
+    /// For each of [`ID_ROLES`], by hash: the records of at most one trace in which the field supplies the role.
+    id_counts: [BTreeMap<u64, usize>; ID_ROLES.len()],
 }
 
 impl NameCounts {
@@ -90,6 +116,22 @@ impl NameCounts {
             .is_some_and(|field| otlp::is_time_name(field.name))
         {
             return;
+        }
+        for (role, counts) in ID_ROLES.into_iter().zip(&mut self.id_counts) {
+            if record.get_rank(role).get_priority() > priority::FOREIGN
+                && record.list_more_trace_ids().is_empty()
+                && let Some(field) = record.get_field(role)
+            {
+                *counts.entry(record.hash_id_field(field)).or_default() += 1;
+            }
+        }
+        if let Some(index) = record.get_supplier_index(Role::Time)
+            && record
+                .get_field(Role::Message)
+                .is_some_and(|field| !field.name.is_empty())
+        {
+            let positions = self.time_positions.entry(record.hash_position(index));
+            positions.or_default().insert((index, record.fields.len()));
         }
         let mut hashes =
             Vec::from_iter((0..record.fields.len()).map(|index| record.hash_position(index)));
@@ -111,7 +153,7 @@ impl NameCounts {
 
     /// For each role: the most frequent of its suppliers, if most of the records with that role have it.
     pub fn find_prevalent_names(&self) -> PrevalentNames {
-        PrevalentNames(self.supplier_counts.each_ref().map(|counts| {
+        let position_hashes = self.supplier_counts.each_ref().map(|counts| {
             let mut candidates = Vec::from_iter(
                 counts
                     .iter()
@@ -121,6 +163,21 @@ impl NameCounts {
             let (score, hash) = candidates.pop()?;
             let is_tied = candidates.last().is_some_and(|other| other.0 == score);
             (!is_tied && 2 * score.0 > counts.values().sum()).then_some(hash)
-        }))
+        });
+        let [time_hash, _] = position_hashes;
+        let time_positions = time_hash.and_then(|hash| self.time_positions.get(&hash));
+        PrevalentNames {
+            position_hashes,
+            // The time is always the first field, or has one index in records of several lengths.
+            is_time_before_payload: time_positions
+                .and_then(|positions| positions.first().zip(positions.last()))
+                .is_some_and(|(first, last)| {
+                    first.0 == last.0 && (first.0 == 0 || first.1 != last.1)
+                }),
+            id_hashes: self.id_counts.each_ref().map(|counts| {
+                let (&hash, &count) = counts.iter().max_by_key(|(_, count)| **count)?;
+                (count >= 2 && 2 * count > counts.values().sum()).then_some(hash)
+            }),
+        }
     }
 }

@@ -5,10 +5,13 @@ use crate::fields::canonical::Canonical;
 use crate::fields::meaning::{Encoding, Meaning};
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
-use crate::id::is_uuid;
-use crate::id::key::fingerprint_trace_id;
+use crate::id::carrier::Carrier;
+use crate::id::key::{fingerprint_trace_id, spell_id};
+use crate::id::{is_unpadded_id, is_uuid};
 use crate::limits::MAX_FIELD_COUNT;
 use crate::scan::parse_decimal;
+use crate::tables::equals_any;
+use crate::tables::names::RECEIVED_TRACEPARENT_NAMES;
 use foldhash::HashSet;
 
 /// The rank of a trace ID that counts beside any other.
@@ -83,6 +86,13 @@ impl<'a> Record<'a> {
         }
         let is_chosen = match role {
             Role::TraceId => self.offer_trace_ids(value, meaning, rank),
+            // `own_ids` may still prefer it.
+            Role::RequestId
+                if rank <= self.get_rank(role)
+                    && self.get_rank(role).get_priority() == priority::FALLBACK =>
+            {
+                false
+            }
             _ if rank <= self.get_rank(role) => return false,
             _ => {
                 let has_usual_form = role == Role::RequestId
@@ -223,13 +233,60 @@ impl<'a> Record<'a> {
         }
     }
 
+    /// Takes the parent of the record's span from a `parentId` without leading zeros, or else from a received `traceparent`
+    /// of the same trace. Any other `traceparent` may be that of an outgoing call, whose span is a child.
+    #[cold]
+    fn find_missing_parent(&mut self) {
+        for position in 0..self.passed_over.len() {
+            let Candidate {
+                field_index,
+                role,
+                rank,
+            } = self.passed_over[position];
+            let Some(&field) = self
+                .fields
+                .get(field_index)
+                .filter(|_| !self.has(Role::ParentSpanId))
+            else {
+                continue;
+            };
+            if role == Role::ParentSpanId
+                && self.names.look_up(field.name).meaning.role == role
+                && is_unpadded_id(field.value)
+                && !field.value.iter().all(u8::is_ascii_digit)
+                && self
+                    .canonical
+                    .decode(
+                        field.value,
+                        Meaning::new(role, priority::FALLBACK),
+                        self.arena,
+                    )
+                    .is_some()
+            {
+                self.fields[field_index].role = role;
+                self.suppliers.field_indexes[role as usize] = field_index as u32;
+                self.suppliers.ranks[role as usize] = rank;
+            } else if equals_any(field.name, &RECEIVED_TRACEPARENT_NAMES)
+                && let Some(carrier) = Carrier::parse_traceparent(field.value)
+            {
+                self.depends_on_digits = true;
+                if Some(carrier.trace_id) == self.canonical.trace_id
+                    && carrier.parent_span_id != self.canonical.span_id
+                {
+                    self.canonical.parent_span_id = carrier
+                        .parent_span_id
+                        .and_then(|id| spell_id(id, self.arena));
+                }
+            }
+        }
+    }
+
     /// Settles what depends on both the trace IDs and the request ID. Call it after the last field.
     #[inline]
     pub fn resolve_ids(&mut self) {
         if self.has_sdk_request_id() {
             self.replace_foreign_request_id();
         }
-        self.prefer_metadata_request_id();
         // If a header has the event's own UUID, another UUID that the message calls a trace is another request.
         if self.get_rank(Role::RequestId) == COLUMN_ID_RANK
             && self.get_rank(Role::TraceId) < COLUMN_ID_RANK
@@ -240,6 +297,9 @@ impl<'a> Record<'a> {
             self.release_role(Role::TraceId);
             self.canonical.clear_trace_id();
             self.more_trace_ids.clear();
+        }
+        if !self.passed_over.is_empty() && self.has(Role::SpanId) {
+            self.find_missing_parent();
         }
         if !self.has(Role::TraceId) && self.has(Role::RequestId) {
             self.fields[self.suppliers.field_indexes[Role::RequestId as usize] as usize].role =

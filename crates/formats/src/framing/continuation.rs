@@ -20,8 +20,9 @@ use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
 use crate::tables::records::{
-    BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, DRIVER_DETAILS, GROUP_TRACEBACK, HTTP_METHODS,
-    RECORD_STARTS, TRACE_HEADS, TRACEBACK,
+    BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, DRIVER_DETAILS, ELIXIR_EXCEPTION_PREFIX,
+    ELIXIR_REPORT_LINES, GO_OUTERMOST_FUNCTION, GROUP_TRACEBACK, HTTP_METHODS, RECORD_STARTS,
+    TRACE_HEADS, TRACEBACK,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::{Header, parse_level_line};
@@ -147,6 +148,9 @@ pub struct MultilineState {
     /// A line so far names an exception, whose message may have several lines.
     has_exception: bool,
     has_python_traceback: bool,
+    has_elixir_exception: bool,
+    /// A whole stack of Go has ended. The message and the stack of an error that wraps it may follow.
+    has_go_stack: bool,
     /// The event is inside a Python traceback, which ends with its exception.
     awaits_exception: bool,
     /// The lines since the last member, and how many of them are not blank.
@@ -471,6 +475,8 @@ impl<'a> Trial<'a> {
             has_line_times: false,
             has_exception: is_in_trace || stack_trace::mentions_exception(head),
             has_python_traceback: head == TRACEBACK.as_bytes(),
+            has_elixir_exception: false,
+            has_go_stack: false,
             awaits_exception: head == TRACEBACK.as_bytes(),
             tentative_count: 0,
             tentative_text_count: 0,
@@ -528,13 +534,18 @@ impl<'a> Trial<'a> {
         }
         let is_frame = stack_trace::is_any_frame(line);
         let is_in_python_message = state.has_python_traceback && state.has_frame;
+        let is_elixir_exception = state.is_failure
+            && state.has_timestamp
+            && line.starts_with(ELIXIR_EXCEPTION_PREFIX.as_bytes());
         let is_member = match state.tentative_text_count {
+            _ if is_elixir_exception => true,
+            0 if state.has_elixir_exception && starts_with_any(line, &ELIXIR_REPORT_LINES) => true,
             _ if is_in_python_message && stack_trace::continues_python_exception(line) => true,
             0 => {
                 self.continues_event(state, line)
                     || is_frame && (state.is_in_trace || state.is_failure)
             }
-            _ => is_frame && !state.has_frame,
+            _ => is_frame && (!state.has_frame || state.has_go_stack),
         };
         let names_exception =
             stack_trace::has_exception_name(line) || stack_trace::is_trace_start(line);
@@ -547,6 +558,8 @@ impl<'a> Trial<'a> {
             state.awaits_exception =
                 line == TRACEBACK.as_bytes() || state.awaits_exception && measure_indent(line) > 0;
             state.has_python_traceback |= state.awaits_exception;
+            state.has_elixir_exception |= is_elixir_exception;
+            state.has_go_stack |= state.has_timestamp && line == GO_OUTERMOST_FUNCTION.as_bytes();
             state.has_frame |= is_frame;
             state.is_in_trace |= is_frame;
             return Membership::Member;
@@ -555,7 +568,7 @@ impl<'a> Trial<'a> {
             state.awaits_detail = true;
             return Membership::Tentative;
         }
-        let max_text_count = if is_in_python_message {
+        let max_text_count = if is_in_python_message || state.has_go_stack {
             MAX_MESSAGE_LINES
         } else if state.has_frame {
             0

@@ -14,7 +14,8 @@ pub enum Marker {
 /// Where the level of a record without a level field is.
 pub enum MissingLevel {
     Constant(Level),
-    /// `error`, if this field has a letter and is no null such as `false`.
+    /// `error`, if this field follows the message, has a letter and is no null such as `false`. go-kit, whose records
+    /// may have an error at any level, sorts it before the message.
     Error(&'static str),
     Field(&'static str),
     Number(&'static str, &'static Scale),

@@ -110,9 +110,18 @@ pub const API_REQUEST_PREFIX: &str = "req_";
 pub const PROBLEM_MEMBERS: [&str; 2] = ["title", "status"];
 pub const PROBLEM_TRACE_NAME: &str = "traceId";
 
-/// The request ID of Elixir's LoggerJSON, and a logged response beside it.
-pub const METADATA_REQUEST_NAME: &str = "metadata.request_id";
-pub const METADATA_RESPONSE_PREFIX: &str = "metadata.response.";
+/// Top-level objects that hold the context of some loggers, such as Elixir's LoggerJSON, and a payload in others.
+pub static GENERAL_OBJECTS: super::WordTable<()> = super::WordTable::new(&[((), "data metadata")]);
+
+/// Objects whose headers are those of a response, which may be another server's.
+pub static RESPONSE_HEADER_OBJECTS: super::WordTable<()> =
+    super::WordTable::new(&[((), "res resp response responseheaders response_headers")]);
+
+/// The `traceparent` that a server has received, as pino-http and nginx log it.
+pub const RECEIVED_TRACEPARENT_NAMES: [&str; 2] = ["req.headers.traceparent", "http_traceparent"];
+
+/// The start of the member that winston's `timestamp` format adds.
+pub const WINSTON_TIME_MEMBER: &str = "\"timestamp\":\"";
 
 /// The end of the header that carries a request ID between services.
 pub const PROPAGATED_REQUEST_SUFFIX: &str = "xrequestid";

@@ -109,6 +109,19 @@ pub const TRACE_LINES: [&str; 5] = [
     "--- End of ",
 ];
 
+/// The last function of a stack that Go's pkg/errors prints.
+pub const GO_OUTERMOST_FUNCTION: &str = "runtime.goexit";
+
+/// What starts an exception of Elixir, and the lines after its frames in the report of a process.
+pub const ELIXIR_EXCEPTION_PREFIX: &str = "** (";
+pub const ELIXIR_REPORT_LINES: [&str; 5] = [
+    "Process Label: ",
+    "Last message",
+    "State: ",
+    "Client ",
+    "Function: ",
+];
+
 /// The ends of the names of exception types. A dotted name with the first may have a message of several lines.
 pub const EXCEPTION_SUFFIXES: [&str; 3] = ["Exception", "Error", "Throwable"];
 

@@ -340,8 +340,7 @@ fn startup_output_a_list_and_a_transport_hide_no_time_or_level() {
 }
 
 #[test]
-#[should_panic(expected = "2020-01-01")]
-fn known_issue_1310_payload_has_the_time_name_of_another_logger() {
+fn a_payload_does_not_precede_a_time_that_starts_each_record() {
     let head = "{\"timestamp\":\"2024-03-05T10:00:00Z\",\"message\":\"a\"}\n".repeat(5);
     let line =
         r#"{"time":"2024-03-05T10:00:00Z","timestamp":"2020-01-01T00:00:00Z","message":"b"}"#;
@@ -352,8 +351,7 @@ fn known_issue_1310_payload_has_the_time_name_of_another_logger() {
 }
 
 #[test]
-#[should_panic(expected = "the line lacks its own time")]
-fn known_issue_1337_startup_output_with_three_warnings_hides_times() {
+fn startup_output_with_three_warnings_hides_no_time() {
     let banner = "WARNING: no config\n".repeat(3) + &"Executing: CREATE TABLE a\n".repeat(400);
     let log = banner + r#"error: failed {"timestamp":"2024-03-05T10:00:00Z"}"#;
     let times = list_values(&log, "time");
@@ -365,12 +363,34 @@ fn known_issue_1337_startup_output_with_three_warnings_hides_times() {
 }
 
 #[test]
-#[should_panic(expected = "a pair of the message is the service")]
-fn known_issue_1335_message_of_rsyslog_supplies_the_service() {
+fn pairs_without_a_time_level_or_message_supply_no_service_to_rsyslog() {
     let log = r#"{"severity":"info","programname":"auth","message":"user=ann result=denied service=imap"}"#;
     assert_ne!(
         list_values(log, "service")[0],
         "imap",
         "a pair of the message is the service"
+    );
+}
+
+#[test]
+fn the_err_of_go_kit_is_no_level() {
+    let line = r#"{"caller":"a.go:1","err":"EOF","msg":"closed","ts":"2024-03-05T10:00:00Z"}"#;
+    check_values(&[line], "level", "-");
+}
+
+#[test]
+fn a_logger_that_writes_plain_lowercase_lines_has_no_time_in_an_object() {
+    let log = "info: idle\n".repeat(30) + r#"info: got {"timestamp":"2020-01-01T00:00:00Z"}"#;
+    assert_eq!(list_values(&log, "time")[30], MODIFIED);
+}
+
+#[test]
+#[should_panic(expected = "2020-01-01")]
+fn known_issue_1310_payload_has_the_time_name_of_a_logger_that_writes_it_last() {
+    let head = "{\"level\":\"info\",\"time\":1709632800,\"message\":\"a\"}\n".repeat(5);
+    let line = r#"{"level":"info","ts":1709632800,"time":"2020-01-01T00:00:00Z","message":"b"}"#;
+    assert_eq!(
+        list_values(&(head + line), "time")[5],
+        "2024-03-05T10:00:00Z"
     );
 }

@@ -72,10 +72,28 @@ fn known_issue_1245_trace_of_another_error_body_replaces_the_request() {
 }
 
 #[test]
-#[should_panic(expected = "left: \"7QX2")]
-fn known_issue_1246_request_id_of_an_sdk_replaces_the_loggers() {
-    let log = r#"[TIME] app.ERROR: failed (Request ID: 7QX2M4K9ZB1T6W3E) {"request_id":"OWN"} []"#;
-    check_values("request", REQUEST, &[log]);
+fn the_request_id_in_the_objects_of_monolog_outranks_that_of_an_sdk() {
+    check_values(
+        "request",
+        REQUEST,
+        &[
+            r#"[TIME] app.ERROR: failed (Request ID: 7QX2M4K9ZB1T6W3E) {"request_id":"OWN"} []"#,
+            r#"[TIME] app.ERROR: failed (Request ID: OTHER) {"key":"a"} {"request_id":"OWN"}"#,
+            r#"[TIME] app.ERROR: answered {"requestId":"OTHER"} [] {"request_id":"OWN"}"#,
+            r#"[TIME] app.ERROR: failed, RequestId: OWN, got {"request_id":"OTHER"} [] []"#,
+            r#"TIME ERROR failed, RequestId: OWN, got {"request_id":"OTHER"} []"#,
+        ],
+    );
+}
+
+#[test]
+#[should_panic(expected = "left: \"9d1c")]
+fn known_issue_1246_request_id_of_an_sdk_replaces_one_that_the_first_lines_lack() {
+    check_values(
+        "request",
+        REQUEST,
+        &["TIME ERROR failed (Request ID: OTHER) req_id=OWN"],
+    );
 }
 
 #[test]
@@ -176,8 +194,193 @@ fn known_issue_1309_traceparent_beside_a_trace_id_supplies_no_parent() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
-fn known_issue_1336_nested_request_id_loses_to_that_of_a_logged_response() {
+fn the_request_id_of_an_object_outranks_that_of_a_response_in_it() {
     let log = r#"{"data":{"request_id":"OWN","response":{"headers":{"x-request-id":"OTHER"}}}}"#;
     check_values("request", REQUEST, &[log]);
+}
+
+/// Checks the field `name` of each line after three copies of its head line.
+fn check_after_head(name: &str, expected: &str, cases: &[(&str, &str)]) {
+    for (head, line) in cases {
+        check_values(name, expected, &[&(format!("{head}\n").repeat(3) + line)]);
+    }
+}
+
+#[test]
+fn the_prevalent_request_id_outranks_that_of_a_response_or_an_sdk() {
+    check_after_head(
+        "request",
+        REQUEST,
+        &[
+            (
+                r#"{"props":{"request_id":"OWN"}}"#,
+                r#"{"props":{"request_id":"OWN"},"headers":{"x-request-id":"OTHER"}}"#,
+            ),
+            (
+                r#"{"msg":"started"}"#,
+                r#"{"data":{"request_id":"OWN"},"response":{"headers":{"x-request-id":"OTHER"}}}"#,
+            ),
+            (
+                r#"{"reqId":"OWN"}"#,
+                r#"{"reqId":"OWN","response":{"headers":{"x-request-id":"OTHER"}}}"#,
+            ),
+            (
+                r#"{"reqId":"OWN"}"#,
+                r#"{"response":{"headers":{"x-request-id":"OTHER"}},"reqId":"OWN"}"#,
+            ),
+            (
+                "TIME INFO received req_id=OWN",
+                "TIME ERROR failed (Request ID: OTHER) req_id=OWN",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn the_prevalent_request_id_does_not_outrank_a_propagated_one() {
+    check_after_head(
+        "request",
+        REQUEST,
+        &[
+            (
+                r#"{"reqId":"OTHER"}"#,
+                r#"{"reqId":"OTHER","req":{"headers":{"x-request-id":"OWN"}}}"#,
+            ),
+            (
+                r#"{"res":{"headers":{"x-request-id":"OWN"}}}"#,
+                r#"{"data":{"request_id":"OTHER"},"res":{"headers":{"x-request-id":"OWN"}}}"#,
+            ),
+            (
+                r#"{"msg":"started"}"#,
+                r#"{"event":{"requestId":"OTHER","headers":{"x-request-id":"OWN"}}}"#,
+            ),
+            (
+                "TIME INFO received req_id=OTHER",
+                "TIME INFO received X-Request-ID: OWN req_id=OTHER",
+            ),
+            (
+                "TIME INFO received req_id=OTHER",
+                "TIME INFO RequestId: OWN rejected 'a req_id=OTHER'",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn the_prevalent_trace_id_outranks_that_of_a_payload() {
+    check_after_head(
+        "trace_ids",
+        TRACE,
+        &[
+            (
+                r#"{"extra":{"trace_id":"TRACE_ID"}}"#,
+                r#"{"context":{"job":{"traceId":"OTHER"}},"extra":{"trace_id":"TRACE_ID"}}"#,
+            ),
+            (
+                r#"{"mdc":{"traceId":"TRACE_ID"}}"#,
+                r#"{"mdc":{"traceId":"TRACE_ID"},"job":{"traceId":"OTHER"}}"#,
+            ),
+            (
+                "TIME INFO job started trace_id=TRACE_ID",
+                r#"TIME INFO job skipped {"traceId":"OTHER"} trace_id=TRACE_ID"#,
+            ),
+            (
+                "TIME INFO job started trace_id=TRACE_ID",
+                r#"TIME INFO job skipped trace_id=TRACE_ID {"trace_id":"OTHER"}"#,
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_prevalent_payload_does_not_remove_the_trace_id_of_the_logger() {
+    let expected = format!("{TRACE}|9d1c5e0a7b3f48629e4d2c6b8a0f1357");
+    check_after_head(
+        "trace_ids",
+        &expected,
+        &[
+            (
+                r#"{"job":{"traceId":"OTHER"}}"#,
+                r#"{"mdc":{"traceId":"TRACE_ID"},"job":{"traceId":"OTHER"}}"#,
+            ),
+            (
+                r#"{"attributes":{"traceId":"OTHER"}}"#,
+                r#"{"meta":{"traceId":"TRACE_ID"},"attributes":{"traceId":"OTHER"}}"#,
+            ),
+            (
+                r#"{"mdc":{"traceId":"TRACE_ID"}}"#,
+                r#"{"mdc":{"traceId":"TRACE_ID"},"batch":[{"traceId":"OTHER"}]}"#,
+            ),
+            (
+                r#"{"otel":{"ids":{"traceId":"TRACE_ID"}},"meta":{"traceId":"OTHER"}}"#,
+                "",
+            ),
+            (
+                r#"TIME INFO job started {"trace_id":"OTHER"}"#,
+                r#"TIME INFO job skipped trace_id=TRACE_ID {"trace_id":"OTHER"}"#,
+            ),
+        ],
+    );
+}
+
+#[test]
+fn an_object_with_the_members_of_every_context_is_the_loggers_after_any_word() {
+    let laravel_head = r#"[TIME] app.INFO: received {"request_id":"OWN"}"#;
+    let winston_head = r#"info: received {"requestId":"OWN","timestamp":"TIME"}"#;
+    check_after_head(
+        "request",
+        REQUEST,
+        &[
+            (
+                laravel_head,
+                r#"[TIME] app.ERROR: Slow query {"request_id":"OWN","ms":900} "#,
+            ),
+            (
+                winston_head,
+                r#"warn: invalid input {"field":"a","requestId":"OWN","timestamp":"TIME"}"#,
+            ),
+        ],
+    );
+    check_after_head(
+        "request",
+        "-",
+        &[
+            (
+                laravel_head,
+                r#"[TIME] app.ERROR: invalid body: {"request_id":"OTHER"}"#,
+            ),
+            (
+                laravel_head,
+                r#"[TIME] app.ERROR: invalid body {"requestId":"OTHER"}"#,
+            ),
+            (winston_head, r#"warn: invalid body {"requestId":"OTHER"}"#),
+        ],
+    );
+}
+
+#[test]
+fn a_received_traceparent_or_an_unpadded_id_is_the_parent() {
+    let format_line =
+        |rest| format!(r#"{{"trace_id":"TRACE_ID","span_id":"b7ad6b7169203331",{rest}}}"#);
+    for (rest, expected) in [
+        (
+            r#""req":{"headers":{"traceparent":"00-TRACE_ID-SPAN_ID-01"}}"#,
+            SPAN,
+        ),
+        (r#""http_traceparent":"00-TRACE_ID-SPAN_ID-01""#, SPAN),
+        (r#""http_traceparent":"00-OTHER-SPAN_ID-01""#, "-"),
+        (
+            r#""http_traceparent":"00-TRACE_ID-b7ad6b7169203331-01""#,
+            "-",
+        ),
+        (
+            r#""config":{"headers":{"traceparent":"00-TRACE_ID-SPAN_ID-01"}}"#,
+            "-",
+        ),
+        (r#""parentId":"f067aa0ba902b7""#, "f067aa0ba902b7"),
+        (r#""parentId":"170963280012345""#, "-"),
+        (r#""parentId":"a1b2c3d""#, "-"),
+    ] {
+        check_values("parent_span_id", expected, &[&format_line(rest)]);
+    }
 }

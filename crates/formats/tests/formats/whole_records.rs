@@ -186,3 +186,46 @@ fn a_traceback_from_the_outermost_frame_stays_with_a_message_about_a_failure() {
     let log = "2024-03-05 10:00:00 INFO Retrying\nTraceback (most recent call last):\n  File \"a.py\", line 9, in <module>\nTimeoutError\n";
     assert_eq!(count_lines(log), [4]);
 }
+
+/// The line count of each event, if a container writes the lines of `output` at once.
+fn count_container_lines(output: &str) -> Vec<usize> {
+    let records = output
+        .lines()
+        .map(|line| format!("2024-03-05T10:00:00.123Z stdout F {line}\n"));
+    count_lines(&String::from_iter(records))
+}
+
+#[test]
+fn a_crash_report_of_elixir_is_one_event_in_a_container() {
+    let exception = "** (RuntimeError) failed\n    (shop 0.1.0) lib/cart.ex:12: Cart.show/2\n";
+    for (before, after, expected) in [
+        (
+            "[error] GenServer Cart terminating\n",
+            "Last message: :pay\nState: %{}\nready\n",
+            &[5, 1][..],
+        ),
+        (
+            "[error] #PID<0.5.0> terminated\nServer: localhost:4000 (http)\nRequest: GET /cart\n",
+            "",
+            &[5],
+        ),
+        ("[info] started\n", "", &[1, 2]),
+    ] {
+        let output = format!("10:00:00.123 {before}{exception}{after}");
+        assert_eq!(count_container_lines(&output), expected, "{output}");
+    }
+}
+
+#[test]
+fn the_stacks_of_a_wrapped_go_error_are_one_event_in_a_container() {
+    let stack =
+        "main.load\n\t/app/main.go:20\nruntime.goexit\n\t/go/src/runtime/asm_amd64.s:1650\n";
+    for (rest, expected) in [
+        (format!("loading order\n{stack}paying\n{stack}"), &[15][..]),
+        (format!("2024/03/05 10:00:00 timeout\n{stack}"), &[5, 5]),
+        ("ready\nlistening\n".into(), &[5, 1, 1]),
+    ] {
+        let output = format!("2024/03/05 10:00:00 refused\n{stack}{rest}");
+        assert_eq!(count_container_lines(&output), expected, "{output}");
+    }
+}
