@@ -10,4 +10,4 @@
 
 **Test.** `backup_without_users_or_of_an_upgraded_directory_is_a_copy`.
 
-**What is left.** A full backup from before the upgrade equals the original, and so does a snapshot. Test: `known_issue_811_backup_of_an_earlier_release_forks_the_inventory`.
+**What is left.** A snapshot equals the original. Test: `known_issue_811_unrecognised_backup_forks_the_inventory`.

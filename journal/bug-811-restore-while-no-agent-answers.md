@@ -5,5 +5,9 @@
 - **Cause.** Only an agent could show that a directory is outdated.
 - **Fix.** A directory that the marker of bug 969 shows to be a copy signs nothing until an agent has answered, or the operator deletes the marker. It still renews credentials, whose expiry may be why no agent answers.
 - **Rejected.** Refusing every change while no agent answers would prevent a fleet's first start.
-- **Left.** The restores that the marker does not reveal. Results are then flagged, as before.
-- **Test.** `operations::replaced_files::restored_directory_signs_no_inventory_while_no_agent_answers`.
+- **Second fix.** A directory of an earlier release has no marker, but its `inventory.signed` is hard-linked into each node's directory. `cp -R`, `scp` and git split those links. `cp -a` and `tar` keep them, but also keep a
+  modification time from before the copy's creation. Either sign gives the directory an invalid marker.
+- **Cost.** Such a directory that was only moved to another file system since its last inventory has issue 1112.
+- **Left.** A snapshot of the file system, and a copy whose marker is deleted before any command. A snapshot has the bytes and the metadata of the original at that time, and `user add` changes nothing on an agent, so nothing can
+  reveal it. Conflicting inventories are flagged in results. `known_issue_811_unrecognised_backup_forks_the_inventory` is expected to fail.
+- **Tests.** `operations::replaced_files::restored_directory_signs_no_inventory_while_no_agent_answers` and `operations::outdated_state::backup_of_an_earlier_release_is_a_copy_but_its_original_is_not`.

@@ -5,11 +5,13 @@
 use anyhow::Context;
 use std::fs::{Metadata, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 const FILE_NAME: &str = "copy-marker";
+/// A file system can round a modification time down by this much.
+const TIME_RESOLUTION: Duration = Duration::from_secs(1);
 
 pub fn get_marker_path(directory: &Path) -> PathBuf {
     directory.join(FILE_NAME)
@@ -22,6 +24,18 @@ pub fn is_copy(directory: &Path) -> bool {
         (Ok(content), Ok(metadata)) => content != format_creation_time(&metadata).as_bytes(),
         _ => false,
     }
+}
+
+/// Whether `path`, which was written once and hard-linked as `link_path`, has been copied since. A copy either splits
+/// the link or keeps a modification time from before its own creation.
+pub fn is_copied_file(path: &Path, link_path: &Path) -> bool {
+    let Ok(metadata) = path.metadata() else {
+        return false;
+    };
+    let is_split = (link_path.metadata()).is_ok_and(|link| link.ino() != metadata.ino())
+        && metadata.nlink() == 1;
+    let times = metadata.created().ok().zip(metadata.modified().ok());
+    is_split || times.is_some_and(|(created, modified)| created > modified + TIME_RESOLUTION)
 }
 
 /// Call it after each change of `directory`, so that an earlier backup is a copy even if it is restored into the same files.

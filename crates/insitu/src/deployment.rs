@@ -14,7 +14,7 @@
 //! ```
 
 use crate::config::{AgentFile, ConfigText, SharedSettings};
-use crate::copy_marker::{get_marker_path, is_copy, renew_marker};
+use crate::copy_marker::{get_marker_path, is_copied_file, is_copy, renew_marker};
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::filter::CANONICAL_FIELDS;
@@ -94,6 +94,8 @@ pub struct Deployment {
     pub inventory: Inventory,
     pub revocations: Revocations,
     pub operator: Credential,
+    /// The inventories of the running agents that have answered, each with its node's name.
+    pub agent_inventories: Vec<(String, SignedInventory)>,
     directory: PathBuf,
     authority: Authority,
     published: SignedInventory,
@@ -159,6 +161,7 @@ impl Deployment {
             inventory: (*published.inventory).clone(),
             revocations: published.revocations.clone(),
             operator,
+            agent_inventories: Vec::new(),
             directory: directory.to_owned(),
             authority,
             published,
@@ -168,9 +171,25 @@ impl Deployment {
         if deployment.inventory.serial > 0 && !directory.join(USERS_DIRECTORY_NAME).try_exists()? {
             deployment.mark_restored()?;
         } else if deployment.inventory.serial > 0 {
+            deployment.mark_copy_of_earlier_release()?;
             deployment.record_existing_users()?;
         }
         Ok(deployment)
+    }
+
+    /// Gives a copy of an earlier release's directory, which has no marker, one that is never valid.
+    fn mark_copy_of_earlier_release(&self) -> anyhow::Result<()> {
+        let marker_path = get_marker_path(&self.directory);
+        if marker_path.try_exists()? || self.directory.join(USER_GROUPS_FILE_NAME).try_exists()? {
+            return Ok(());
+        }
+        let path = self.directory.join(INVENTORY_FILE_NAME);
+        let nodes = self.inventory.list_active_nodes();
+        let mut directories = nodes.map(|node| self.get_node_directory(&node.name));
+        if directories.any(|it| is_copied_file(&path, &it.join(INVENTORY_FILE_NAME))) {
+            write_if_changed(&marker_path, "")?;
+        }
+        Ok(())
     }
 
     /// Records the credentials that an earlier release has issued. It kept no record of a restore or of a removed user.
@@ -339,11 +358,29 @@ impl Deployment {
         if is_changed {
             self.refuse_unverified_copy()?;
             self.warn_of_canonical_labels();
+            self.mark_pending_nodes();
             self.inventory.serial += 1;
             self.published = self.sign_inventory();
         }
         self.write_inventory()?;
         Ok(is_changed)
+    }
+
+    /// Sets [`Node::is_pending`]. Only the answer of an established node clears it, since pending ones may be isolated together.
+    fn mark_pending_nodes(&mut self) {
+        let active_nodes = self.inventory.list_active_nodes();
+        let pending_by_name = BTreeMap::from_iter(active_nodes.map(|it| (&it.name, it.is_pending)));
+        let answers = self.agent_inventories.iter();
+        let answers = Vec::from_iter(answers.filter(|it| pending_by_name.contains_key(&it.0)));
+        let keeps_pending_nodes = pending_by_name.values().any(|is_pending| !is_pending)
+            && answers.iter().all(|(name, _)| pending_by_name[name]);
+        for (index, node) in self.inventory.nodes.iter_mut().enumerate() {
+            let is_known = answers.iter().all(|(_, signed)| {
+                (signed.inventory.nodes.get(index))
+                    .is_some_and(|known| known.name == node.name && known.address == node.address)
+            });
+            node.is_pending = !is_known || (node.is_pending && keeps_pending_nodes);
+        }
     }
 
     /// Warns of each label with a canonical field's name that the published inventory lacks.
@@ -551,22 +588,26 @@ impl Deployment {
 
     /// Keeps the inventory file's `[defaults]` and roles for nodes that are added later.
     pub(crate) fn write_shared_settings(&self, shared: &SharedSettings) -> anyhow::Result<()> {
-        write_if_changed(
-            &self.directory.join(DEFAULTS_FILE_NAME),
-            &toml::to_string(&shared.defaults)?,
-        )?;
-        write_if_changed(
-            &self.directory.join(ROLES_FILE_NAME),
-            &toml::to_string(&shared.roles)?,
-        )
+        for (name, text) in [
+            (DEFAULTS_FILE_NAME, toml::to_string(&shared.defaults)?),
+            (ROLES_FILE_NAME, toml::to_string(&shared.roles)?),
+        ] {
+            let path = self.directory.join(name);
+            if !std::fs::read_to_string(&path).is_ok_and(|content| content == text) {
+                write_if_changed(&path, &text)?;
+                self.record_change()?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn read_shared_settings(&self) -> anyhow::Result<SharedSettings> {
         self.refuse_unverified_copy()?;
         let defaults = std::fs::read_to_string(self.directory.join(DEFAULTS_FILE_NAME));
+        let is_restored = self.is_restored()?;
         ensure!(
-            !self.is_restored()? || defaults.is_ok_and(|text| !text.starts_with(OUTDATED_COMMENT)),
-            "{} is from a backup, and may lack the current [defaults] and roles: run `insitu init` first",
+            defaults.is_ok_and(|text| !is_restored || !text.starts_with(OUTDATED_COMMENT)),
+            "{} is from a backup or an interrupted `init`, and may lack the current [defaults] and roles: run `insitu init` first",
             self.directory.display()
         );
         Ok(SharedSettings {

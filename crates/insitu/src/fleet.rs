@@ -49,8 +49,10 @@ pub async fn check_directory(deployment: &mut Deployment) -> anyhow::Result<bool
             "inventory {serial} on node {name:?} has {loss} that the directory lacks; {PULL_REMEDY}"
         );
     }
-    deployment.check_for_copy(!sample.is_empty())?;
-    Ok(!sample.is_empty())
+    let has_answer = !sample.is_empty();
+    deployment.agent_inventories = sample;
+    deployment.check_for_copy(has_answer)?;
+    Ok(has_answer)
 }
 
 fn describe_incompatible_nodes(sample: &InventorySample) -> Option<String> {

@@ -5,11 +5,12 @@ use crate::signature::{Purpose, decode_value, sign_value, verify_signature};
 use crate::{Credential, TrustError};
 use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 
-/// Follows the revocations, where release 0.2.0 has nothing and ignores what it finds.
+/// Follows the revocations, where release 0.2.0 has nothing and ignores what it finds. The indexes of the pending
+/// nodes come after it, if there are any.
 const CONTENT_VERSION: u8 = 2;
 
 /// The nodes that should exist. Times are microseconds since the Unix epoch.
@@ -31,6 +32,9 @@ pub struct Node {
     /// The time of a retired node's oldest log. `None` if the node did not answer when it was retired.
     pub oldest_log: Option<i64>,
     pub retired: Option<i64>,
+    /// When the inventory was signed, a running agent lacked this node or its address.
+    #[serde(skip)]
+    pub is_pending: bool,
 }
 
 impl Inventory {
@@ -71,11 +75,13 @@ impl SignedInventory {
         revocations: Revocations,
         key: &Ed25519KeyPair,
     ) -> SignedInventory {
-        let bytes = sign_value(
-            Purpose::Inventory,
-            &(&inventory, &revocations, CONTENT_VERSION),
-            key,
-        );
+        let nodes = inventory.nodes.iter().enumerate();
+        let pending_indexes = Vec::from_iter(nodes.filter(|it| it.1.is_pending).map(|it| it.0));
+        let content = (&inventory, &revocations, CONTENT_VERSION);
+        let bytes = match pending_indexes.is_empty() {
+            true => sign_value(Purpose::Inventory, &content, key),
+            false => sign_value(Purpose::Inventory, &(content, pending_indexes), key),
+        };
         SignedInventory {
             inventory: Arc::new(inventory),
             revocations,
@@ -95,6 +101,13 @@ impl SignedInventory {
                 .nodes
                 .iter_mut()
                 .for_each(|node| node.oldest_log = None);
+        }
+        if let Ok((_, _, _, pending_indexes)) =
+            decode_value::<(Inventory, Revocations, u8, BTreeSet<usize>)>(Purpose::Inventory, bytes)
+        {
+            for (index, node) in inventory.nodes.iter_mut().enumerate() {
+                node.is_pending = pending_indexes.contains(&index);
+            }
         }
         Ok(SignedInventory {
             inventory: Arc::new(inventory),

@@ -74,7 +74,7 @@ pub(super) async fn join_fleet(agent: &Arc<Agent>) {
         }
         agent.config.status.synchronized.cancel();
         agent.config.status.joined.cancel();
-        while !agent.membership.has_reached_a_peer() {
+        while !agent.membership.has_reached_a_peer() || is_pending(agent) {
             sleep(PONG_TIMEOUT).await;
             run_until(inform_other_nodes(agent), sleep(PONG_TIMEOUT)).await;
         }
@@ -84,6 +84,13 @@ pub(super) async fn join_fleet(agent: &Arc<Agent>) {
         join(ping_peers(agent), announce).await;
     };
     join(watch_streams, ping).await;
+}
+
+/// Whether the running fleet may lack this node, even if it has reached a peer, which can be as new.
+fn is_pending(agent: &Agent) -> bool {
+    let inventory = agent.verifier.get_inventory();
+    !agent.verifier.is_inventory_confirmed()
+        && (inventory.find_node(&agent.config.node)).is_some_and(|node| node.is_pending)
 }
 
 async fn wait_for_other_node(agent: &Agent) {

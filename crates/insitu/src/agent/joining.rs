@@ -26,6 +26,7 @@ pub async fn store_confirmed_inventory(trust: Arc<TrustStore>) {
 /// Returns unless a running fleet may lack this node: it is not in the first inventory, and reaches neither a node with stored state nor the
 /// host of the oldest node nor most hosts, since a few others may be as new as this one. The oldest node itself needs any other host.
 /// A host that refuses the connection runs no agent, as when a fleet starts for the first time.
+/// For a node that [`Node::is_pending`], a fleet is known to run, so only a node with a confirmed inventory counts.
 pub async fn wait_for_network(trust: &TrustStore) {
     let own_name = trust.get_credential().identity.name.clone();
     let reaches_host =
@@ -47,7 +48,8 @@ pub async fn wait_for_network(trust: &TrustStore) {
             host_count += 1;
             ready(index == 0 || nodes[0].name == own_name || 2 * host_count > nodes.len())
         });
-        if inventory.serial <= 1 || reaches_fleet.await {
+        let is_pending = (inventory.find_node(&own_name)).is_some_and(|node| node.is_pending);
+        if inventory.serial <= 1 || (!is_pending && reaches_fleet.await) {
             trust.trust_unconfirmed_peers();
             if !trust.is_inventory_confirmed() {
                 tracing::warn!("{UNCONFIRMED_INVENTORY_MESSAGE}");
@@ -56,8 +58,8 @@ pub async fn wait_for_network(trust: &TrustStore) {
         }
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(
-                "the agent is not ready: it reaches no node that has joined the fleet, nor the first node's host, nor most hosts, so \
-                 queries do not include it; check the network, or run `insitu node publish`"
+                "the agent is not ready: it reaches no node that has joined the fleet, so queries do not include it; \
+                 check the network, start an earlier node, or run `insitu node publish`"
             );
         }
         sleep(CONNECT_TIMEOUT).await;

@@ -135,7 +135,7 @@ fn init_moves_no_last_running_node() {
 
 /// The agents of `new_nodes` are ready only once the hosts of `old_nodes` answer.
 fn check_isolated_nodes(old_nodes: &[&str], new_nodes: &[&str]) {
-    let installation = Installation::create(old_nodes);
+    let mut installation = Installation::create(old_nodes);
     new_nodes
         .iter()
         .for_each(|node| add_node(&installation, node));
@@ -151,18 +151,30 @@ fn check_isolated_nodes(old_nodes: &[&str], new_nodes: &[&str]) {
         )
     };
     let sockets = Vec::from_iter(old_nodes.iter().map(block_address));
-    let spawn_agent = |node: &&str| {
-        installation.copy_directory(&format!("cluster/nodes/{node}"), node);
-        let directory = installation.get_path(node);
-        let mut command = (installation.admin).build_command(&["agent", "--config=agent.toml"]);
-        command
-            .stdout(fs::File::create(directory.join("stdout")).unwrap())
-            .stderr(fs::File::create(directory.join("stderr")).unwrap());
-        command.current_dir(directory).spawn().unwrap()
-    };
-    let agents = Vec::from_iter(new_nodes.iter().map(spawn_agent));
+    check_readiness(&mut installation, new_nodes, |_| drop(sockets));
+}
+
+/// Installs the files of `node`, and does not wait until its agent is ready.
+fn spawn_agent(installation: &Installation, node: &str) -> std::process::Child {
+    installation.copy_directory(&format!("cluster/nodes/{node}"), node);
+    let directory = installation.get_path(node);
+    let mut command = (installation.admin).build_command(&["agent", "--config=agent.toml"]);
+    command
+        .stdout(fs::File::create(directory.join("stdout")).unwrap())
+        .stderr(fs::File::create(directory.join("stderr")).unwrap());
+    command.current_dir(directory).spawn().unwrap()
+}
+
+/// Starts the agents of `new_nodes`, which must be ready after `connect_fleet` and not before it.
+fn check_readiness(
+    installation: &mut Installation,
+    new_nodes: &[&str],
+    connect_fleet: impl FnOnce(&mut Installation),
+) {
+    let root = installation.get_path("");
+    let agents = Vec::from_iter(new_nodes.iter().map(|node| spawn_agent(installation, node)));
     let has_output = |node: &str, file, text| {
-        fs::read_to_string(installation.get_path(node).join(file))
+        fs::read_to_string(root.join(node).join(file))
             .unwrap()
             .contains(text)
     };
@@ -173,7 +185,7 @@ fn check_isolated_nodes(old_nodes: &[&str], new_nodes: &[&str]) {
                 .all(|node| is_ready(node) || has_output(node, "stderr", "not ready")))
         });
     let was_ready = new_nodes.iter().any(is_ready);
-    drop(sockets);
+    connect_fleet(installation);
     let readiness = wait_until("the agents are ready", TIMEOUT, || {
         Ok(new_nodes.iter().all(is_ready))
     });
@@ -194,7 +206,61 @@ fn new_nodes_that_reach_only_each_other_are_not_ready() {
     check_isolated_nodes(&["a", "b"], &["c", "d"]);
 }
 
-/// They cannot tell that from a first start in which one host is down.
+/// To the new nodes, a stopped agent looks like a firewall that rejects their connections.
+#[test]
+fn majority_that_is_added_to_a_running_fleet_is_ready_only_once_that_knows_it() {
+    let mut installation = Installation::start(&["a"]);
+    let user = copy_user(&installation);
+    add_node(&installation, "b");
+    add_node(&installation, "c");
+    installation.stop_agent("a");
+    // An inventory that is signed while no agent answers keeps both nodes pending.
+    add_node(&installation, "d");
+    check_readiness(&mut installation, &["b", "c"], |it| it.start_agent("a"));
+    assert_output(&search_all(&user), 3, "1/4 nodes");
+}
+
+#[test]
+fn moved_node_is_ready_only_once_the_running_fleet_knows_its_address() {
+    let mut installation = Installation::start(&["a", "b"]);
+    installation.stop_agent("a");
+    fs::remove_dir_all(installation.get_path("a/state")).unwrap();
+    let path = installation.get_path("inventory.toml");
+    let inventory = fs::read_to_string(&path).unwrap();
+    let address = installation.read_setting("a", "address");
+    fs::write(path, inventory.replace(&address, &find_free_address())).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory 2");
+    installation.stop_agent("b");
+    check_readiness(&mut installation, &["a"], |it| it.start_agent("b"));
+}
+
+#[test]
+fn grown_fleet_starts_without_state_and_without_its_first_node() {
+    let mut installation = Installation::start(&["a"]);
+    for node in ["b", "c"] {
+        add_node(&installation, node);
+        installation.deploy_node(node);
+    }
+    for node in ["a", "b", "c"] {
+        installation.stop_agent(node);
+        fs::remove_dir_all(installation.get_path(node).join("state")).unwrap();
+    }
+    // Node b keeps the inventory in which it is pending.
+    fs::remove_dir_all(installation.get_path("cluster/nodes/b")).unwrap();
+    installation.copy_directory("b", "cluster/nodes/b");
+    let agents = ["b", "c"].map(|node| spawn_agent(&installation, node));
+    let result = wait_until("both agents are ready and answer", TIMEOUT, || {
+        let is_ready = |path| fs::read(installation.get_path(path)).unwrap() == b"ready\n";
+        Ok(["b/stdout", "c/stdout"].into_iter().all(is_ready)
+            && search_all(&installation.admin).stderr.contains("2/3 nodes"))
+    });
+    for mut agent in agents {
+        agent.kill().and_then(|()| agent.wait()).unwrap();
+    }
+    result.unwrap();
+}
+
+/// No agent answers `node add`, so they cannot tell that from a first start in which one host is down.
 #[test]
 #[should_panic(expected = "an isolated node is ready")]
 fn known_issue_1019_isolated_new_nodes_that_are_a_majority_are_not_ready() {
@@ -570,8 +636,67 @@ fn backup_without_users_or_of_an_upgraded_directory_is_a_copy() {
 }
 
 #[test]
+fn backup_of_an_earlier_release_is_a_copy_but_its_original_is_not() {
+    for (script, exit_code) in [
+        ("cp -R original cluster", 1),
+        ("cp -a original cluster", 1),
+        ("mv original cluster", 0),
+    ] {
+        let installation = Installation::create(&["a"]);
+        for name in ["copy-marker", "user-groups.toml"] {
+            fs::remove_file(installation.get_path("cluster").join(name)).unwrap();
+        }
+        let metadata = fs::metadata(installation.get_path("cluster/inventory.signed")).unwrap();
+        if metadata.created().is_err() && script.contains("-a") {
+            continue;
+        }
+        wait_until("the inventory is over 1 s old", TIMEOUT, || {
+            Ok(metadata.modified()?.elapsed()?.as_millis() > 1_100)
+        })
+        .unwrap();
+        let status = std::process::Command::new("sh")
+            .args(["-c", &format!("mv cluster original && {script}")])
+            .current_dir(installation.get_path(""))
+            .status();
+        assert!(status.unwrap().success());
+        let add_node = ["node", "add", "c", "--address", &find_free_address()];
+        for arguments in [&add_node[..], &["user", "add", "admin"]] {
+            assert_output(&installation.run_operator_command(arguments), exit_code, "");
+        }
+    }
+}
+
+#[test]
+fn backup_is_recognised_in_the_same_files_if_only_the_defaults_have_changed() {
+    let installation = Installation::create(&["a"]);
+    installation.copy_directory("cluster", "backup");
+    let path = installation.get_path("inventory.toml");
+    let inventory = fs::read_to_string(&path).unwrap();
+    fs::write(path, inventory.replace("paths =", "group = 'pay'\npaths =")).unwrap();
+    assert_output(&installation.run_init(), 0, "is unchanged");
+    installation.copy_directory("backup", "cluster");
+    let add = ["node", "add", "b", "--address", &find_free_address()];
+    assert_output(&installation.run_operator_command(&add), 1, "is a copy");
+}
+
+#[test]
+fn node_is_not_added_before_the_first_init_has_written_the_defaults() {
+    let installation = Installation::create(&["a"]);
+    fs::remove_file(installation.get_path("cluster/defaults.toml")).unwrap();
+    let add = [
+        "node",
+        "add",
+        "b",
+        "--address=127.0.0.1:1",
+        "--source=/none/*.log",
+    ];
+    assert_output(&installation.run_operator_command(&add), 1, "insitu init");
+}
+
+/// Like a snapshot of the file system, a copy of this release's directory without its marker passes for the original.
+#[test]
 #[should_panic(expected = "an outdated directory has signed an inventory")]
-fn known_issue_811_backup_of_an_earlier_release_forks_the_inventory() {
+fn known_issue_811_unrecognised_backup_forks_the_inventory() {
     let exit_code = add_node_in_backup(&Installation::create(&["a"]), &["copy-marker"]);
     assert_eq!(
         exit_code, 1,
