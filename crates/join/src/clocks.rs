@@ -58,6 +58,26 @@ impl ClockOffset {
             .find(|period| period.window.contains(time))
     }
 
+    /// Whether this is the coordinator's own clock. No measurement is exact.
+    pub fn is_reference(&self) -> bool {
+        matches!(
+            self.periods[..],
+            [OffsetPeriod {
+                low: 0,
+                high: 0,
+                ..
+            }]
+        )
+    }
+
+    /// The periods that may hold at some of `times`, which are the first and the last time on the reference clock.
+    fn list_periods_at(&self, times: (Micros, Micros)) -> impl Iterator<Item = &OffsetPeriod> {
+        self.periods.iter().filter(move |period| {
+            times.0.saturating_add(period.low) < period.window.until
+                && times.1.saturating_add(period.high) >= period.window.since
+        })
+    }
+
     /// The period that contains `time`, or else the closest one.
     pub fn find_nearest_period(&self, time: Micros) -> Option<&OffsetPeriod> {
         let get_distance = |period: &&OffsetPeriod| {
@@ -73,6 +93,14 @@ impl OffsetPeriod {
     pub fn get_least_offset(&self) -> Micros {
         0.min(self.high).max(self.low)
     }
+}
+
+/// The least and the greatest offset of `periods`.
+fn find_offset_range<'a>(
+    periods: impl Iterator<Item = &'a OffsetPeriod>,
+) -> Option<(Micros, Micros)> {
+    (periods.map(|period| (period.low, period.high)))
+        .reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -101,6 +129,7 @@ pub(crate) struct ResolvedEvent {
     measured: Option<(Micros, Micros)>,
     /// See [`Clocks::spans_step`].
     is_near_step: bool,
+    has_several_periods: bool,
 }
 
 /// Bounds on the true time from one event to another.
@@ -158,11 +187,12 @@ impl Clocks {
             logged: (start, end),
             measured,
             is_near_step: offset.is_some_and(|offset| self.spans_step(offset)),
+            has_several_periods: (self.get_node_offset(node))
+                .is_some_and(|offset| offset.periods.len() > 1),
         }
     }
 
-    /// Whether `period` has the offsets from both sides of a step beyond the bound. If that holds for two nodes at once,
-    /// the step is that of the reference clock.
+    /// Whether `period` has the offsets from both sides of a step beyond the bound.
     #[inline(always)]
     fn spans_step(&self, period: &OffsetPeriod) -> bool {
         period.high.saturating_sub(period.low) > self.skew.saturating_mul(2).max(MIN_STEP_WIDTH)
@@ -210,12 +240,7 @@ impl Clocks {
     /// Whether the clocks of some of `events` were measured further apart than the bound.
     pub(crate) fn is_beyond_bound(&self, events: &[TraceEvent]) -> bool {
         let offsets = events.iter().filter_map(|event| self.get_offset(event));
-        let has_event = |is_near_step| {
-            offsets
-                .clone()
-                .any(|offset| self.spans_step(offset) == is_near_step)
-        };
-        let has_step = has_event(true) && has_event(false);
+        let has_step = offsets.clone().any(|offset| self.spans_step(offset));
         let (low, high) = offsets.fold((Micros::MIN, Micros::MAX), |(low, high), offset| {
             (low.max(offset.low), high.min(offset.high))
         });
@@ -240,7 +265,12 @@ impl Clocks {
     }
 
     fn find_nearest_period(&self, node: u32, time: Micros) -> Option<&OffsetPeriod> {
-        (self.offsets.get(node as usize)?.as_ref())?.find_nearest_period(time)
+        self.get_node_offset(node)?.find_nearest_period(time)
+    }
+
+    #[inline(always)]
+    fn get_node_offset(&self, node: u32) -> Option<&ClockOffset> {
+        self.offsets.get(node as usize)?.as_ref()
     }
 
     /// The largest difference between two clocks that any test allows for.
@@ -278,15 +308,70 @@ impl Clocks {
                 best: bounded,
             };
         };
-        let worst = subtract(to, from);
+        let mut worst = subtract(to, from);
         let is_beyond_bound = (worst.0.wrapping_sub(logged.0) > skew)
             | (logged.1.wrapping_sub(worst.1) > skew)
-            | (first.is_near_step != second.is_near_step);
+            | first.is_near_step
+            | second.is_near_step;
+        if first.has_several_periods | second.has_several_periods {
+            worst = subtract(worst, self.bound_reference_step(first, second));
+        }
         let best = match is_beyond_bound {
             true => (worst.0.min(bounded.0), worst.1.max(bounded.1)),
             false => bounded,
         };
         Elapsed { worst, best }
+    }
+
+    /// Bounds on how far the reference clock was set forward from `first` to `second`. They include 0.
+    ///
+    /// Such a step changes every offset alike, and so do equal steps of all other clocks. A change that only one of
+    /// two measured nodes shows is that node's own.
+    fn bound_reference_step(
+        &self,
+        first: &ResolvedEvent,
+        second: &ResolvedEvent,
+    ) -> (Micros, Micros) {
+        let first_change = (self.find_offset_change(first, second))
+            .map(|(low, high)| (high.saturating_neg(), low.saturating_neg()));
+        match (first_change, self.find_offset_change(second, first)) {
+            (Some(left), Some(right)) => (left.0.max(right.0), left.1.min(right.1)),
+            (Some(change), None) | (None, Some(change))
+                if change != (0, 0) && !self.has_steady_offset([first, second], change) =>
+            {
+                change
+            }
+            _ => (0, 0),
+        }
+    }
+
+    /// How far below and above its offset at `event` the same node's offset may be at the time of `other`. `None` for
+    /// the reference clock, and without a measurement.
+    fn find_offset_change(
+        &self,
+        event: &ResolvedEvent,
+        other: &ResolvedEvent,
+    ) -> Option<(Micros, Micros)> {
+        let offset = (self.get_node_offset(event.node)).filter(|offset| !offset.is_reference())?;
+        let own = offset.find_period(event.logged.0)?;
+        let (low, high) = find_offset_range(offset.list_periods_at(other.measured?))?;
+        Some((
+            low.saturating_sub(own.low).min(0),
+            high.saturating_sub(own.high).max(0),
+        ))
+    }
+
+    /// Whether some node was measured at the times of `events`, and its offset never varies by half of `change`.
+    #[cold]
+    fn has_steady_offset(&self, events: [&ResolvedEvent; 2], change: (Micros, Micros)) -> bool {
+        self.offsets.iter().flatten().any(|offset| {
+            let mut times = events.iter().filter_map(|event| event.measured);
+            !offset.is_reference()
+                && find_offset_range(offset.periods.iter()).is_some_and(|(low, high)| {
+                    high.saturating_sub(low) < change.1.saturating_sub(change.0) / 2
+                })
+                && times.all(|times| offset.list_periods_at(times).next().is_some())
+        })
     }
 
     /// What a timeline knows of the clock of `node` at `time`.

@@ -259,7 +259,7 @@ impl<'a> Evaluator<'a> {
                 offsets: Vec::new(),
             },
             ignores_offsets: false,
-            small_search: SmallSearch::new(context.clocks.skew),
+            small_search: SmallSearch::default(),
             witness: Vec::new(),
             duration: 0,
             has_unpaired_duration: false,

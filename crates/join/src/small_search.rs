@@ -4,7 +4,6 @@
 use crate::clocks::{Clocks, ResolvedEvent, TraceEvent};
 use crate::constraints::iterate_constraints;
 use crate::evaluator::Outcome;
-use insitu_query::Micros;
 use insitu_query::pattern::{MAX_STEPS, Sequence};
 
 /// Bit `i` stands for event `i`.
@@ -12,9 +11,8 @@ type EventSet = u8;
 pub(crate) const MAX_EVENTS: usize = EventSet::BITS as usize;
 
 /// Keeps its arrays between traces, so that it does not have to initialize them.
+#[derive(Default)]
 pub(crate) struct SmallSearch {
-    /// Without measurements, which the resolved events have.
-    bound: Clocks,
     events: [ResolvedEvent; MAX_EVENTS],
     candidates_by_group: [EventSet; MAX_STEPS],
     /// All empty between searches.
@@ -30,20 +28,6 @@ struct Prefix {
 }
 
 impl SmallSearch {
-    /// For clocks that differ by at most `skew`.
-    pub fn new(skew: Micros) -> SmallSearch {
-        SmallSearch {
-            bound: Clocks {
-                skew,
-                offsets: Vec::new(),
-            },
-            events: Default::default(),
-            candidates_by_group: [0; _],
-            chosen_by_group: [0; _],
-            best: None,
-        }
-    }
-
     /// Finds the most certain match in at most [`MAX_EVENTS`] events, and appends it to `witness`.
     pub fn find_match(
         &mut self,
@@ -69,6 +53,7 @@ impl SmallSearch {
         };
         self.choose_events(
             sequence,
+            clocks,
             0,
             sequence.groups[0].count,
             self.candidates_by_group[0],
@@ -89,6 +74,7 @@ impl SmallSearch {
     fn choose_events(
         &mut self,
         sequence: &Sequence,
+        clocks: &Clocks,
         group: usize,
         needed_count: usize,
         mut options: EventSet,
@@ -96,15 +82,15 @@ impl SmallSearch {
     ) -> bool {
         for event in iterate_events(options) {
             options ^= 1 << event;
-            let Some(prefix) = self.add_event(sequence, group, event, prefix) else {
+            let Some(prefix) = self.add_event(sequence, clocks, group, event, prefix) else {
                 continue;
             };
             self.chosen_by_group[group] ^= 1 << event;
             let is_certain = if needed_count > 1 {
-                self.choose_events(sequence, group, needed_count - 1, options, prefix)
+                self.choose_events(sequence, clocks, group, needed_count - 1, options, prefix)
             } else if let Some(next) = sequence.groups.get(group + 1) {
                 let options = self.candidates_by_group[group + 1] & !prefix.events;
-                self.choose_events(sequence, group + 1, next.count, options, prefix)
+                self.choose_events(sequence, clocks, group + 1, next.count, options, prefix)
             } else {
                 self.best = Some(prefix);
                 prefix.uncertain_pair.is_none()
@@ -122,6 +108,7 @@ impl SmallSearch {
     fn add_event(
         &self,
         sequence: &Sequence,
+        clocks: &Clocks,
         group: usize,
         event: u8,
         mut prefix: Prefix,
@@ -129,9 +116,7 @@ impl SmallSearch {
         let get_event = |index: u8| &self.events[usize::from(index) % MAX_EVENTS];
         for (first_group, test) in iterate_constraints(sequence, group) {
             for first in iterate_events(self.chosen_by_group[first_group]) {
-                let result =
-                    self.bound
-                        .test_resolved_pair(test, get_event(first), get_event(event));
+                let result = clocks.test_resolved_pair(test, get_event(first), get_event(event));
                 if !result.is_certain {
                     prefix.uncertain_pair = Some((first, event));
                     if !result.is_possible || self.best.is_some() {

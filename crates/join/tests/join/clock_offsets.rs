@@ -52,9 +52,11 @@ fn close_events_are_certain_only_while_both_clocks_were_measured() {
 fn only_a_measurement_beyond_the_bound_adds_a_match() {
     let pattern = parse_pattern("{a} then {b}").unwrap();
     let events = [create_event(0, 0, 3 * SKEW, 1), create_event(1, 0, 0, 2)];
-    // A step of the coordinator's own clock widens both measurements, and says nothing about the two nodes.
     for (first, second, expected) in [
-        ((0, 4 * SKEW), (0, 4 * SKEW), None),
+        // Slow pings widen both measurements, and say nothing about the two nodes.
+        ((-SKEW, SKEW), (-SKEW, SKEW), None),
+        // Both clocks may have stepped between the events.
+        ((0, 4 * SKEW), (0, 4 * SKEW), Some(Verdict::Possible)),
         ((4 * SKEW, 4 * SKEW), (4 * SKEW, 4 * SKEW), None),
         ((4 * SKEW, 4 * SKEW), (0, 0), Some(Verdict::Certain)),
         // Only the first node's clock has stepped.
@@ -104,46 +106,91 @@ fn a_measurement_within_the_bound_removes_no_trace_by_an_absence() {
     }
 }
 
-/// The verdict on `{a} then {b}` for "a" on node 0 at second 50, and "b" on node 1 at `b_second`. Both nodes have
-/// `periods`, each with its start, its end and the bounds of its offset in seconds.
-fn match_with_equal_offsets(b_second: i64, periods: &[[i64; 4]]) -> Option<Verdict> {
-    let periods = periods.iter().map(|period| {
+/// The start and the end of each period, and the bounds of its offset, in seconds.
+type Periods<'a> = &'a [[i64; 4]];
+
+/// The verdict on `{a} then {b}` for "a" on node 0 and "b" on node 1, at `seconds`. A node without periods is the coordinator.
+fn match_with_offsets(seconds: [i64; 2], nodes: &[Periods<'_>]) -> Option<Verdict> {
+    let create_period = |period: &[i64; 4]| {
         let [since, until, low, high] = period.map(|seconds| seconds * SECOND);
         OffsetPeriod {
-            low,
-            high,
+            low: low - MILLISECOND,
+            high: high + MILLISECOND,
             window: Window { since, until },
         }
-    });
+    };
+    let create_offset = |periods: &Periods<'_>| {
+        let periods = match periods {
+            [] => vec![OffsetPeriod {
+                low: 0,
+                high: 0,
+                window: Window::ALL,
+            }],
+            _ => periods.iter().map(create_period).collect(),
+        };
+        Some(ClockOffset { periods })
+    };
     let clocks = Clocks {
         skew: SKEW,
-        offsets: vec![
-            Some(ClockOffset {
-                periods: periods.collect()
-            });
-            2
-        ],
+        offsets: nodes.iter().map(create_offset).collect(),
     };
-    let events = [
-        create_event(0, 0, 50 * SECOND, 1),
-        create_event(1, 0, b_second * SECOND, 2),
-    ];
     let pattern = parse_pattern("{a} then {b}").unwrap();
-    find_match(create_context(&pattern, &clocks), &events).map(|found| found.verdict)
+    let [small, large] = [1, 20].map(|count| {
+        let mut events =
+            Vec::from_iter((0..count).map(|index| create_event(0, index, seconds[0] * SECOND, 1)));
+        events.push(create_event(1, 0, seconds[1] * SECOND, 2));
+        find_match(create_context(&pattern, &clocks), &events).map(|found| found.verdict)
+    });
+    assert_eq!(small, large);
+    small
 }
 
-/// Both nodes' clocks are exact. The coordinator's was 2 minutes ahead until second 30.
+/// The other clocks are exact. The coordinator's was 2 minutes ahead until second 30.
 #[test]
-#[should_panic(expected = "a false order is certain")]
-fn known_issue_1277_step_of_the_coordinator_clock_reverses_no_order() {
-    let verdict = match_with_equal_offsets(10, &[[0, 30, -120, -120], [45, 90, 0, 0]]);
-    assert_ne!(verdict, Some(Verdict::Certain), "a false order is certain");
+fn step_of_the_coordinator_clock_reverses_no_order() {
+    let exact: Periods<'_> = &[[-900, 30, -120, -120], [30, 45, -120, 0], [45, 900, 0, 0]];
+    let coordinator: Periods<'_> = &[];
+    for (seconds, nodes, expected) in [
+        ([50, 10], [exact, exact, coordinator], Verdict::Possible),
+        ([10, 50], [exact, exact, coordinator], Verdict::Possible),
+        ([10, 20], [exact, exact, coordinator], Verdict::Certain),
+        ([50, 60], [exact, exact, coordinator], Verdict::Certain),
+        ([10, 200], [exact, exact, coordinator], Verdict::Certain),
+        ([50, 130], [exact, coordinator, exact], Verdict::Possible),
+        ([50, 10], [coordinator, exact, exact], Verdict::Possible),
+        ([300, 301], [coordinator, exact, exact], Verdict::Certain),
+    ] {
+        assert_eq!(
+            match_with_offsets(seconds, &nodes),
+            Some(expected),
+            "{seconds:?}"
+        );
+    }
+}
+
+/// One node's clock was 2 minutes behind until it showed second 30.
+#[test]
+fn step_of_one_node_costs_no_certainty() {
+    let stepped: Periods<'_> = &[[-900, 30, -120, -120], [165, 900, 0, 0]];
+    let steady: Periods<'_> = &[[-900, 900, 0, 0]];
+    for nodes in [[steady, stepped, &[]], [&[], stepped, steady]] {
+        for seconds in [[120, 10], [120, 170]] {
+            assert_eq!(match_with_offsets(seconds, &nodes), Some(Verdict::Certain));
+        }
+    }
+    let set_back: Periods<'_> = &[[-900, 0, 60, 60], [0, 90, 0, 60], [90, 900, 0, 0]];
+    assert_eq!(
+        match_with_offsets([80, 100], &[&[], set_back, steady]),
+        Some(Verdict::Certain)
+    );
 }
 
 /// Both nodes' clocks were set back by 60 s between the two events.
 #[test]
-#[should_panic(expected = "a match is hidden")]
-fn known_issue_1317_step_of_two_clocks_hides_no_match() {
-    let verdict = match_with_equal_offsets(20, &[[0, 90, 0, 60]]);
-    assert!(verdict.is_some(), "a match is hidden");
+fn step_of_two_clocks_hides_no_match() {
+    let stepped: Periods<'_> = &[[0, 90, 0, 60]];
+    assert_eq!(
+        match_with_offsets([50, 20], &[stepped, stepped]),
+        Some(Verdict::Possible)
+    );
 }
