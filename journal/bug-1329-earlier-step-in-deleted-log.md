@@ -6,8 +6,10 @@
 
 **Cause.** The fix of bug 1258 allowed only for negated steps that follow the others.
 
-**Fix.** A deleted log also affects the `--lookback` after it. The finder's case has the default of 1 minute, and still fails.
+**Fix.** A deleted log affects the `--margin` on both sides. That is how far a negated step is searched.
 
-**Test.** `absence_is_not_certain_within_the_lookback_after_a_deleted_log`, and `known_issue_1329_negated_step_precedes_the_lookback_in_a_deleted_log` for the rest.
+**Test.** `absence_is_not_certain_within_the_margin_after_a_deleted_log`. `absence_is_not_certain_in_the_time_of_a_deleted_log` demanded `certain` absences 100 s after a deleted log, and now has a margin of 1 minute.
 
-**Cost and attempts.** Using the margin would fix the rest. It was rejected without a trial: a fleet that deletes one pod's log each hour would have no `certain` absence at all.
+**Cost and attempts.** The first fix used the `--lookback`, which the finder's 5 minutes exceed. With the margin, one deleted pod log in each two hours leaves no absence `certain`. So an entry now has its file's path, and the services of its
+index segments if they cover the whole file. A negated step that rules those out is not affected: `deleted_log_affects_only_the_negated_steps_that_it_may_have_matched`. That assumes that the file got no other service's line after its last listing.
+Words and levels were rejected, since a last line often has new ones.

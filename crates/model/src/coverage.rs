@@ -62,6 +62,16 @@ pub struct Gap {
     pub detail: Option<String>,
 }
 
+impl Gap {
+    pub const AMBIGUOUS_DETAIL: &str =
+        "a value such as 123,456 may be one number, a list or a decimal";
+
+    /// Whether all events of the gap were read, and only their values are in doubt.
+    pub fn is_ambiguous_value(&self) -> bool {
+        (self.detail.as_ref()).is_some_and(|detail| detail.ends_with(Gap::AMBIGUOUS_DETAIL))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GapReason {

@@ -158,7 +158,8 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     }
 
     /// The times of the logs that the node has listed and no longer has. They may overlap.
-    fn list_deleted_windows(&self) -> Vec<Window> {
+    /// With `filters`, only of the logs that may have matched one of them.
+    fn list_deleted_windows(&self, _filters: Option<&[&Filter]>) -> Vec<Window> {
         Vec::new()
     }
 

@@ -1,18 +1,23 @@
 //! The times of the logs that one listing had and a later one lacks. No absence in those times is certain.
 
-use crate::layout::{LogFile, hash_path};
+use crate::config::SourceConfig;
+use crate::layout::{LogFile, Part, hash_path};
 use crate::scan_cache::ScanCache;
 use foldhash::{HashMap, HashSet};
-use insitu_logfiles::Problem;
+use insitu_logfiles::{Problem, SourcePaths};
 use insitu_query::Micros;
-use insitu_query::time::{HOUR, Window};
+use insitu_query::filter::{Filter, Predicate, Target};
+use insitu_query::time::{HOUR, Window, get_current_time};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 use std::{fs, io};
 
 const STATE_FILE_NAME: &str = "deleted-logs-v1";
+/// Has the last listing, which shows the deletions while no agent runs.
+const LISTING_FILE_NAME: &str = "listed-logs-v1";
 /// Past this, the oldest entries become one that spans their times.
 const MAX_DELETED_COUNT: usize = 1024;
 /// An event that is dated this much after its file's last write is misdated, whatever its zone.
@@ -22,6 +27,8 @@ pub struct DeletedLogs {
     state: Mutex<State>,
     /// Locked during a write.
     state_directory: Option<Mutex<PathBuf>>,
+    /// By source index.
+    source_patterns: Vec<BTreeSet<String>>,
 }
 
 #[derive(Default)]
@@ -30,18 +37,44 @@ struct State {
     listed: HashMap<u64, ListedLog>,
     deleted: Vec<DeletedLog>,
     is_dirty: bool,
+    is_listing_dirty: bool,
 }
 
+#[derive(Default, Serialize, Deserialize)]
+struct SavedListing {
+    time: Micros,
+    source_patterns: Vec<BTreeSet<String>>,
+    logs: Vec<(u64, ListedLog)>,
+}
+
+/// What a filter can still test of a deleted log's events.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct LogFields {
+    path: String,
+    /// Has the service of every listed event. `None` unless the index shows that.
+    services: Option<BTreeSet<Box<[u8]>>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct ListedLog {
     stream_hash: u64,
+    source_index: usize,
+    /// Uncompressed, if it is known.
+    length: Option<u64>,
+    #[serde(skip)]
+    fields: LogFields,
     /// From the first event to the latest one that is known.
     window: Window,
     /// The end of `window`. Unindexed content may reach the modification time, or the start of the stream's next file.
     content_until: Micros,
     /// It is the newest of its stream, so it may have grown since `listed_at`.
     is_live: bool,
+    #[serde(skip, default = "Instant::now")]
     listed_at: Instant,
+    #[serde(skip, default = "Instant::now")]
     first_listed_at: Instant,
+    /// [`SavedListing::time`], if no listing has had the file since.
+    saved_time: Option<Micros>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,19 +85,39 @@ struct DeletedLog {
     /// `None` if that was before the agent's start.
     #[serde(skip)]
     recorded_at: Option<Instant>,
+    /// See [`ListedLog::length`].
+    #[serde(skip)]
+    length: Option<u64>,
+    /// Stored after all entries, where earlier releases ignore it.
+    #[serde(skip)]
+    fields: Option<LogFields>,
 }
 
 impl DeletedLogs {
-    pub fn open(state_directory: Option<&Path>) -> DeletedLogs {
-        let bytes =
-            state_directory.and_then(|directory| fs::read(directory.join(STATE_FILE_NAME)).ok());
-        let deleted = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+    pub fn open(state_directory: Option<&Path>, sources: &[SourceConfig]) -> DeletedLogs {
+        let read_file = |name| {
+            let bytes = state_directory.and_then(|directory| fs::read(directory.join(name)).ok());
+            bytes.unwrap_or_default()
+        };
+        let source_patterns = Vec::from_iter(sources.iter().map(list_patterns));
+        let all_patterns = BTreeSet::from_iter(source_patterns.iter().flatten().cloned());
+        let mut saved: SavedListing =
+            postcard::from_bytes(&read_file(LISTING_FILE_NAME)).unwrap_or_default();
+        // A file that only the config has dropped is not deleted.
+        saved.logs.retain_mut(|(_, log)| {
+            log.saved_time.get_or_insert(saved.time);
+            (saved.source_patterns.get(log.source_index))
+                .is_some_and(|patterns| patterns.is_subset(&all_patterns))
+        });
         DeletedLogs {
             state: Mutex::new(State {
-                deleted: deleted.unwrap_or_default(),
-                ..State::default()
+                listed: HashMap::from_iter(saved.logs),
+                deleted: decode_deleted_logs(&read_file(STATE_FILE_NAME)),
+                is_listing_dirty: saved.source_patterns != source_patterns,
+                is_dirty: false,
             }),
             state_directory: state_directory.map(|directory| Mutex::new(directory.into())),
+            source_patterns,
         }
     }
 
@@ -95,41 +148,82 @@ impl DeletedLogs {
                 && log.first_listed_at <= started
                 && !unlisted_streams.contains(&log.stream_hash)
         };
+        let mut unobserved_windows = HashMap::default();
+        let now = get_current_time();
         for (generation_id, log) in state.listed.extract_if(is_deleted) {
-            let unobserved = started.saturating_duration_since(log.listed_at).as_micros() as Micros;
-            let until =
-                (log.content_until).saturating_add(if log.is_live { unobserved } else { 0 });
+            let unobserved = match log.saved_time {
+                _ if !log.is_live => 0,
+                Some(since) => {
+                    unobserved_windows
+                        .insert(generation_id, Window::at(since).unite(Window::at(now)));
+                    now.saturating_sub(since).max(0)
+                }
+                None => started.saturating_duration_since(log.listed_at).as_micros() as Micros,
+            };
             state.deleted.push(DeletedLog {
                 generation_id,
                 stream_hash: log.stream_hash,
+                length: log.length,
                 recorded_at: Some(Instant::now()),
                 window: Window {
-                    until,
+                    until: log.content_until.saturating_add(unobserved),
                     ..log.window
                 },
+                // Without an agent, the file may have got any name and any lines.
+                fields: log.saved_time.is_none().then_some(log.fields),
             });
             has_changed = true;
         }
-        let mut new_windows: HashMap<u64, Vec<Window>> = HashMap::default();
+        let mut new_lengths = HashMap::default();
         for (id, mut log) in listed {
             match state.listed.get(&id) {
-                Some(known) => log.first_listed_at = known.first_listed_at,
-                None => new_windows
-                    .entry(log.stream_hash)
-                    .or_default()
-                    .push(log.window),
+                Some(known) => {
+                    log.first_listed_at = known.first_listed_at;
+                    state.is_listing_dirty |=
+                        !known.is_live && (log.is_live || log.content_until > known.content_until);
+                }
+                None => {
+                    let length = new_lengths
+                        .entry((log.stream_hash, log.window.since))
+                        .or_default();
+                    *length = log.length.unwrap_or(u64::MAX).max(*length);
+                }
             }
             state.listed.insert(id, log);
         }
-        if (has_changed || !new_windows.is_empty()) && !state.deleted.is_empty() {
-            state.subtract_new_files(&new_windows);
+        has_changed |= !new_lengths.is_empty();
+        state.is_listing_dirty |= has_changed;
+        if has_changed && !state.deleted.is_empty() {
+            state.subtract_new_files(&new_lengths);
+            // A file that was idle in the saved listing may have been written later. That is moot if it was only rewritten.
+            let unobserved_logs = Vec::from_iter(state.deleted.iter().filter_map(|log| {
+                let window = unobserved_windows.remove(&log.generation_id)?;
+                Some(DeletedLog {
+                    window,
+                    ..log.clone()
+                })
+            }));
+            state.deleted.extend(unobserved_logs);
             state.enforce_count_limit();
             state.is_dirty = true;
         }
     }
 
-    pub fn list_windows(&self) -> Vec<Window> {
-        Vec::from_iter(self.state.lock().deleted.iter().map(|log| log.window))
+    /// Of all deleted logs, or of those that may have matched one of `filters`.
+    pub fn list_windows(&self, filters: Option<&[&Filter]>) -> Vec<Window> {
+        let may_match = |log: &&DeletedLog| {
+            (filters.zip(log.fields.as_ref())).is_none_or(|(filters, fields)| {
+                filters.iter().any(|filter| fields.may_match(filter))
+            })
+        };
+        let state = self.state.lock();
+        Vec::from_iter(state.deleted.iter().filter(may_match).map(|log| log.window))
+    }
+
+    /// Also stores an unchanged listing, since its time bounds what a file may get before the next start.
+    pub fn save_final_state(&self) {
+        self.state.lock().is_listing_dirty = true;
+        self.save_state();
     }
 
     /// Does nothing unless the entries have changed. The next call repeats a write that fails.
@@ -138,29 +232,89 @@ impl DeletedLogs {
             return;
         };
         let mut state = self.state.lock();
-        if !std::mem::take(&mut state.is_dirty) {
-            return;
-        }
-        let deleted = state.deleted.clone();
+        let deleted = std::mem::take(&mut state.is_dirty).then(|| state.deleted.clone());
+        let listing = std::mem::take(&mut state.is_listing_dirty).then(|| SavedListing {
+            time: get_current_time(),
+            source_patterns: self.source_patterns.clone(),
+            logs: Vec::from_iter(state.listed.clone()),
+        });
         drop(state);
-        if let Err(error) = write_state(&directory, &deleted) {
+        // In this order, a crash between the two writes loses no deletion.
+        let write_files = || {
+            if let Some(deleted) = &deleted {
+                let fields = Vec::from_iter(deleted.iter().map(|log| &log.fields));
+                write_state(&directory, STATE_FILE_NAME, &(deleted, fields))?;
+            }
+            (listing.iter())
+                .try_for_each(|listing| write_state(&directory, LISTING_FILE_NAME, listing))
+        };
+        if let Err(error) = write_files() {
             tracing::debug!(%error, "cannot store the times of deleted logs");
-            self.state.lock().is_dirty = true;
+            let mut state = self.state.lock();
+            state.is_dirty |= deleted.is_some();
+            state.is_listing_dirty |= listing.is_some();
         }
     }
 }
 
-impl State {
-    /// A file can return, and a rewrite gives the same events a new generation. `new_windows` is by stream hash.
-    fn subtract_new_files(&mut self, new_windows: &HashMap<u64, Vec<Window>>) {
-        self.deleted.retain_mut(|log| {
-            let first_time = log.window.since;
-            for listed in new_windows.get(&log.stream_hash).into_iter().flatten() {
-                if listed.since >= first_time {
-                    log.window.until = log.window.until.min(listed.since);
-                }
+impl LogFields {
+    fn from_file(file: &LogFile) -> LogFields {
+        let list_services = || {
+            let mut services = BTreeSet::from([file.get_fields().service.as_bytes()]);
+            for part in &file.parts {
+                let Part::Indexed(extent) = part else {
+                    return None;
+                };
+                let names = extent.segment.header.summary.services.as_ref()?;
+                services.extend(names.iter().map(|name| &**name));
             }
-            first_time < log.window.until && !self.listed.contains_key(&log.generation_id)
+            Some(services.into_iter().map(Box::from).collect())
+        };
+        LogFields {
+            path: file.get_fields().path.clone(),
+            services: list_services(),
+        }
+    }
+
+    fn may_match(&self, filter: &Filter) -> bool {
+        let mut decide = |Predicate { target, test }: &Predicate| match target {
+            Target::Path => Some(test.matches(self.path.as_bytes())),
+            Target::Service => {
+                let mut services = self.services.as_ref()?.iter();
+                services.all(|name| !test.matches(name)).then_some(false)
+            }
+            _ => None,
+        };
+        filter.evaluate(&mut decide) != Some(false)
+    }
+}
+
+fn list_patterns(source: &SourceConfig) -> BTreeSet<String> {
+    match &source.paths {
+        SourcePaths::Globs(globs) => globs.iter().cloned().collect(),
+        SourcePaths::Directory(path) => [path.to_string_lossy().into_owned()].into(),
+    }
+}
+
+/// Damaged `bytes` give no entries.
+fn decode_deleted_logs(bytes: &[u8]) -> Vec<DeletedLog> {
+    let (mut logs, rest) = postcard::take_from_bytes::<Vec<DeletedLog>>(bytes).unwrap_or_default();
+    let fields: Vec<Option<LogFields>> = postcard::from_bytes(rest).unwrap_or_default();
+    for (log, fields) in logs.iter_mut().zip(fields) {
+        log.fields = fields;
+    }
+    logs
+}
+
+impl State {
+    /// A file can return, and a rewrite gives the same events a new generation. One that starts at another time, or is
+    /// shorter, may lack any of them. `new_lengths` is by stream hash and first time.
+    fn subtract_new_files(&mut self, new_lengths: &HashMap<(u64, Micros), u64>) {
+        self.deleted.retain(|log| {
+            let new_length = new_lengths.get(&(log.stream_hash, log.window.since));
+            new_length.is_none_or(|&length| Some(length) < log.length)
+                && log.window.since < log.window.until
+                && !self.listed.contains_key(&log.generation_id)
         });
     }
 
@@ -173,6 +327,8 @@ impl State {
                 generation_id: 0,
                 stream_hash: 0,
                 recorded_at: None,
+                fields: None,
+                length: None,
                 window: window.unite(self.deleted[0].window),
             };
         }
@@ -190,6 +346,10 @@ fn describe_files(files: &[LogFile], scan_cache: &ScanCache) -> HashMap<u64, Lis
             let next_time = files.get(index + 1).and_then(|next| next.head.first_time);
             let log = ListedLog {
                 stream_hash,
+                source_index: generation.source_index,
+                fields: LogFields::from_file(file),
+                saved_time: None,
+                length: generation.length,
                 window: Window {
                     since: file.head.first_time.unwrap_or(known.since),
                     ..known
@@ -211,13 +371,13 @@ fn describe_files(files: &[LogFile], scan_cache: &ScanCache) -> HashMap<u64, Lis
     listed
 }
 
-fn write_state(directory: &Path, deleted: &[DeletedLog]) -> io::Result<()> {
-    let path = directory.join(STATE_FILE_NAME);
+fn write_state(directory: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
+    let path = directory.join(name);
     let temporary_path = path.with_extension("new");
     fs::create_dir_all(directory)?;
     fs::write(
         &temporary_path,
-        postcard::to_vec(deleted).map_err(io::Error::other)?,
+        postcard::to_vec(value).map_err(io::Error::other)?,
     )?;
     fs::rename(temporary_path, path)
 }

@@ -228,8 +228,8 @@ impl Snapshot for NodeSnapshot {
         self.read_sample(selection, is_sampled, visit);
     }
 
-    fn list_deleted_windows(&self) -> Vec<Window> {
-        self.shared.deleted_logs.list_windows()
+    fn list_deleted_windows(&self, filters: Option<&[&Filter]>) -> Vec<Window> {
+        self.shared.deleted_logs.list_windows(filters)
     }
 
     fn has_events_outside(&self, window: Window) -> bool {

@@ -82,7 +82,7 @@ impl Store {
     /// Stores what is known about the files, which otherwise happens in the indexer's next pass.
     pub fn save_state(&self) {
         self.shared.catalog.save_final_state();
-        self.shared.deleted_logs.save_state();
+        self.shared.deleted_logs.save_final_state();
     }
 
     /// Like [`open_store`], for an agent.
@@ -131,7 +131,7 @@ impl Store {
             indexer.stop_indexer();
         }
         if let Some(store) = predecessor {
-            store.shared.deleted_logs.save_state();
+            store.shared.deleted_logs.save_final_state();
         }
         let shared = Arc::new(Shared {
             node: config.node.clone(),
@@ -144,7 +144,7 @@ impl Store {
             id_row_cache: IdRowCache::default(),
             index: Index::default(),
             checked_files: CheckedFiles::default(),
-            deleted_logs: DeletedLogs::open(directories.file_state.as_deref()),
+            deleted_logs: DeletedLogs::open(directories.file_state.as_deref(), &config.sources),
             indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
             pool: Pool {
                 scheduler: config.scheduler,
@@ -207,6 +207,10 @@ impl LogStore for Store {
     }
 
     fn list_services(&self) -> BTreeSet<String> {
+        // Without an indexer, only this periodic call records the files between queries, for `deleted_logs`.
+        if self.shared.indexer.is_none() && self.groups.is_none() {
+            Layout::create(&self.shared, None, &Arc::default());
+        }
         let listing = self.shared.list_files(self.groups.as_deref());
         let mut services = BTreeSet::new();
         for stream in &listing.streams {

@@ -78,6 +78,7 @@ struct NodeState {
     file_lengths: Vec<FileLength>,
     lacks_file_list: bool,
     deleted_times: Vec<Window>,
+    deleted_step_times: Option<Vec<Window>>,
 }
 
 impl Manifest {
@@ -219,10 +220,25 @@ impl Manifest {
         (0..).zip(&self.nodes).filter_map(get_loss).collect()
     }
 
-    /// By node index, the offsets of `nodes`, which are in increasing order, or else of all.
+    /// By node index, the offsets of `nodes`, which are in increasing order, or else of all. The offset with the
+    /// fewest changes is always included, since it can show that a step was not the coordinator's.
     pub fn list_clock_offsets(&self, nodes: Option<&[NodeIndex]>) -> Vec<Option<ClockOffset>> {
+        let get_rank = |(node, state): (NodeIndex, &NodeState)| {
+            let offset = (state.clock_offset.as_ref()).filter(|offset| !offset.is_reference())?;
+            Some((
+                offset.periods.len(),
+                offset.periods.first()?.window.since,
+                node,
+            ))
+        };
+        let steadiest_node = (0..)
+            .zip(&self.nodes)
+            .filter_map(get_rank)
+            .min()
+            .map(|rank| rank.2);
         let get_offset = |(node, state): (NodeIndex, &NodeState)| {
-            let is_listed = nodes.is_none_or(|nodes| nodes.binary_search(&node).is_ok());
+            let is_listed = nodes.is_none_or(|nodes| nodes.binary_search(&node).is_ok())
+                || steadiest_node == Some(node);
             state.clock_offset.as_ref().filter(|_| is_listed).cloned()
         };
         (0..).zip(&self.nodes).map(get_offset).collect()
@@ -314,6 +330,7 @@ impl Manifest {
         state.clock_offset.clone_from(&report.clock_offset);
         state.ids = report.ids;
         state.deleted_times = std::mem::take(&mut report.deleted_times);
+        state.deleted_step_times = report.deleted_step_times.take();
         state.file_digest = report.file_digest;
         state.file_lengths = std::mem::take(&mut report.file_lengths);
         state.lacks_file_list = report.lacks_file_list;
@@ -460,7 +477,10 @@ impl Manifest {
         });
         normalize_times(
             states
-                .flat_map(|(state, _)| state.deleted_times.clone())
+                .flat_map(|(state, _)| match &state.deleted_step_times {
+                    Some(times) if !needs_every_node => times.clone(),
+                    _ => state.deleted_times.clone(),
+                })
                 .collect(),
         )
     }
@@ -679,7 +699,7 @@ impl Manifest {
 impl NodeState {
     /// Each reply repeats the node's gaps, which may have grown. One entry is kept per reason, path and round.
     fn add_reported_gaps(&mut self, gaps: Vec<Gap>, round: Option<Round>) {
-        let get_key = |gap: &Gap| (gap.reason, gap.path.clone());
+        let get_key = |gap: &Gap| (gap.reason, gap.path.clone(), gap.is_ambiguous_value());
         let latest_indexes: HashMap<_, usize> = self.gaps.iter().map(get_key).zip(0..).collect();
         for gap in gaps {
             match latest_indexes

@@ -81,7 +81,7 @@ impl NodeCall {
             let mut block = leaf.build_block(mode, &reply, report);
             for (_, report) in block.reports.iter_mut().filter(|_| mode != CallMode::Later) {
                 report.ids = leaf.get_id_presence(range);
-                report.deleted_times = leaf.list_deleted_times();
+                leaf.report_deleted_times(report);
             }
             Ok(block)
         };

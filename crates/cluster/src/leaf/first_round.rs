@@ -369,7 +369,7 @@ impl<O: Operator> Scan<O> {
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;
-            report.deleted_times = leaf.list_deleted_times();
+            leaf.report_deleted_times(report);
             report.files = leaf.build_file_report(result_window);
             leaf.record_files(result_window, report);
             report.ids = leaf.get_id_presence(Window {

@@ -169,20 +169,29 @@ impl Leaf {
             .clone()
     }
 
-    /// The time of each deleted log, with the margin before it and the lookback after it, for the trace's other steps.
-    pub fn list_deleted_times(&self) -> Vec<Window> {
-        let tests_duration = self
-            .statement
-            .get_pattern()
-            .is_some_and(|pattern| pattern.root.has_duration());
-        if !self.statement.has_absence() && !tests_duration {
-            return Vec::new();
+    /// Adds the time of each deleted log to `report`, with the margin on both sides for the trace's other steps.
+    pub fn report_deleted_times(&self, report: &mut LeafReport) {
+        let Some(pattern) = self.statement.get_pattern() else {
+            return;
+        };
+        if !self.statement.has_absence() && !pattern.root.has_duration() {
+            return;
         }
+        let options = &self.request.options;
         let searched_window = self.get_searched_window();
-        let windows = (self.get_snapshot().list_deleted_windows().into_iter())
+        let list_times = |filters| {
+            let windows = (self
+                .get_snapshot()
+                .list_deleted_windows(filters)
+                .into_iter())
             .filter(|window| window.overlaps(searched_window))
-            .map(|window| window.widen(self.request.options.margin, self.request.options.lookback));
-        insitu_join::links::normalize_times(windows.collect())
+            .map(|window| window.widen(options.margin, options.margin.max(options.lookback)));
+            insitu_join::links::normalize_times(windows.collect())
+        };
+        let negated_steps = pattern.steps.iter().filter(|step| step.is_negated);
+        let filters = Vec::from_iter(negated_steps.map(|step| &step.filter));
+        report.deleted_step_times = Some(list_times(Some(&filters)));
+        report.deleted_times = list_times(None);
     }
 
     /// Lets the indexer read what `window` needs, once for all queries. A regex would have to read the log again.

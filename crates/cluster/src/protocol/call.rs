@@ -182,6 +182,8 @@ pub(crate) struct LeafReport {
     pub lacks_file_list: bool,
     /// The times whose absences a deleted log may have refuted. Only the first round of a pattern with an absence has them.
     pub deleted_times: Vec<Window>,
+    /// The same for only the logs that may have matched a negated step. Earlier releases do not report it.
+    pub deleted_step_times: Option<Vec<Window>>,
 }
 tag_struct!(LeafReport {
     1: store,
@@ -194,6 +196,7 @@ tag_struct!(LeafReport {
     8: file_lengths,
     9: lacks_file_list,
     10: deleted_times,
+    11: deleted_step_times,
 });
 
 /// Identifies the files of one node's snapshot that a result depends on.

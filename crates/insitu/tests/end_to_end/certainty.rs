@@ -8,6 +8,7 @@ use insitu_testkit::time::{MINUTE, SECOND, format_time, get_current_time};
 use insitu_testkit::{Client, LocalCluster, Query, ScriptedLogs, wait_until};
 use std::fs;
 use std::ops::Range;
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 const REQUEST_ID: &str = "c41b9d0e-77a2-4358-a1de-40ab93c7e215";
@@ -181,7 +182,10 @@ fn absence_is_not_certain_in_the_time_of_a_deleted_log() {
     let mut cluster = start_cluster(logs.path());
     let assert_counts = |client: &Client, expected| {
         for arguments in [&[][..], &RELAY_PLAN] {
-            let query = Query::traces("{started} and not {node:payment charged}", ALL_TIME);
+            let query = Query {
+                margin: MINUTE,
+                ..Query::traces("{started} and not {node:payment charged}", ALL_TIME)
+            };
             let query = query.with_limit(Some(1)).with_arguments(arguments);
             let summary = client.run_query(&query).unwrap().summary;
             assert_eq!(get_counts(&summary), expected, "{query}");
@@ -215,23 +219,142 @@ fn absence_is_not_certain_in_the_time_of_a_deleted_log() {
     assert_counts(&cluster.client, (40, 40));
 }
 
-#[test]
-#[should_panic(expected = "the absence is certain")]
-fn known_issue_1258_log_is_deleted_while_its_agent_is_down() {
+/// Counts `{started} and not {charged}` for one charged and one uncharged trace. `change` gets the log and the node
+/// directory of `payment` while its agent is down.
+fn count_uncharged_after_outage(change: impl FnOnce(&Path, &Path)) -> (u64, u64) {
     let _machine = share_machine();
     let mut logs = ScriptedLogs::new(&["payment", "shop"]).unwrap();
     logs.add_event("shop", FLEET_START, 0, "started");
+    logs.add_event("shop", FLEET_START, 1, "started");
+    logs.add_event("payment", FLEET_START, 2, "listening");
     logs.add_event("payment", FLEET_START + SECOND, 0, "charged");
     logs.write_files().unwrap();
     let mut cluster = start_cluster(logs.get_directory());
     let pattern = "{started} and not {charged}";
-    assert_eq!(count_matches(&cluster, pattern), (0, 0));
+    assert_eq!(count_matches(&cluster, pattern), (1, 1));
+    let directory = cluster.get_node_directory("payment");
+    wait_until("the listing is stored", Duration::from_secs(90), || {
+        let metadata = fs::metadata(directory.join("files/listed-logs-v1"));
+        Ok(metadata.is_ok())
+    })
+    .unwrap();
     cluster.kill_agent("payment").unwrap();
-    fs::remove_file(logs.get_log_path("payment")).unwrap();
+    change(&logs.get_log_path("payment"), &directory);
     cluster.restart_agent("payment").unwrap();
     cluster.wait_until_complete().unwrap();
-    let (_, certain_count) = count_matches(&cluster, pattern);
+    count_matches(&cluster, pattern)
+}
+
+#[test]
+fn absence_is_not_certain_after_a_deletion_while_the_agent_is_down() {
+    let counts = count_uncharged_after_outage(|log, _| fs::remove_file(log).unwrap());
+    assert_eq!(counts, (2, 0));
+}
+
+#[test]
+fn absence_is_not_certain_after_a_log_has_lost_its_end() {
+    let counts = count_uncharged_after_outage(|log, _| {
+        let text = fs::read_to_string(log).unwrap();
+        fs::write(log, text.split_inclusive('\n').next().unwrap()).unwrap();
+    });
+    assert_eq!(counts, (2, 0));
+}
+
+#[test]
+fn rewrite_that_loses_no_bytes_costs_no_certainty() {
+    let counts = count_uncharged_after_outage(|log, _| {
+        let text = fs::read_to_string(log).unwrap();
+        fs::write(log, text.replace("listening", "[redacted]")).unwrap();
+    });
+    assert_eq!(counts, (1, 1));
+}
+
+#[test]
+fn rotation_while_the_agent_is_down_costs_no_certainty() {
+    let counts = count_uncharged_after_outage(|log, _| {
+        fs::copy(log, log.with_extension("log.1")).unwrap();
+        fs::write(log, "").unwrap();
+    });
+    assert_eq!(counts, (1, 1));
+}
+
+#[test]
+#[should_panic(expected = "the absence is certain")]
+fn known_issue_1258_node_is_rebuilt_without_its_logs() {
+    let (_, certain_count) = count_uncharged_after_outage(|log, directory| {
+        fs::remove_file(log).unwrap();
+        fs::remove_dir_all(directory.join("files")).unwrap();
+    });
     assert_eq!(certain_count, 0, "the absence is certain");
+}
+
+#[test]
+fn agent_without_an_index_records_a_deletion_before_any_query() {
+    let _machine = share_machine();
+    let mut logs = ScriptedLogs::new(&["payment", "shop"]).unwrap();
+    logs.write_settings("payment", "[index]\nenabled = false")
+        .unwrap();
+    logs.add_event("shop", FLEET_START, 0, "started");
+    logs.add_event("payment", FLEET_START + SECOND, 0, "charged");
+    logs.write_files().unwrap();
+    let cluster = start_cluster(logs.get_directory());
+    let state_path = cluster
+        .get_node_directory("payment")
+        .join("files/listed-logs-v1");
+    wait_until("the listing is stored", Duration::from_secs(90), || {
+        Ok(state_path.exists())
+    })
+    .unwrap();
+    fs::remove_file(logs.get_log_path("payment")).unwrap();
+    assert_eq!(
+        count_matches(&cluster, "{started} and not {charged}"),
+        (1, 0)
+    );
+}
+
+#[test]
+fn deleted_log_affects_only_the_negated_steps_that_it_may_have_matched() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let id = ScriptedLogs::format_trace_id(0);
+    let started = serde_json::json!({"msg": "started", "trace_id": id});
+    let charged = serde_json::json!({"msg": "charged", "trace_id": id, "service": "billing"});
+    write_log(logs.path(), "shop", "app", [(0, started)].into_iter());
+    write_log(logs.path(), "worker", "pod", [(1, charged)].into_iter());
+    let mut cluster = start_cluster(logs.path());
+    cluster.client.wait_until_indexed().unwrap();
+    assert_eq!(
+        count_matches(&cluster, "{started} and not {charged}"),
+        (0, 0)
+    );
+    fs::remove_file(logs.path().join("worker/pod.log")).unwrap();
+    for is_restarted in [false, true] {
+        if is_restarted {
+            let state_path = cluster
+                .get_node_directory("worker")
+                .join("files/deleted-logs-v1");
+            wait_until("the deletion is stored", Duration::from_secs(90), || {
+                Ok(state_path.exists())
+            })
+            .unwrap();
+            cluster.kill_agent("worker").unwrap();
+            cluster.restart_agent("worker").unwrap();
+            cluster.wait_until_complete().unwrap();
+        }
+        for (filter, expected_certain_count) in [
+            ("charged", 0),
+            ("service:billing", 0),
+            ("service:pod", 0),
+            ("not service:app", 0),
+            ("service:mail or charged", 0),
+            ("path:*pod.log", 0),
+            ("service:mail charged", 1),
+            ("path:*mail.log", 1),
+        ] {
+            let counts = count_matches(&cluster, &format!("{{started}} and not {{{filter}}}"));
+            assert_eq!(counts, (1, expected_certain_count), "{filter}");
+        }
+    }
 }
 
 /// Counts `{shipped} and not {paid}` for one trace that is shipped at `shipped_second`, after the agent has seen the
@@ -292,10 +415,8 @@ fn absence_is_not_certain_within_the_lookback_after_a_deleted_log() {
 }
 
 #[test]
-#[should_panic(expected = "the absence is certain")]
-fn known_issue_1329_negated_step_precedes_the_lookback_in_a_deleted_log() {
-    let counts = count_unpaid_after_deletion(0, &[0, 1], 300, MINUTE);
-    assert_eq!(counts.1, 0, "the absence is certain");
+fn absence_is_not_certain_within_the_margin_after_a_deleted_log() {
+    assert_eq!(count_unpaid_after_deletion(0, &[0, 1], 300, MINUTE), (1, 0));
 }
 
 #[test]

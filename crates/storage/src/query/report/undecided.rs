@@ -10,13 +10,13 @@ use crate::query::select::Selection;
 use insitu_formats::limits::MAX_FIELD_COUNT;
 use insitu_logfiles::ReadError;
 use insitu_model::aggregate::AggregateSpec;
+use insitu_model::coverage::Gap;
 use insitu_query::filter::{Filter, Target};
 use insitu_query::ids::{IdKinds, RankMask};
 use insitu_query::number::{CommaMeaning, split_list};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 
-const AMBIGUOUS_DETAIL: &str = "a value such as 123,456 may be one number, a list or a decimal";
 const EXCESS_DETAIL: &str = "an event has values past the field limit";
 
 impl NodeSnapshot {
@@ -107,7 +107,7 @@ impl NodeSnapshot {
         let filter = Filter::And(conditions);
         let visit = |file: &LogFile, located: &LocatedEvent<'_, '_>| {
             if is_undecided(file, located) {
-                self.add_event_gap(file, located, AMBIGUOUS_DETAIL);
+                self.add_event_gap(file, located, Gap::AMBIGUOUS_DETAIL);
             }
         };
         self.visit_matches(&filter, 0, window, &visit);
