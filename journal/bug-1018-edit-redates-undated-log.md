@@ -9,3 +9,5 @@
 - **Left.** `touch -m` leaves the bytes, the inode and the four times that `job > job.log` with the same output leaves, and `sed -i` on one line those of `rm` and `echo`. If the agent did not see the log grow for a minute, both count as a new run.
 - **Test.** `copy_that_is_renamed_over_a_log_keeps_its_times`, `log_of_many_runs_keeps_its_times_if_it_is_rewritten_at_once` and `known_issue_1018_new_modification_time_alone_keeps_the_write_times` in crates/logfiles/tests/files/undated.rs.
 - **Second failed attempt.** Keeping the times whenever the bytes are the same, as f0cb4ee does. `touch -m` was then right, and `rewritten_output_has_a_new_write_time` failed: a daily job's repeated failure kept yesterday's time, which is the more common case. On ext4, `touch -m` and the rerun left the same inode, inode generation, size, blocks, access, birth and directory times, and both set the change time to the new modification time. No rule on what a listing sees can get both right.
+- **inotify does not help.** On Linux 7.3, `touch -m job.log` and `echo failed > job.log` both gave `IN_OPEN`, `IN_MODIFY` and `IN_CLOSE_WRITE`. It does tell `sed -i` from `rm` and `echo`, but a watch on each directory was not built for logs of one line.
+- **A gap was rejected.** One cron job that writes `ok` to its log would make each query that matches that line `partial`.

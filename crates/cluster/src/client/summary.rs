@@ -1,9 +1,10 @@
 //! Makes the last coordinator's summary true of all the records that the user has.
 
 use crate::protocol::Resume;
-use insitu_model::coverage::{GapReason, NodeStatus, Round};
+use insitu_model::coverage::{Gap, GapReason, NodeStatus, Round};
 use insitu_model::record::{Certainty, Count, Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
+use std::path::Path;
 
 pub(super) const MISSING_LINES_REASON: &str =
     "the query was resumed, and lacks lines that were on disk when it started";
@@ -92,6 +93,9 @@ impl TimelineNotes {
             }
         }
         self.adjust_certainty(count);
+        for node in &mut summary.coverage.nodes {
+            remove_explained_losses(&mut node.gaps);
+        }
     }
 
     /// Counts each returned trace with the certainty of its record, for which the last coordinator may have other gaps.
@@ -211,6 +215,23 @@ fn convert_refusal(summary: &mut Summary, request: &Request, resume: &Resume) {
     }
 }
 
+/// A resumed query takes each file that its new snapshot lacks for `gone`, also one that the agent may not read.
+fn remove_explained_losses(gaps: &mut Vec<Gap>) {
+    let is_denied = |gap: &&Gap| {
+        gap.reason == GapReason::Unreadable
+            && (gap.detail.as_ref()).is_some_and(|detail| detail.contains("Permission denied"))
+    };
+    let denials = Vec::from_iter(gaps.iter().filter(is_denied).cloned());
+    gaps.retain(|gap| {
+        let is_cause = |denial: &Gap| {
+            denial.window.unite(gap.window) == denial.window
+                && (gap.path.as_ref().zip(denial.path.as_ref()))
+                    .is_some_and(|(path, denied_path)| Path::new(path).starts_with(denied_path))
+        };
+        gap.reason != GapReason::Gone || !denials.iter().any(is_cause)
+    });
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -219,6 +240,28 @@ mod tests {
     use insitu_model::record::{Count, Stats};
     use insitu_model::request::Options;
     use insitu_query::time::{HOUR, Window};
+
+    #[test]
+    fn file_that_the_agent_may_not_read_is_not_gone() {
+        let build_gap = |reason, path: &str| Gap {
+            window: Window::ALL,
+            reason,
+            path: Some(path.into()),
+            round: None,
+            detail: Some(format!(
+                "unreadable: {}",
+                std::io::Error::from_raw_os_error(13)
+            )),
+        };
+        for (denied_path, expected_count) in [("/a/b.log", 1), ("/a", 1), ("/a/b", 2)] {
+            let mut gaps = vec![
+                build_gap(GapReason::Unreadable, denied_path),
+                build_gap(GapReason::Gone, "/a/b.log"),
+            ];
+            remove_explained_losses(&mut gaps);
+            assert_eq!(gaps.len(), expected_count, "{denied_path}");
+        }
+    }
 
     /// A query with a limit of 10, which is resumed after 10 traces.
     fn build_resumed_query(status: Status) -> (Request, Resume, Summary) {

@@ -40,11 +40,12 @@ impl AbsentIdentities {
         self.unlisted.iter().chain(unreadable).map(|it| it.id)
     }
 
-    /// Whether an unreadable file has the modification time of the generation `id`, as its archive does.
+    /// Whether an unreadable file has the modification time of the generation `id`, as its archive does, or its size.
     pub fn is_unreadable(&self, id: u64) -> bool {
         self.unreadable.iter().any(|entry| {
-            let modified = entry.identity.fingerprint.stamp.modified;
-            entry.identity.id == id && entry.candidates.iter().any(|it| it.modified == modified)
+            let stamp = entry.identity.fingerprint.stamp;
+            let is_alike = |it: &Stamp| it.modified == stamp.modified || it.size == stamp.size;
+            entry.identity.id == id && entry.candidates.iter().any(is_alike)
         })
     }
 

@@ -23,7 +23,7 @@ impl StoredState {
         );
         let by_file_id = HashMap::from_iter(own_identities);
         let identities = state.streams.values().flat_map(|it| it.identities.values());
-        let listed_ids = HashSet::from_iter(identities.map(|identity| identity.id));
+        let mut listed_ids = HashSet::from_iter(identities.map(|identity| identity.id));
         let mut group_history = self.group_history.clone();
         for stream in state.streams.values_mut().map(Arc::make_mut) {
             stream
@@ -47,6 +47,12 @@ impl StoredState {
                     }
                     continue;
                 };
+                // Without an index, the earlier release has derived another ID for a file that had been renamed.
+                let is_same_content = own.fingerprint.is_distinctive()
+                    || own.fingerprint.stamp.modified == identity.fingerprint.stamp.modified;
+                if is_same_content && listed_ids.insert(own.id) {
+                    (identity.id, identity.revision) = (own.id, own.revision);
+                }
                 group_history.copy_known_groups(identity.id, &self.group_history, own.id);
                 Arc::make_mut(&mut identity.write_history).prepend_history(&own.write_history);
             }
@@ -149,6 +155,34 @@ mod tests {
                 .get_required_groups()
                 .is_empty()
         );
+    }
+
+    #[test]
+    fn renamed_log_keeps_its_id_through_a_rollback_without_the_index() {
+        check_id_after_rollback(false);
+    }
+
+    #[test]
+    #[should_panic(expected = "the log has lost its ID")]
+    fn known_issue_1365_log_with_a_new_inode_keeps_its_id_through_a_rollback() {
+        check_id_after_rollback(true);
+    }
+
+    fn check_id_after_rollback(has_new_inode: bool) {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        let text = "2027-01-07T10:00:00Z first\n2027-01-07T10:00:01Z second\n";
+        fs::write(root.join("a.log"), text).unwrap();
+        let id = list_file(root, true).id;
+        fs::rename(root.join("a.log"), root.join("saved.log")).unwrap();
+        assert_eq!(list_file(root, true).id, id);
+        fs::remove_dir_all(root.join("index")).unwrap();
+        if has_new_inode {
+            fs::copy(root.join("saved.log"), root.join("saved.log.1")).unwrap();
+            fs::remove_file(root.join("saved.log")).unwrap();
+        }
+        run_earlier_release(root);
+        assert_eq!(list_file(root, true).id, id, "the log has lost its ID");
     }
 
     #[test]

@@ -333,22 +333,34 @@ fn new_copy_of_an_unreadable_undated_log_or_large_archive_has_its_id() {
 
 #[test]
 fn rotated_file_that_is_unreadable_is_not_gone() {
-    for operation in ["rename", "compress", "remove"] {
+    check_unreadable_rotations(&["rename", "compress", "copy", "remove"]);
+}
+
+#[test]
+#[should_panic(expected = "compress later")]
+fn known_issue_1363_unreadable_archive_with_a_new_time_is_not_gone() {
+    check_unreadable_rotations(&["compress later"]);
+}
+
+fn check_unreadable_rotations(operations: &[&str]) {
+    for &operation in operations {
         let (logs, catalog) = list_old_log("job.log.1");
         let file = list_generations(&catalog).remove(0);
         match operation {
             "rename" => logs.rename("job.log.1", "job.log.2"),
             "compress" => write_old_file(&logs, "job.log.2", compress_gzip(OUTPUT)),
+            "compress later" => logs.write("job.log.2", compress_gzip(OUTPUT)),
+            "copy" => logs.copy("job.log.1", "job.log.2"),
             _ => logs.write("job.log.2", "another run\n"),
         }
         if operation != "rename" {
             logs.remove("job.log.1");
         }
         set_mode(&logs, "job.log.2", 0o000);
-        run_without_privileges(|| {
-            let is_gone = read_until_error(&file).1.unwrap() == insitu_logfiles::ReadError::Gone;
-            assert_eq!(is_gone, operation == "remove", "{operation}");
-        });
+        let error = std::sync::OnceLock::new();
+        run_without_privileges(|| error.set(read_until_error(&file).1.unwrap()).unwrap());
+        let is_gone = *error.get().unwrap() == insitu_logfiles::ReadError::Gone;
+        assert_eq!(is_gone, operation == "remove", "{operation}");
     }
 }
 
