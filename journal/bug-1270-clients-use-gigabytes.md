@@ -6,4 +6,4 @@
 - **Fix.** The follower keeps batches of 20,000 lines in an unlinked temporary file, or in memory if that cannot be written. Jaeger's routes encode one trace at a time, and take 203 MB.
 - **Rejected.** Fetching the window in parts, oldest first. Each part would have its own snapshot, so a deletion beside a slow reader would lose lines without a gap.
 - **Cost.** The first search's text is on the client's disk while it is printed. The follower still keeps about 150 bytes for each line until its first sweep.
-- **Test.** `follow::first_search_without_a_limit_is_not_held_in_memory`. The memory of Jaeger's routes was measured only with the finder's script.
+- **Test.** `follow::first_search_without_a_limit_is_not_held_in_memory`. `cause_routes::jaegers_search_holds_no_tree_of_its_whole_answer` allows 9 times the answer's size. The routes take 6 times, and took 12 and 18 times with one tree.

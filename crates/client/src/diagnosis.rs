@@ -24,6 +24,8 @@ const MAX_NOTICES: usize = 5;
 const SUGGESTION_COUNT: usize = 3;
 /// The least Jaro-Winkler similarity of a name that is suggested.
 const MIN_SIMILARITY: f64 = 0.75;
+const PATH_NOTICE: &str =
+    "`path` is the log file's path; an event's own field of that name is `.path`";
 
 struct Diagnosis<'a> {
     runner: &'a Runner<'a>,
@@ -151,7 +153,9 @@ pub async fn explain_result(
     let check_fields =
         diagnosis.check_fields(&unverified, seen.list_absent_names(&request.operation));
     if empty_filters.is_empty() {
-        let notices = check_fields.await;
+        let (mut notices, path_notice) =
+            tokio::join!(check_fields, diagnosis.check_logged_path(&unverified));
+        notices.extend(path_notice);
         summary.notices.splice(0..0, notices);
         return;
     }
@@ -335,6 +339,16 @@ impl Diagnosis<'_> {
         notices
     }
 
+    /// A notice if one of `predicates` tests the file's path, and an event has a field of that name.
+    async fn check_logged_path(&self, predicates: &[&Predicate]) -> Option<String> {
+        (predicates.iter()).find(|predicate| predicate.target == Target::Path)?;
+        let filter = ".path:*".to_owned();
+        let (_, summary) = self
+            .run(Operation::Search { filter, context: 0 }, Some(0))
+            .await?;
+        (summary.count.total > 0).then(|| PATH_NOTICE.to_owned())
+    }
+
     /// A notice if the first comparison of `predicates` is on a field without a value of its bound's type.
     async fn check_comparison(&self, predicates: &[&Predicate]) -> Option<String> {
         let (name, compare) = predicates.iter().find_map(|predicate| match predicate {
@@ -406,10 +420,7 @@ impl Diagnosis<'_> {
             .iter()
             .any(|predicate| predicate.target == Target::Path)
         {
-            notices.push(
-                "`path` is the log file's path; an event's own field of that name is `.path`"
-                    .to_owned(),
-            );
+            notices.push(PATH_NOTICE.to_owned());
         }
         notices
     }

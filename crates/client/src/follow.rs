@@ -50,6 +50,8 @@ const LONG_POLL_HORIZON: Micros = 2 * MINUTE;
 /// A sweep covers the whole window. Its interval grows so that it takes at most this share of the time.
 const MIN_SWEEP_INTERVAL: Micros = 10 * SECOND;
 const SWEEP_TIME_DIVISOR: Micros = 20;
+/// A sweep that has read more slowly has mostly waited, as for a stalled node or a busy host.
+const MIN_READ_BYTES_PER_MICROSECOND: u64 = 10;
 /// How long the sweep after an interrupt may take.
 const LAST_SWEEP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the IDs of returned lines are kept while no sweep is complete.
@@ -86,6 +88,8 @@ struct Follower<'a> {
     /// When the last sweep was complete, or was taken as complete.
     covered_time: Micros,
     has_abandoned_gap: bool,
+    /// Of logs and indexes, by the last sweep's count of the whole window.
+    swept_byte_count: u64,
 }
 
 fn floor_time(time: Micros, step: Micros) -> Micros {
@@ -98,6 +102,12 @@ fn get_bucket_window(since: Micros, step: Micros) -> Window {
         since,
         until: since.saturating_add(step),
     }
+}
+
+/// The time from the end of a sweep that has read `byte_count` in `duration` to the start of the next.
+fn compute_sweep_interval(duration: Micros, byte_count: u64) -> Micros {
+    let read_duration = duration.min((byte_count / MIN_READ_BYTES_PER_MICROSECOND) as Micros);
+    MIN_SWEEP_INTERVAL.max(read_duration * SWEEP_TIME_DIVISOR)
 }
 
 fn format_node_filter<'a>(nodes: impl IntoIterator<Item = &'a String>) -> String {
@@ -237,6 +247,7 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         returned_nodes: BTreeSet::new(),
         covered_time: start,
         has_abandoned_gap: false,
+        swept_byte_count: 0,
     };
     follower.lost_content.add_gaps(&summary.coverage);
     follower.known_files.add_listings(&summary);
@@ -308,7 +319,8 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
             // One sweep that a stalled node has slowed down says nothing about the cost of the next.
             let duration = get_current_time() - sweep_start;
             let cost = duration.min(std::mem::replace(&mut previous_sweep_duration, duration));
-            sweep_time = now + MIN_SWEEP_INTERVAL.max(cost * SWEEP_TIME_DIVISOR);
+            sweep_time =
+                get_current_time() + compute_sweep_interval(cost, follower.swept_byte_count);
             if !runner.interrupt.is_cancelled() {
                 swept_time = sweep_start;
             }
@@ -460,6 +472,7 @@ impl Follower<'_> {
             until: Micros::MAX,
         };
         let (counts, _, mut summary) = self.count_matches(window, MINUTE).await?;
+        self.swept_byte_count = summary.stats.log_bytes_read + summary.stats.index_bytes_read;
         let lost_nodes = list_lost_nodes(&summary.coverage);
         self.known_files.remove_deleted_files(&summary);
         // A truncated count is lower in every minute, and is no reason to fetch them all again.
@@ -703,6 +716,12 @@ impl Follower<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_sweep_that_reads_much_delays_the_next() {
+        let intervals = [100_000, 1 << 30].map(|bytes| compute_sweep_interval(4 * SECOND, bytes));
+        assert_eq!(intervals, [MIN_SWEEP_INTERVAL, 80 * SECOND]);
+    }
 
     #[test]
     fn lines_that_are_lost_in_the_first_fetch_are_not_left_out() {

@@ -224,3 +224,11 @@ test("a difference opens its traces although its event precedes the window", asy
   assert.equal(row.label, "pool=p0");
   await openRow({ ...row, count: 30 }, "traces");
 });
+
+test("a filter keeps the traces of an event that precedes the window", async () => {
+  await ui.openQuery("{expired or finished}");
+  await ui.page.getByLabel("all events").check();
+  await ui.page.locator("#timeline").getByText("scheduled").first().click();
+  await ui.page.locator(".field", { hasText: "pool" }).getByText("filter").click();
+  await ui.waitForText("#summary", /^30 traces/);
+});

@@ -19,8 +19,9 @@ const MAX_FILTER_LENGTH = 4096;
  * @param {Line} line
  * @param {RegExp | undefined} highlighter
  * @param {AbortSignal} signal
+ * @param {boolean} [needsMargin] See `narrowQuery`.
  */
-export function showInspector(line, highlighter, signal) {
+export function showInspector(line, highlighter, signal, needsMargin = false) {
   const text = getText(line);
   const fields = createElement("div", "fields");
   const body = createElement(
@@ -53,12 +54,14 @@ export function showInspector(line, highlighter, signal) {
   const { node, service, level, trace_id } = line;
   for (const [name, value] of Object.entries({ node, service, level, trace_id })) {
     const format = name === "service" ? formatExactTerm : formatTerm;
-    if (value) fields.append(createFieldRow({ name, value }, format(name, value)));
+    if (value) fields.append(createFieldRow({ name, value }, format(name, value), needsMargin));
   }
   decodeFields(text, signal)
     .then((decoded) => {
       for (const field of decoded) {
-        fields.append(createFieldRow(field, formatExactTerm(getLoggedName(field.name), field.value)));
+        fields.append(
+          createFieldRow(field, formatExactTerm(getLoggedName(field.name), field.value), needsMargin),
+        );
       }
     })
     .catch(showError);
@@ -78,12 +81,13 @@ function createCopyButton(label, text) {
 /**
  * @param {Field} field
  * @param {string} term The filter for the events that have it.
+ * @param {boolean} needsMargin
  */
-function createFieldRow({ name, value }, term) {
+function createFieldRow({ name, value }, term, needsMargin) {
   const createFilterLink = (/** @type {string} */ text, /** @type {boolean} */ isExcluded) =>
     term.length > MAX_FILTER_LENGTH
       ? createElement("span", "")
-      : createLink(text, narrowQuery(term, isExcluded));
+      : createLink(text, narrowQuery(term, isExcluded, needsMargin));
   return createElement(
     "div",
     "field",

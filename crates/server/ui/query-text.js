@@ -94,14 +94,19 @@ export function addFilter(command, query, filter, isExcluded = false) {
  * The page's parameters with `filter` added to its query. For a trace ID, the filter searches the lookup's window.
  * @param {string} filter
  * @param {boolean} [isExcluded]
+ * @param {boolean} [needsMargin] The event lies outside the window, where only a negated step sees it.
  */
-export function narrowQuery(filter, isExcluded = false) {
+export function narrowQuery(filter, isExcluded = false, needsMargin = false) {
   const parameters = readUrl();
   const command = parameters.command ?? detectCommand(parameters.query).command;
+  const query =
+    command === "traces" && needsMargin && !isExcluded
+      ? `(${parameters.query}) and not (${addFilter(command, parameters.query, filter, true)})`
+      : addFilter(command, parameters.query, filter, isExcluded);
   const changes =
     command === "trace"
       ? { query: `${isExcluded ? "not " : ""}${filter}`, since: parameters.since ?? "all" }
-      : { query: addFilter(command, parameters.query, filter, isExcluded) };
+      : { query };
   return /** @type {Record<string, string>} */ ({ ...parameters, ...NO_SELECTION, command: "", ...changes });
 }
 

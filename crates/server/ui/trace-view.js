@@ -18,6 +18,8 @@ export class TraceView {
   #timeline;
   /** The trace that is on the screen, or that the page's URL asks for. */
   #selectedId = readUrl().trace;
+  /** @type {(time: string) => boolean} */
+  #isOutsideWindow = () => false;
   #hasList;
   #highlighter;
   #signal;
@@ -42,6 +44,8 @@ export class TraceView {
 
   /** @param {Result} result */
   async showRevision({ trace: traces = [], summary }) {
+    const { since, until } = summary.query;
+    this.#isOutsideWindow = (time) => Boolean((since && time < since) || (until && time >= until));
     if (this.#hasList(traces) && !this.#list.element.isConnected)
       getElement("results").append(this.#list.element);
     this.#list.setItems(traces);
@@ -79,7 +83,7 @@ export class TraceView {
     getElement("link-note").replaceChildren();
     getElement("inspector").replaceChildren();
     this.#timeline = new Timeline(getElement("timeline"), trace, this.#highlighter, (line) =>
-      showInspector(line, this.#highlighter, this.#signal),
+      showInspector(line, this.#highlighter, this.#signal, this.#isOutsideWindow(line.time)),
     );
   }
 }

@@ -21,7 +21,7 @@ const MAX_LIST_BYTES: usize = 8 << 20;
 /// What a list takes besides its files.
 const ENTRY_BYTES: usize = 256;
 /// The lists of queries with a `limit` up to this are not kept, so that they do not evict those of exports.
-const MAX_UNLISTED_LIMIT: u64 = 1_000;
+pub(super) const MAX_UNLISTED_LIMIT: u64 = 1_000;
 /// The nodes of a search share this many [`FileLength`]s, or as many as its `limit`.
 const MAX_FLEET_LENGTH_COUNT: u64 = 1 << 18;
 const MIN_NODE_LENGTH_COUNT: u64 = 16;

@@ -18,6 +18,12 @@ const MAX_ABSENT_PATH_COUNT: usize = 1_024;
 /// By generation, the path at which one follower first saw it.
 type FirstPaths = BTreeMap<u64, String>;
 
+struct NameTest<'a> {
+    test: &'a Test,
+    /// It is below an odd number of negations.
+    is_negated: bool,
+}
+
 pub(crate) struct FollowedPaths(Mutex<LruCache<u64, Arc<FirstPaths>>>);
 
 impl Default for FollowedPaths {
@@ -40,22 +46,20 @@ impl FollowedPaths {
 }
 
 impl Leaf {
-    pub(super) fn list_path_tests(&self) -> Vec<&Test> {
-        let predicates = self
-            .statement
-            .list_filters()
-            .into_iter()
-            .flat_map(Filter::get_predicates);
-        predicates
-            .filter(|predicate| predicate.target == Target::Path)
-            .map(|predicate| &predicate.test)
-            .collect()
+    /// The tests of `target` in the statement's filters.
+    fn list_tests(&self, target: &Target) -> Vec<NameTest<'_>> {
+        let filters = self.statement.list_filters().into_iter();
+        Vec::from_iter(filters.flat_map(|filter| list_name_tests(filter, target, false)))
+    }
+
+    pub(super) fn has_path_test(&self) -> bool {
+        !self.list_tests(&Target::Path).is_empty()
     }
 
     /// See [`insitu_model::request::Options::follower_id`].
     pub(super) fn apply_followed_paths(&self, snapshot: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
         let follower_id = self.request.options.follower_id;
-        let tests = self.list_path_tests();
+        let tests = self.list_tests(&Target::Path);
         if follower_id.is_none() || tests.is_empty() {
             return snapshot;
         }
@@ -89,14 +93,30 @@ impl Leaf {
     }
 }
 
+fn list_name_tests<'a>(filter: &'a Filter, target: &Target, is_negated: bool) -> Vec<NameTest<'a>> {
+    match filter {
+        Filter::Predicate(predicate) => {
+            Vec::from_iter((predicate.target == *target).then_some(NameTest {
+                test: &predicate.test,
+                is_negated,
+            }))
+        }
+        Filter::Not(operand) => list_name_tests(operand, target, !is_negated),
+        Filter::And(operands) | Filter::Or(operands) => (operands.iter())
+            .flat_map(|operand| list_name_tests(operand, target, is_negated))
+            .collect(),
+    }
+}
+
 /// Whether `file` was renamed to a path that newly passes one of `tests`, as `app.log.tmp` is to `app.log`.
-fn is_renamed_into_filter(paths: &FirstPaths, file: &SnapshotFile, tests: &[&Test]) -> bool {
+fn is_renamed_into_filter(paths: &FirstPaths, file: &SnapshotFile, tests: &[NameTest<'_>]) -> bool {
     let first_path = paths
         .get(&file.generation)
         .filter(|path| **path != file.path);
     first_path.is_some_and(|path| {
-        (tests.iter())
-            .any(|test| test.matches(file.path.as_bytes()) && !test.matches(path.as_bytes()))
+        (tests.iter()).any(|NameTest { test, is_negated }| {
+            !is_negated && test.matches(file.path.as_bytes()) && !test.matches(path.as_bytes())
+        })
     })
 }
 

@@ -1,10 +1,12 @@
 //! Lets a resumed query read the snapshot of its first coordinator again.
 //!
-//! A new event moves a trace in the order of an export, a new match changes which context lines were returned, and a
-//! rename changes what `path:` matches. So the node saves the lengths and paths of its files under their hash, which the
-//! client carries. They are in the state directory, since a restart is one cause of a resumption.
+//! A new event moves a trace in the order of an export, a new match changes which context lines were returned, a new
+//! line makes an earlier event match, and a rename changes what `path:` matches. So the node saves the lengths and paths
+//! of its files under their hash, which the client carries. They are in the state directory, since a restart is one cause
+//! of a resumption.
 
 use super::Leaf;
+use super::file_lists::MAX_UNLISTED_LIMIT;
 use crate::runtime::{JobKind, run_blocking};
 use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_model::request::Operation;
@@ -17,6 +19,8 @@ use std::{fs, io};
 use xxhash_rust::xxh3::xxh3_64;
 
 const DIRECTORY_NAME: &str = "snapshot-bounds";
+/// For searches without context or `path:`, which rarely need their bounds and so must not evict others.
+const SEARCH_DIRECTORY_NAME: &str = "search-bounds";
 const MAX_DIRECTORY_BYTES: u64 = 8 << 20;
 /// A file takes a multiple of this.
 const BLOCK_BYTES: u64 = 4 << 10;
@@ -24,9 +28,19 @@ const BLOCK_BYTES: u64 = 4 << 10;
 const MAX_UNSAVED_TRACE_LIMIT: u64 = 128;
 
 impl Leaf {
+    fn is_plain_search(&self) -> bool {
+        matches!(self.request.operation, Operation::Search { context: 0, .. })
+            && self.request.options.follower_id.is_none()
+            && !self.has_path_test()
+    }
+
     fn get_bounds_path(&self, hash: u64) -> Option<PathBuf> {
         let directory = self.agent.config.state_directory.as_ref()?;
-        Some(directory.join(DIRECTORY_NAME).join(format!("{hash:016x}")))
+        let name = match self.is_plain_search() {
+            true => SEARCH_DIRECTORY_NAME,
+            false => DIRECTORY_NAME,
+        };
+        Some(directory.join(name).join(format!("{hash:016x}")))
     }
 
     /// Starts saving the snapshot's bounds, and returns their hash. `None` if a resumption does not need them.
@@ -34,12 +48,8 @@ impl Leaf {
         let limit = self.request.options.limit;
         let is_needed = match self.request.operation {
             Operation::Search { context: 1.., .. } => true,
-            Operation::Search { .. }
-                if self.list_path_tests().is_empty()
-                    || self.request.options.follower_id.is_some() =>
-            {
-                false
-            }
+            Operation::Search { .. } if self.request.options.follower_id.is_some() => false,
+            _ if self.is_plain_search() => limit.is_none_or(|limit| limit > MAX_UNLISTED_LIMIT),
             _ => limit.is_none_or(|limit| limit > MAX_UNSAVED_TRACE_LIMIT),
         };
         let bytes = is_needed.then(|| encode_state_file(&self.get_snapshot().get_bounds()))?;

@@ -4,7 +4,7 @@ use crate::causes::{run_command, write_log};
 use crate::support::{ALL_TIME, FLEET_START, Fixture, share_machine};
 use crate::templates::assert_templates;
 use insitu_testkit::time::{SECOND, format_time};
-use insitu_testkit::{Client, Query};
+use insitu_testkit::{Client, Query, wait_until};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
@@ -66,6 +66,15 @@ impl Server {
             status,
             records.filter(|record| record["type"] != "progress"),
         )
+    }
+
+    fn read_peak_bytes(&self) -> usize {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let mut words = status
+            .split_whitespace()
+            .skip_while(|word| *word != "VmHWM:");
+        words.nth(1).unwrap().parse::<usize>().unwrap() << 10
     }
 
     fn start_query(&self, command: &str, parameters: &str) -> impl Iterator<Item = Value> + use<> {
@@ -259,5 +268,38 @@ fn a_missing_node_is_in_neither_side_and_in_no_count() {
     );
     for query in FAILURES {
         assert_differences(&read_result("compare", query), 2);
+    }
+}
+
+#[test]
+fn jaegers_search_holds_no_tree_of_its_whole_answer() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let (trace_count, event_count) = (1_000, 20_000);
+    let format_event = |index| {
+        let line = crate::resumption::format_line(index, index % trace_count, "request");
+        line.replace('\n', &format!(" span_id=ab{index:014x}\n"))
+    };
+    std::fs::create_dir(logs.path().join("alpha")).unwrap();
+    let text = String::from_iter((0..event_count).map(format_event));
+    std::fs::write(logs.path().join("alpha/shop.log"), text).unwrap();
+    let cluster = crate::support::start_cluster(logs.path());
+    for path in [
+        format!("/api/traces?service=shop&start=1&limit={trace_count}"),
+        format!(
+            "/api/v3/traces?query.serviceName=shop&query.startTimeMin=2026-01-01T00:00:00Z&query.searchDepth={trace_count}"
+        ),
+    ] {
+        let (mut added_bytes, mut body) = (0, String::new());
+        // These routes have the default stall timeout, which a busy machine can exceed.
+        wait_until("the answer has every event", READ_TIMEOUT, || {
+            let server = Server::start(&cluster.client);
+            let idle_bytes = server.read_peak_bytes();
+            body = server.fetch_path(&path).1.next().unwrap().to_string();
+            added_bytes = server.read_peak_bytes() - idle_bytes;
+            Ok(body.matches("SESSION-17").count() == event_count)
+        })
+        .unwrap();
+        assert!(added_bytes < 9 * body.len(), "{path}: {added_bytes} bytes");
     }
 }

@@ -808,10 +808,10 @@ fn stack_trace_is_printed_although_many_logs_end_with_a_match() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let get_path = |age: u64| logs.path().join(format!("alpha/pod{age}x.log"));
-    // Every poll counts a line that is dated ahead, so the test needs no sweep.
+    // Every poll counts a line that is dated ahead, and only a sweep counts the others.
     let time = jiff::Timestamp::now() + Duration::from_secs(1_800);
-    append_text(&get_path(200), &format!("{time:.3} ERROR job 200 failed\n"));
-    for age in 201..1_000 {
+    append_text(&get_path(0), &format!("{time:.3} ERROR job 0 failed\n"));
+    for age in 200..1_000 {
         append_text(
             &get_path(age),
             &format_line(2 * age, &format!("job {age} failed")),
@@ -823,6 +823,10 @@ fn stack_trace_is_printed_although_many_logs_end_with_a_match() {
     let stack_trace = "java.io.IOException: reset\n\tat shop.Pay.run(Pay.java:7)\n";
     append_text(&get_path(200), stack_trace);
     follower.wait_for_text(stack_trace);
+    follower.wait_for_text("job 0 failed");
+    let stack_trace = stack_trace.replace("reset", "refused");
+    append_text(&get_path(0), &stack_trace);
+    follower.wait_for_text(&stack_trace);
 }
 
 #[test]
@@ -860,6 +864,13 @@ fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
         assert_eq!(
             output.lines().count() as u64,
             2 + old_count.min(limit) + limit.min(other_count),
+            "{output}"
+        );
+        append_text(&alpha, &format_line(500, "for a later sweep"));
+        let output = follower.wait_for_text("for a later sweep");
+        assert_eq!(
+            output.lines().count() as u64,
+            3 + old_count.min(limit) + limit.min(other_count),
             "{output}"
         );
     }
@@ -1094,4 +1105,43 @@ fn path_filter_follows_a_file_that_is_renamed_to_its_path() {
         append_text(&get_path("app.log"), &line);
         assert_eq!(follower.wait_for_text(&line).matches(&line).count(), 1);
     }
+}
+
+/// Follows `filter` on `alpha/NAME`, which has `first_text`. Calls `change_logs` with that path between two polls, and
+/// returns the lines of `alpha` after three more.
+fn follow_across_change(
+    filter: &str,
+    name: &str,
+    first_text: &str,
+    change_logs: impl FnOnce(&Path),
+) -> Vec<String> {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let [path, marker_path] = [name, "marker.log"].map(|name| logs.path().join("alpha").join(name));
+    append_text(&path, first_text);
+    append_text(&marker_path, &format_line(9, "marker 0"));
+    let cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &[&format!("({filter}) or marker")]);
+    follower.wait_for_text("marker 0");
+    cluster.pause_agent("alpha").unwrap();
+    change_logs(&path);
+    cluster.resume_agent("alpha").unwrap();
+    // Each marker is found by a later poll than the one before.
+    let outputs = ["marker 1", "marker 2", "marker 3"].map(|marker| {
+        append_text(&marker_path, &format_line(0, marker));
+        follower.wait_for_text(marker)
+    });
+    let messages = (outputs[2].lines()).filter_map(|line| line.split_once(" ERROR "));
+    let messages = messages.map(|(_, message)| message.to_owned());
+    messages.filter(|text| !text.contains("marker")).collect()
+}
+
+#[test]
+fn negated_path_filter_keeps_the_last_lines_before_a_rotation() {
+    let first_line = format_line(9, "started");
+    let messages = follow_across_change("not path:*.log.*", "app.log", &first_line, |path| {
+        append_text(path, &format_line(0, "failed"));
+        fs::rename(path, path.with_file_name("app.log.1")).unwrap();
+    });
+    assert_eq!(messages, ["started", "failed"]);
 }

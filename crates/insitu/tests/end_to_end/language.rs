@@ -140,3 +140,20 @@ fn daily_buckets_are_local_and_a_clipped_one_is_marked() {
     );
     assert!(run_stats("--by=city").starts_with("city  count   share\n東京      3"));
 }
+
+#[test]
+fn negated_path_test_names_the_logged_field_that_it_hides() {
+    let _machine = share_machine();
+    let time = format_utc(get_current_time() - MINUTE).to_string();
+    for (fields, expected_counts) in [
+        (r#""path":"/health""#, [1, 1]),
+        (r#""url":"/health""#, [0, 1]),
+    ] {
+        let (cluster, _logs) = start_with_lines(&[(time.clone(), fields)]);
+        let counts = ["not path:/health", "path:/health"].map(|filter| {
+            let answer = cluster.client.run_ndjson(&["search", filter]).unwrap();
+            answer.summary.notices.concat().matches("`.path`").count()
+        });
+        assert_eq!(counts, expected_counts, "{fields}");
+    }
+}

@@ -75,6 +75,8 @@ impl Logs {
             let needs_bounds = |argument: &String| argument == "traces" || argument == "-C";
             if query.to_ndjson_arguments().iter().any(needs_bounds) {
                 wait_for_snapshot_bounds(&cluster);
+            } else if query.clone().with_limit(None).to_string() == build_search().to_string() {
+                wait_for_search_bounds(&cluster);
             }
             cluster.kill_agent(coordinator).unwrap();
             change_logs(&cluster);
@@ -419,7 +421,15 @@ fn wait_for_snapshot_bounds(cluster: &LocalCluster) -> PathBuf {
 }
 
 pub fn wait_for_snapshot_state(cluster: &LocalCluster, node: &str) -> PathBuf {
-    let directory = cluster.get_node_directory(node).join("snapshot-bounds");
+    wait_for_state_file(cluster.get_node_directory(node).join("snapshot-bounds"))
+}
+
+/// Returns their directory on `data`.
+fn wait_for_search_bounds(cluster: &LocalCluster) -> PathBuf {
+    wait_for_state_file(cluster.get_node_directory("data").join("search-bounds"))
+}
+
+fn wait_for_state_file(directory: PathBuf) -> PathBuf {
     let is_saved = || {
         let mut entries = fs::read_dir(&directory).into_iter().flatten().flatten();
         Ok(entries.any(|entry| !entry.file_name().to_string_lossy().starts_with('.')))
@@ -959,6 +969,10 @@ fn resume_beside_undated_line(query: &Query, times_ms: [usize; 2], late_count: u
         let directory = cluster.get_node_directory("data");
         fs::remove_dir_all(directory.join("files")).ok();
         fs::remove_dir_all(directory.join("index")).ok();
+        // They would leave the late lines out.
+        if late_count > 0 {
+            fs::remove_dir_all(wait_for_search_bounds(cluster)).unwrap();
+        }
         set_time(times_ms[1]);
         logs.append_lines("late.log", 0..late_count, "late request");
     })
@@ -1143,8 +1157,19 @@ fn gap_of_the_first_count_explains_no_missing_match_of_a_resumed_export() {
 }
 
 #[test]
+fn event_that_grows_into_a_match_truncates_no_resumed_search() {
+    check_resumption_beside_grown_event(|_| ());
+}
+
+#[test]
 #[should_panic(expected = "a whole result is truncated")]
-fn known_issue_1306_event_that_grows_into_a_match_truncates_no_resumed_search() {
+fn known_issue_1306_grown_event_truncates_no_search_of_a_node_without_state() {
+    check_resumption_beside_grown_event(|cluster| {
+        fs::remove_dir_all(wait_for_search_bounds(cluster)).unwrap()
+    });
+}
+
+fn check_resumption_beside_grown_event(change_state: fn(&LocalCluster)) {
     let _machine = share_machine();
     let logs = Logs::new();
     let (end, path) = (2 * LINE_COUNT, logs.get_path("quiet.log"));
@@ -1159,7 +1184,8 @@ fn known_issue_1306_event_that_grows_into_a_match_truncates_no_resumed_search() 
         .unwrap()
         .set_modified(modified)
         .unwrap();
-    let answer = logs.resume_query(&build_search(), "data", || {
+    let answer = logs.resume_beside_cluster(&build_search(), "data", |cluster| {
+        change_state(cluster);
         append_text(&path, "\tat request\n")
     });
     assert_eq!(answer.lines.len(), end + 1);
