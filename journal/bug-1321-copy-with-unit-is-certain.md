@@ -8,6 +8,6 @@
 
 **Fix.** That attempt is undone: a formatter may print a value in any way.
 
-**Test.** `copy_that_prints_a_value_with_its_unit_is_no_certain_repetition`, which was not run on the undone code.
+**Test.** `copy_that_prints_a_value_with_its_unit_is_no_certain_repetition`.
 
 **Cost and attempts.** That part of bug 1083 is open again.

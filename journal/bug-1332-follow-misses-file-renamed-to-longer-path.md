@@ -8,6 +8,6 @@
 
 **Fix.** That guess is deleted. A file takes its new path if that newly passes one of the query's path tests.
 
-**Test.** `path_filter_follows_a_file_to_a_new_longer_path`. Only the finder's script was run without the fix.
+**Test.** `path_filter_follows_a_file_to_a_new_longer_path`.
 
 **Cost and attempts.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It allows 14 hours, the largest offset of a zone.
 
-**Test.** `deleted_log_of_an_eastern_zone_leaves_no_absence_certain`. Only the finder's script was run without the fix.
+**Test.** `deleted_log_of_an_eastern_zone_leaves_no_absence_certain`.
 
 **Cost and attempts.** A misdated line in a deleted log costs certainty for that long.

@@ -1,7 +1,7 @@
 //! Durations with units, as queries and logs spell them.
 
 /// The length in nanoseconds of the time unit `name`, which is in lower case.
-fn get_unit_length(name: &str) -> Option<f64> {
+pub fn get_unit_length(name: &str) -> Option<f64> {
     Some(match name {
         "ns" | "nanos" | "nanosecond" | "nanoseconds" => 1.0,
         "us" | "µs" | "μs" | "usec" | "micros" | "microsecond" | "microseconds" => 1e3,
@@ -37,6 +37,23 @@ pub fn parse_nanoseconds(text: &str) -> Option<f64> {
         }
         rest = tail;
     }
+}
+
+/// Like [`parse_nanoseconds`], and also reads a decimal comma (`2,5s`), Java's `PT2.5S` and .NET's `00:00:02.5`.
+pub fn parse_logged_nanoseconds(text: &str) -> Option<f64> {
+    parse_nanoseconds(text).or_else(|| match text.as_bytes() {
+        [b'P', b'T', ..] => parse_nanoseconds(&text[2..].to_ascii_lowercase()),
+        [_, _, b':', _, _, b':', _, _] | [_, _, b':', _, _, b':', _, _, b'.', .., b'0'..=b'9'] => {
+            parse_nanoseconds(&format!("{}h{}m{}s", &text[..2], &text[3..5], &text[6..]))
+        }
+        _ => {
+            let (integer, rest) = text.split_once(',')?;
+            // Three digits may be a group of thousands.
+            let digit_count = rest.bytes().take_while(u8::is_ascii_digit).count();
+            (integer.parse::<u32>().is_ok() && !matches!(digit_count, 0 | 3)).then_some(())?;
+            parse_nanoseconds(&format!("{integer}.{rest}"))
+        }
+    })
 }
 
 /// The length in nanoseconds of the unit that the field `name` ends with, as `duration_ms` and `elapsedSeconds` do.

@@ -5,6 +5,7 @@
 
 use crate::extract::{Extracts, build_predicate};
 use crate::filter::{Filter, SourceFields, Target, Test};
+use crate::names::is_same_name;
 use insitu_formats::{Event, fingerprint_trace_id, normalize_trace_id};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -306,6 +307,17 @@ impl IdFields {
                 IdField::ShortTrace => {}
                 IdField::Request => {
                     (event.request_id.into_iter()).for_each(|text| add_id(rank, text))
+                }
+                // Beside the exact name, another spelling is another field, as `order.id` is beside `order_id`.
+                IdField::Other(Target::Named(name))
+                    if (event.fields())
+                        .any(|field| field.name == name.as_bytes() && !field.is_mention) =>
+                {
+                    let fields = event.fields().filter(|field| {
+                        field.name == name.as_bytes()
+                            || field.is_mention && is_same_name(field.name, name)
+                    });
+                    fields.for_each(|field| add_id(rank, field.value));
                 }
                 IdField::Other(target) => {
                     target.find_value(event, source, |text| {

@@ -2,6 +2,7 @@
 //!
 //! Two names are spellings of each other if they differ only in ASCII letter case, a leading `@`, and the
 //! separators `_`, `-` and `.` after their first character: `order_id`, `orderId` and `Order-ID`.
+//! Logstash's `@version` is no spelling of `version`, since it numbers the record's format.
 
 use std::collections::BTreeMap;
 
@@ -25,7 +26,20 @@ fn strip_name<'a>(logged: &'a [u8], name: &[u8]) -> Option<&'a [u8]> {
         }
         rest = &rest[index + 1..];
     }
-    Some(rest)
+    Some(rest).filter(|_| logged != b"@version" || name.starts_with(b"@"))
+}
+
+/// 0 if `logged` is exactly `name`, and more for a more distant spelling. Of an event's spellings, the least stands for `name`.
+pub fn get_spelling_distance(logged: &[u8], name: &str) -> u8 {
+    u8::from(logged != name.as_bytes())
+        + u8::from(logged.starts_with(b"@") != name.starts_with('@'))
+}
+
+/// A text that is equal for the spellings of `name` that agree in a leading `@`.
+pub fn normalize_name(name: &str) -> Vec<u8> {
+    let bytes = name.bytes().enumerate();
+    let bytes = bytes.filter(|(index, byte)| *index == 0 || !is_separator(byte));
+    bytes.map(|(_, byte)| byte.to_ascii_lowercase()).collect()
 }
 
 /// Whether `logged` is a spelling of `name`.

@@ -461,3 +461,132 @@ fn check_prices(events: &[Value], [group, value]: [&str; 2], cases: &[(&str, &[&
     let cases = (arguments.iter().zip(cases)).map(|(arguments, case)| (&arguments[..], case.1));
     check_events(events, &Vec::from_iter(cases));
 }
+
+#[test]
+fn exact_name_outranks_its_other_spellings() {
+    let events = [
+        json!({"@version": "1", "version": "2.4", "order": {"id": 11}, "order_id": "o-5"}),
+        json!({"@version": "1", "orderId": "o-6"}),
+    ];
+    check_events(
+        &events,
+        &[
+            (&["--by=version"], &["- 1 - 0", "2.4 1 - 0"]),
+            (&["version:1", "--by=version"], &[]),
+            (&["--by=@version"], &["1 2 - 0"]),
+            (&["--by=order_id"], &["o-5 1 - 0", "o-6 1 - 0"]),
+            (&["--by=order.id"], &["11 1 - 0", "o-6 1 - 0"]),
+        ],
+    );
+}
+
+#[test]
+fn pair_that_an_exception_repeats_is_summed_once() {
+    let messages = [
+        "repeated amount=5\na.CardException: declined amount=5\n\tat a.B.c(B.java:1)\nCaused by: a.Denial: amount=5",
+        "listed\namount=5\namount=5",
+        "thrown\na.CardException: amount=5 amount=5",
+    ];
+    check_prices(
+        &messages.map(|message| json!({"message": message})),
+        ["--by=service", "--value=amount"],
+        &[
+            ("repeated", &["shop 1 5 0"]),
+            ("listed", &["shop 1 10 0"]),
+            ("thrown", &["shop 1 10 0"]),
+        ],
+    );
+}
+
+#[test]
+#[should_panic(expected = "a repeated key is summed twice")]
+fn known_issue_1342_repeated_json_key_is_summed_once() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    write_log(
+        logs.path(),
+        "node",
+        "shop",
+        [(0, json!({"amount": 5, "copy": 5}))].into_iter(),
+    );
+    let path = logs.path().join("node/shop.log");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace("copy", "amount")).unwrap();
+    let cluster = start_cluster(logs.path());
+    let (rows, _) = run_command(&cluster.client, &["stats", "--value=amount"]);
+    assert_ne!(
+        rows[0]["value"]["sum"].as_f64(),
+        Some(10.0),
+        "a repeated key is summed twice"
+    );
+}
+
+#[test]
+fn durations_of_java_dotnet_and_other_locales_are_compared_and_summed() {
+    let values = [
+        "2.5s",
+        "2,5s",
+        "PT2.5S",
+        "00:00:02.5000000",
+        "PT0.5S",
+        "12:30",
+    ];
+    check_events(
+        &values.map(|value| json!({"took": value})),
+        &[
+            (
+                &["took>1s", "--by=service", "--value=took"],
+                &["shop 4 10000 0"],
+            ),
+            (&["took<1s", "--by=service"], &["shop 1 - 0"]),
+        ],
+    );
+}
+
+#[test]
+fn records_of_a_printed_map_stay_paired() {
+    let messages = [
+        "mapped Order(price=21, items={x=Item(sku=a, price=1), y=Item(sku=b, price=20)})",
+        "braced Order{price=21, items=[Item{sku=a, price=1, size=Size{mass=2}}, Item{sku=b, price=20}]}",
+        "nested Order{price=21, items=[Item{sku=a, cost=Cost{price=1}}, Item{sku=b, cost=Cost{price=20}}]}",
+    ];
+    let expected: &[&str] = &["- 1 21 0", "a 1 1 0", "b 1 20 0"];
+    check_prices(
+        &messages.map(|message| json!({"message": message})),
+        ["--by=sku", "--value=price"],
+        &[
+            ("mapped", expected),
+            ("braced", expected),
+            ("nested", expected),
+        ],
+    );
+}
+
+#[test]
+fn key_ignores_another_spelling_beside_its_exact_name() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let event = json!({"message": "paid", "order": {"id": "row-11"}, "order_id": "o-5"});
+    write_log(logs.path(), "node", "shop", [(0, event)].into_iter());
+    let cluster = start_cluster(logs.path());
+    let (_, summary) = run_command(&cluster.client, &["traces", "{paid}", "--key=order_id"]);
+    assert_eq!(summary["count"]["total"], 1);
+}
+
+#[test]
+fn error_is_no_variant_of_informational_templates() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let events = ["created", "authorized", "captured", "settled", "declined"].map(|state| {
+        let level = if state == "declined" { "error" } else { "info" };
+        json!({"level": level, "message": format!("payment was {state}")})
+    });
+    write_log(logs.path(), "node", "shop", (0..).zip(events));
+    let cluster = start_cluster(logs.path());
+    let (rows, _) = run_command(&cluster.client, &["patterns"]);
+    assert!(
+        rows.iter()
+            .any(|row| row["template"] == "payment was declined"),
+        "{rows:?}"
+    );
+}

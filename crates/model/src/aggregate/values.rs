@@ -1,7 +1,7 @@
 //! The numbers that `--value` takes from a logged value.
 
 use super::AggregateSpec;
-use insitu_query::duration::{get_field_unit, parse_nanoseconds};
+use insitu_query::duration::{get_field_unit, parse_logged_nanoseconds};
 use insitu_query::number::{CommaMeaning, Number, split_list};
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +53,7 @@ impl ValueKinds {
                 self.has_numbers = true;
                 return Some(number.to_f64());
             }
-            let nanoseconds = parse_nanoseconds(str::from_utf8(element).ok()?)?;
+            let nanoseconds = parse_logged_nanoseconds(str::from_utf8(element).ok()?)?;
             self.has_durations = true;
             Some(nanoseconds / spec.get_duration_unit())
         })

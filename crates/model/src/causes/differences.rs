@@ -4,6 +4,7 @@ mod field_kinds;
 
 use super::features::{
     Features, FieldValues, MIN_ID_MATCHES, NODE_FIELD, POOLED_VALUE, count_distinct_items,
+    merge_spellings,
 };
 pub(super) use field_kinds::has_meaningful_order;
 use field_kinds::{Restatements, is_symptom};
@@ -243,6 +244,7 @@ pub fn rank_differences(
     mut baseline: Features,
     (query, filters): (&str, &[&Filter]),
 ) -> Vec<Difference> {
+    merge_spellings([&mut matches, &mut baseline]);
     matches.remove_repeated_items();
     baseline.remove_repeated_items();
     let totals = [matches.count_items(), baseline.count_items()];

@@ -9,7 +9,9 @@ use insitu_formats::Role;
 use insitu_query::duration::parse_nanoseconds;
 use insitu_query::extract::Extracts;
 use insitu_query::filter::CANONICAL_FIELDS;
+use insitu_query::names::normalize_name;
 use insitu_query::number::Number;
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -155,21 +157,28 @@ impl Features {
     /// For the matches, the ascending hashes of the values that can be a row. `None` if the sample is so small that
     /// any can.
     pub fn list_candidates(&self) -> Option<Vec<u32>> {
-        let values = self.fields.iter().flat_map(|(name, values)| {
+        let mut merged = self.clone();
+        merge_spellings([&mut merged, &mut Features::default()]);
+        let values = merged.fields.iter().flat_map(|(name, values)| {
             let frequent = values.iter().filter(|(value, items)| {
                 items.len() >= MIN_ID_MATCHES && !is_in_ranges(name, value)
             });
-            frequent.map(move |(value, _)| hash_value(name, value))
+            // Agents of f0cb4ee hash the name as logged.
+            frequent.flat_map(move |(value, _)| {
+                [name.as_bytes(), &normalize_name(name)].map(|name| hash_value(name, value))
+            })
         });
         let mut candidates = Vec::from_iter(values);
         candidates.sort_unstable();
+        candidates.dedup();
         (self.count_items() >= MIN_POOLED_ITEMS).then_some(candidates)
     }
 
     /// For the baseline, pools the values that are not among the `candidates` of the matches.
     pub fn pool_other_values(&mut self, candidates: &[u32]) {
         self.pool_values(1, |name, value, _| {
-            candidates.binary_search(&hash_value(name, value)).is_err()
+            ([name.as_bytes(), &normalize_name(name)].iter())
+                .all(|name| candidates.binary_search(&hash_value(name, value)).is_err())
         });
     }
 
@@ -204,6 +213,29 @@ impl Features {
     }
 }
 
+/// Gives all spellings of a logged name in `samples` the one that is last in byte order, since a filter selects them all.
+pub(super) fn merge_spellings(samples: [&mut Features; 2]) {
+    let is_logged =
+        |name: &&CompactString| CANONICAL_FIELDS.iter().all(|row| row.0 != name.as_str());
+    let names = samples.iter().flat_map(|sample| sample.fields.keys());
+    let names = BTreeSet::from_iter(names.filter(is_logged).cloned());
+    let spellings = HashMap::from_iter(names.iter().map(|name| (normalize_name(name), name)));
+    for sample in samples {
+        for name in &names {
+            let spelling = spellings[&normalize_name(name)];
+            if spelling != name
+                && let Some(values) = sample.fields.remove(name)
+            {
+                let fields = HashMap::from_iter([(spelling.clone(), values)]);
+                sample.merge(Features {
+                    fields,
+                    ..Features::default()
+                });
+            }
+        }
+    }
+}
+
 fn measure_values(values: &FieldValues) -> usize {
     let measure_value = |(value, items): (&CompactString, &Vec<u32>)| {
         VALUE_OVERHEAD_BYTES + value.len() + size_of_val(items.as_slice())
@@ -211,8 +243,8 @@ fn measure_values(values: &FieldValues) -> usize {
     values.iter().map(measure_value).sum()
 }
 
-fn hash_value(name: &str, value: &str) -> u32 {
-    xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes())) as u32
+fn hash_value(name: &[u8], value: &str) -> u32 {
+    xxh3_64_with_seed(value.as_bytes(), xxh3_64(name)) as u32
 }
 
 fn is_in_ranges(name: &str, value: &str) -> bool {
@@ -240,6 +272,21 @@ mod tests {
             features.add_value(item, "size", (min_size + item).to_string().as_bytes());
         }
         features
+    }
+
+    #[test]
+    fn spellings_of_a_name_are_one_field() {
+        let (mut matches, mut baseline) = (Features::default(), Features::default());
+        for item in 0..400 {
+            matches.add_value(item, NODE_FIELD, b"a");
+            matches.add_value(item, ["tenant_id", "tenantId"][item as usize % 2], b"t0");
+            baseline.add_value(item, NODE_FIELD, b"a");
+            baseline.add_value(item, "TenantID", format!("t{}", item % 4).as_bytes());
+        }
+        baseline.pool_other_values(&matches.list_candidates().unwrap());
+        let rows = rank_differences(matches, baseline, ("", &[]));
+        let shares = Vec::from_iter(rows.iter().map(|row| (row.share, row.baseline_share)));
+        assert_eq!(shares, [(1.0, 0.25)]);
     }
 
     #[test]

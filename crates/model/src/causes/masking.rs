@@ -145,7 +145,18 @@ fn mask_message(message: &str, template: &mut String) {
     mask_line(first_line, template);
     if let Some(exception) = exception {
         template.push_str(EXCEPTION_SEPARATOR);
+        let start = template.len();
         mask_line(exception, template);
+        // A package such as `s3` or `oauth2` does not vary.
+        let name = get_line_name(exception);
+        let is_in_name = |byte: u8| byte.is_ascii_alphanumeric() || b"._$".contains(&byte);
+        if is_exception_name(name)
+            && name.len() <= MAX_LINE_BYTES
+            && name.bytes().all(is_in_name)
+            && template[start..].starts_with(WILDCARD)
+        {
+            template.replace_range(start..start + WILDCARD.len(), name);
+        }
     }
 }
 
@@ -158,8 +169,8 @@ pub fn split_exception(message: &str) -> (&str, Option<&str>) {
     let (first_line, rest) = (&message[..length], &message[length + 1..]);
     let is_python = PYTHON_TRACE_START.find(message.as_bytes()).is_some();
     let names_exception = |line: &&str| {
-        let is_exception = |name: &str| name.ends_with("Error") || name.ends_with("Exception");
-        line.starts_with(char::is_alphabetic) && (is_python || is_exception(get_line_name(line)))
+        line.starts_with(char::is_alphabetic)
+            && (is_python || is_exception_name(get_line_name(line)))
     };
     let mut end = rest.len();
     let starts = memrchr_iter(b'\n', rest.as_bytes()).map(|index| index + 1);
@@ -168,6 +179,10 @@ pub fn split_exception(message: &str) -> (&str, Option<&str>) {
         strip_cause(line.trim_end_matches('\r'))
     });
     (first_line.trim_end(), lines.find(names_exception))
+}
+
+fn is_exception_name(name: &str) -> bool {
+    name.ends_with("Error") || name.ends_with("Exception")
 }
 
 fn strip_cause(line: &str) -> &str {
@@ -320,6 +335,10 @@ mod tests {
             ("db.eu.example.org lost shp_WzWbkKbIdSeK", "<*> lost <*>"),
             ("no getUserById in a.b.Users", "no getUserById in a.b.Users"),
             ("can't find deadbeef", "can't find <*>"),
+            (
+                "failed\na.s3.KeyException: no key 7",
+                "failed | a.s3.KeyException: no key <*>",
+            ),
             ("ids [1, 2, 3] lost", "ids [<*>] lost"),
             ("done user=ann note=\"a b\" ok", "done user=<*> note=<*> ok"),
             ("[trace=7 span=8] - paid", "paid"),

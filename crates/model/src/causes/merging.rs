@@ -5,6 +5,7 @@ use super::decode_text;
 use super::masking::WILDCARD;
 use super::templates::{TemplateStats, merge_entry};
 use foldhash::HashMap;
+use insitu_query::Level;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Fewer words at one position are more likely outcomes, such as `refused`, `reset` and `closed`.
@@ -71,7 +72,7 @@ fn list_words(template: &str) -> impl Iterator<Item = (&[u8], u64)> {
 }
 
 /// The contexts in which one word of `template` is masked.
-fn list_word_contexts(template: &str, _: &TemplateStats) -> Vec<Context> {
+fn list_word_contexts(template: &str, stats: &TemplateStats) -> Vec<Context> {
     let mut words = Vec::with_capacity(template.len() / 2 + 1);
     words.extend(list_words(template).map(|(word, hash)| {
         let has_letter = || {
@@ -84,7 +85,9 @@ fn list_word_contexts(template: &str, _: &TemplateStats) -> Vec<Context> {
             word.iter().all(|byte| *byte != b'*') && has_letter(),
         )
     }));
-    let sum = (words.iter()).fold(0u64, |sum, (_, hash, _)| sum.wrapping_add(*hash));
+    // A failure is no variant of a success.
+    let seed = u64::from(stats.level >= Some(Level::Warn));
+    let sum = (words.iter()).fold(seed, |sum, (_, hash, _)| sum.wrapping_add(*hash));
     let constant_count = (words.iter())
         .filter(|(_, _, is_constant)| *is_constant)
         .count();

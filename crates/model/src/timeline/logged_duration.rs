@@ -3,13 +3,15 @@
 use super::proxies::is_proxy_event;
 use insitu_formats::{Event, LineFormat, Role};
 use insitu_query::Micros;
-use insitu_query::time::DAY;
+use insitu_query::duration::{get_unit_length, parse_logged_nanoseconds};
+use insitu_query::number::{CommaMeaning, Number};
+use insitu_query::time::{DAY, MINUTE};
 use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 
 /// Names of a duration, in lower case and without separators. A unit follows in the name or in the value.
-const STEMS: [&str; 10] = [
+const STEMS: [&str; 11] = [
     "duration",
     "elapsed",
     "elapsedtime",
@@ -20,6 +22,7 @@ const STEMS: [&str; 10] = [
     "requesttime",
     "requestduration",
     "httpduration",
+    "httprequestlatency", // Google Cloud Logging
 ];
 
 /// Exact names whose unit their logger fixes, with the microseconds per unit.
@@ -29,23 +32,6 @@ const NAMES_WITH_UNIT: [(&str, f64); 5] = [
     ("responseTime", 1e3),    // pino-http, Fastify
     ("event.duration", 1e-3), // Elastic Common Schema
     ("time-taken", 1e3),      // IIS
-];
-
-/// Microseconds per unit.
-const UNITS: [(&str, f64); 13] = [
-    ("ns", 1e-3),
-    ("nanos", 1e-3),
-    ("us", 1.0),
-    ("µs", 1.0),
-    ("micros", 1.0),
-    ("ms", 1e3),
-    ("msec", 1e3),
-    ("millis", 1e3),
-    ("milliseconds", 1e3),
-    ("s", 1e6),
-    ("sec", 1e6),
-    ("secs", 1e6),
-    ("seconds", 1e6),
 ];
 
 /// Text before a number and its unit in a message. The first is Postgres's.
@@ -87,7 +73,7 @@ pub fn find_logged_duration(event: &Event<'_>) -> Option<LoggedDuration> {
     let (length, name) = lengths.max().or_else(|| {
         let length = MESSAGE_PREFIXES.iter().find_map(|prefix| {
             let start = prefix.find(event.message)? + prefix.needle().len();
-            read_value(&event.message[start..], None)
+            read_measured_value(&event.message[start..])
         });
         Some((length?, b""))
     })?;
@@ -106,7 +92,9 @@ pub fn find_logged_duration(event: &Event<'_>) -> Option<LoggedDuration> {
 }
 
 fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {
-    if !value.first()?.is_ascii_digit() || name.len() > MAX_NAME_BYTES {
+    // Rust's `tracing` nests all of an event's fields.
+    let name = name.strip_prefix(b"fields.").unwrap_or(name);
+    if !matches!(value, [b'0'..=b'9', ..] | [b'P', b'T', ..]) || name.len() > MAX_NAME_BYTES {
         return None;
     }
     if let Some((_, unit)) = (NAMES_WITH_UNIT.iter()).find(|row| row.0.as_bytes() == name) {
@@ -121,27 +109,54 @@ fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {
     let mut suffixes =
         (STEMS.iter()).filter_map(|stem| buffer[..length].strip_prefix(stem.as_bytes()));
     suffixes.find_map(|suffix| match suffix {
+        [] if buffer[..length] == *b"duration" => read_measured_value(value),
         [] => read_value(value, None),
         _ => read_value(value, Some(find_unit(suffix)?)),
     })
 }
 
+/// The microseconds per unit. A name with a unit over a second, such as `duration_minutes`, is that of a lifetime.
 fn find_unit(name: &[u8]) -> Option<f64> {
-    let row = UNITS.iter().find(|row| row.0.as_bytes() == name);
-    row.map(|row| row.1)
+    let nanoseconds = get_unit_length(str::from_utf8(name).ok()?)?;
+    (nanoseconds <= 1e9).then_some(nanoseconds / 1e3)
 }
 
-/// Reads the number at the start of `text`, in the unit that follows it, or else in `default_unit`.
+/// The number at the start of `text`, with the word after it if it has no unit of its own.
+fn find_quantity(text: &[u8]) -> &[u8] {
+    let find_end = |start: usize| {
+        let is_in_word =
+            |byte: &&u8| byte.is_ascii_alphanumeric() || !byte.is_ascii() || b".,:".contains(byte);
+        start + text[start..].iter().take_while(is_in_word).count()
+    };
+    let mut end = find_end(0);
+    if text[..end].last().is_some_and(u8::is_ascii_digit) && !text[..end].contains(&b':') {
+        end = find_end(text.len() - text[end..].trim_ascii_start().len());
+    }
+    let is_unit_end = |pair: &[u8]| pair[0].is_ascii_alphabetic() && b".,:".contains(&pair[1]);
+    let unit_end = text[..end].windows(2).position(is_unit_end);
+    &text[..unit_end.map_or(end, |index| index + 1)]
+}
+
+/// Reads the duration at the start of `text`, or all of `text` as a number in `default_unit`.
 fn read_value(text: &[u8], default_unit: Option<f64>) -> Option<Micros> {
-    let is_in_number = |byte: &&u8| byte.is_ascii_digit() || **byte == b'.';
-    let (number, rest) = text.split_at(text.iter().take_while(is_in_number).count());
-    let number: f64 = str::from_utf8(number).ok()?.parse().ok()?;
-    let unit = match rest.trim_ascii_start() {
-        [] => default_unit?,
-        rest => {
-            let mut words = rest.split(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric());
-            find_unit(words.next()?)?
+    let number = CommaMeaning::Thousands.remove_grouping(text.trim_ascii_end());
+    let length = match number.and_then(|number| Number::parse(&number)) {
+        Some(number) => number.to_f64() * default_unit?,
+        None => {
+            let parse_quantity = |text: &[u8]| {
+                let text = CommaMeaning::Thousands.remove_grouping(text)?;
+                parse_logged_nanoseconds(str::from_utf8(&text).ok()?)
+            };
+            parse_quantity(text).or_else(|| parse_quantity(find_quantity(text)))? / 1e3
         }
     };
-    Some((number * unit).round() as Micros).filter(|length| *length <= MAX_DURATION)
+    Some(length.round() as Micros).filter(|length| (0..=MAX_DURATION).contains(length))
+}
+
+/// Like [`read_value`], for a `text` that may also be a lifetime or a size. That has whole minutes, as `30m0s` and `512m` do.
+fn read_measured_value(text: &[u8]) -> Option<Micros> {
+    let mut units = find_quantity(text).split(|byte| !byte.is_ascii_alphabetic());
+    let first_unit = units.find(|unit| !unit.is_empty());
+    read_value(text, None)
+        .filter(|length| length % MINUTE != 0 || first_unit.and_then(find_unit).is_some())
 }

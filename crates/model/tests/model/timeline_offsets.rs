@@ -161,7 +161,23 @@ fn durations_are_read_only_with_a_known_unit() {
         (r#"{"msg":"done","elapsed":0.25}"#, None),
         (r#"{"msg":"done","duration_days":2}"#, None),
         ("level=info msg=done took=350µs", Some(350)),
-        ("level=info msg=done duration=1m30s", None),
+        ("level=info msg=done duration=1m30s", Some(90_000_000)),
+        ("level=info msg=done elapsed=2m0s", Some(120_000_000)),
+        ("level=info msg=leased duration=30m0s", None),
+        ("level=info msg=booked duration_minutes=30", None),
+        ("level=info msg=done duration=60s", Some(60_000_000)),
+        ("level=info msg=done duration_ns=2.5e+09", Some(2_500_000)),
+        ("level=info msg=done elapsed_ms=12,250", Some(12_250_000)),
+        ("level=info msg=done took=2,5s", Some(2_500_000)),
+        ("level=info msg=done latency_usec=7", Some(7)),
+        (r#"{"msg":"done","elapsed":"PT1M2.5S"}"#, Some(62_500_000)),
+        (r#"{"httpRequest":{"latency":"0.5s"}}"#, Some(500_000)),
+        (r#"{"msg":"done","video":{"duration":"9s"}}"#, None),
+        ("2026-02-02 08:00:00 INFO took 1m5.2s.", Some(65_200_000)),
+        ("2026-02-02 08:00:00 INFO took 5 ms, 2 rows", Some(5_000)),
+        ("2026-02-02 08:00:00 INFO took 1m 5s", Some(65_000_000)),
+        ("2026-02-02 08:00:00 INFO took 1 second", Some(1_000_000)),
+        ("2026-02-02 08:00:00 INFO took 512m of heap", None),
         (&format!("{access} rt=0.016"), Some(16_000)),
         (
             "2026-02-02 08:00:00.120 UTC [77] LOG:  duration: 41.250 ms  statement: SELECT 1",
@@ -198,4 +214,18 @@ fn known_issue_1156_near_events_of_two_nodes_have_one_order() {
         Vec::from_iter(lines.iter().map(|line| line.key.time))
     });
     assert_eq!(orders[0], orders[1], "the order depends on the measurement");
+}
+
+#[test]
+#[should_panic(expected = "the duration is ignored")]
+fn known_issue_1340_ambiguous_duration_counts_for_its_trace() {
+    let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
+    let mut reader = EventReader::new(format, 0, ReadState::default());
+    reader.read(b"level=info msg=done took=1,250ms", true, |event| {
+        assert!(
+            find_logged_duration(event).is_some(),
+            "the duration is ignored"
+        );
+        ControlFlow::Continue(())
+    });
 }

@@ -1,8 +1,8 @@
 //! The values of a field that aggregates use, and the array elements or regex matches that they are in.
 
 use super::{SourceFields, Target};
-use crate::names::is_same_name;
-use insitu_formats::Event;
+use crate::names::{get_spelling_distance, is_same_name};
+use insitu_formats::{Event, has_exception_name, is_exception_head};
 
 /// Where in an event a value is from.
 #[derive(Clone, Copy, Debug)]
@@ -18,8 +18,8 @@ pub(super) enum ElementPosition {
 }
 
 impl Target {
-    /// The values that aggregates use: the first, and the other elements of its array or matches of its regex. The same
-    /// name in another spelling, in a pair in the message, or beside a match, repeats a value and is left out.
+    /// The values that aggregates use: the first with the closest spelling, and the other elements of its array or
+    /// matches of its regex. The same name in another spelling, in a pair in the message, or beside a match is left out.
     pub fn list_elements<'a>(
         &self,
         event: &Event<'a>,
@@ -44,11 +44,19 @@ impl Target {
             }
             _ => (self, Vec::new()),
         };
-        let fields = event.fields;
+        let (fields, message) = (event.fields, event.message);
         let first_index = match logged {
-            Target::Named(name) if matches.is_empty() => fields.iter().position(|field| {
-                is_same_name(field.name, name) && !(field.is_mention && logged.is_label_of(source))
-            }),
+            Target::Named(name) if matches.is_empty() => {
+                let mut indexes = (0..fields.len()).filter(|&index| {
+                    is_same_name(fields[index].name, name)
+                        && !(fields[index].is_mention && logged.is_label_of(source))
+                });
+                indexes.next().and_then(|first| {
+                    (std::iter::once(first).chain(indexes))
+                        .filter(|&index| fields[index].is_mention == fields[first].is_mention)
+                        .min_by_key(|&index| get_spelling_distance(fields[index].name, name))
+                })
+            }
             _ => None,
         };
         let other_value = (first_index.is_none() && matches.is_empty())
@@ -60,9 +68,23 @@ impl Target {
             let (first, field) = (&fields[first_index], &fields[index]);
             first.name == field.name
                 && (first.is_derived, first.is_mention) == (field.is_derived, field.is_mention)
+                && !(field.is_mention
+                    && is_repeated_by_exception(message, first.value, field.value))
         });
         (matches.into_iter())
             .chain(elements.map(move |index| (ElementPosition::Field(index), fields[index].value)))
             .chain(other_value.map(|value| (ElementPosition::Event, value)))
     }
+}
+
+/// Whether `value` equals `first`, and lies in a later line of `message` that starts with an exception.
+fn is_repeated_by_exception(message: &[u8], first: &[u8], value: &[u8]) -> bool {
+    const MAX_COLUMN: usize = 1024;
+    let get_offset = |text: &[u8]| text.as_ptr().addr().wrapping_sub(message.as_ptr().addr());
+    let between = (message.get(get_offset(first)..get_offset(value))).unwrap_or_default();
+    let between = &between[between.len().saturating_sub(MAX_COLUMN)..];
+    first == value
+        && memchr::memrchr(b'\n', between).is_some_and(|index| {
+            is_exception_head(&between[index + 1..]) || has_exception_name(&between[index + 1..])
+        })
 }

@@ -29,6 +29,14 @@ pub(super) fn locate_records(
             (Some((list, b'[')), b'(' | b'[' | b'{') => {
                 open_brackets.push((offset, Some([list, offset])))
             }
+            // Java prints a map as `name={key=Record(…)}`.
+            (Some((map, b'{')), b'(' | b'[' | b'{')
+                if record.is_none()
+                    && text[..map].ends_with(b"=")
+                    && text[offset - 1].is_ascii_alphanumeric() =>
+            {
+                open_brackets.push((offset, Some([map, offset])))
+            }
             (_, b'(' | b'[' | b'{') => open_brackets.push((offset, record)),
             (Some((_, b'(')), b')') | (Some((_, b'[')), b']') | (Some((_, b'{')), b'}') => {
                 open_brackets.pop();

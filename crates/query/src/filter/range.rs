@@ -1,6 +1,6 @@
 //! Tests whether a value lies in a range of numbers, durations or IP addresses.
 
-use crate::duration::parse_nanoseconds;
+use crate::duration::parse_logged_nanoseconds;
 use crate::number::{CommaMeaning, Number, parse_numbers};
 use ipnet::IpNet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -59,7 +59,7 @@ impl Compare {
     }
 
     fn matches_ungrouped(&self, value: &[u8]) -> bool {
-        let parse_duration = || parse_nanoseconds(str::from_utf8(value).ok()?);
+        let parse_duration = || parse_logged_nanoseconds(str::from_utf8(value).ok()?);
         parse_numbers(value).any(|number| self.matches_number(number))
             || self.durations.is_some_and(|durations| {
                 parse_duration().is_some_and(|duration| durations.contains(&duration))

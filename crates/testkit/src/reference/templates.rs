@@ -5,7 +5,7 @@ use super::{Reference, syntax};
 use crate::Query;
 use crate::time::Micros;
 use anyhow::Result;
-use insitu_formats::{Event, Role};
+use insitu_formats::{Event, Level, Role};
 use regex::Regex;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::LazyLock;
@@ -40,6 +40,7 @@ pub struct ExpectedTemplate {
     pub first_seen: Micros,
     pub last_seen: Micros,
     pub services: BTreeSet<String>,
+    pub level: Option<Level>,
 }
 
 pub type ExpectedTemplates = BTreeMap<String, ExpectedTemplate>;
@@ -49,6 +50,7 @@ fn add_template(templates: &mut ExpectedTemplates, text: String, added: Expected
         known.count += added.count;
         known.first_seen = known.first_seen.min(added.first_seen);
         known.last_seen = known.last_seen.max(added.last_seen);
+        known.level = known.level.max(added.level);
         known.services.extend(added.services);
     } else {
         templates.insert(text, added);
@@ -69,6 +71,7 @@ impl Reference {
                     first_seen: scanned.event.time,
                     last_seen: scanned.event.time,
                     services: scanned.get_field("service").into_iter().collect(),
+                    level: scanned.event.level,
                 };
                 events.push((mask_event(scanned.event), added));
             }
@@ -187,54 +190,62 @@ fn is_variable(word: &str) -> bool {
         || (CASE_CHANGE.find_iter(word).count() >= 3 && 3 * upper_count >= word.len())
 }
 
-/// A masked form of a template, with the index of its first masked word.
-type Mask = (usize, String);
+/// A masked form of a template, with the index of its first masked word, and whether only warnings and errors share it.
+type Mask = (usize, String, bool);
 
 /// Gives each template one of its masks that at least `min_count` templates have: that with the highest `rank` of
 /// their number and its index.
 fn merge_templates(
     templates: ExpectedTemplates,
     min_count: usize,
-    list_masks: fn(&[&str], u64) -> Vec<Mask>,
+    list_masks: fn(&[&str], &ExpectedTemplate) -> Vec<Mask>,
     rank: fn(usize, usize) -> (usize, usize),
 ) -> ExpectedTemplates {
-    let list_own_masks = |text: &str, count| list_masks(&Vec::from_iter(text.split(' ')), count);
+    let list_own_masks = |text: &str, template: &ExpectedTemplate| {
+        list_masks(&Vec::from_iter(text.split(' ')), template)
+    };
     let mut counts: HashMap<Mask, usize> = HashMap::new();
     for (text, template) in &templates {
-        for mask in list_own_masks(text, template.count) {
+        for mask in list_own_masks(text, template) {
             *counts.entry(mask).or_default() += 1;
         }
     }
     let mut merged = ExpectedTemplates::new();
     for (text, template) in templates {
-        let masks = list_own_masks(&text, template.count).into_iter();
+        let masks = list_own_masks(&text, &template).into_iter();
         let best = (masks.filter(|mask| counts[mask] >= min_count))
             .max_by_key(|mask| rank(counts[mask], mask.0));
         add_template(
             &mut merged,
-            best.map_or(text, |(_, masked)| masked),
+            best.map_or(text, |(_, masked, _)| masked),
             template,
         );
     }
     merged
 }
 
-fn list_word_masks(words: &[&str], _event_count: u64) -> Vec<Mask> {
+fn list_word_masks(words: &[&str], template: &ExpectedTemplate) -> Vec<Mask> {
     let is_constant = |word: &&&str| !word.contains('*') && word.contains(char::is_alphabetic);
     let create_mask = |(index, word): (usize, &&str)| {
         let masked = [&words[..index], &[WILDCARD], &words[index + 1..]].concat();
         let is_fixed =
             word.ends_with(|last: char| last == ':' || last.is_ascii_digit()) || word.contains('=');
         (!is_fixed && masked.iter().filter(is_constant).count() >= 2)
-            .then(|| (index, masked.join(" ")))
+            .then(|| (index, masked.join(" "), template.level >= Some(Level::Warn)))
     };
     words.iter().enumerate().filter_map(create_mask).collect()
 }
 
-fn list_ending_masks(words: &[&str], event_count: u64) -> Vec<Mask> {
-    let create_mask = |index| (index, [&words[..index], &[WILDCARD]].concat().join(" "));
+fn list_ending_masks(words: &[&str], template: &ExpectedTemplate) -> Vec<Mask> {
+    let create_mask = |index| {
+        (
+            index,
+            [&words[..index], &[WILDCARD]].concat().join(" "),
+            false,
+        )
+    };
     (3..words.len())
-        .filter(|_| event_count <= 2)
+        .filter(|_| template.count <= 2)
         .map(create_mask)
         .collect()
 }

@@ -255,7 +255,7 @@ fn has_form(test: &Test, masked_text: &[u8]) -> bool {
             let starts_like_number = masked_text
                 .first()
                 .is_some_and(|byte| b"0+-.".contains(byte));
-            starts_like_number
+            (starts_like_number || compare.durations.is_some() && masked_text.starts_with(b"PT"))
                 && (is_list
                     || compare.durations.is_some()
                     || masked_text.iter().all(|byte| b"0+-.,eE".contains(byte)))
