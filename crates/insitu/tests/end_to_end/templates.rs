@@ -26,6 +26,9 @@ pub fn assert_templates(rows: &[Value], reference: &Reference, query: &Query) {
             first_seen: parse_time(&row["first_seen"]),
             last_seen: parse_time(&row["last_seen"]),
             services: serde_json::from_value(row["services"].clone()).unwrap(),
+            level: row["level"]
+                .as_str()
+                .and_then(|name| insitu_query::Level::parse(name.as_bytes())),
         };
         let counts = row["histogram"]["counts"].as_array().unwrap().iter();
         assert_eq!(
