@@ -84,3 +84,24 @@ pub const ZONE_AREAS: [&str; 8] = [
     "Indian",
     "Pacific",
 ];
+
+/// The time units that belong to the number of a pair although a space precedes them.
+pub const SPACED_UNITS: [&str; 17] = [
+    "ns",
+    "nanoseconds",
+    "us",
+    "µs",
+    "μs",
+    "microseconds",
+    "ms",
+    "msec",
+    "millis",
+    "milliseconds",
+    "s",
+    "sec",
+    "secs",
+    "seconds",
+    "min",
+    "mins",
+    "minutes",
+];

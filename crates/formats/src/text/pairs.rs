@@ -1,6 +1,5 @@
 //! Finds `key=value` pairs in text. All are derived fields.
 
-use crate::LineFormat;
 use crate::escape::unescape_syslog_parameter;
 use crate::fields::name_table::{Key, KeySyntax, NameId};
 use crate::fields::predicted::{self, Position};
@@ -8,16 +7,19 @@ use crate::fields::rank::Origin;
 use crate::fields::record::Record;
 use crate::scan::{
     find_any, find_closing_quote, mask_any, measure_alphanumeric_suffix, search_each,
-    skip_alphanumeric,
+    skip_alphanumeric, skip_while,
 };
 use crate::structured::delimiters::{
     ends_with_unicode_space, find_typographic_value, is_pair_separator, strip_angle_brackets,
 };
 use crate::structured::json_scanner::Scalar;
 use crate::structured::logfmt::KEY_PUNCTUATION;
+use crate::tables::equals_any;
+use crate::tables::times::SPACED_UNITS;
 use crate::text::client_text::ClientText;
 use crate::text::free_text::FreeText;
 use crate::text::ids::{add_id_after_label, add_unlabelled_id, find_label_end};
+use crate::{Field, LineFormat, Role};
 use std::ops::Range;
 
 const MAX_KEY_BYTES: usize = 96;
@@ -29,7 +31,7 @@ const MAX_PAIR_GAP: usize = 2;
 
 /// Adds every pair and labelled ID of `text`. The logger wrote what precedes `free_text`.
 pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8], free_text: FreeText<'_>) {
-    let outer_origin = record.origin;
+    let (outer_origin, first_index) = (record.origin, record.fields.len());
     let mut client_text = ClientText::new(free_text);
     let mut position = Position {
         index: 0,
@@ -84,7 +86,54 @@ pub fn add_pairs_and_ids<'a>(record: &mut Record<'a>, text: &'a [u8], free_text:
         }
     }
     record.origin = outer_origin;
+    add_spaced_units(record, text, first_index);
     add_unlabelled_id(record, text, client_text.free_text);
+}
+
+/// Extends each number from `first_index` on by the time unit that follows it in `text`, as in `elapsed=2.5 s`. The bare
+/// number becomes a second value of that name. Filters match both. Aggregates take the first, since `is_mention` differs.
+#[inline]
+fn add_spaced_units<'a>(record: &mut Record<'a>, text: &'a [u8], first_index: usize) {
+    for index in first_index..record.fields.len() {
+        let field = record.fields[index];
+        let start = (field.value.as_ptr().addr()).wrapping_sub(text.as_ptr().addr());
+        if (1..text.len()).contains(&start)
+            && let end = start + field.value.len()
+            && let [b'0'..=b'9', b' ', rest @ ..] = &text[end - 1..]
+            && let length @ 1.. = measure_time_unit(rest)
+            && field.role == Role::Other
+            && field.value.first().is_some_and(u8::is_ascii_digit)
+            && (field.value.iter()).all(|byte| matches!(byte, b'0'..=b'9' | b'.' | b','))
+            && !record.is_full()
+        {
+            record.fields[index].value = &text[start..end + 1 + length];
+            record.fields.push(Field {
+                // A copy, so that only one field starts at each offset of the message.
+                value: record.arena.alloc_slice_copy(field.value),
+                is_mention: !field.is_mention,
+                ..field
+            });
+        }
+    }
+}
+
+/// The length of the one of [`SPACED_UNITS`] that `text` starts with, or 0. A key or a part of a name is no unit.
+fn measure_time_unit(text: &[u8]) -> usize {
+    let (word, rest) = text.split_at(skip_while(text, 0, |byte| {
+        byte.is_ascii_alphabetic() || !byte.is_ascii()
+    }));
+    let is_whole = matches!(
+        rest.strip_prefix(b".").unwrap_or(rest),
+        [] | [
+            b' ' | b'\t' | b'\n' | b',' | b';' | b')' | b']' | b'}' | b'|' | b'"',
+            ..
+        ]
+    );
+    if is_whole && equals_any(word, &SPACED_UNITS) {
+        word.len()
+    } else {
+        0
+    }
 }
 
 /// The index of the next quote or `=`, or of a `:` that may follow the label of an ID or an object.

@@ -458,3 +458,18 @@ fn a_version_constraint_among_the_values_of_a_field_is_text() {
         &["constraint:(>=1.2.4)"],
     );
 }
+
+#[test]
+fn a_pair_has_the_unit_after_its_space_and_keeps_its_number() {
+    for line in [
+        "2027-01-07T10:00:00Z INFO done elapsed=2.5 s, count=5 min=2 distance=9 m",
+        r#"{"level":"info","msg":"done count=5 min=2 distance=9 m elapsed=2.5 s."}"#,
+    ] {
+        let matching = ["elapsed>2s", "elapsed>2", "elapsed:2.5", "count:5"];
+        check_line(
+            line,
+            &matching,
+            &["elapsed>3s", "elapsed>3", "count>1s", "distance>1s"],
+        );
+    }
+}
