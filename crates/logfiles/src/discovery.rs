@@ -1,6 +1,7 @@
 //! Expands the sources into files, and groups the files into streams by name.
 
 mod claims;
+mod counted_files;
 mod directory;
 mod failures;
 mod possible_rotations;
@@ -118,7 +119,7 @@ pub(crate) struct Discovery {
 impl Discovery {
     /// Walks over `patterns`, and enters no mount that `mounts` finds unresponsive.
     pub fn new(patterns: &[Pattern], mounts: &MountGuard, previous: &Discovery) -> Discovery {
-        let mut walk = Walk::new(mounts, &previous.parsed_names);
+        let mut walk = Walk::new(mounts, previous);
         patterns
             .iter()
             .for_each(|pattern| walk.visit_pattern(pattern));

@@ -105,7 +105,7 @@ impl StreamChange<'_> {
     /// does not count, since its rotation may be a backup.
     fn has_moved_generations(&self, file: &Candidate<'_>, count: usize) -> bool {
         let identities = self.previous.iter().flat_map(|it| it.identities.values());
-        let has_backup = self.was_dropped(file);
+        let has_backup = count > 0 && self.was_dropped(file);
         let moved = identities.filter(|identity| {
             let is_holder = |it: &Candidate<'_>| {
                 it.fingerprint.has_same_lineage(&identity.fingerprint)

@@ -58,6 +58,8 @@ pub(super) struct NumberedStem {
     pub is_rotation: bool,
     /// The file has a compressed form, as between Log4j's rename to `app-1.log` and its deletion of that file.
     pub is_being_archived: bool,
+    /// The number, if it is written as by a logger that counts its files.
+    pub counter: Option<u32>,
 }
 
 impl Entry {
@@ -194,6 +196,7 @@ fn find_numbered_stems(path: &Path, entries: &mut [Entry], file_names: &HashSet<
         entry.numbered_stem = Some(NumberedStem {
             stream_name: stream_name.clone(),
             is_being_archived: archived_names.contains(entry.get_stream_name()),
+            counter: (number.value > 0 && !number.is_instance_style).then_some(number.value),
             is_rotation: is_archive
                 || number.follows_dot
                 || (is_in_sequence && number.value > 0 && !number.is_instance_style),

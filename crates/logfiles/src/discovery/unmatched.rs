@@ -395,7 +395,7 @@ mod tests {
         let guard = MountGuard::new(&Mounts::open().into(), false);
         let patterns = Pattern::parse_sources(&config).unwrap();
         let previous = Discovery::new(&patterns, &guard, &Discovery::default());
-        let mut walk = Walk::new(&guard, &previous.parsed_names);
+        let mut walk = Walk::new(&guard, &previous);
         patterns
             .iter()
             .for_each(|pattern| walk.visit_pattern(pattern));

@@ -1,10 +1,11 @@
 //! Visits the directories that the patterns name, and adds the files that they match.
 
 use super::claims::Claims;
+use super::counted_files::find_counted_files;
 use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames};
 use super::failures::Failures;
 use super::unmatched::RotationFilter;
-use super::{MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
+use super::{Discovery, MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
 use crate::access::{Access, GroupSet};
 use crate::error::{Problem, ReadError, SkippedFile};
 use crate::links::LinkChain;
@@ -13,6 +14,7 @@ use crate::names::{self, NameRank};
 use crate::pattern::{Component, Pattern};
 use crate::stamp::Stamp;
 use foldhash::{HashMap, HashSet};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
@@ -100,6 +102,7 @@ impl VisitedDirectory {
 
 pub(super) struct Walk<'a> {
     pub mounts: &'a MountGuard,
+    previous: &'a Discovery,
     pub name_parser: NameParser<'a>,
     pub streams: BTreeMap<PathBuf, StreamFiles>,
     pub claims: Claims,
@@ -125,11 +128,12 @@ pub(super) struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    pub fn new(mounts: &'a MountGuard, previous_names: &'a ParsedNames) -> Walk<'a> {
+    pub fn new(mounts: &'a MountGuard, previous: &'a Discovery) -> Walk<'a> {
         Walk {
             mounts,
+            previous,
             name_parser: NameParser {
-                previous: previous_names,
+                previous: &previous.parsed_names,
                 current: ParsedNames::default(),
             },
             streams: BTreeMap::new(),
@@ -260,6 +264,8 @@ impl<'a> Walk<'a> {
 
     fn select_files(&mut self, selector: Selector<'a>, visited: VisitedDirectory) {
         let is_any = matches!(selector.file, Component::Any);
+        let (directory, previous) = (visited.directory.clone(), self.previous);
+        let counted_files = LazyCell::new(|| find_counted_files(&directory, previous));
         for entry in &visited.directory.entries {
             let name = entry.get_name();
             let named_stream = entry
@@ -278,9 +284,9 @@ impl<'a> Walk<'a> {
                 }
                 Some(stream_name) if entry.file_type.is_file() => {
                     let stem = entry.numbered_stem.as_ref().filter(|stem| {
-                        stem.is_rotation
-                            && visited.directory.has_file(&stem.stream_name)
-                            && selector.selects_stem(stem)
+                        selector.selects_stem(stem)
+                            && ((stem.is_rotation && directory.has_file(&stem.stream_name))
+                                || (stem.counter.is_some() && counted_files.contains(name)))
                     });
                     let stream_name = stem.map_or(stream_name, |stem| &stem.stream_name);
                     self.add_matched_file(selector, &visited, entry, stream_name, None)

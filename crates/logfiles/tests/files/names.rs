@@ -178,3 +178,67 @@ fn a_brotli_web_asset_in_a_directory_source_is_no_problem() {
         );
     }
 }
+
+fn list_services(logs: &LogDirectory) -> Vec<String> {
+    let streams = logs.open_glob_catalog(&["*.log"]).list().streams;
+    Vec::from_iter(streams.iter().map(|stream| stream.get_default_service()))
+}
+
+/// As by winston's `maxsize` and `maxFiles`.
+#[test]
+fn counted_files_keep_their_service_after_the_first_is_deleted() {
+    for max_file_count in [1, 3] {
+        let logs = LogDirectory::new();
+        let names = ["pay.log", "pay1.log", "pay2.log", "pay3.log", "pay4.log"];
+        for (index, name) in names.iter().enumerate() {
+            logs.write(name, generate_lines(index as u64..index as u64 + 1));
+            if let Some(oldest_index) = index.checked_sub(max_file_count) {
+                logs.remove(names[oldest_index]);
+            }
+            assert_eq!(list_services(&logs), ["pay"], "{name}");
+        }
+        logs.write("pay.log", generate_lines(9..10));
+        assert_eq!(list_services(&logs), ["pay"]);
+    }
+}
+
+#[test]
+fn log_with_a_number_keeps_its_service_after_another_is_deleted() {
+    let logs = LogDirectory::new();
+    logs.write("php.log", generate_lines(0..1));
+    logs.write("php7.log", generate_lines(1..2));
+    assert_eq!(list_services(&logs), ["php", "php7"]);
+    logs.remove("php.log");
+    assert_eq!(list_services(&logs), ["php7"]);
+}
+
+/// The services in a first listing, if `pay4.log` was created `pause_seconds` after the last write to its predecessor.
+/// `None` on a file system without birth times.
+fn list_services_after_pause(pause_seconds: u64) -> Option<Vec<String>> {
+    let logs = LogDirectory::new();
+    logs.write("pay3.log.gz", compress_gzip(generate_lines(0..1)));
+    logs.write("pay4.log", generate_lines(1..2));
+    let birth_time = logs
+        .get_path("pay4.log")
+        .metadata()
+        .unwrap()
+        .created()
+        .ok()?;
+    let archive = std::fs::File::open(logs.get_path("pay3.log.gz")).unwrap();
+    archive
+        .set_modified(birth_time - std::time::Duration::from_secs(pause_seconds))
+        .unwrap();
+    Some(list_services(&logs))
+}
+
+#[test]
+fn counted_files_that_were_written_in_turn_have_one_service() {
+    assert!(list_services_after_pause(0).is_none_or(|services| services == ["pay"]));
+}
+
+#[test]
+#[should_panic(expected = "each file has a service of its own")]
+fn known_issue_1368_counted_files_with_unrelated_times_have_one_service() {
+    let services = list_services_after_pause(3600).unwrap_or_default();
+    assert_eq!(services, ["pay"], "each file has a service of its own");
+}

@@ -1,0 +1,10 @@
+# Bug 1368: a logger's retention changes the service
+
+- **Found by** the independent test of real loggers, run by a model.
+- **Symptom.** Under `*.log`, once winston had deleted `payment.log`, its other files had the services `payment3` to `payment7`, and `service:payment` counted 0.
+- **Cause.** A file with a number in its stem joined a stream only while the file without the number existed.
+- **Fix.** It stays in the stream that it was in, and new files of that sequence join it. In a first listing, the counters must be consecutive and start above 1, and the last file must be created within 2 s of the last write to the one before it.
+- **Rejected.** Joining all such files by name. `php7.log` and `php8.log` are two services.
+- **Cost.** Instances `worker1.log` and `worker2.log` that once lay beside `worker.log` keep the service `worker` after that is deleted. Name them in `paths` to separate them.
+- **Left.** A sequence that the agent first sees without that evidence, as after a copy. Instances leave the same files.
+- **Tests.** `counted_files_keep_their_service_after_the_first_is_deleted`, `counted_files_that_were_written_in_turn_have_one_service` and `known_issue_1368_counted_files_with_unrelated_times_have_one_service` in crates/logfiles/tests/files/names.rs.
