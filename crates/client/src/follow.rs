@@ -283,6 +283,8 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
         (start + LONG_POLL_INTERVAL, start + MIN_SWEEP_INTERVAL);
     let mut lost_nodes = list_lost_nodes(&summary.coverage);
     let mut previous_poll_time = start;
+    // When the poll began that `summary` stands for.
+    let mut summary_time = start;
     // When the last finished sweep began, and how long it took.
     let (mut swept_time, mut previous_sweep_duration) = (start, 0);
     // The summary of a request since the last sweep that was truncated or refused.
@@ -334,10 +336,12 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
             ))])
             .await?;
         follower.update_summary(&mut summary, failure.as_ref().unwrap_or(&poll));
+        summary_time = now;
         if poll.status > Status::Partial {
             failure = Some(poll);
         }
     }
+    let is_behind = get_current_time() - summary_time > POLL_HORIZON;
     follower.runner = &last_runner;
     match follower.run_last_sweep().await? {
         Some(mut sweep) => {
@@ -347,10 +351,19 @@ pub async fn follow_search(runner: &Runner<'_>, request: &Request) -> Result<Sum
                 .retain(|notice| !summary.notices.contains(notice));
             summary.notices.extend(sweep.notices);
         }
-        None => summary.notices.push(format!(
-            "late lines that reached the disk after {} may be missing",
-            format_utc(swept_time)
-        )),
+        None => {
+            summary.notices.push(format!(
+                "late lines that reached the disk after {} may be missing",
+                format_utc(swept_time)
+            ));
+            if is_behind && summary.status == Status::Complete {
+                summary.status = Status::Truncated;
+                summary.reason = Some(format!(
+                    "the follower was interrupted, and its last finished poll began at {}",
+                    format_utc(summary_time)
+                ));
+            }
+        }
     }
     Ok(follower.finish(summary))
 }

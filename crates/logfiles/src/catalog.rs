@@ -8,6 +8,8 @@ use crate::mounts::{MountGuard, Mounts};
 use crate::observe::FileObserver;
 use crate::pattern::{Pattern, SourcePaths};
 use crate::reconcile::{CatalogState, ReaderContext, reconcile_observation};
+use crate::sharing::AppearanceTimes;
+use crate::stamp::Stamp;
 use crate::stored_state::StoredState;
 use crate::stream::Stream;
 use insitu_scheduler::{ThreadWatch, get_current_work, pin_thread, start_wait};
@@ -33,6 +35,9 @@ pub struct Listing {
     /// Files and directories that could not be listed or identified.
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
+    /// Of all access groups, so no result may name them.
+    pub empty_files: Vec<(PathBuf, Stamp)>,
+    pub(crate) appearance_times: Arc<AppearanceTimes>,
 }
 
 impl Listing {

@@ -76,6 +76,8 @@ pub(crate) struct StreamObservation {
     pub unreadable_files: HashMap<FileId, usize>,
     /// The other files of `problems`.
     pub unidentified_files: Vec<Stamp>,
+    /// Each with its index in `files.members`.
+    pub empty_files: Vec<(usize, Stamp)>,
     /// For some of `unreadable_files`, a copy that is listed under its ID meanwhile. It is not in `contents`.
     pub substitutes: HashMap<FileId, (usize, Arc<Fingerprint>)>,
     pub problems: Vec<Problem>,
@@ -208,19 +210,21 @@ impl<'a> FileObserver<'a> {
         streams.map(|(key, _)| key.clone()).collect()
     }
 
-    /// The fingerprint of `member`, or `None` if it is empty.
+    /// The fingerprint of `member`, or `None` if it is empty. Its stamp then goes to `add_empty_file`.
     fn read_fingerprint(
         &mut self,
         member: &Member,
         stream_hash: u64,
         directory: Option<&OwnedFd>,
         previous: Option<&StreamState>,
+        add_empty_file: impl FnOnce(Stamp),
     ) -> Result<Option<Arc<Fingerprint>>, ReadError> {
         let stamp = match directory.filter(|_| !member.is_archived) {
             Some(directory) => Stamp::read_at(directory, member.get_name().as_ref())?,
             None => Stamp::read(&member.real_path)?,
         };
         if stamp.size == 0 {
+            add_empty_file(stamp);
             return Ok(None);
         }
         let file_id = stamp.get_file_id();
@@ -263,6 +267,7 @@ impl Observer for FileObserver<'_> {
             added_groups: HashMap::default(),
             unreadable_files: HashMap::default(),
             unidentified_files: Vec::new(),
+            empty_files: Vec::new(),
             substitutes: HashMap::default(),
             problems: Vec::new(),
             skipped: Vec::new(),
@@ -279,6 +284,7 @@ impl Observer for FileObserver<'_> {
                 stream_hash,
                 directory.as_ref(),
                 previous.map(Arc::as_ref),
+                |stamp| observation.empty_files.push((member_index, stamp)),
             );
             let fingerprint = match result {
                 Ok(Some(fingerprint)) => fingerprint,

@@ -15,6 +15,7 @@ use crate::identity::{
 };
 use crate::mounts::MountGuard;
 use crate::observe::{Observation, StreamObservation};
+use crate::sharing::AppearanceTimes;
 use crate::stamp::FileId;
 use crate::stream::Stream;
 use crate::volumes::Volumes;
@@ -46,6 +47,9 @@ pub(crate) struct CatalogState {
     /// Increases with each listing after which a crash could make a file lose a named group, unless the state is saved.
     #[serde(skip)]
     pub access_version: u64,
+    /// `None` before the first listing.
+    #[serde(skip)]
+    pub appearance_times: Option<Arc<AppearanceTimes>>,
 }
 
 pub(crate) type StreamStates = HashMap<Arc<OsStr>, Arc<StreamState>>;
@@ -163,7 +167,13 @@ pub(crate) fn reconcile_observation(
         }
         listing.problems.extend(problems);
         listing.skipped.extend(observed.skipped.iter().cloned());
+        for &(member_index, stamp) in &observed.empty_files {
+            let path = observed.files.members[member_index].path.clone();
+            listing.empty_files.push((path, stamp));
+        }
     }
+    listing.record_appearances(previous.appearance_times.as_deref(), observation.time);
+    state.appearance_times = Some(listing.appearance_times.clone());
     if state.group_history.has_named_group() {
         record_volume_accesses(&mut state, &observation, &listing, &context.cache);
     }

@@ -1,7 +1,9 @@
 //! Recognises a file on every node that reads it, as on a share that two nodes mount.
 
+use crate::catalog::Listing;
 use crate::generation::Generation;
 use crate::mark::ContentMark;
+use crate::stamp::FileId;
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::hash::Hash;
@@ -12,6 +14,14 @@ use xxhash_rust::xxh3::Xxh3;
 const HEAD_BYTES: usize = 64;
 /// Tells most logs apart without their inode numbers.
 const CONTENT_KEY_BYTES: usize = 256;
+
+/// In microseconds, how long before a query's start a new file may have been listed although another node's snapshot
+/// lacks it. Clocks differ, and an NFS client caches a directory for up to a minute.
+const LOCAL_APPEARANCE_MARGIN: i64 = 2_000_000;
+const REMOTE_APPEARANCE_MARGIN: i64 = 62_000_000;
+
+/// See [`Listing::get_appearance_time`]. By generation and file.
+pub(crate) type AppearanceTimes = foldhash::HashMap<(u64, FileId), i64>;
 
 /// The `f_type` of statfs(2) for the file systems that several machines can mount at once.
 const SHARED_FILE_SYSTEMS: [u32; 12] = [
@@ -28,6 +38,33 @@ const SHARED_FILE_SYSTEMS: [u32; 12] = [
     0x4750_4653, // GPFS
     0x5346_414f, // AFS
 ];
+
+impl Listing {
+    /// In a query that started before this time, another node may have read the content of `file` from an earlier file,
+    /// such as the source of an archive. It is in microseconds since the Unix epoch.
+    pub fn get_appearance_time(&self, file: &Generation) -> Option<i64> {
+        self.appearance_times
+            .get(&(file.id, file.get_file_id()))
+            .copied()
+    }
+
+    /// The listing has ended at `time`. `previous` is `None` for the first one, whose files need not be new.
+    pub(crate) fn record_appearances(&mut self, previous: Option<&AppearanceTimes>, time: i64) {
+        let find_time = |file: &Arc<Generation>| {
+            let key = (file.id, file.get_file_id());
+            let margin = match file.is_remote() {
+                true => REMOTE_APPEARANCE_MARGIN,
+                false => LOCAL_APPEARANCE_MARGIN,
+            };
+            (
+                key,
+                previous.map_or(time, |times| *times.get(&key).unwrap_or(&(time + margin))),
+            )
+        };
+        let files = self.streams.iter().flat_map(|stream| &stream.generations);
+        self.appearance_times = Arc::new(files.map(find_time).collect());
+    }
+}
 
 impl Generation {
     /// Equal on all nodes that read this file. Machines from one disk image have equal inode numbers and content, so a

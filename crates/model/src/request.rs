@@ -92,7 +92,7 @@ pub struct Options {
     pub min_feature_level: u32,
     /// Fills [`crate::record::Summary::files`].
     pub lists_files: bool,
-    /// Equal for all requests of one follower. `path:` tests the path at which the first of them saw a file.
+    /// Equal for all requests of one follower. `path:` and `service:` test the name under which the first of them saw a file.
     pub follower_id: Option<u64>,
     pub plan: PlanOverrides,
     /// For a search or a pattern query. `limit` then counts its rows.

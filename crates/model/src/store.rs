@@ -201,9 +201,24 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         None
     }
 
-    /// A snapshot that replaces this one, in which filters test `paths`, which are by generation. Lines keep their own.
-    fn apply_filter_paths(&self, _paths: &BTreeMap<u64, String>) -> Option<Arc<dyn Snapshot>> {
+    /// A snapshot that replaces this one, in which filters test `paths`, and files have the default `services`. Both are by
+    /// generation. Lines keep their own paths.
+    fn apply_filter_paths(
+        &self,
+        _paths: &BTreeMap<u64, String>,
+        _services: &BTreeMap<u64, String>,
+    ) -> Option<Arc<dyn Snapshot>> {
         None
+    }
+
+    /// In the order of [`Self::list_files`].
+    fn list_named_files(&self) -> Vec<NamedFile> {
+        Vec::new()
+    }
+
+    /// Of all access groups, so no result may name them.
+    fn list_empty_files(&self) -> EmptyFiles {
+        EmptyFiles::new()
     }
 
     /// The files that may have events in `window`, and those that [`Self::exclude_shared_files`] has found.
@@ -249,6 +264,23 @@ pub struct SnapshotFile {
     pub has_matches: bool,
 }
 
+/// What a rename can change of one generation of a [`Snapshot`].
+pub struct NamedFile {
+    /// See [`EventId::generation`].
+    pub generation: u64,
+    pub inode: u64,
+    pub path: String,
+    /// See [`SnapshotFile::stream_index`].
+    pub stream_index: u32,
+    /// Without rotation and compression suffixes.
+    pub stream_path: String,
+    /// Of the events that name none.
+    pub service: String,
+}
+
+/// By path, the inode number and the modification time in nanoseconds.
+pub type EmptyFiles = BTreeMap<String, (u64, i64)>;
+
 /// Where a [`Snapshot`] ends in each of its generations, by [`EventId::generation`].
 pub type SnapshotBounds = BTreeMap<u64, GenerationBound>;
 
@@ -287,6 +319,8 @@ pub struct FileIdentity {
     pub identity: u64,
     /// Also equal for that file's archive or copy.
     pub content_key: u64,
+    /// In a query that started before this time, another node may have read the content from an earlier file.
+    pub appearance_time: Option<Micros>,
     pub end: FileEnd,
     /// [`Snapshot::exclude_shared_files`] has found it.
     pub is_shared: bool,

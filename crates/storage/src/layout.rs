@@ -51,6 +51,8 @@ pub struct LogFile {
     pub has_waited: AtomicBool,
     /// The path that filters test, if it is not the generation's. It is set before the first [`LogFile::get_fields`].
     pub filter_path: Option<PathBuf>,
+    /// Replaces the default service. It is set like `filter_path`.
+    pub followed_service: Option<String>,
     fields: OnceLock<SourceFields>,
 }
 
@@ -90,7 +92,11 @@ impl LogFile {
                 .filter_path
                 .as_ref()
                 .unwrap_or(&self.content.generation.path);
-            self.content.source.create_fields(self.get_stream(), path)
+            let mut fields = self.content.source.create_fields(self.get_stream(), path);
+            if let Some(service) = &self.followed_service {
+                fields.service.clone_from(service);
+            }
+            fields
         })
     }
 
@@ -190,6 +196,7 @@ impl LogFile {
             has_matches: self.has_matches.load(Ordering::Relaxed).into(),
             has_waited: self.has_waited.load(Ordering::Relaxed).into(),
             filter_path: self.filter_path.clone(),
+            followed_service: self.followed_service.clone(),
             fields: OnceLock::new(),
         }
     }
@@ -270,6 +277,7 @@ impl Layout {
                     has_waited: AtomicBool::new(false),
                     oldest_scanned_time: AtomicI64::new(Micros::MAX),
                     filter_path: bound.map(|bound| PathBuf::from(&bound.path)),
+                    followed_service: None,
                     fields: OnceLock::new(),
                 });
                 if let Some(file) = files.last().filter(|_| is_compared) {

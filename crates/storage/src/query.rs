@@ -60,9 +60,9 @@ use insitu_model::facts::FactSpec;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
-    Extent, FileIdentity, FoundLines, GenerationBound, LinePage, LineSearch, ParsedEvent,
-    SharedFile, Snapshot, SnapshotBounds, SnapshotFile, SnapshotReport, StepCounts, StepScan,
-    Tuple, TupleRun, Work,
+    EmptyFiles, Extent, FileIdentity, FoundLines, GenerationBound, LinePage, LineSearch, NamedFile,
+    ParsedEvent, SharedFile, Snapshot, SnapshotBounds, SnapshotFile, SnapshotReport, StepCounts,
+    StepScan, Tuple, TupleRun, Work,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
@@ -83,6 +83,7 @@ pub struct NodeSnapshot {
     shared: Arc<Shared>,
     work: Arc<Work>,
     time: Micros,
+    listing: Arc<insitu_logfiles::Listing>,
     /// By stream, and then oldest first.
     files: Vec<LogFile>,
     /// Newest first.
@@ -106,6 +107,7 @@ impl NodeSnapshot {
             shared,
             work,
             time: layout.time,
+            listing: layout.listing,
             files: layout.files,
             segments,
             fields: OnceLock::new(),
@@ -277,12 +279,33 @@ impl Snapshot for NodeSnapshot {
         Some(Arc::new(self.apply_shared_files(files)))
     }
 
-    fn apply_filter_paths(&self, paths: &BTreeMap<u64, String>) -> Option<Arc<dyn Snapshot>> {
+    fn apply_filter_paths(
+        &self,
+        paths: &BTreeMap<u64, String>,
+        services: &BTreeMap<u64, String>,
+    ) -> Option<Arc<dyn Snapshot>> {
         let mut snapshot = self.apply_current_index();
         for file in &mut snapshot.files {
             file.filter_path = paths.get(&file.content.generation.id).map(Into::into);
+            file.followed_service = services.get(&file.content.generation.id).cloned();
         }
         Some(Arc::new(snapshot))
+    }
+
+    fn list_named_files(&self) -> Vec<NamedFile> {
+        Vec::from_iter(self.files.iter().map(snapshot_files::describe_names))
+    }
+
+    fn list_empty_files(&self) -> EmptyFiles {
+        let files = self.listing.empty_files.iter();
+        files
+            .map(|(path, stamp)| {
+                (
+                    path.to_string_lossy().into_owned(),
+                    (stamp.inode, stamp.modified),
+                )
+            })
+            .collect()
     }
 
     fn list_file_identities(&self, window: Window, filters: &[&Filter]) -> Vec<FileIdentity> {

@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_FORM_COUNT: usize = 4;
 /// Bounds the size of the signed owners.
 const MAX_POSSIBLE_COPY_COUNT: usize = 4_096;
+/// No file has it. Its entry among the owners restarts a query once, without making any file count as shared.
+const RESTART_IDENTITY: u64 = 0;
 
 /// One node's reading of one file. The least reader of a file becomes its owner.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,7 +145,10 @@ fn assign_owners(
         }
     }
     // New snapshots see one form of a file that was rotated between two earlier ones. Distinct files keep their nodes.
-    for (identity, node) in list_possible_copies(reports) {
+    for (identity, node) in list_possible_copies(reports, false)
+        .into_iter()
+        .take(MAX_POSSIBLE_COPY_COUNT)
+    {
         owners.entry(identity).or_insert_with(|| {
             // Without a restart so far, nothing shows that these nodes share any file.
             changed_nodes.extend((!known.is_empty()).then_some(node));
@@ -154,18 +159,44 @@ fn assign_owners(
             }
         });
     }
+    if owners.values().eq(known) && has_new_copy(reports, &owners) {
+        owners.entry(RESTART_IDENTITY).or_insert(FileOwner {
+            identity: RESTART_IDENTITY,
+            node: 0,
+            end: None,
+        });
+    }
     changed_nodes.sort_unstable();
     changed_nodes.dedup();
     (owners.into_values().collect(), changed_nodes)
 }
 
+/// Whether a file that is not among `owners` has appeared during the query, and starts like another node's.
+fn has_new_copy(reports: &[(NodeIndex, FileReport)], owners: &BTreeMap<u64, FileOwner>) -> bool {
+    let identities = reports
+        .iter()
+        .flat_map(|(_, report)| &report.new_identities);
+    let identities = BTreeSet::from_iter(identities.filter(|it| !owners.contains_key(it)));
+    !identities.is_empty()
+        && (list_possible_copies(reports, true).iter())
+            .any(|(identity, _)| identities.contains(identity))
+}
+
 /// The identity and a reader of each file that another node may have read as its source, its archive or its copy.
-fn list_possible_copies(reports: &[(NodeIndex, FileReport)]) -> Vec<(u64, NodeIndex)> {
+/// Without `includes_unshared`, only the nodes count that are known to share a file.
+fn list_possible_copies(
+    reports: &[(NodeIndex, FileReport)],
+    includes_unshared: bool,
+) -> Vec<(u64, NodeIndex)> {
     let mut files = Vec::new();
     for (node, report) in reports {
         let identities = [&report.matching_identities, &report.other_identities];
         let identities = identities.into_iter().flat_map(|bytes| bytes.as_chunks().0);
-        let keys = report.content_keys.as_chunks().0.iter();
+        let keys = match includes_unshared && report.content_keys.is_empty() {
+            true => &report.unshared_content_keys,
+            false => &report.content_keys,
+        };
+        let keys = keys.as_chunks().0.iter();
         files.extend(keys.zip(identities).map(|(&key, &identity)| {
             (u64::from_le_bytes(key), u64::from_le_bytes(identity), *node)
         }));
@@ -182,7 +213,7 @@ fn list_possible_copies(reports: &[(NodeIndex, FileReport)]) -> Vec<(u64, NodeIn
         Vec::from_iter(forms.map(|readers| (readers[0].1, readers[0].2)))
     });
     let forms = forms.filter(|forms| (2..=MAX_FORM_COUNT).contains(&forms.len()));
-    forms.flatten().take(MAX_POSSIBLE_COPY_COUNT).collect()
+    forms.flatten().collect()
 }
 
 /// The nodes, in ascending order, whose verdicts for one file are nowhere below another node's.

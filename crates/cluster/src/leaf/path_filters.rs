@@ -1,11 +1,12 @@
-//! Keeps a rename from changing the matches of a `path:` filter between the requests of one result.
+//! Keeps a rename from changing the matches of a `path:` or `service:` filter between the requests of one result.
 
 use super::Leaf;
 use crate::state_file::encode_state_file;
-use insitu_model::store::{Snapshot, SnapshotFile};
+use insitu_model::store::{EmptyFiles, NamedFile, Snapshot};
 use insitu_query::filter::{Filter, Target, Test};
 use lru::LruCache;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,7 +25,25 @@ struct NameTest<'a> {
     is_negated: bool,
 }
 
-pub(crate) struct FollowedPaths(Mutex<LruCache<u64, Arc<FirstPaths>>>);
+impl NameTest<'_> {
+    /// Whether `name` lets the filter match where `other` does not.
+    fn prefers_name(&self, name: &str, other: &str) -> bool {
+        let passes = |name: &str| self.test.matches(name.as_bytes()) != self.is_negated;
+        name != other && passes(name) && !passes(other)
+    }
+}
+
+/// What one follower has seen of this node's files.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct FirstNames {
+    paths: FirstPaths,
+    /// The default services, by generation.
+    services: BTreeMap<u64, String>,
+    /// As of its last request.
+    empty_files: EmptyFiles,
+}
+
+pub(crate) struct FollowedPaths(Mutex<LruCache<u64, Arc<FirstNames>>>);
 
 impl Default for FollowedPaths {
     fn default() -> FollowedPaths {
@@ -33,14 +52,15 @@ impl Default for FollowedPaths {
 }
 
 impl FollowedPaths {
-    fn insert_paths(&self, key: u64, paths: Arc<FirstPaths>) {
+    fn insert_paths(&self, key: u64, names: Arc<FirstNames>) {
+        let count_paths = |names: &FirstNames| names.paths.len() + names.empty_files.len() + 1;
         let mut followers = self.0.lock();
-        followers.put(key, paths);
-        let mut path_count: usize = followers.iter().map(|(_, paths)| paths.len() + 1).sum();
+        followers.put(key, names);
+        let mut path_count: usize = followers.iter().map(|(_, names)| count_paths(names)).sum();
         while path_count > MAX_CACHED_PATH_COUNT
-            && let Some((_, paths)) = followers.pop_lru()
+            && let Some((_, names)) = followers.pop_lru()
         {
-            path_count -= paths.len() + 1;
+            path_count -= count_paths(&names);
         }
     }
 }
@@ -59,37 +79,50 @@ impl Leaf {
     /// See [`insitu_model::request::Options::follower_id`].
     pub(super) fn apply_followed_paths(&self, snapshot: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
         let follower_id = self.request.options.follower_id;
-        let tests = self.list_tests(&Target::Path);
-        if follower_id.is_none() || tests.is_empty() {
+        let [path_tests, service_tests] =
+            [Target::Path, Target::Service].map(|target| self.list_tests(&target));
+        if follower_id.is_none() || (path_tests.is_empty() && service_tests.is_empty()) {
             return snapshot;
         }
         let key = xxh3_64(&encode_state_file(&(follower_id, &self.statement.groups)));
-        let cached_paths = self.agent.followed_paths.0.lock().get(&key).cloned();
-        let mut paths = (cached_paths.clone())
-            .unwrap_or_else(|| Arc::new(self.load_snapshot_state(key).unwrap_or_default()));
-        let files = snapshot.list_files();
+        let cached_names = self.agent.followed_paths.0.lock().get(&key).cloned();
+        let previous_names =
+            (cached_names.clone()).unwrap_or_else(|| Arc::new(self.load_first_names(key)));
+        let files = snapshot.list_named_files();
+        let mut names = FirstNames::clone(&previous_names);
         for file in &files {
-            if is_renamed_into_filter(&paths, file, &tests) {
-                Arc::make_mut(&mut paths).remove(&file.generation);
-            }
+            names.apply_rename(file, &path_tests, &service_tests);
         }
-        let has_new_file = files
-            .iter()
-            .any(|file| !paths.contains_key(&file.generation));
-        if has_new_file {
-            add_first_paths(Arc::make_mut(&mut paths), &files);
-            self.save_snapshot_state(key, encode_state_file(&*paths));
+        names.add_files(&files, snapshot.list_empty_files());
+        let is_changed = names != *previous_names;
+        let names = Arc::new(names);
+        if is_changed {
+            self.save_snapshot_state(key, encode_state_file(&*names));
         }
-        if has_new_file || cached_paths.is_none() {
-            self.agent.followed_paths.insert_paths(key, paths.clone());
+        if is_changed || cached_names.is_none() {
+            self.agent.followed_paths.insert_paths(key, names.clone());
         }
-        match files
-            .iter()
-            .all(|file| paths[&file.generation] == file.path)
-        {
+        // A line has its file's present service, unless the filter tells the two apart.
+        let find_service = |file: &NamedFile| {
+            let service = &names.services[&file.generation];
+            (service_tests.iter())
+                .any(|test| test.prefers_name(service, &file.service))
+                .then(|| (file.generation, service.clone()))
+        };
+        let services = BTreeMap::from_iter(files.iter().filter_map(find_service));
+        let has_first_path = |file: &NamedFile| names.paths[&file.generation] == file.path;
+        match services.is_empty() && (path_tests.is_empty() || files.iter().all(has_first_path)) {
             true => snapshot,
-            false => snapshot.apply_filter_paths(&paths).unwrap_or(snapshot),
+            false => (snapshot.apply_filter_paths(&names.paths, &services)).unwrap_or(snapshot),
         }
+    }
+
+    /// An earlier release has saved only the paths.
+    fn load_first_names(&self, key: u64) -> FirstNames {
+        self.load_snapshot_state(key).unwrap_or_else(|| FirstNames {
+            paths: self.load_snapshot_state(key).unwrap_or_default(),
+            ..FirstNames::default()
+        })
     }
 }
 
@@ -108,21 +141,70 @@ fn list_name_tests<'a>(filter: &'a Filter, target: &Target, is_negated: bool) ->
     }
 }
 
-/// Whether `file` was renamed to a path that newly passes one of `tests`, as `app.log.tmp` is to `app.log`.
-fn is_renamed_into_filter(paths: &FirstPaths, file: &SnapshotFile, tests: &[NameTest<'_>]) -> bool {
-    let first_path = paths
-        .get(&file.generation)
-        .filter(|path| **path != file.path);
-    first_path.is_some_and(|path| {
-        (tests.iter()).any(|NameTest { test, is_negated }| {
-            !is_negated && test.matches(file.path.as_bytes()) && !test.matches(path.as_bytes())
-        })
-    })
+impl FirstNames {
+    /// Gives `file` its present names if a test prefers them, as `path:*/app.log` prefers `app.log` to `app.log.tmp`.
+    fn apply_rename(
+        &mut self,
+        file: &NamedFile,
+        path_tests: &[NameTest<'_>],
+        service_tests: &[NameTest<'_>],
+    ) {
+        // The rotations of an excluded log stay excluded.
+        let mut path_tests =
+            (path_tests.iter()).filter(|test| !test.is_negated || file.path == file.stream_path);
+        if let Some(path) = self.paths.get_mut(&file.generation)
+            && *path != file.path
+            && path_tests.any(|test| test.prefers_name(&file.path, path))
+        {
+            path.clone_from(&file.path);
+        }
+        if let Some(service) = self.services.get_mut(&file.generation)
+            && (service_tests.iter()).any(|test| test.prefers_name(&file.service, service))
+        {
+            service.clone_from(&file.service);
+        }
+    }
+
+    fn add_files(&mut self, files: &[NamedFile], empty_files: EmptyFiles) {
+        let rotations = Vec::from_iter(files.iter().filter(|file| {
+            !self.paths.contains_key(&file.generation)
+                && self.is_rotated_beside_empty_file(file, &empty_files)
+        }));
+        add_first_paths(&mut self.paths, files);
+        for file in rotations {
+            self.paths.insert(file.generation, file.stream_path.clone());
+        }
+        for file in files {
+            (self.services.entry(file.generation)).or_insert_with(|| file.service.clone());
+        }
+        (self.services).retain(|generation, _| self.paths.contains_key(generation));
+        self.empty_files = empty_files;
+    }
+
+    /// Whether the new `file` was written at its stream's path, which had an empty file at the previous request or has
+    /// one of `empty_files` now.
+    fn is_rotated_beside_empty_file(&self, file: &NamedFile, empty_files: &EmptyFiles) -> bool {
+        let was_empty_at =
+            |path| (self.empty_files.get(path)).is_some_and(|stamp| stamp.0 == file.inode);
+        let previous_stamp = self.empty_files.get(&file.stream_path);
+        // A copy or an archive has another inode. Two writers can restart at once, and `worker.1.log` may be the second's.
+        let is_copy = || {
+            previous_stamp != empty_files.get(&file.stream_path)
+                && (previous_stamp.is_some()
+                    || self.paths.values().any(|path| *path == file.stream_path))
+                && get_file_name(&file.path).starts_with(get_file_name(&file.stream_path))
+        };
+        was_empty_at(&file.stream_path) || (!was_empty_at(&file.path) && is_copy())
+    }
+}
+
+fn get_file_name(path: &str) -> &str {
+    path.rsplit_once('/').map_or(path, |(_, name)| name)
 }
 
 /// Adds the new ones of `files` to `paths`. Those between a known file and a new one at its first path were written
 /// at that path too, and rotated between two requests.
-fn add_first_paths(paths: &mut FirstPaths, files: &[SnapshotFile]) {
+fn add_first_paths(paths: &mut FirstPaths, files: &[NamedFile]) {
     let runs = files.chunk_by(|older, newer| {
         older.stream_index == newer.stream_index && !paths.contains_key(&newer.generation)
     });

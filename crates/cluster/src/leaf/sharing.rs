@@ -70,14 +70,21 @@ impl Leaf {
             let files = files.iter().filter(|file| file.may_match == may_match);
             files.flat_map(|file| file.identity.to_le_bytes()).collect()
         };
+        let pack_content_keys = |is_reported| {
+            let files = files.iter().filter(|_| is_reported);
+            files
+                .flat_map(|file| file.content_key.to_le_bytes())
+                .collect()
+        };
         let owned_files = files.iter().filter(|file| owned.contains(&file.identity));
         FileReport {
             has_listing: listed_files.is_some(),
             listed_files: listed_files.unwrap_or_default(),
-            content_keys: files
-                .iter()
-                .filter(|_| shares_files)
-                .flat_map(|file| file.content_key.to_le_bytes())
+            content_keys: pack_content_keys(shares_files),
+            unshared_content_keys: pack_content_keys(!shares_files),
+            new_identities: (files.iter())
+                .filter(|file| file.appearance_time >= Some(self.start.parameters.started))
+                .map(|file| file.identity)
                 .collect(),
             matching_identities: pack_identities(true),
             other_identities: pack_identities(false),

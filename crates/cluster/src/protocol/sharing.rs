@@ -47,6 +47,10 @@ pub(crate) struct FileReport {
     /// The [`insitu_model::store::FileIdentity::content_key`] of each of `matching_identities`, and then of the others.
     /// Empty unless the node is known to share a file.
     pub content_keys: Bytes,
+    /// The same from a node that is not known to share a file.
+    pub unshared_content_keys: Bytes,
+    /// The identities of the files that may have appeared since the query started.
+    pub new_identities: Vec<u64>,
 }
 tag_struct!(FileReport {
     1: matching_identities,
@@ -55,5 +59,7 @@ tag_struct!(FileReport {
     4: verdicts,
     5: has_listing,
     6: listed_files,
-    7: content_keys
+    7: content_keys,
+    8: unshared_content_keys,
+    9: new_identities
 });

@@ -179,6 +179,7 @@ fn examine_source(
         streams,
         problems,
         skipped,
+        ..
     } = listing.listing;
     let samples = streams
         .into_iter()

@@ -130,13 +130,16 @@ fn unindexed_rotation_with_old_dates_is_read_for_the_final_answer() {
     }
 }
 
-/// Unless `is_known`, the file becomes shared only just before the query.
-fn check_copy_between_snapshots(is_known: bool) {
+/// Unless `is_known`, the file becomes shared only just before the query. It has `line_count` lines, and its copy 10.
+fn check_copy_between_snapshots(is_known: bool, line_count: usize) {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let get_path = |name| logs.path().join(name);
     let text = format_lines(0..10, FLEET_START, "request");
-    write_log(&get_path("a/app.log"), &text);
+    write_log(
+        &get_path("a/app.log"),
+        &format_lines(0..line_count, FLEET_START, "request"),
+    );
     // Equal files that are not shared each count.
     for name in ["a/own.log", "b/own.log"] {
         write_log(
@@ -190,7 +193,7 @@ fn check_copy_between_snapshots(is_known: bool) {
         .map(Result::unwrap)
         .filter(|record| record["type"] == "summary");
     summaries
-        .find(|summary| summary["count"]["total"] == 20)
+        .find(|summary| summary["count"]["total"] == 10 + line_count)
         .unwrap();
     write_log(&get_path("a/app.log.1"), &text);
     fs::hard_link(get_path("a/app.log.1"), get_path("b/app.log.1")).unwrap();
@@ -205,13 +208,18 @@ fn check_copy_between_snapshots(is_known: bool) {
 
 #[test]
 fn shared_file_that_is_copied_between_two_snapshots_is_counted_once() {
-    check_copy_between_snapshots(true);
+    check_copy_between_snapshots(true, 10);
+}
+
+#[test]
+fn file_that_is_not_yet_known_to_be_shared_is_counted_once() {
+    check_copy_between_snapshots(false, 10);
 }
 
 #[test]
 #[should_panic(expected = "a shared file counts twice")]
-fn known_issue_1013_file_that_is_not_yet_known_to_be_shared_is_counted_once() {
-    check_copy_between_snapshots(false);
+fn known_issue_1013_short_shared_file_that_grows_and_is_copied_is_counted_once() {
+    check_copy_between_snapshots(false, 1);
 }
 
 #[test]

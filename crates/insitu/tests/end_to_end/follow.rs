@@ -1045,8 +1045,7 @@ fn path_filter_follows_a_dated_log_across_two_rotations_while_its_agent_is_down(
 }
 
 #[test]
-#[should_panic(expected = "the line before the rename is missing")]
-fn known_issue_1295_service_filter_follows_a_renamed_log() {
+fn service_filter_follows_a_renamed_log() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let path = logs.path().join("alpha/shop.log");
@@ -1056,10 +1055,12 @@ fn known_issue_1295_service_filter_follows_a_renamed_log() {
     let follower =
         Follower::start_with_format(&cluster, "ndjson", &["service:shop", "--coordinator=beta"]);
     follower.wait_for_text("started");
+    crate::resumption::wait_for_snapshot_state(&cluster, "alpha");
     cluster.kill_agent("alpha").unwrap();
     append_text(&path, &format_line(0, "failed"));
     fs::rename(&path, path.with_file_name("saved.log")).unwrap();
     cluster.restart_agent("alpha").unwrap();
+    follower.wait_for_text("ERROR failed");
     assert_eq!(
         follower.read_summary()["returned"],
         2,
@@ -1144,4 +1145,79 @@ fn negated_path_filter_keeps_the_last_lines_before_a_rotation() {
         fs::rename(path, path.with_file_name("app.log.1")).unwrap();
     });
     assert_eq!(messages, ["started", "failed"]);
+}
+
+#[test]
+fn filter_follows_a_log_that_a_rename_makes_match() {
+    for filter in ["not path:*/new.log", "not service:new", "service:shop"] {
+        let messages =
+            follow_across_change(filter, "new.log", &format_line(0, "started"), |path| {
+                fs::rename(path, path.with_file_name("shop.log")).unwrap();
+                append_text(&path.with_file_name("shop.log"), &format_line(0, "failed"));
+            });
+        assert!(
+            messages.contains(&"failed".into()),
+            "{filter}: {messages:?}"
+        );
+    }
+}
+
+#[test]
+fn path_filter_follows_an_empty_log_that_is_written_and_rotated_between_two_polls() {
+    for (rotation, is_copied) in [("app.1.log", false), ("app.log.1", true)] {
+        let messages = follow_across_change("path:*/app.log", "app.log", "", |path| {
+            append_text(path, &format_line(0, "failed"));
+            match is_copied {
+                true => _ = fs::copy(path, path.with_file_name(rotation)).unwrap(),
+                false => fs::rename(path, path.with_file_name(rotation)).unwrap(),
+            }
+            fs::write(path, "").unwrap();
+        });
+        assert_eq!(messages, ["failed"], "{rotation}");
+    }
+}
+
+#[test]
+fn path_filter_follows_no_new_log_beside_an_empty_one() {
+    for (name, is_truncated) in [("worker.log.1", false), ("worker.1.log", true)] {
+        let messages = follow_across_change("path:*/worker.log", "worker.log", "", |path| {
+            if is_truncated {
+                fs::write(path, "").unwrap();
+            }
+            append_text(&path.with_file_name(name), &format_line(0, "other"));
+        });
+        assert!(messages.is_empty(), "{name}: {messages:?}");
+    }
+}
+
+#[test]
+fn interrupt_long_after_the_last_finished_poll_truncates_the_result() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    append_text(
+        &logs.path().join("alpha/app.log"),
+        &format_line(9, "started"),
+    );
+    append_text(&logs.path().join("beta/app.log"), "");
+    let mut cluster = start_cluster(logs.path());
+    cluster.client.stall_timeout = Some("5m");
+    let arguments = ["*", "--coordinator=alpha", "--timeout=5m"];
+    let follower = Follower::start_with_format(&cluster, "ndjson", &arguments);
+    follower.wait_for_text("started");
+    cluster.pause_agent("beta").unwrap();
+    // No poll finishes meanwhile, so there is no output to wait for. A longer time changes nothing.
+    std::thread::sleep(Duration::from_secs(11));
+    let summary = follower.read_summary();
+    assert_eq!(summary["status"], "truncated", "{summary}");
+}
+
+#[test]
+#[should_panic(expected = "the rotation's line is missing")]
+fn known_issue_1295_path_filter_follows_a_log_that_comes_and_goes_between_two_polls() {
+    let messages = follow_across_change("path:*/app.log", "other.log", "", |other| {
+        let path = other.with_file_name("app.log");
+        append_text(&path, &format_line(0, "failed"));
+        fs::rename(path, other.with_file_name("app.log.1")).unwrap();
+    });
+    assert_eq!(messages, ["failed"], "the rotation's line is missing");
 }

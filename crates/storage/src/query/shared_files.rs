@@ -88,6 +88,7 @@ impl NodeSnapshot {
                 is_shared: shared_identity.is_some(),
                 identity: shared_identity.unwrap_or_else(|| generation.compute_file_identity()),
                 content_key: generation.compute_content_key(),
+                appearance_time: self.listing.get_appearance_time(generation),
                 end: generation.get_end(),
                 may_match: file.has_matches.load(Relaxed)
                     || filters

@@ -2,7 +2,7 @@
 
 use super::NodeSnapshot;
 use crate::layout::LogFile;
-use insitu_model::store::SnapshotFile;
+use insitu_model::store::{NamedFile, SnapshotFile};
 use insitu_query::time::Window;
 use std::sync::atomic::Ordering;
 
@@ -22,5 +22,16 @@ impl NodeSnapshot {
             window,
             has_matches: file.has_matches.load(Ordering::Relaxed),
         }
+    }
+}
+
+pub(super) fn describe_names(file: &LogFile) -> NamedFile {
+    NamedFile {
+        generation: file.content.generation.id,
+        inode: file.content.generation.get_file_id().1,
+        path: file.get_path().into_owned(),
+        stream_index: file.stream_index,
+        stream_path: file.get_stream_path(),
+        service: file.get_fields().service.clone(),
     }
 }

@@ -129,6 +129,7 @@ impl NodeSnapshot {
             shared: self.shared.clone(),
             work: self.work.clone(),
             time: self.time,
+            listing: self.listing.clone(),
             segments: group_by_segment(&files),
             files,
             fields: self.fields.clone(),
