@@ -5,3 +5,5 @@
 - **Cause.** A writer that has died in mid-line and one that has flushed half a line leave the same bytes and the same times, for however long the follower waits. The first must be printed, and output cannot be taken back.
 - **Rejected.** Printing only the rest: a slow writer with a block buffer would then never have that line printed whole, and `grep` behind the follower would miss it. Never printing a fragment loses a crash's last words. A length that is a multiple of 4 KiB says nothing about a file that was opened for appending. A lease would show an open writer, but can block it.
 - **Test.** `known_issue_813_line_that_is_completed_late_is_returned_once`.
+- **No fix keeps all three rules,** which are that a dead writer's last bytes are printed while the follower runs, that each whole line is printed, and that nothing is printed twice.
+  Take any delay after which the first rule prints a fragment, and a second writer that completes its line just after that. Until then both files are equal, so both fragments are printed, and the second rule then breaks the third.

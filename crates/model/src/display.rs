@@ -340,17 +340,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a table row has no fields")]
-    fn known_issue_1288_inspector_lists_the_fields_of_a_table_row() {
-        // The file's header is `time,message,level,user`.
-        let fields = EventParser::default().list_fields(b"2026-03-01T10:00:00Z,declined,ERROR,bob");
-        assert!(
-            fields.iter().any(|(_, value)| value == "bob"),
-            "a table row has no fields"
-        );
-    }
-
-    #[test]
     fn only_labels_and_brackets_around_an_id_are_stripped() {
         assert_eq!(strip_label("a TraceID: ", " b"), Some(("a ", " b")));
         assert_eq!(

@@ -232,3 +232,14 @@ test("a filter keeps the traces of an event that precedes the window", async () 
   await ui.page.locator(".field", { hasText: "pool" }).getByText("filter").click();
   await ui.waitForText("#summary", /^30 traces/);
 });
+
+test("the inspector lists the columns of a CSV row, and filters by them", async () => {
+  const rows = ["ann", "bob"].map((clerk) => `2026-03-01T10:00:00Z,voided,WARN,${clerk}\n`);
+  ui.cluster.appendBytes("users", `time,message,level,clerk\n${rows.join("")}`, "till.log");
+  await ui.openQuery("voided");
+  await ui.page.locator("#results .row", { hasText: "ann" }).click();
+  const field = ui.page.locator(".field", { hasText: "clerk" });
+  assert.equal(await field.locator("pre").innerText(), "ann");
+  await field.getByText("filter").click();
+  await ui.waitForText("#summary", /^1 line/);
+});

@@ -3,7 +3,14 @@
 import { decodeFields, runQuery } from "./api.js";
 import { createButton, createElement, getElement, highlightText, showError } from "./dom.js";
 import { addMilliseconds, cleanText, getText } from "./format.js";
-import { formatExactTerm, formatTerm, getLoggedName, narrowQuery } from "./query-text.js";
+import {
+  escapeRegex,
+  formatExactTerm,
+  formatTerm,
+  getLoggedName,
+  narrowQuery,
+  quoteValue,
+} from "./query-text.js";
 import { createCoverageNote } from "./summary.js";
 import { createLink } from "./url.js";
 
@@ -14,6 +21,10 @@ const NEARBY_MILLISECONDS = 2000;
 const NEARBY_LIMIT = "10000";
 /** A filter for a longer value may not fit in a URL. */
 const MAX_FILTER_LENGTH = 4096;
+/** The most names that `fields` takes in one search. */
+const MAX_COLUMN_COUNT = 64;
+/** The start of a line's text that a search for the line tests. */
+const MAX_PREFIX_LENGTH = 200;
 
 /**
  * @param {Line} line
@@ -57,6 +68,7 @@ export function showInspector(line, highlighter, signal, needsMargin = false) {
     if (value) fields.append(createFieldRow({ name, value }, format(name, value), needsMargin));
   }
   decodeFields(text, signal)
+    .then((decoded) => (decoded.length > 0 ? decoded : fetchColumns(line, signal).catch(() => [])))
     .then((decoded) => {
       for (const field of decoded) {
         fields.append(
@@ -65,6 +77,35 @@ export function showInspector(line, highlighter, signal, needsMargin = false) {
       }
     })
     .catch(showError);
+}
+
+/**
+ * Asks the node of `line` for its fields. Those of a CSV or IIS row are named only by its file's header.
+ * @param {Line} line
+ * @param {AbortSignal} signal
+ * @returns {Promise<Field[]>}
+ */
+async function fetchColumns(line, signal) {
+  const prefix = getText(line)
+    .slice(0, MAX_PREFIX_LENGTH)
+    .split(/[^ -~]/, 1)[0];
+  const parameters = {
+    query: `${formatTerm("node", line.node)} ~${quoteValue(escapeRegex(prefix))}`,
+    since: line.time,
+    until: addMilliseconds(line.time, 1),
+    limit: "1000",
+  };
+  const { row: rows = [] } = await runQuery("fields", parameters, signal);
+  const names = rows.map(({ group }) => `.${group.field}`).filter((name) => !name.includes(","));
+  const columns = [];
+  while (names.length > 0) {
+    const fields = names.splice(0, MAX_COLUMN_COUNT).join(",");
+    const { line: lines = [] } = await runQuery("search", { ...parameters, fields }, signal);
+    columns.push(...Object.entries(lines.find(({ id }) => id === line.id)?.fields ?? {}));
+  }
+  return columns
+    .filter(([name, value]) => value !== null && ![".time", ".level", ".message"].includes(name))
+    .map(([name, value]) => ({ name: name.slice(1), value: String(value) }));
 }
 
 /**
