@@ -8,8 +8,12 @@ use insitu_formats::Micros;
 use insitu_formats::limits::MAX_FRAME_BYTES;
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
+use insitu_query::time::MINUTE;
 use insitu_streams::continuation::Boundary;
 use std::sync::Arc;
+
+/// Two files without timestamps that start with this many equal bytes are from two runs.
+const RUN_START_LENGTH: usize = 4;
 
 impl Layout {
     /// Moves the first lines of each file that continue the last frame of its predecessor to that frame.
@@ -22,7 +26,9 @@ impl Layout {
             // A head with one record has no other to show that its start is missing.
             let may_have_one_record =
                 !file.head.is_final && (file.head.start_times).is_none_or(|it| it.min == it.max);
-            if (file.head.could_continue || may_have_one_record) && file.position.has_predecessor()
+            let is_undated = file.head.first_time.is_none();
+            if (file.head.could_continue || may_have_one_record || is_undated)
+                && file.position.has_predecessor()
             {
                 // The content records a read error, which becomes a gap.
                 let _ = join_continuation(scan_cache, owner, file, work);
@@ -89,7 +95,17 @@ fn join_continuation(
     let is_continued = match line_rest {
         None => boundary.is_continued_by(&bytes),
         Some(LineRest::Certain) => true,
-        Some(LineRest::Possible) => older_last_time.is_some() && boundary.is_continued_by(&bytes),
+        Some(LineRest::Possible) if older_last_time.is_some() => boundary.is_continued_by(&bytes),
+        // A job can end each output without a newline. That is then its only line, or the next run starts like the last.
+        Some(LineRest::Possible) => {
+            let older = &owner.content.generation;
+            let last_write_time = older.write_history.get_write_time(u64::MAX);
+            let mut reader = owner.content.open_reader(work);
+            let first_bytes = &bytes[..length.min(RUN_START_LENGTH)];
+            (frame_offset > older.start || frame.contains(&b'\n'))
+                && boundary.newer_first_write.abs_diff(last_write_time) <= MINUTE as u64
+                && reader.read_prefix(older.start, first_bytes.len())? != first_bytes
+        }
     };
     if length == 0 || frame.is_empty() || !is_continued {
         scan_cache.set_unrelated(&owner.content.generation, generation);

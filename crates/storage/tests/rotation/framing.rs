@@ -485,6 +485,24 @@ fn line_that_a_rotation_splits_is_one_event() {
 }
 
 #[test]
+fn split_line_without_a_timestamp_is_one_event_unless_a_run_ends_there() {
+    let later_lines = "payment accepted\n".repeat(600);
+    for (older, newer, expected) in [
+        ("started\nit was dec", "lined\n", "it was declined\n"),
+        (
+            "started\nit was de",
+            &format!("clined\n{later_lines}"),
+            "it was declined\n",
+        ),
+        ("run 1\nfailed", "run 2\nfailed", "run 2\n"),
+        ("failed", "started\n", "started\n"),
+    ] {
+        let texts = list_texts_across_a_rotation(older, newer, true);
+        assert!(texts.iter().any(|text| text == expected), "{older:?}");
+    }
+}
+
+#[test]
 fn split_json_line_is_one_event_in_the_index() {
     let records = format_records("json");
     let older = records[0].repeat(3000) + &records[1][..4];
