@@ -201,14 +201,8 @@ fn find_copy<'a, 'b>(
         };
     }
     let is_equal = shorter_end.offset == longer_end.offset;
-    let has_late_events = || {
-        !shorter.fingerprint.is_short_text()
-            && (shorter
-                .last_time
-                .get_or_init(|| cache.read_last_time(shorter.as_file())))
-            .is_some()
-    };
-    let may_recur = (shorter.fingerprint.may_recur() && !has_late_events())
+    let may_recur = (shorter.fingerprint.may_recur()
+        && !change.ends_with_event_of(shorter, longer, cache))
         || shorter
             .fingerprint
             .may_recur_unterminated(&longer.fingerprint);

@@ -28,6 +28,29 @@ impl StreamChange<'_> {
         (may_be_copied && !self.is_earlier_output(copy, source)) || self.is_later_copy(copy, source)
     }
 
+    /// Whether `file` is no known generation, and its last timestamp is the time at which `source` got that line.
+    pub fn ends_with_event_of(
+        &self,
+        file: &Candidate<'_>,
+        source: &Candidate<'_>,
+        cache: &Arc<Cache>,
+    ) -> bool {
+        let Some((identity, length)) = self
+            .find_identity(source)
+            .zip(file.fingerprint.get_length())
+        else {
+            return false;
+        };
+        self.find_identity(file).is_none()
+            && !file.fingerprint.is_short_text()
+            && (file
+                .last_time
+                .get_or_init(|| cache.read_last_time(file.as_file())))
+            .is_some_and(|time| time.matches(identity.write_history.get_write_time(length - 1)))
+            && source.member.rank > file.member.rank
+            && !self.may_succeed_orphan(file)
+    }
+
     /// Whether two runs have written `shorter`, which is long or mentions a date, and `longer`, which starts with all of it.
     /// Such text seldom recurs, so the names and the times of both files must show that.
     pub fn are_separate_runs(

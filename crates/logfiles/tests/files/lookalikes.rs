@@ -792,3 +792,17 @@ fn known_issue_1195_rotation_with_another_dated_banner_counts() {
     let ids = list_ids(&logs.open_catalog());
     assert_eq!(ids.len(), 2, "a run that wrote only its banner is dropped");
 }
+
+#[test]
+fn equal_reports_that_quote_a_log_line_each_count() {
+    let report = "table checked\n".repeat(100) + "2023-11-14 22:13:19.250 last backup\n";
+    let logs = LogDirectory::new();
+    logs.write("job.log", &report);
+    let catalog = logs.open_catalog();
+    list_settled_ids(&logs, &catalog);
+    logs.rename("job.log", "job.log.1");
+    logs.write("job.log", &report);
+    assert_eq!(list_settled_ids(&logs, &catalog).len(), 2);
+    logs.compress("job.log.1", "job.log.1.gz");
+    assert_eq!(list_ids(&catalog).len(), 2);
+}
