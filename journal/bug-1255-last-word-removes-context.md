@@ -12,6 +12,6 @@
 
 **Fix.** If most first lines end in an object, one with all the members that those share is the logger's. A body may have the ID's name by chance, so it takes two members, or Monolog's layout, whose last object is the context. Test: `an_object_with_the_members_of_every_context_is_the_loggers_after_any_word`.
 
-**Cost.** A body that is logged in place of the context, and has all of its members, supplies its ID.
+**Cost.** A body that is logged in place of the context, and has all of its members, supplies an ID among those members. Bug 1385 narrowed the rule to that.
 
 **What is left.** A context of only the ID in another layout, or first lines without the context. Test: `known_issue_1255_last_word_of_a_message_hides_the_loggers_context`.

@@ -8,6 +8,8 @@
 
 **Fix.** A padded column needs a letter or digit, and `programname` marks a shipper. Test: `startup_output_a_list_and_a_transport_hide_no_time_or_level`.
 
-**The second logger.** If the usual time is always the first field, or has one index in records of several lengths, its logger writes it before any payload. A record with an earlier time field is then another logger's, and keeps that time. Test: `a_payload_does_not_precede_a_time_that_starts_each_record`.
+**The second logger.** If the file's first records show two loggers that both start their records with their time, each keeps its own. Test: `a_logger_among_the_first_records_keeps_the_time_that_starts_its_records`.
 
-**Partly open.** zerolog writes its time after the payload, so `{"level":…,"ts":A,"time":B,"message":…}` is both its record with a payload `ts` (bug 603) and zap's with a payload `time`. No rule can date both. Test: `known_issue_1310_payload_has_the_time_name_of_a_logger_that_writes_it_last`.
+**Failed attempt.** Inferring from the index of the usual time that its logger writes it before any payload caused bug 1376, and was undone.
+
+**Partly open.** Otherwise the second logger's record has the bytes of the first's with a payload `time`, which is bug 603 and needs only one logger. No rule can date both. Test: `known_issue_1310_payload_has_the_time_name_of_a_logger_that_writes_it_last`.

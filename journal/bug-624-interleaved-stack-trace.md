@@ -13,3 +13,7 @@
 **Cost and attempts.** A line between an exception and its first frame still splits them, unless another trace is open: finding that would take a lookahead after every line. The first attempt let a trace go on after its own thread's next event, which an older test caught.
 
 **Second attempt, undone.** After a line that contains `Exception`, the framer searched the next 17 lines for a first frame. That joined the traces, and changed no event of the samples. But a reader then withholds every such line and those after it until 17 more are written, so ordinary lines near a file's end were marked as its last, which `--follow` relies on. `a_growing_file_gives_one_answer` and `random_logs_give_one_answer` failed. A fix must first separate "withheld" from "last" in the store. Any limit on the gap leaves a longer one.
+
+**Third attempt, kept.** The lookahead starts only if an exception's name directly follows the `)` or `]` of a header, so few lines are withheld, and those two tests pass. Test: `a_line_before_the_first_frame_does_not_split_a_stack_trace`.
+
+**What is left.** A gap of over 16 lines, or one before the first frame in another layout. Test: `known_issue_624_long_gap_in_a_stack_trace`.

@@ -10,6 +10,7 @@ use crate::scan::find_any;
 use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
 use crate::tables::conventions::{LINE_NAMES, SHIPPER_LINE_NAMES, SHIPPER_MARKERS};
 use crate::tables::equals_any;
+use crate::tables::records::POSTGRES_LEVEL_NAME;
 use crate::text::free_text::FreeText;
 use crate::text::inner_record::InnerRecord;
 use crate::text::{ids, layout, pairs, tokens};
@@ -66,6 +67,9 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
         add_logged_spellings(record, &joined[..spaced.len()], line);
     } else {
         text::add_fields(record, file, text, line_end);
+    }
+    if matches!(text, [b'{', b' ' | b'\n', ..]) {
+        quoted_object::add_inspected_record(record, text);
     }
     if record.canonical.timestamp.is_none() {
         // With other digits, a field that was passed over could have been the timestamp.
@@ -145,6 +149,14 @@ fn add_json<'a>(record: &mut Record<'a>, text: &'a [u8]) -> Option<()> {
     }
     record.apply_conventions();
     add_message_fields(record);
+    if let Some(message) = record.canonical.message
+        && (record.get_field(Role::Level))
+            .is_some_and(|field| field.name == POSTGRES_LEVEL_NAME.as_bytes())
+    {
+        let outer_count = record.fields.len();
+        layout::MESSAGE_ROWS.add_fields(record, message, 0);
+        remove_repeated_names(record, outer_count);
+    }
     Some(())
 }
 

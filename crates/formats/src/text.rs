@@ -29,10 +29,10 @@ use crate::structured::json_scanner::Scanner;
 use crate::structured::{json, logfmt};
 use crate::tables::layouts::COMMENT_PREFIX;
 use crate::tables::names::WINSTON_TIME_MEMBER;
+use crate::tables::records::CSV_MESSAGE_PREFIX;
 use crate::time::suffix::is_civil_offset;
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Zone};
 use crate::{LineFormat, Micros, Role};
-use context_objects::ContextMembers;
 use free_text::FreeText;
 use header::{Header, HeaderRules};
 use inner_record::{InnerRecord, MAX_DELAY, ZONE_STEP};
@@ -137,7 +137,7 @@ fn add_any_fields<'a>(
     if line_length < text.len() {
         add_continuation_fields(record, &header, text, line_length);
     }
-    add_derived_fields(record, &file.context_members, &header, text, line_length);
+    add_derived_fields(record, file, &header, text, line_length);
     add_doubtful_id(record, &header, text);
 }
 
@@ -230,13 +230,7 @@ pub fn add_wrapped_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
                 );
             }
             add_header_values(record, &header, priority::HEADER);
-            add_derived_fields(
-                record,
-                &ContextMembers::default(),
-                &header,
-                text,
-                line_length,
-            );
+            add_derived_fields(record, &FileLayout::default(), &header, text, line_length);
             add_doubtful_id(record, &header, text);
         });
         record.format = format;
@@ -247,7 +241,7 @@ pub fn add_wrapped_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
 #[inline]
 fn add_derived_fields<'a>(
     record: &mut Record<'a>,
-    context_members: &ContextMembers,
+    file: &FileLayout,
     header: &Header<'a>,
     text: &'a [u8],
     line_length: usize,
@@ -287,6 +281,12 @@ fn add_derived_fields<'a>(
         return;
     }
     layout::MESSAGE_ROWS.add_fields(record, line, header.message_start);
+    if line[time.end..].starts_with(b",")
+        && let Some(index) = memchr::memmem::find(line, CSV_MESSAGE_PREFIX.as_bytes())
+    {
+        let start = index + CSV_MESSAGE_PREFIX.len();
+        layout::MESSAGE_ROWS.add_fields(record, &line[..find_any(line, start, [b'"'])], start);
+    }
     if time.start > 1 {
         pairs::add_pairs_and_ids(record, &text[..time.start], FreeText::NONE);
     }
@@ -300,7 +300,7 @@ fn add_derived_fields<'a>(
     }
     let Some(start) = find_trailing_object(line).filter(|&start| start >= time.end) else {
         pairs::add_pairs_and_ids(record, &text[time.end..], free_text);
-        context_objects::add_monolog_request_id(record, header, line);
+        context_objects::add_monolog_request_id(record, &file.prevalent_names, header, line);
         return inner_objects::add_members(record, &line[header.message_start..]);
     };
     pairs::add_pairs_and_ids(record, &text[time.end..start], free_text);
@@ -308,7 +308,9 @@ fn add_derived_fields<'a>(
         [.., b'\t'] => record.origin,
         before
             if client_text::ends_with_client_label(before)
-                && !context_members.matches_object(record, header, line, start) =>
+                && !file
+                    .context_members
+                    .matches_object(record, header, line, start) =>
         {
             Origin::Client
         }

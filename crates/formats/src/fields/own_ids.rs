@@ -14,6 +14,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// An event with more trace IDs of one rank is a batch, which is in all of those traces.
 const MAX_COMPARED_TRACE_IDS: usize = 8;
 
+pub fn hash_id_name(name: &[u8], is_message_pair: bool) -> u64 {
+    xxh3_64_with_seed(name, is_message_pair.into())
+}
+
 /// `object.`, if `name` is that of a direct member of a top-level object.
 fn find_object_prefix(name: &[u8]) -> Option<&[u8]> {
     let (prefix, member) = name.split_at(memchr::memchr(b'.', name)? + 1);
@@ -48,7 +52,7 @@ impl<'a> Record<'a> {
 
     /// Hashes the name of `field`, and whether it is a pair in the message.
     pub(super) fn hash_id_field(&self, field: &Field<'_>) -> u64 {
-        xxh3_64_with_seed(field.name, self.is_message_pair(field).into())
+        hash_id_name(field.name, self.is_message_pair(field))
     }
 
     /// The fields that were offered for `role` and do not supply it.

@@ -2,11 +2,12 @@
 //! so another name for the same role on a few of its lines belongs to their payload.
 
 use crate::Role;
+use crate::fields::own_ids::hash_id_name;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::structured::otlp;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const ROLES: [Role; 2] = [Role::Time, Role::Level];
@@ -17,13 +18,19 @@ const ID_ROLES: [Role; 2] = [Role::TraceId, Role::RequestId];
 pub struct PrevalentNames {
     /// For each of [`ROLES`]: the field's [`Record::hash_position`].
     position_hashes: [Option<u64>; ROLES.len()],
-    /// The logger writes its time before any payload, so a record with an earlier time field is another logger's.
-    is_time_before_payload: bool,
+    /// The [`Record::hash_position`] of a second logger's time, if both loggers start their records with their time.
+    second_time_hash: Option<u64>,
     /// For each of [`ID_ROLES`]: the field's [`Record::hash_id_field`].
     id_hashes: [Option<u64>; ID_ROLES.len()],
 }
 
 impl PrevalentNames {
+    /// Whether most request IDs are a member or follow a label with `name`.
+    pub fn is_request_id_name(&self, name: &[u8]) -> bool {
+        let [_, request_hash] = self.id_hashes;
+        request_hash == Some(hash_id_name(name, false))
+    }
+
     /// Makes the prevalent fields of `record` supply their roles. Call it after the last field.
     #[inline]
     pub fn apply(&self, record: &mut Record<'_>) {
@@ -32,14 +39,9 @@ impl PrevalentNames {
                 && (Rank::new(Origin::Record, 0)..Rank::new(Origin::Record, priority::HEADER))
                     .contains(&record.get_rank(role))
                 && record.hash_position(current) != hash
+                && !(current == 0 && Some(record.hash_position(0)) == self.second_time_hash)
             {
-                let is_before_payload = role == Role::Time && self.is_time_before_payload;
-                let end_index = if is_before_payload {
-                    current
-                } else {
-                    record.fields.len()
-                };
-                record.prefer_field(role, hash, end_index);
+                record.prefer_field(role, hash);
             }
         }
         let [trace_hash, request_hash] = self.id_hashes;
@@ -67,9 +69,8 @@ impl Record<'_> {
         hash_names(self.fields[index].name, message_name, Some(index) < message)
     }
 
-    /// Makes the field with `hash` supply `role`, if its index is below `end_index`.
     #[cold]
-    fn prefer_field(&mut self, role: Role, hash: u64, end_index: usize) {
+    fn prefer_field(&mut self, role: Role, hash: u64) {
         // zerolog leaves out an empty message, which would follow the last field.
         let precedes_empty_message = |index: usize| {
             index + 1 == self.fields.len()
@@ -80,7 +81,7 @@ impl Record<'_> {
             !self.fields[index].is_mention
                 && (self.hash_position(index) == hash || precedes_empty_message(index))
         };
-        let Some(index) = (0..end_index).find(is_prevalent) else {
+        let Some(index) = (0..self.fields.len()).find(is_prevalent) else {
             return;
         };
         let field = self.fields[index];
@@ -102,8 +103,8 @@ pub struct NameCounts {
     record_counts: BTreeMap<u64, usize>,
     /// For each of [`ROLES`], by hash: the records in which the name supplies the role by default.
     supplier_counts: [BTreeMap<u64, usize>; ROLES.len()],
-    /// By hash of a time's supplier: its index and the field count, in each record with a named message.
-    time_positions: BTreeMap<u64, BTreeSet<(usize, usize)>>,
+    /// By hash of a time's supplier: the field hashes of each record that it starts.
+    leading_time_records: BTreeMap<u64, Vec<Vec<u64>>>,
     /// For each of [`ID_ROLES`], by hash: the records of at most one trace in which the field supplies the role.
     id_counts: [BTreeMap<u64, usize>; ID_ROLES.len()],
 }
@@ -125,18 +126,14 @@ impl NameCounts {
                 *counts.entry(record.hash_id_field(field)).or_default() += 1;
             }
         }
-        if let Some(index) = record.get_supplier_index(Role::Time)
-            && record
-                .get_field(Role::Message)
-                .is_some_and(|field| !field.name.is_empty())
-        {
-            let positions = self.time_positions.entry(record.hash_position(index));
-            positions.or_default().insert((index, record.fields.len()));
-        }
         let mut hashes =
             Vec::from_iter((0..record.fields.len()).map(|index| record.hash_position(index)));
         hashes.sort_unstable();
         hashes.dedup();
+        if record.get_supplier_index(Role::Time) == Some(0) {
+            let records = self.leading_time_records.entry(record.hash_position(0));
+            records.or_default().push(hashes.clone());
+        }
         for hash in hashes {
             *self.record_counts.entry(hash).or_default() += 1;
         }
@@ -165,15 +162,16 @@ impl NameCounts {
             (!is_tied && 2 * score.0 > counts.values().sum()).then_some(hash)
         });
         let [time_hash, _] = position_hashes;
-        let time_positions = time_hash.and_then(|hash| self.time_positions.get(&hash));
+        let time_hash = time_hash.filter(|hash| self.leading_time_records.contains_key(hash));
         PrevalentNames {
             position_hashes,
-            // The time is always the first field, or has one index in records of several lengths.
-            is_time_before_payload: time_positions
-                .and_then(|positions| positions.first().zip(positions.last()))
-                .is_some_and(|(first, last)| {
-                    first.0 == last.0 && (first.0 == 0 || first.1 != last.1)
-                }),
+            second_time_hash: time_hash.and_then(|prevalent| {
+                let mut loggers = self.leading_time_records.iter();
+                let (&hash, _) = loggers.find(|(_, records)| {
+                    records.iter().any(|hashes| !hashes.contains(&prevalent))
+                })?;
+                Some(hash)
+            }),
             id_hashes: self.id_counts.each_ref().map(|counts| {
                 let (&hash, &count) = counts.iter().max_by_key(|(_, count)| **count)?;
                 (count >= 2 && 2 * count > counts.values().sum()).then_some(hash)

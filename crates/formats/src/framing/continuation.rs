@@ -22,7 +22,7 @@ use crate::structured::{journal, json, logfmt};
 use crate::tables::records::{
     BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, DRIVER_DETAILS, ELIXIR_EXCEPTION_PREFIX,
     ELIXIR_REPORT_LINES, GO_OUTERMOST_FUNCTION, GROUP_TRACEBACK, HTTP_METHODS, RECORD_STARTS,
-    TRACE_HEADS, TRACEBACK,
+    RESPONSE_REPORTS, TRACE_HEADS, TRACEBACK,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::{Header, parse_level_line};
@@ -654,6 +654,19 @@ impl<'a> Trial<'a> {
             && header.ids.is_some_and(|ids| is_in_head(ids.trace_id))
     }
 
+    /// Whether `line` has no level, and its timestamp is in single quotes or is the value of an HTTP header.
+    fn has_payload_time(&self, line: &[u8]) -> bool {
+        let header = Header::parse(line, self.file.header_rules);
+        header.level.is_none()
+            && header.time.is_some_and(|(_, range)| {
+                let (before, rest) = line.split_at(range.start);
+                memchr::memchr_iter(b'\'', before).count() % 2 == 1
+                    || before.ends_with(b": ")
+                        && rest.get(3) == Some(&b',')
+                        && rest.ends_with(b" GMT")
+            })
+    }
+
     /// Whether the time in the header of `line` allows it to be part of the record that starts with `head`.
     fn has_time_of_record(&self, head: &[u8], line: &[u8]) -> bool {
         let [earlier, later] =
@@ -736,9 +749,16 @@ impl<'a> Trial<'a> {
             }
             HeadKind::Block => true,
             HeadKind::Timestamped { is_time_leading } => {
+                let is_next_request = state.level.is_none()
+                    && starts_with_any(line, &RESPONSE_REPORTS)
+                    && is_access_line(&state.head);
                 !is_crash_head(line)
+                    && !is_next_request
                     && (!self.starts_event(line, is_time_leading)
-                        || !self.matches_pattern(line) && self.repeats_error_id(state, line))
+                        || !self.matches_pattern(line)
+                            && (self.repeats_error_id(state, line)
+                                || self.has_payload_time(line)
+                                    && !self.has_payload_time(&state.head)))
             }
             HeadKind::Other => {
                 let is_message = state.message_line_budget > 0 && !text.starts_with(b"{");

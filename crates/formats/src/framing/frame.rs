@@ -2,8 +2,9 @@
 
 use crate::framing::continuation::{Classifier, Membership, MultilineState, is_obvious_boundary};
 use crate::framing::envelope::Envelope;
-use crate::framing::interleaved::{Interleaving, Run};
+use crate::framing::interleaved::{Interleaving, MAX_GAP_LINES, Run};
 use crate::framing::line::{Ending, Line, trim_line};
+use crate::framing::repeated_header;
 use crate::limits::MAX_FRAME_BYTES;
 use crate::scan::skip_while;
 use std::ops::Range;
@@ -100,7 +101,13 @@ impl<'a> Framer<'a> {
                     }
                 })?;
                 match multiline.filter(MultilineState::has_prefixed_trace) {
-                    Some(state) => self.collect_runs(frame, head, state, classifier),
+                    Some(state) => self.collect_runs(frame, head, Some(state), classifier),
+                    None if frame.text_end == head.get_end()
+                        && repeated_header::has_exception_after_header(head.bytes)
+                        && self.may_have_late_frame(&frame.range)? =>
+                    {
+                        self.collect_runs(frame, head, None, classifier)
+                    }
                     None => Some(frame),
                 }
             }
@@ -180,13 +187,31 @@ impl<'a> Framer<'a> {
         Some(frame)
     }
 
+    /// A cheap test of whether a first stack frame with a header may follow `exception` after the lines of other events.
+    /// `None` if that takes more bytes.
+    #[inline(never)]
+    fn may_have_late_frame(&self, exception: &Range<usize>) -> Option<bool> {
+        let mut start = exception.end;
+        for _ in 0..=MAX_GAP_LINES {
+            let Some(line) = Line::find(self.bytes, start, self.is_end) else {
+                return (self.is_end || self.bytes.len() - exception.start > MAX_FRAME_BYTES)
+                    .then_some(false);
+            };
+            if repeated_header::may_open(line.bytes) && repeated_header::has_marker(line.bytes) {
+                return Some(true);
+            }
+            start = line.get_next_start();
+        }
+        Some(false)
+    }
+
     /// Extends `frame`, which is one event with a stack trace, to the lines of that trace after other events.
     #[inline(never)]
     fn collect_runs(
         &mut self,
         frame: Frame,
         head: Line<'a>,
-        state: MultilineState,
+        state: Option<MultilineState>,
         classifier: &mut Classifier,
     ) -> Option<Frame> {
         // Without a next line, the input or the size limit has ended the frame.

@@ -6,7 +6,7 @@ use crate::framing::line::Line;
 use std::ops::Range;
 
 /// The most lines of other events between two lines of a stack trace.
-const MAX_GAP_LINES: usize = 16;
+pub const MAX_GAP_LINES: usize = 16;
 
 /// Adjacent lines of one event, with the last one's newline.
 pub struct Run {
@@ -35,12 +35,16 @@ pub struct Interleaving<'a> {
 
 impl<'a> Interleaving<'a> {
     /// Starts after the event at `range`, whose first line is `head`.
-    pub fn new(head: Line<'a>, state: MultilineState, range: Range<usize>) -> Interleaving<'a> {
+    pub fn new(
+        head: Line<'a>,
+        state: Option<MultilineState>,
+        range: Range<usize>,
+    ) -> Interleaving<'a> {
         Interleaving {
             open_events: vec![OpenEvent {
                 index: 0,
                 head,
-                state: Some(state),
+                state,
                 last_line_number: 0,
             }],
             runs: vec![Run {

@@ -1,5 +1,6 @@
 //! Stack traces of Java, Node, .NET and PHP whose every line repeats the logger's header, with a new timestamp.
 
+use crate::framing::stack_trace::has_exception_name;
 use crate::scan::{find_sequence, is_blank, skip_alphanumeric, skip_while};
 use crate::structured::logfmt;
 use crate::tables::layouts::CONTROL_ESCAPES;
@@ -34,6 +35,21 @@ pub fn may_open(line: &[u8]) -> bool {
 #[inline(never)]
 pub fn has_marker(line: &[u8]) -> bool {
     find_sequence(line, *b"at ").is_some() || find_sequence(line, *b"trace:").is_some()
+}
+
+/// Whether an exception's name directly follows the thread or process in the header of `line`, as in
+/// `(task-1) a.LockException: held` and `shop[7]: TypeError: text`.
+#[inline]
+pub fn has_exception_after_header(line: &[u8]) -> bool {
+    const MAX_HEADER_BYTES: usize = 128;
+    let header = &line[..line.len().min(MAX_HEADER_BYTES)];
+    !matches!(line, [b'{' | b'a'..=b'z', ..])
+        && memchr::memchr2_iter(b')', b']', header).any(|index| match &line[index + 1..] {
+            [b' ', text @ ..] | [b':', b' ', text @ ..] => {
+                has_exception_name(text.trim_ascii_end())
+            }
+            _ => false,
+        })
 }
 
 /// The header that the lines of one stack trace share.

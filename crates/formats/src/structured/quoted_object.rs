@@ -30,3 +30,30 @@ pub fn add_time_and_level<'a>(record: &mut Record<'a>, line: &'a [u8]) {
         }
     }
 }
+
+/// Adds the top-level time and level of `{ level: 'error', message: 'a' }`, as Node's `util.inspect` prints it on one line
+/// or on several. An object without both a level and a message is data.
+#[cold]
+pub fn add_inspected_record<'a>(record: &mut Record<'a>, text: &'a [u8]) {
+    let (members, separator, indent): (_, _, &[u8]) = match text {
+        [b'{', b'\n', members @ ..] => (members, b'\n', b"  "),
+        [b'{', members @ .., b' ', b'}'] if !members.contains(&b'{') => (members, b',', b" "),
+        _ => return,
+    };
+    let members = members
+        .split(|&byte| byte == separator)
+        .filter_map(|member| {
+            let member = member.strip_prefix(indent)?;
+            let (key, rest) = member.split_at(skip_alphanumeric(member, 0, []));
+            Some((key, rest.strip_prefix(b": ")?))
+        });
+    let has_member = |name: &[u8]| members.clone().any(|(key, _)| key == name);
+    if !has_member(b"level") || !has_member(b"message") {
+        return;
+    }
+    for (key, value) in members {
+        if let (b"level" | b"timestamp", [b'\'', value @ ..]) = (key, value) {
+            record.add_named(key, &value[..find_any(value, 0, [b'\''])], true);
+        }
+    }
+}

@@ -24,6 +24,22 @@ pub const DETAIL_WORDS: [&str; 7] = [
 ];
 pub const DETAIL_SEPARATOR: [u8; 3] = *b":  ";
 
+/// What precedes a message of Postgres at the level `LOG` in its `csvlog`, and the level's name in its `jsonlog`.
+pub const CSV_MESSAGE_PREFIX: &str = ",LOG,00000,\"";
+pub const POSTGRES_LEVEL_NAME: &str = "error_severity";
+
+/// What Django logs without a header about a request, before that request's access line.
+pub const RESPONSE_REPORTS: [&str; 8] = [
+    "Internal Server Error: /",
+    "Service Unavailable: /",
+    "Bad Request: /",
+    "Unauthorized: /",
+    "Forbidden: /",
+    "Forbidden (",
+    "Not Found: /",
+    "Method Not Allowed",
+];
+
 /// The first line of a Python traceback.
 pub const TRACEBACK: &str = "Traceback (most recent call last):";
 

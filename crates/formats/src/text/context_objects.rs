@@ -3,6 +3,7 @@
 use crate::Role;
 use crate::fields::meaning::Meaning;
 use crate::fields::name_table::NameTable;
+use crate::fields::prevalent::PrevalentNames;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::structured::json;
@@ -69,12 +70,22 @@ impl ContextMembers {
     ) -> bool {
         let min_member_count = if is_monolog_line(header, line) { 1 } else { 2 };
         let follows_word = matches!(line[..start], [.., last, b' '] if last.is_ascii_alphabetic());
-        if self.0.len() < min_member_count || !follows_word {
+        if self.0.len() < min_member_count
+            || !follows_word
+            || outer.has_labelled_id()
+            || header.ids.is_some()
+        {
             return false;
         }
+        outer.depends_on_digits = true;
         let mut record = Record::new(outer.arena, outer.names);
         json::add_object(&mut record, &line[start..], false);
+        // A logger may merge its members into a body, whose own members must supply nothing.
+        let roles = [Role::Time, Role::Service, Role::TraceId, Role::RequestId];
+        let mut suppliers = roles.into_iter().filter_map(|role| record.get_field(role));
         self.0.is_subset(&hash_member_names(&record))
+            && record.more_trace_ids.is_empty()
+            && suppliers.all(|field| self.0.contains(&xxh3_64(field.name)))
     }
 }
 
@@ -90,14 +101,21 @@ fn is_monolog_line(header: &Header<'_>, line: &[u8]) -> bool {
 }
 
 /// Adds the request ID in Monolog's `context` or `extra`, which end `line`, if a label before them has supplied one.
-pub fn add_monolog_request_id<'a>(record: &mut Record<'a>, header: &Header<'_>, line: &'a [u8]) {
+/// The file's usual name must be that of the member, and not of the label.
+pub fn add_monolog_request_id<'a>(
+    record: &mut Record<'a>,
+    names: &PrevalentNames,
+    header: &Header<'_>,
+    line: &'a [u8],
+) {
     let find_offset = |value: &[u8]| value.as_ptr().addr().wrapping_sub(line.as_ptr().addr());
     if record.get_rank(Role::RequestId) != Rank::new(Origin::Message, priority::FALLBACK)
         || !is_monolog_line(header, line)
     {
         return;
     }
-    let labelled = record.get_field(Role::RequestId);
+    let labelled =
+        (record.get_field(Role::RequestId)).filter(|field| !names.is_request_id_name(field.name));
     let objects =
         labelled.and_then(|field| find_monolog_objects(line.get(find_offset(field.value)..)?));
     for object in objects.into_iter().flatten() {
@@ -105,7 +123,7 @@ pub fn add_monolog_request_id<'a>(record: &mut Record<'a>, header: &Header<'_>, 
         let mut inner = Record::new(record.arena, record.names);
         json::add_object(&mut inner, object, false);
         let value = (inner.get_field(Role::RequestId))
-            .filter(|field| !field.name.contains(&b'.'))
+            .filter(|field| names.is_request_id_name(field.name))
             .and_then(|field| {
                 line.get(find_offset(field.value)..)?
                     .get(..field.value.len())

@@ -340,14 +340,62 @@ fn startup_output_a_list_and_a_transport_hide_no_time_or_level() {
 }
 
 #[test]
-fn a_payload_does_not_precede_a_time_that_starts_each_record() {
-    let head = "{\"timestamp\":\"2024-03-05T10:00:00Z\",\"message\":\"a\"}\n".repeat(5);
-    let line =
-        r#"{"time":"2024-03-05T10:00:00Z","timestamp":"2020-01-01T00:00:00Z","message":"b"}"#;
-    assert_eq!(
-        list_values(&(head + line), "time")[5],
-        "2024-03-05T10:00:00Z"
+fn a_logger_among_the_first_records_keeps_the_time_that_starts_its_records() {
+    let usual = r#"{"timestamp":1709632800,"message":"a"}"#;
+    let lines = [
+        usual,
+        usual,
+        usual,
+        usual,
+        r#"{"time":1709632800,"message":"b"}"#,
+        r#"{"time":1709632800,"timestamp":1600000000,"message":"b"}"#,
+    ];
+    check_values(&lines, "time", "2024-03-05T10:00:00Z");
+}
+
+#[test]
+fn a_payload_before_the_time_of_the_only_logger_dates_no_record() {
+    for [first, second, last] in [
+        [
+            r#"{"level":"info","time":1709632800,"message":"a"}"#,
+            r#"{"level":"info","time":1709632800,"user":7,"message":"a"}"#,
+            r#"{"level":"info","timestamp":1600000000,"time":1709632800,"message":"b"}"#,
+        ],
+        [
+            r#"{"timestamp":1709632800,"message":"a"}"#,
+            r#"{"timestamp":1709632800,"message":"b"}"#,
+            r#"{"time":1600000000,"timestamp":1709632800,"message":"c"}"#,
+        ],
+    ] {
+        check_values(&[first, second, last], "time", "2024-03-05T10:00:00Z");
+    }
+}
+
+#[test]
+fn a_record_that_node_has_inspected_has_its_level_and_time() {
+    let record = "{\n  order: {\n    level: 'info'\n  },\n  level: 'error',\n  message: \"can't pay\",\n  timestamp: '2024-03-05T10:00:00.000Z'\n}";
+    check_values(&[record, record], "time", "2024-03-05T10:00:00Z");
+    check_values(
+        &[record, "{ level: 'error', message: 'declined' }"],
+        "level",
+        "error",
     );
+    check_values(
+        &["{\n  level: 'error',\n  timestamp: '2020-01-01T00:00:00Z'\n}"],
+        "time",
+        MODIFIED,
+    );
+}
+
+#[test]
+fn a_slow_query_has_its_duration_in_the_csv_and_json_of_postgres() {
+    for line in [
+        r#"2024-03-05 10:00:00.123 UTC,"app","shop",7,"[local]",65e6.7,1,"SELECT",2024-03-05 10:00:00 UTC,3/0,0,LOG,00000,"duration: 0.412 ms  statement: SELECT 1",,,,,,,,,"psql""#,
+        r#"2024-03-05 10:00:00.123 UTC,"app","shop",7,"[local]",65e6.7,1,"SELECT",2024-03-05 10:00:00 UTC,3/0,0,LOG,00000,"duration: 0.412 ms",,,,,,,,,"psql""#,
+        r#"{"timestamp":"2024-03-05 10:00:00.123 UTC","error_severity":"LOG","message":"duration: 0.412 ms  statement: SELECT 1"}"#,
+    ] {
+        check_values(&[line], "duration_ms", "0.412");
+    }
 }
 
 #[test]

@@ -72,16 +72,59 @@ fn known_issue_1245_trace_of_another_error_body_replaces_the_request() {
 }
 
 #[test]
-fn the_request_id_in_the_objects_of_monolog_outranks_that_of_an_sdk() {
-    check_values(
+fn the_prevalent_request_id_decides_between_a_label_and_the_objects_of_monolog() {
+    let object_head = r#"[TIME] app.INFO: received {"request_id":"OWN"} []"#;
+    let label_head = r#"[TIME] app.INFO: Request ID: OWN received {"order":7} []"#;
+    check_after_head(
         "request",
         REQUEST,
         &[
-            r#"[TIME] app.ERROR: failed (Request ID: 7QX2M4K9ZB1T6W3E) {"request_id":"OWN"} []"#,
-            r#"[TIME] app.ERROR: failed (Request ID: OTHER) {"key":"a"} {"request_id":"OWN"}"#,
-            r#"[TIME] app.ERROR: answered {"requestId":"OTHER"} [] {"request_id":"OWN"}"#,
-            r#"[TIME] app.ERROR: failed, RequestId: OWN, got {"request_id":"OTHER"} [] []"#,
-            r#"TIME ERROR failed, RequestId: OWN, got {"request_id":"OTHER"} []"#,
+            (
+                object_head,
+                r#"[TIME] app.ERROR: failed (Request ID: 7QX2M4K9ZB1T6W3E) {"request_id":"OWN"} []"#,
+            ),
+            (
+                object_head,
+                r#"[TIME] app.ERROR: failed (Request ID: OTHER) {"key":"a"} {"request_id":"OWN"}"#,
+            ),
+            (
+                object_head,
+                r#"[TIME] app.ERROR: answered {"requestId":"OTHER"} [] {"request_id":"OWN"}"#,
+            ),
+            (
+                object_head,
+                r#"[TIME] app.ERROR: failed, RequestId: OWN, got {"request_id":"OTHER"} [] []"#,
+            ),
+            (
+                object_head,
+                r#"TIME ERROR failed, RequestId: OWN, got {"request_id":"OTHER"} []"#,
+            ),
+            (
+                label_head,
+                r#"[TIME] app.ERROR: Request ID: OWN failed {"aws_request_id":"OTHER"} []"#,
+            ),
+            (
+                "[TIME] app.INFO: Correlation ID: OWN received [] []",
+                r#"[TIME] app.ERROR: Correlation ID: OWN failed {"request_id":"OTHER"} []"#,
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_body_with_the_default_members_of_winston_supplies_no_id() {
+    check_after_head(
+        "trace_id",
+        REQUEST,
+        &[
+            (
+                r#"info: request_id=OWN received {"service":"api","env":"prod"}"#,
+                r#"error: request_id=OWN invalid body {"service":"api","env":"prod","traceId":"OTHER"}"#,
+            ),
+            (
+                r#"info: request_id=OWN received {"service":"api","requestId":"OWN"}"#,
+                r#"error: request_id=OWN invalid body {"service":"api","requestId":"OWN","traceId":"OTHER"}"#,
+            ),
         ],
     );
 }

@@ -138,6 +138,9 @@ fn the_lines_of_other_threads_do_not_split_a_stack_trace() {
         ("1e 1f 2e 1f 2f 3m 2f 1f 2f", "0137 2468 5"),
         ("1e 1f 2m 1e 1f", "01 2 34"),
         ("1e 1f 2m 3e 3f", "01 2 34"),
+        ("1e 2e 1f 2f 1f", "024 13"),
+        ("1e 2m 3e 3f", "0 1 23"),
+        ("1e 1m 1f", "0 12"),
     ] {
         for format_line in layouts {
             let log = String::from_iter(lines.split(' ').enumerate().map(|(number, line)| {
@@ -169,8 +172,7 @@ fn a_rotation_continues_the_last_of_the_frames_that_a_reader_has_withheld() {
 }
 
 #[test]
-#[should_panic(expected = "the exception has lost its frames")]
-fn known_issue_624_line_before_the_first_frame() {
+fn a_line_before_the_first_frame_does_not_split_a_stack_trace() {
     let log = "2024-03-05 10:00:01 ERROR (task-1) a.LockException: held\n\
                2024-03-05 10:00:01 INFO  (task-2) healthy\n\
                2024-03-05 10:00:01 ERROR (task-1) \tat a.B.c(B.java:7)\n";
@@ -228,4 +230,48 @@ fn the_stacks_of_a_wrapped_go_error_are_one_event_in_a_container() {
         let output = format!("2024/03/05 10:00:00 refused\n{stack}{rest}");
         assert_eq!(count_container_lines(&output), expected, "{output}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the exception has lost its frames")]
+fn known_issue_624_long_gap_in_a_stack_trace() {
+    let log = "2024-03-05 10:00:01 ERROR (task-1) a.LockException: held\n".to_owned()
+        + &"2024-03-05 10:00:01 INFO  (task-2) healthy\n".repeat(17)
+        + "2024-03-05 10:00:01 ERROR (task-1) \tat a.B.c(B.java:7)\n";
+    assert_eq!(count_lines(&log)[0], 2, "the exception has lost its frames");
+}
+
+#[test]
+fn a_quoted_time_or_the_date_of_an_http_header_starts_no_event() {
+    for line in [
+        "  '2020-03-01 10:00:00',",
+        "(1, '2020-03-01 10:00:00', 'a'),",
+        "Last-Modified: Sun, 01 Mar 2020 10:00:00 GMT",
+    ] {
+        let log = format!("2024-03-05 10:00:01 ERROR failed:\n{line}\ndeclined\n");
+        assert_eq!(count_lines(&log), [3], "{line}");
+    }
+    assert_eq!(
+        count_lines(&"web-1: Tue, 05 Mar 2024 10:00:00 GMT ready\n".repeat(2)),
+        [1, 1]
+    );
+    assert_eq!(
+        count_lines(&"'2024-03-05 10:00:00', 'ready'\n".repeat(2)),
+        [1, 1]
+    );
+}
+
+#[test]
+#[should_panic(expected = "the row is an event")]
+fn known_issue_1371_dated_row_of_a_table_starts_an_event() {
+    let log = "2024-03-05 10:00:01 ERROR invalid rows:\n0 2020-03-01 10:00:00 declined\n";
+    assert_eq!(count_lines(log), [2], "the row is an event");
+}
+
+#[test]
+fn an_error_of_django_is_no_part_of_the_previous_access_line() {
+    let log = "[05/Mar/2024 10:00:00] \"GET /health HTTP/1.1\" 200 18\nInternal Server Error: /api/600\n\
+               Traceback (most recent call last):\n  File \"a.py\", line 4, in get\nZeroDivisionError: division by zero\n\
+               [05/Mar/2024 10:00:01] \"GET /api/600 HTTP/1.1\" 500 145\nNot Found: /a\n";
+    assert_eq!(count_lines(log), [1, 4, 1, 1]);
 }
