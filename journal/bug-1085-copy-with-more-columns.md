@@ -16,4 +16,5 @@ So did one with `1.5s` and `1500000000`.
 **What is left.** `shop retrying` and `views retrying` may be one record with the logger's and the module's name, or the records of two services. The bytes are the same, and taking them for copies is bug 986.
 Other spellings of a value are as ambiguous. Test: `known_issue_1085_copy_with_another_column_is_a_repetition`.
 
-**Undone.** Comparing all simultaneous events of different ID fields found the copy without the trace ID, but caused bugs 1192 and 1202. Test: `known_issue_1085_copy_without_the_trace_id_is_a_repetition`.
+**The copy without the trace ID.** Comparing all simultaneous events of different ID fields caused bugs 1192 and 1202, and was undone. A node now compares the newest 4,096 of them, only if they share an ID and both have a message,
+and assumes no copy past that limit. Test: `copy_without_the_trace_id_is_no_certain_repetition`. It costs the count round a read of those events.

@@ -6,8 +6,6 @@
 
 **Cause.** The fix of bug 622 reports an `unreadable` gap, and any gap removes `whole`.
 
-**Fix.** None was tried: it needs a kind of gap that affects only the count.
+**Fix.** Such a gap leaves timelines whole, since the fetch finds an event by its ID. It is known by its detail, so the protocol is unchanged, and it is no longer merged with a file's other `unreadable` gap.
 
-**Test.** `known_issue_1328_ambiguous_value_leaves_other_timelines_whole`.
-
-**Cost and attempts.** The fix of bug 622 stays, since it replaced a wrong `complete` answer.
+**Test.** `ambiguous_value_leaves_other_timelines_whole`.

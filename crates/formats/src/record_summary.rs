@@ -122,6 +122,11 @@ impl RecordSummary {
         }
     }
 
+    /// Whether the message has a plain word or number.
+    pub fn has_words(&self) -> bool {
+        !self.words.is_empty()
+    }
+
     /// False if the two differ in something that no formatter changes.
     pub fn may_be_copy_of(&self, other: &RecordSummary) -> bool {
         if self.layout == other.layout {

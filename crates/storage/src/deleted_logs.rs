@@ -7,10 +7,11 @@ use foldhash::{HashMap, HashSet};
 use insitu_logfiles::{Problem, SourcePaths};
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Predicate, Target};
-use insitu_query::time::{HOUR, Window, get_current_time};
+use insitu_query::time::{HOUR, SECOND, Window, get_current_time};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 use std::{fs, io};
@@ -95,14 +96,12 @@ struct DeletedLog {
 
 impl DeletedLogs {
     pub fn open(state_directory: Option<&Path>, sources: &[SourceConfig]) -> DeletedLogs {
-        let read_file = |name| {
-            let bytes = state_directory.and_then(|directory| fs::read(directory.join(name)).ok());
-            bytes.unwrap_or_default()
-        };
+        let listing_bytes =
+            state_directory.and_then(|directory| fs::read(directory.join(LISTING_FILE_NAME)).ok());
         let source_patterns = Vec::from_iter(sources.iter().map(list_patterns));
         let all_patterns = BTreeSet::from_iter(source_patterns.iter().flatten().cloned());
         let mut saved: SavedListing =
-            postcard::from_bytes(&read_file(LISTING_FILE_NAME)).unwrap_or_default();
+            postcard::from_bytes(&listing_bytes.unwrap_or_default()).unwrap_or_default();
         // A file that only the config has dropped is not deleted.
         saved.logs.retain_mut(|(_, log)| {
             log.saved_time.get_or_insert(saved.time);
@@ -112,7 +111,7 @@ impl DeletedLogs {
         DeletedLogs {
             state: Mutex::new(State {
                 listed: HashMap::from_iter(saved.logs),
-                deleted: decode_deleted_logs(&read_file(STATE_FILE_NAME)),
+                deleted: state_directory.map(load_deleted_logs).unwrap_or_default(),
                 is_listing_dirty: saved.source_patterns != source_patterns,
                 is_dirty: false,
             }),
@@ -191,9 +190,9 @@ impl DeletedLogs {
             }
             state.listed.insert(id, log);
         }
-        has_changed |= !new_lengths.is_empty();
-        state.is_listing_dirty |= has_changed;
-        if has_changed && !state.deleted.is_empty() {
+        if has_changed || !new_lengths.is_empty() {
+            state.is_listing_dirty = true;
+            let deleted_count = state.deleted.len();
             state.subtract_new_files(&new_lengths);
             // A file that was idle in the saved listing may have been written later. That is moot if it was only rewritten.
             let unobserved_logs = Vec::from_iter(state.deleted.iter().filter_map(|log| {
@@ -205,7 +204,7 @@ impl DeletedLogs {
             }));
             state.deleted.extend(unobserved_logs);
             state.enforce_count_limit();
-            state.is_dirty = true;
+            state.is_dirty |= has_changed || state.deleted.len() != deleted_count;
         }
     }
 
@@ -296,14 +295,38 @@ fn list_patterns(source: &SourceConfig) -> BTreeSet<String> {
     }
 }
 
-/// Damaged `bytes` give no entries.
-fn decode_deleted_logs(bytes: &[u8]) -> Vec<DeletedLog> {
-    let (mut logs, rest) = postcard::take_from_bytes::<Vec<DeletedLog>>(bytes).unwrap_or_default();
+/// A file that cannot be read or decoded stands for a deleted log of all times up to its last write.
+fn load_deleted_logs(directory: &Path) -> Vec<DeletedLog> {
+    let path = directory.join(STATE_FILE_NAME);
+    let Ok(metadata) = fs::metadata(&path) else {
+        return Vec::new();
+    };
+    let logs = fs::read(&path)
+        .ok()
+        .and_then(|bytes| decode_deleted_logs(&bytes));
+    logs.unwrap_or_else(|| {
+        tracing::warn!(path = %path.display(), "cannot read the times of deleted logs, so no earlier absence is certain");
+        vec![DeletedLog {
+            generation_id: 0,
+            stream_hash: 0,
+            window: Window {
+                since: Micros::MIN,
+                until: metadata.mtime().saturating_add(1).saturating_mul(SECOND),
+            },
+            recorded_at: None,
+            length: None,
+            fields: None,
+        }]
+    })
+}
+
+fn decode_deleted_logs(bytes: &[u8]) -> Option<Vec<DeletedLog>> {
+    let (mut logs, rest) = postcard::take_from_bytes::<Vec<DeletedLog>>(bytes).ok()?;
     let fields: Vec<Option<LogFields>> = postcard::from_bytes(rest).unwrap_or_default();
     for (log, fields) in logs.iter_mut().zip(fields) {
         log.fields = fields;
     }
-    logs
+    Some(logs)
 }
 
 impl State {
@@ -379,5 +402,9 @@ fn write_state(directory: &Path, name: &str, value: &impl Serialize) -> io::Resu
         &temporary_path,
         postcard::to_vec(value).map_err(io::Error::other)?,
     )?;
+    if name == STATE_FILE_NAME {
+        // A file that a power loss has emptied would cost all earlier absences their certainty.
+        fs::File::open(&temporary_path)?.sync_data()?;
+    }
     fs::rename(temporary_path, path)
 }

@@ -449,7 +449,9 @@ impl Manifest {
 
     /// Whether a timeline has all events of its trace.
     pub fn has_whole_timelines(&self) -> bool {
-        self.is_complete() && !self.has_hidden_lines
+        self.is_whole_window_searched()
+            && self.nodes.iter().all(NodeState::has_all_events)
+            && !self.has_hidden_lines
     }
 
     /// Whether a join that starts now lacks any tuples, so that it can prove no absence.
@@ -727,6 +729,14 @@ impl NodeState {
     fn is_complete(&self) -> bool {
         self.list_reasons()
             .all(|reason| reason == GapReason::BeforeOldestLog)
+    }
+
+    /// Like [`Self::is_complete`], but an event may have been undecidable for a filter. The fetch still finds it.
+    fn has_all_events(&self) -> bool {
+        let mut gaps = self.gaps.iter().chain(&self.earlier_gaps);
+        self.loss.is_none()
+            && self.frontier.is_none()
+            && gaps.all(|gap| is_retention_gap(gap) || gap.is_ambiguous_value())
     }
 
     fn is_pending(&self) -> bool {

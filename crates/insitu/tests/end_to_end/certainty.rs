@@ -270,6 +270,56 @@ fn rewrite_that_loses_no_bytes_costs_no_certainty() {
 }
 
 #[test]
+fn absence_is_not_certain_if_the_record_of_deletions_is_damaged() {
+    let counts = count_uncharged_after_outage(|_, directory| {
+        fs::write(directory.join("files/deleted-logs-v1"), [7]).unwrap();
+    });
+    assert_eq!(counts, (1, 0));
+}
+
+#[test]
+fn unreadable_file_that_may_have_pairs_is_a_gap() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let id = ScriptedLogs::format_trace_id(0);
+    for (node, event) in [
+        (
+            "worker",
+            serde_json::json!({"msg": "shipped", "request_id": REQUEST_ID}),
+        ),
+        (
+            "billing",
+            serde_json::json!({"msg": "declined", "trace_id": id}),
+        ),
+        ("gateway", serde_json::json!({"msg": "listening"})),
+    ] {
+        write_log(logs.path(), node, "app", [(0, event)].into_iter());
+    }
+    let path = logs.path().join("gateway/app.log.1.gz");
+    fs::write(&path, [&b"\x1f\x8b\x08\0"[..], &[0xff; 64]].concat()).unwrap();
+    let modified = UNIX_EPOCH + Duration::from_micros((FLEET_START - 1_200 * MINUTE) as u64);
+    fs::File::open(path)
+        .unwrap()
+        .set_modified(modified)
+        .unwrap();
+    let cluster = start_cluster(logs.path());
+    for (margin, expected) in [
+        (2_000 * MINUTE, Status::Partial),
+        (MINUTE, Status::Complete),
+    ] {
+        let window = FLEET_START..FLEET_START + MINUTE;
+        let query = Query {
+            margin,
+            ..Query::traces("{shipped} and {declined}", window)
+        };
+        assert_eq!(
+            cluster.client.run_query(&query).unwrap().summary.status,
+            expected
+        );
+    }
+}
+
+#[test]
 fn rotation_while_the_agent_is_down_costs_no_certainty() {
     let counts = count_uncharged_after_outage(|log, _| {
         fs::copy(log, log.with_extension("log.1")).unwrap();

@@ -307,10 +307,26 @@ fn one_record_in_two_formats_is_no_certain_repetition() {
 }
 
 #[test]
-#[should_panic(expected = "the possible matches differ from the copies")]
-fn known_issue_1085_copy_without_the_trace_id_is_a_repetition() {
-    let line = "TIMEZ WARN retrying request_id=c41b9d0e-77a2-4358-a1de-40ab93c7e215";
-    check_copies(&[(line, &format!("{line} trace_id=ID"), true)]);
+fn copy_without_the_trace_id_is_no_certain_repetition() {
+    let cases = [
+        ("WARN retrying", "WARN retrying", true),
+        ("WARN retrying", "WARN retrying the upload", false),
+        ("WARN retrying", "ERROR retrying", false),
+        ("WARN state=retrying", "WARN retrying the upload", false),
+    ];
+    let lines = Vec::from_iter(cases.iter().enumerate().map(
+        |(index, (first, second, is_copy))| {
+            let pair = format!("request_id={index}41b9d0e-77a2-4358-a1de-40ab93c7e215");
+            (
+                format!("TIMEZ {first} {pair}"),
+                format!("TIMEZ {second} {pair} trace_id=ID"),
+                *is_copy,
+            )
+        },
+    ));
+    check_copies(&Vec::from_iter(
+        lines.iter().map(|case| (&*case.0, &*case.1, case.2)),
+    ));
 }
 
 #[test]

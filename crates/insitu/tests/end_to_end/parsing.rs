@@ -277,8 +277,7 @@ fn an_ambiguous_value_outside_all_traces_is_no_gap_for_a_pattern() {
 }
 
 #[test]
-#[should_panic(expected = r#""whole":false"#)]
-fn known_issue_1328_ambiguous_value_leaves_other_timelines_whole() {
+fn ambiguous_value_leaves_other_timelines_whole() {
     let logs = write_messages(&["took=2s TRACE0", "took=1,250ms TRACE1"]);
     let query = ["traces", "{took>1s}", "--since=all"];
     check_outputs(logs.path(), &[(&query, r#""whole":true"#)]);

@@ -73,6 +73,9 @@ impl NodeSnapshot {
     pub(super) fn find_id_presence(&self, window: Window) -> IdPresence {
         let fields = &self.get_fields().ids;
         let kinds = self.find_id_kinds(window);
+        // Unread content may have pairs, and only a search for them reports its gap.
+        let has_unread_content = self.findings.lock().has_unread_content(window);
+        let kinds = IdKinds(kinds.0 | (IdKinds::PAIRED_REQUEST * u8::from(has_unread_content)));
         let mut presence = IdPresence::default();
         for rank in fields.list_ranks() {
             let (is_primary, is_child) = get_rank_presence(fields, rank, kinds);

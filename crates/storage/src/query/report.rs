@@ -77,20 +77,26 @@ impl Findings {
             ReadError::Damaged(_) => GapReason::Damaged,
             ReadError::Gone => GapReason::Gone,
         };
-        match self
-            .gaps
-            .iter_mut()
-            .find(|gap| gap.reason == reason && gap.path == path)
-        {
+        let gap = Gap {
+            window,
+            reason,
+            path,
+            round: None,
+            detail: Some(error.to_string()),
+        };
+        let is_same_kind = |known: &&mut Gap| {
+            (known.reason, &known.path) == (reason, &gap.path)
+                && known.is_ambiguous_value() == gap.is_ambiguous_value()
+        };
+        match self.gaps.iter_mut().find(is_same_kind) {
             Some(Gap { window: known, .. }) => *known = known.unite(window),
-            None => self.gaps.push(Gap {
-                window,
-                reason,
-                path,
-                round: None,
-                detail: Some(error.to_string()),
-            }),
+            None => self.gaps.push(gap),
         }
+    }
+
+    /// Whether some content that may have events in `window` could not be read.
+    pub fn has_unread_content(&self, window: Window) -> bool {
+        (self.gaps.iter()).any(|gap| gap.window.overlaps(window) && !gap.is_ambiguous_value())
     }
 
     /// Records that the line of `path` at `time` is gone, unless a failed read explains why it was not found.
