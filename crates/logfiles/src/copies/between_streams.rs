@@ -5,7 +5,7 @@
 use super::{ContentComparer, ObservedFile};
 use crate::access::{GroupSet, PathGroups};
 use crate::discovery::StreamFiles;
-use crate::fingerprint::{Fingerprint, LocalTime, find_timed_line_end};
+use crate::fingerprint::{Fingerprint, find_timed_line_end};
 use crate::identity::{Identity, find_identity};
 use crate::names::{NameRank, is_derived_name, may_name_instance, suggests_archive};
 use crate::observe::StreamObservation;
@@ -36,7 +36,6 @@ struct ListedFile<'a> {
     is_successor: bool,
     /// A new file is compared with each one that starts like it.
     is_distinctive: OnceCell<bool>,
-    last_time: OnceCell<Option<LocalTime>>,
     /// The named access groups of the file's paths.
     groups: GroupSet,
 }
@@ -149,7 +148,6 @@ fn list_files<'a>(
             files.push(ListedFile {
                 was_copy: was_copy || had_identity == Some(false),
                 is_distinctive: OnceCell::new(),
-                last_time: OnceCell::new(),
                 is_successor: is_rotated || had_identity == Some(true),
                 key: (stream_index, *member_index),
                 stream,
@@ -408,8 +406,7 @@ impl ListedFile<'_> {
     ) -> bool {
         let (content, original) = (self.file.fingerprint, source.file.fingerprint);
         let is_near = self.is_near(source);
-        let has_late_events = !self.is_distinctive() && self.ends_with_event_of(source, comparer);
-        if !is_near && !self.is_distinctive() && !content.is_fragment() && !has_late_events {
+        if !is_near && !self.is_distinctive() && !content.is_fragment() {
             return false;
         }
         let name = self.file.member.get_name();
@@ -419,7 +416,6 @@ impl ListedFile<'_> {
             is_near && is_derived && !may_name_instance(name, source.stream.get_name());
         let may_be_instance = self.file.member.rank == NameRank::Live && !is_rotation;
         let is_unique = (self.is_distinctive() && !(may_be_instance && content.may_be_banner()))
-            || has_late_events
             || (content.is_fragment() && (is_rotation || original.is_distinctive()))
             || (is_rotation && (original.prefix_hash.is_some() && !content.is_short_text()))
             || (is_rotation && content.has_date() && content.head == original.head);
@@ -437,22 +433,6 @@ impl ListedFile<'_> {
         };
         is_unique
             && (self.had_content || self.was_copy || source.identity.is_some_and(is_created_later))
-    }
-
-    /// Whether this file is longer than its head, and its last timestamp is the time at which `source` got that line. A
-    /// later run would have written a later one, and a date that the text only mentions is another time.
-    fn ends_with_event_of(&self, source: &ListedFile<'_>, comparer: &impl ContentComparer) -> bool {
-        let content = self.file.fingerprint;
-        let length = content.get_length().unwrap_or(0);
-        let is_write_time = |time: LocalTime| {
-            (source.identity)
-                .is_some_and(|it| time.matches(it.write_history.get_write_time(length - 1)))
-        };
-        length > content.start + content.head.len() as u64
-            && (self
-                .last_time
-                .get_or_init(|| comparer.read_last_time(self.file)))
-            .is_some_and(|time| self.was_copy || is_write_time(time))
     }
 
     /// Whether this copy is longer than `source` only because that grew between their observations. A source that is

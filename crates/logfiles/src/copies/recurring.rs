@@ -82,6 +82,19 @@ impl StreamChange<'_> {
         if are_rotations_known && !has_new_live_file {
             return Ok(true);
         }
+        // An editor writes its backup and the live file together, so no listing sees the log without this content.
+        let is_edited = has_new_live_file
+            && shorter.fingerprint.prefix_hash.is_some()
+            && later_modified.abs_diff(earlier.fingerprint.stamp.changed)
+                <= MODIFICATION_TIME_RESOLUTION as u64
+            && (self.previous.iter().flat_map(|it| it.identities.values())).any(|it| {
+                *it.real_path == *later.member.real_path
+                    && it.fingerprint.starts_like(&later.fingerprint)
+                    && it.fingerprint.stamp.modified <= modified
+            });
+        if is_edited {
+            return Ok(false);
+        }
         let has_overlap = self.find_identity(later).is_some_and(|identity| {
             identity.write_history.get_write_time(0)
                 <= earlier.fingerprint.stamp.get_modified_micros()

@@ -761,24 +761,15 @@ fn compressed_copy_of_a_log_with_a_banner_adds_nothing_after_that_has_grown() {
 }
 
 #[test]
-fn timestamp_of_the_last_write_proves_a_copy_after_a_long_banner() {
-    for (line, expected_count) in [
-        ("2023-11-14 22:13:19,250 INFO served\n", 1),
-        ("[2023-11-15T03:43:19.250+05:30] served\n", 1),
-        ("2023-11-13 22:13:19.250 first.csv\n", 2),
-        ("2023-11-14 22:13:19 4096 first.csv\n", 2),
-    ] {
-        let logs = LogDirectory::new();
-        logs.write("app.log", "option = default value\n".repeat(80) + line);
-        set_modified(&logs, "app.log", WRITE_SECONDS);
-        let catalog = logs.open_catalog();
-        list_settled_ids(&logs, &catalog);
-        logs.copy("app.log", "incident/saved.log");
-        assert_eq!(list_ids(&catalog).len(), expected_count, "{line}");
-        logs.append("app.log", "done\n");
-        logs.compress("app.log", "app.log.1.gz");
-        assert_eq!(list_ids(&catalog).len(), expected_count, "{line}");
-    }
+fn equal_reports_of_two_jobs_that_end_with_a_recent_time_each_count() {
+    let logs = LogDirectory::new();
+    let report = "table checked\n".repeat(100) + "2023-11-14 21:13:19.250|import|done\n";
+    logs.write("east.log", &report);
+    set_modified(&logs, "east.log", WRITE_SECONDS);
+    let catalog = logs.open_catalog();
+    list_settled_ids(&logs, &catalog);
+    logs.write("west.log", &report);
+    assert_eq!(list_ids(&catalog).len(), 2);
 }
 
 #[test]

@@ -483,3 +483,32 @@ fn copies_of_a_long_log_count_once_also_after_its_truncation() {
         assert_eq!(describe_ages(&logs, &catalog), "new");
     }
 }
+
+/// As by `sed -i.20270109`.
+fn check_edit_with_backup(is_listed_before: bool) {
+    let logs = LogDirectory::new();
+    write_old_file(&logs, "job.log", OUTPUT.repeat(10_000));
+    let catalog = logs.open_catalog();
+    if is_listed_before {
+        describe_ages(&logs, &catalog);
+    }
+    logs.copy("job.log", ".edited");
+    logs.rename("job.log", "job.log.20270109");
+    let backup = insitu_logfiles::Stamp::read(&logs.get_path("job.log.20270109")).unwrap();
+    let file = File::open(logs.get_path(".edited")).unwrap();
+    file.set_modified(UNIX_EPOCH + Duration::from_nanos(backup.changed as u64))
+        .unwrap();
+    logs.rename(".edited", "job.log");
+    assert_eq!(list_ids(&catalog).len(), 1, "the backup counts as a run");
+}
+
+#[test]
+fn backup_that_an_editor_makes_of_a_long_log_adds_nothing() {
+    check_edit_with_backup(true);
+}
+
+#[test]
+#[should_panic(expected = "the backup counts as a run")]
+fn known_issue_1379_backup_that_precedes_the_first_listing_adds_nothing() {
+    check_edit_with_backup(false);
+}

@@ -215,7 +215,7 @@ impl NodeSnapshot {
         }
     }
 
-    /// Adds a gap for each file whose matches may be copies of those in another file.
+    /// Adds one gap for each stream in which the matches of a file may be copies of those in another.
     fn add_possible_copies(&self) {
         for files in (self.files).chunk_by(|left, right| left.stream_index == right.stream_index) {
             let matched = files
@@ -223,19 +223,14 @@ impl NodeSnapshot {
                 .filter(|file| file.has_matches.load(Ordering::Relaxed));
             let mut generations = Vec::from_iter(matched.map(|file| &file.content.generation));
             generations.sort_by_key(|generation| generation.get_start_key());
-            for pair in generations.windows(2) {
-                if pair[1].may_be_copy_of(pair[0]) {
-                    let cause = format!(
-                        "it repeats {}, and no timestamp shows whether it is a copy or the output of another run; the lines of both count",
-                        pair[0].path.display()
-                    );
-                    let path = Some(pair[1].path.to_string_lossy().into_owned());
-                    (self.findings.lock()).add_gap(
-                        path,
-                        Window::ALL,
-                        &ReadError::Unreadable(cause),
-                    );
-                }
+            let mut pairs = generations.windows(2);
+            if let Some(pair) = pairs.rfind(|pair| pair[1].may_be_copy_of(pair[0])) {
+                let cause = format!(
+                    "it repeats {}, and no timestamp shows whether it is a copy or the output of another run; the lines of both count",
+                    pair[0].path.display()
+                );
+                let path = Some(pair[1].path.to_string_lossy().into_owned());
+                (self.findings.lock()).add_gap(path, Window::ALL, &ReadError::Unreadable(cause));
             }
         }
     }

@@ -222,6 +222,12 @@ fn matches_in_both_a_file_and_its_possible_copy_are_a_gap() {
             let (count, _) = search_lines(&*snapshot, "failed", Window::ALL);
             assert_eq!(count, 2 * line_count as u64, "{names:?}");
             assert_eq!(list_gaps(&*snapshot).len(), expected_gap_count, "{names:?}");
+            let snapshot = node.open_snapshot();
+            snapshot.count_templates(
+                &insitu_query::syntax::parse_filter("failed").unwrap(),
+                Window::ALL,
+            );
+            assert_eq!(list_gaps(&*snapshot).len(), expected_gap_count, "{names:?}");
             node.wait_until_indexed();
         }
     }

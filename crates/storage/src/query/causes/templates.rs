@@ -130,6 +130,9 @@ impl TemplateCounter<'_> {
             return;
         }
         let counts = &mut *self.threads.get_or_default().borrow_mut();
+        if !file.has_matches.load(Relaxed) {
+            file.has_matches.store(true, Relaxed);
+        }
         let parsed = build_parsed_event(file, located);
         write_template(parsed.event, &mut counts.buffer);
         let log_start = self.log_starts[&file.stream_index];
@@ -141,6 +144,9 @@ impl TemplateCounter<'_> {
     fn take_rows(&self, view: &BlockView<'_>, matches: &mut Vec<RowMatch>) {
         let counts = &mut *self.threads.get_or_default().borrow_mut();
         let file = view.task.file;
+        if !matches.is_empty() {
+            file.has_matches.store(true, Relaxed);
+        }
         let generation = file.content.generation.id;
         let scope = Some((view.plan.segment.id, generation));
         if counts.rows.scope != scope {
