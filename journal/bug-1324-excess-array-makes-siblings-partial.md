@@ -6,8 +6,8 @@
 
 **Cause.** The fix of bug 804 compares only the start of a name with the array's root object.
 
-**Fix.** None was tried. The answer is right, and only its flag is needless.
+**Fix.** An array of scalars affects only names that start with its whole name. An array of objects does not affect a name that the event has only outside of arrays.
 
-**Test.** `known_issue_1324_excess_array_is_no_gap_for_its_sibling`.
+**Tests.** `an_excess_array_is_no_gap_for_its_sibling` and `an_excess_array_of_objects_is_a_gap_only_for_its_members`.
 
-**Cost and attempts.** The fix of bug 804 stays, since it replaced a wrong `complete` answer.
+**Cost.** Beside an array of objects, a name with the same root that the event lacks is still a gap, since a lost element may have it.

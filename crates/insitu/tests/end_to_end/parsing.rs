@@ -284,8 +284,7 @@ fn ambiguous_value_leaves_other_timelines_whole() {
 }
 
 #[test]
-#[should_panic(expected = "an event has values past the field limit")]
-fn known_issue_1324_excess_array_is_no_gap_for_its_sibling() {
+fn an_excess_array_is_no_gap_for_its_sibling() {
     let logs = tempfile::tempdir().unwrap();
     let data = format!(r#"{{"status":200,"ids":[{}7]}}"#, "1,".repeat(95_000));
     let log = format!("{{\"time\":\"2024-03-05T10:00:00Z\",\"data\":{data}}}\n");

@@ -1,9 +1,10 @@
 //! Finds the events for which a filter has no answer: a number is ambiguous, or values lie past the field limit.
 
 use super::{Equals, Filter, Predicate, SourceFields, Target, Test};
-use crate::names::starts_with_name;
+use crate::names::{is_same_name, is_within_name, starts_with_name};
 use insitu_formats::Event;
 use insitu_formats::limits::{MAX_ARRAY_FIELD_COUNT, MAX_FIELD_COUNT};
+use std::cell::LazyCell;
 
 impl Target {
     /// Whether the field limit may have left out values of this target.
@@ -15,15 +16,24 @@ impl Target {
             Target::TraceId => return !event.more_trace_ids.is_empty(),
             _ => return false,
         };
+        let is_outside_arrays = LazyCell::new(|| {
+            let mut fields = event
+                .fields()
+                .filter(|field| is_same_name(field.name, name))
+                .peekable();
+            fields.peek().is_some() && fields.all(|field| field.nesting.depth == 0)
+        });
         // A cut array has its last field at the limit or after it.
         let mut late_fields = event.fields[MAX_ARRAY_FIELD_COUNT - 2..].array_windows();
         event.fields.len() >= MAX_FIELD_COUNT
             || late_fields.any(|[previous, field]| {
-                let mut objects = field.name.split(|&byte| byte == b'.');
-                (field.nesting.depth > 0 || field.name == previous.name)
-                    && objects
-                        .next()
-                        .is_some_and(|root| starts_with_name(name, root))
+                if field.nesting.depth == 0 {
+                    return field.name == previous.name && starts_with_name(name, field.name);
+                }
+                // A member's name does not show which of its objects is the array.
+                let root = field.name.split(|&byte| byte == b'.').next();
+                is_within_name(field.name, name)
+                    || root.is_some_and(|root| starts_with_name(name, root)) && !*is_outside_arrays
             })
     }
 

@@ -182,6 +182,20 @@ fn the_field_limit_is_a_gap_only_for_a_filter_that_it_can_affect() {
 }
 
 #[test]
+fn an_excess_array_of_objects_is_a_gap_only_for_its_members() {
+    let rows = r#"{"id":1},"#.repeat(95_000);
+    check_gaps(
+        &format!(r#""database_ms":5,"data":{{"status":200,"rows":[{rows}{{"id":7,"size":9}}]}}"#),
+        &[
+            ("data.rows.id>6", true),
+            ("data.rows.size>6", true),
+            ("data.status>=500", false),
+            ("database_ms>100", false),
+        ],
+    );
+}
+
+#[test]
 fn an_ambiguous_number_is_a_gap_only_for_a_filter_that_it_can_affect() {
     check_gaps(
         r#""delay":"123,456""#,
