@@ -6,7 +6,7 @@
 
 **Cause.** Every later field of one name counts as an array element.
 
-**Fix.** A pair in an exception's line is left out if it equals the first, from an earlier line.
+**Fix.** A pair in an exception's line is left out if it repeats one of an earlier line (see bug 1378).
 
 **Test.** `pair_that_an_exception_repeats_is_summed_once`, and `known_issue_1342_repeated_json_key_is_summed_once` for the rest.
 

@@ -310,8 +310,11 @@ impl IdFields {
                 }
                 // Beside the exact name, another spelling is another field, as `order.id` is beside `order_id`.
                 IdField::Other(Target::Named(name))
-                    if (event.fields())
-                        .any(|field| field.name == name.as_bytes() && !field.is_mention) =>
+                    if (event.fields()).any(|field| {
+                        field.name == name.as_bytes()
+                            && !field.is_mention
+                            && self.parse_id(seed, rank, field.value).is_some()
+                    }) =>
                 {
                     let fields = event.fields().filter(|field| {
                         field.name == name.as_bytes()

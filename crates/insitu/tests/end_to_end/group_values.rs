@@ -484,6 +484,8 @@ fn exact_name_outranks_its_other_spellings() {
 fn pair_that_an_exception_repeats_is_summed_once() {
     let messages = [
         "repeated amount=5\na.CardException: declined amount=5\n\tat a.B.c(B.java:1)\nCaused by: a.Denial: amount=5",
+        "chained\na.CardException: sku=a amount=5\nCaused by: a.Denial: sku=b amount=5",
+        "several amount=5 amount=7\na.CardException: amount=5 amount=7",
         "listed\namount=5\namount=5",
         "thrown\na.CardException: amount=5 amount=5",
     ];
@@ -492,6 +494,8 @@ fn pair_that_an_exception_repeats_is_summed_once() {
         ["--by=service", "--value=amount"],
         &[
             ("repeated", &["shop 1 5 0"]),
+            ("chained", &["shop 1 10 0"]),
+            ("several", &["shop 1 12 0"]),
             ("listed", &["shop 1 10 0"]),
             ("thrown", &["shop 1 10 0"]),
         ],
@@ -589,4 +593,25 @@ fn error_is_no_variant_of_informational_templates() {
             .any(|row| row["template"] == "payment was declined"),
         "{rows:?}"
     );
+}
+
+#[test]
+fn placeholder_under_the_exact_name_hides_no_other_spelling() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let events = (0..REPEAT_COUNT).map(|second| {
+        let placeholder = ["", "-"][second as usize % 2];
+        (
+            second,
+            json!({"message": "paid", "orderId": "o-5", "order_id": placeholder}),
+        )
+    });
+    write_log(logs.path(), "node", "shop", events);
+    check_rows(logs.path(), &[(&["--by=order_id"], &["o-5 1 - 0"])]);
+    let cluster = start_cluster(logs.path());
+    let (_, summary) = run_command(
+        &cluster.client,
+        &["traces", "{paid}", "--key=order_id", "-n0"],
+    );
+    assert_eq!(summary["count"]["total"], 1);
 }

@@ -157,16 +157,22 @@ impl Features {
     /// For the matches, the ascending hashes of the values that can be a row. `None` if the sample is so small that
     /// any can.
     pub fn list_candidates(&self) -> Option<Vec<u32>> {
+        // Agents of f0cb4ee hash each name as logged.
+        let mut spellings: HashMap<Vec<u8>, Vec<Vec<u8>>> = HashMap::default();
+        for name in self.fields.keys() {
+            let names = spellings
+                .entry(normalize_name(name))
+                .or_insert_with_key(|key| vec![key.clone()]);
+            names.push(name.as_bytes().to_vec());
+        }
         let mut merged = self.clone();
         merge_spellings([&mut merged, &mut Features::default()]);
         let values = merged.fields.iter().flat_map(|(name, values)| {
             let frequent = values.iter().filter(|(value, items)| {
                 items.len() >= MIN_ID_MATCHES && !is_in_ranges(name, value)
             });
-            // Agents of f0cb4ee hash the name as logged.
-            frequent.flat_map(move |(value, _)| {
-                [name.as_bytes(), &normalize_name(name)].map(|name| hash_value(name, value))
-            })
+            let names = &spellings[&normalize_name(name)];
+            frequent.flat_map(move |(value, _)| names.iter().map(|name| hash_value(name, value)))
         });
         let mut candidates = Vec::from_iter(values);
         candidates.sort_unstable();
@@ -283,7 +289,9 @@ mod tests {
             baseline.add_value(item, NODE_FIELD, b"a");
             baseline.add_value(item, "TenantID", format!("t{}", item % 4).as_bytes());
         }
-        baseline.pool_other_values(&matches.list_candidates().unwrap());
+        let candidates = matches.list_candidates().unwrap();
+        assert!(candidates.contains(&hash_value(b"tenantId", "t0")));
+        baseline.pool_other_values(&candidates);
         let rows = rank_differences(matches, baseline, ("", &[]));
         let shares = Vec::from_iter(rows.iter().map(|row| (row.share, row.baseline_share)));
         assert_eq!(shares, [(1.0, 0.25)]);

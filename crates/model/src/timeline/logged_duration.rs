@@ -5,7 +5,7 @@ use insitu_formats::{Event, LineFormat, Role};
 use insitu_query::Micros;
 use insitu_query::duration::{get_unit_length, parse_logged_nanoseconds};
 use insitu_query::number::{CommaMeaning, Number};
-use insitu_query::time::{DAY, MINUTE};
+use insitu_query::time::{DAY, HOUR, MINUTE};
 use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
@@ -70,7 +70,15 @@ pub fn find_logged_duration(event: &Event<'_>) -> Option<LoggedDuration> {
         .filter(|field| field.role == Role::Other);
     let lengths =
         fields.filter_map(|field| Some((read_field(field.name, field.value)?, field.name)));
-    let (length, name) = lengths.max().or_else(|| {
+    // Beside another field, a long `duration` may be that of a lease or a song.
+    let get_rank = |&(length, name): &(Micros, _)| {
+        (
+            length < MINUTE || !b"duration".eq_ignore_ascii_case(name),
+            length,
+            name,
+        )
+    };
+    let (length, name) = lengths.max_by_key(get_rank).or_else(|| {
         let length = MESSAGE_PREFIXES.iter().find_map(|prefix| {
             let start = prefix.find(event.message)? + prefix.needle().len();
             read_measured_value(&event.message[start..])
@@ -109,6 +117,14 @@ fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {
     let mut suffixes =
         (STEMS.iter()).filter_map(|stem| buffer[..length].strip_prefix(stem.as_bytes()));
     suffixes.find_map(|suffix| match suffix {
+        // Under other names, `17:19:43` may be a time of day.
+        _ if value.get(2) == Some(&b':')
+            && !buffer.starts_with(b"elapsed")
+            && !buffer.starts_with(b"took")
+            && !(buffer.starts_with(b"duration") && value.contains(&b'.')) =>
+        {
+            None
+        }
         [] if buffer[..length] == *b"duration" => read_measured_value(value),
         [] => read_value(value, None),
         _ => read_value(value, Some(find_unit(suffix)?)),
@@ -153,10 +169,11 @@ fn read_value(text: &[u8], default_unit: Option<f64>) -> Option<Micros> {
     Some(length.round() as Micros).filter(|length| (0..=MAX_DURATION).contains(length))
 }
 
-/// Like [`read_value`], for a `text` that may also be a lifetime or a size. That has whole minutes, as `30m0s` and `512m` do.
+/// Like [`read_value`], for a `text` that may also be a lifetime or a size. That has hours or whole minutes, as `30m0s` and `512m` do.
 fn read_measured_value(text: &[u8]) -> Option<Micros> {
     let mut units = find_quantity(text).split(|byte| !byte.is_ascii_alphabetic());
     let first_unit = units.find(|unit| !unit.is_empty());
-    read_value(text, None)
-        .filter(|length| length % MINUTE != 0 || first_unit.and_then(find_unit).is_some())
+    read_value(text, None).filter(|length| {
+        length % MINUTE != 0 && *length < HOUR || first_unit.and_then(find_unit).is_some()
+    })
 }

@@ -176,6 +176,17 @@ fn durations_are_read_only_with_a_known_unit() {
         ("2026-02-02 08:00:00 INFO took 1m5.2s.", Some(65_200_000)),
         ("2026-02-02 08:00:00 INFO took 5 ms, 2 rows", Some(5_000)),
         ("2026-02-02 08:00:00 INFO took 1m 5s", Some(65_000_000)),
+        (
+            r#"{"requestTime":"17:19:43.120","duration_ms":40}"#,
+            Some(40_000),
+        ),
+        (r#"{"msg":"played","duration":"00:03:25"}"#, None),
+        (
+            "level=info msg=played duration=3m25s elapsed_ms=40",
+            Some(40_000),
+        ),
+        ("level=info msg=leased duration=23h59m59.9s", None),
+        (r#"{"msg":"done","Elapsed":"00:00:02.5"}"#, Some(2_500_000)),
         ("2026-02-02 08:00:00 INFO took 1 second", Some(1_000_000)),
         ("2026-02-02 08:00:00 INFO took 512m of heap", None),
         (&format!("{access} rt=0.016"), Some(16_000)),

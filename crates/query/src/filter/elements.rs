@@ -3,6 +3,7 @@
 use super::{SourceFields, Target};
 use crate::names::{get_spelling_distance, is_same_name};
 use insitu_formats::{Event, has_exception_name, is_exception_head};
+use std::collections::BTreeSet;
 
 /// Where in an event a value is from.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +55,19 @@ impl Target {
                 indexes.next().and_then(|first| {
                     (std::iter::once(first).chain(indexes))
                         .filter(|&index| fields[index].is_mention == fields[first].is_mention)
-                        .min_by_key(|&index| get_spelling_distance(fields[index].name, name))
+                        .min_by_key(|&index| {
+                            let is_placeholder = matches!(fields[index].value, b"" | b"-");
+                            (
+                                is_placeholder,
+                                get_spelling_distance(fields[index].name, name),
+                            )
+                        })
+                        .and_then(|best| {
+                            (first..=best).find(|&index| {
+                                (fields[index].name, fields[index].is_mention)
+                                    == (fields[best].name, fields[best].is_mention)
+                            })
+                        })
                 })
             }
             _ => None,
@@ -64,12 +77,13 @@ impl Target {
             .flatten();
         let indexes = first_index.map_or(0..0, |first_index| first_index..fields.len());
         let first_index = indexes.start;
+        let mut own_values = BTreeSet::new();
         let elements = indexes.filter(move |&index| {
             let (first, field) = (&fields[first_index], &fields[index]);
             first.name == field.name
                 && (first.is_derived, first.is_mention) == (field.is_derived, field.is_mention)
                 && !(field.is_mention
-                    && is_repeated_by_exception(message, first.value, field.value))
+                    && is_repeated_by_exception(message, field.value, &mut own_values))
         });
         (matches.into_iter())
             .chain(elements.map(move |index| (ElementPosition::Field(index), fields[index].value)))
@@ -77,14 +91,20 @@ impl Target {
     }
 }
 
-/// Whether `value` equals `first`, and lies in a later line of `message` that starts with an exception.
-fn is_repeated_by_exception(message: &[u8], first: &[u8], value: &[u8]) -> bool {
+/// Whether `value` is one of `own_values`, and its line of `message` starts with an exception. A `value` of any other
+/// line is added to `own_values`.
+fn is_repeated_by_exception<'a>(
+    message: &[u8],
+    value: &'a [u8],
+    own_values: &mut BTreeSet<&'a [u8]>,
+) -> bool {
     const MAX_COLUMN: usize = 1024;
-    let get_offset = |text: &[u8]| text.as_ptr().addr().wrapping_sub(message.as_ptr().addr());
-    let between = (message.get(get_offset(first)..get_offset(value))).unwrap_or_default();
-    let between = &between[between.len().saturating_sub(MAX_COLUMN)..];
-    first == value
-        && memchr::memrchr(b'\n', between).is_some_and(|index| {
-            is_exception_head(&between[index + 1..]) || has_exception_name(&between[index + 1..])
-        })
+    let offset = value.as_ptr().addr().wrapping_sub(message.as_ptr().addr());
+    let before = (message.get(offset.saturating_sub(MAX_COLUMN)..offset)).unwrap_or_default();
+    let line = &before[memchr::memrchr(b'\n', before).map_or(0, |index| index + 1)..];
+    if is_exception_head(line) || has_exception_name(line) {
+        return own_values.contains(value);
+    }
+    own_values.insert(value);
+    false
 }

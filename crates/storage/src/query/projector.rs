@@ -13,7 +13,6 @@ use crate::index::dictionary::{FieldKey, Kind, Shape, Template};
 use foldhash::HashMap;
 use insitu_model::aggregate::{GroupBy, is_packed, pack_elements};
 use insitu_query::filter::{SourceFields, Target};
-use insitu_query::names::get_spelling_distance;
 use std::sync::Arc;
 
 /// In place of a shape's class: some value must be read from the log, or the shape has not occurred yet.
@@ -222,26 +221,17 @@ impl<'a> Projector<'a> {
                 (Target::Extracted(_), _) => return None,
                 _ => {}
             }
-            let list_matching = || {
-                templates().filter(|(_, template)| is_aggregated(target, &template.field, source))
-            };
-            let is_mention = |template: &Template| template.field.targets & FieldKey::MENTION != 0;
-            let is_first_mention = list_matching().next().map(|(_, first)| is_mention(first));
-            let get_rank = |template: &Template| match target {
-                Target::Named(name) => (
-                    Some(is_mention(template)) != is_first_mention,
-                    get_spelling_distance(&template.field.name, name),
-                ),
-                _ => (false, 0),
-            };
-            let min_rank = list_matching()
-                .map(|(_, template)| get_rank(template))
-                .min();
             let mut matching =
-                list_matching().filter(|(_, template)| Some(get_rank(template)) == min_rank);
+                templates().filter(|(_, template)| is_aggregated(target, &template.field, source));
             let Some((id, first)) = matching.next() else {
                 return constant(target.get_source_value(source));
             };
+            // Which of several spellings counts depends on their values.
+            if matches!(target, Target::Named(_))
+                && (matching.clone()).any(|(_, template)| template.field.name != first.field.name)
+            {
+                return None;
+            }
             // The elements of an array, as `Target::list_elements` finds them.
             let others = matching.map(|(_, template)| template).filter(|template| {
                 matches!(target, Target::Named(_))
