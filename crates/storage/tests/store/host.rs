@@ -170,7 +170,8 @@ fn file_whose_format_could_not_be_read_is_a_gap() {
     let is_settled = |path| insitu_logfiles::Stamp::read(path).unwrap().is_settled();
     wait_until(|| is_settled(&path) && is_settled(&node.logs));
     let store = open_scanning(&node.logs);
-    store.list_services();
+    // Lists the file without reading its format.
+    store.list_stream_identities();
     let limit = getrlimit(Resource::Nofile);
     setrlimit(
         Resource::Nofile,
