@@ -615,3 +615,9 @@ fn placeholder_under_the_exact_name_hides_no_other_spelling() {
     );
     assert_eq!(summary["count"]["total"], 1);
 }
+
+#[test]
+fn index_sums_a_pair_once_that_an_exception_repeats() {
+    let event = json!({"message": "failed amount=5\na.PayException: amount=5"});
+    check_events(&[event], &[(&["--value=amount"], &[" 1 5 0"])]);
+}

@@ -116,15 +116,14 @@ fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {
     }
     let mut suffixes =
         (STEMS.iter()).filter_map(|stem| buffer[..length].strip_prefix(stem.as_bytes()));
+    // Under other names, `17:19:43` may be a time of day.
+    let allows_colons = || {
+        buffer.starts_with(b"elapsed")
+            || buffer.starts_with(b"took")
+            || buffer.starts_with(b"duration") && value.contains(&b'.')
+    };
     suffixes.find_map(|suffix| match suffix {
-        // Under other names, `17:19:43` may be a time of day.
-        _ if value.get(2) == Some(&b':')
-            && !buffer.starts_with(b"elapsed")
-            && !buffer.starts_with(b"took")
-            && !(buffer.starts_with(b"duration") && value.contains(&b'.')) =>
-        {
-            None
-        }
+        _ if value.get(2) == Some(&b':') && !allows_colons() => None,
         [] if buffer[..length] == *b"duration" => read_measured_value(value),
         [] => read_value(value, None),
         _ => read_value(value, Some(find_unit(suffix)?)),

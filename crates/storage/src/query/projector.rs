@@ -241,6 +241,10 @@ impl<'a> Projector<'a> {
                         == 0
             });
             let elements: Vec<&Template> = [first].into_iter().chain(others).collect();
+            // Only the log shows whether an exception repeats a pair.
+            if elements.len() > 1 && first.field.targets & FieldKey::MENTION != 0 {
+                return None;
+            }
             if elements.iter().all(|template| template.kind == Kind::Exact) {
                 return Some(Projected::Constant(pack_elements(
                     elements.iter().map(|template| &*template.text),
