@@ -39,6 +39,6 @@ mod tuple_cache;
 
 pub use config::{AgentDirectories, IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;
-pub use insitu_scheduler::Scheduler;
+pub use insitu_scheduler::{Scheduler, start_wait};
 pub use source::Source;
 pub use store::{Store, open_store};

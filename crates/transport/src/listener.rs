@@ -4,6 +4,7 @@ use crate::connection::{ChannelAcceptor, Connection, send_refusal};
 use crate::frame::ChannelId;
 use crate::inventory::answer_offer;
 use crate::lanes::{ConnectionToken, LANE_COUNT, LaneAdder, derive_token};
+use crate::network::{Pool, check_host_name};
 use crate::socket::Socket;
 use crate::tls::{Endpoint, HANDSHAKE_TIMEOUT, Protocol, Session, run_with_timeout};
 use crate::{
@@ -13,7 +14,7 @@ use foldhash::HashMap;
 use insitu_trust::{Identity, Role, TrustStore, get_current_time};
 use parking_lot::Mutex;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -30,6 +31,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An agent's side of the connections that nodes and users make to it.
 pub struct Listener {
     endpoint: Arc<Endpoint>,
+    outgoing_pool: Weak<Pool>,
     trust: Arc<TrustStore>,
     incoming: mpsc::Sender<Incoming>,
     /// Of the connections of nodes, each with its peer's name.
@@ -49,6 +51,7 @@ impl Listener {
         let (incoming, receiver) = mpsc::channel(INCOMING_QUEUE_LENGTH);
         let listener = Arc::new(Listener {
             endpoint: network.endpoint.clone(),
+            outgoing_pool: Arc::downgrade(&network.pool),
             trust,
             incoming,
             lane_adders: Mutex::default(),
@@ -124,6 +127,7 @@ impl Listener {
         let socket = stream.get_ref().0;
         let (adder, new_lanes) = LaneAdder::create_queue(socket);
         if peer.role == Role::Node {
+            check_host_name(&self.outgoing_pool, &peer.name).await;
             self.lane_adders
                 .lock()
                 .insert(token, (peer.name.clone(), adder));

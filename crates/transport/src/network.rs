@@ -10,6 +10,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use insitu_trust::{Credential, SignedInventory, Signer, TrustStore, UserSigner, get_current_time};
 use parking_lot::Mutex;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::io::AsyncWriteExt;
@@ -23,26 +24,32 @@ const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_LANE_HANDSHAKES: usize = 8;
 /// Of the request that shows a user's credential not to be revoked, in microseconds.
 const PROOF_LIFETIME: i64 = 600_000_000;
+/// How often the host name of a connection that is in use is resolved again.
+const RESOLUTION_PERIOD: Duration = Duration::from_secs(10);
+/// How long an incoming connection waits for the resolution of its node's host name.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_millis(250);
 
-type Pool = Mutex<HashMap<String, PoolEntry>>;
+pub(crate) type Pool = Mutex<HashMap<String, PoolEntry>>;
 
 /// The [`Network`] over mutual TLS. Create and use it inside a Tokio runtime.
 pub struct TlsNetwork {
     pub(crate) endpoint: Arc<Endpoint>,
-    pool: Arc<Pool>,
+    pub(crate) pool: Arc<Pool>,
 }
 
-struct PoolEntry {
+pub(crate) struct PoolEntry {
     address: String,
     credential: Arc<Credential>,
     attempt: Shared<BoxFuture<'static, Result<Arc<Link>, TransportError>>>,
     last_use: Instant,
+    last_resolution: Instant,
 }
 
 /// The pool's hold on a connection. Without it, the connection closes after its last channel.
 struct Link {
     connection: Connection,
     peer_expiry: i64,
+    peer_ip: Option<IpAddr>,
 }
 
 impl Drop for Link {
@@ -62,6 +69,7 @@ impl PoolEntry {
             let link = Link {
                 connection: connection.clone(),
                 peer_expiry: session.peer.expiry,
+                peer_ip: session.stream.get_ref().0.get_peer_ip(),
             };
             let token = derive_token(&session.stream)?;
             let (adder, new_lanes) = LaneAdder::create_queue(session.stream.get_ref().0);
@@ -89,7 +97,24 @@ impl PoolEntry {
             credential,
             attempt,
             last_use: Instant::now(),
+            last_resolution: Instant::now(),
         }
+    }
+
+    /// Starts a task that fails the connection if its host name now leads only to other machines.
+    fn spawn_resolution(&mut self) -> Option<tokio::task::JoinHandle<()>> {
+        self.last_resolution = Instant::now();
+        let address = Some(self.address.clone()).filter(|it| it.parse::<SocketAddr>().is_err())?;
+        let link = self.attempt.peek()?.clone().ok()?;
+        let peer_ip = link.peer_ip?;
+        Some(tokio::spawn(async move {
+            if let Ok(mut addresses) = tokio::net::lookup_host(address.clone()).await
+                && addresses.all(|it| it.ip().to_canonical() != peer_ip)
+            {
+                let cause = format!("{address} no longer resolves to {peer_ip}");
+                (link.connection.multiplexer.lock()).fail(TransportError::Unreachable(cause));
+            }
+        }))
     }
 
     /// Whether the connection works or is still being made.
@@ -102,6 +127,14 @@ impl PoolEntry {
                     && link.connection.multiplexer.lock().check_health().is_ok()
             }
         }
+    }
+}
+
+/// Call it for each connection from `node`, which may have started on another machine under the same host name.
+pub(crate) async fn check_host_name(pool: &Weak<Pool>, node: &str) {
+    let task = (pool.upgrade()).and_then(|pool| pool.lock().get_mut(node)?.spawn_resolution());
+    if let Some(task) = task {
+        let _ = tokio::time::timeout(RESOLUTION_TIMEOUT, task).await;
     }
 }
 
@@ -200,6 +233,9 @@ impl Network for TlsNetwork {
                         && entry.is_alive() =>
                 {
                     entry.last_use = Instant::now();
+                    if entry.last_use - entry.last_resolution >= RESOLUTION_PERIOD {
+                        entry.spawn_resolution();
+                    }
                     entry.attempt.clone()
                 }
                 _ => {

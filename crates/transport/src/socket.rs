@@ -3,6 +3,7 @@
 use bytes::{Buf, BytesMut};
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -54,10 +55,12 @@ impl Socket {
         })
     }
 
+    pub(crate) fn get_peer_ip(&self) -> Option<IpAddr> {
+        Some(self.stream.peer_addr().ok()?.ip().to_canonical())
+    }
+
     pub(crate) fn is_loopback(&self) -> bool {
-        self.stream
-            .peer_addr()
-            .is_ok_and(|address| address.ip().to_canonical().is_loopback())
+        self.get_peer_ip().is_some_and(|ip| ip.is_loopback())
     }
 }
 

@@ -6,7 +6,7 @@ use crate::config::{AgentFile, LimitsTable};
 use anyhow::{Context, ensure};
 use insitu_cluster::Limits;
 use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
-use insitu_storage::{AgentDirectories, Scheduler, Store, StoreConfig};
+use insitu_storage::{AgentDirectories, Scheduler, Store, StoreConfig, start_wait};
 use insitu_trust::{Node, TrustStore, Verifier};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,18 +34,50 @@ const THREAD_KEYS: [&str; 3] = [
     "limits.nice",
 ];
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const LABEL_POLL_PERIOD: Duration = Duration::from_millis(2);
 
 /// The current store. A snapshot of an earlier one stays valid.
-pub struct ReloadableStore(RwLock<Arc<Store>>);
+#[derive(Clone)]
+pub struct ReloadableStore {
+    current: Arc<RwLock<OpenedStore>>,
+    trust: Arc<TrustStore>,
+    /// The access groups that this view of the store is limited to.
+    groups: Option<Vec<String>>,
+}
+
+struct OpenedStore {
+    store: Arc<Store>,
+    /// The inventory's entry whose labels `store` has.
+    node: Node,
+}
 
 impl ReloadableStore {
-    fn get_store(&self) -> Arc<Store> {
-        self.0.read().clone()
+    fn get_store(&self) -> Arc<dyn LogStore> {
+        let store = self.current.read().store.clone();
+        match &self.groups {
+            Some(groups) => store.limit_to_groups(groups),
+            None => store,
+        }
+    }
+
+    /// Waits until the store has the labels of the current inventory, which the query of `work` may just have brought.
+    fn wait_for_labels(&self, work: &Work) {
+        let is_outdated = || {
+            let (inventory, current) = (self.trust.get_inventory(), self.current.read());
+            (inventory.find_node(&current.node.name))
+                .is_some_and(|node| node.labels != current.node.labels)
+        };
+        if is_outdated() {
+            let _wait = start_wait();
+            while is_outdated() && !work.is_cancelled.load(Relaxed) {
+                std::thread::sleep(LABEL_POLL_PERIOD);
+            }
+        }
     }
 
     /// Stores the files' IDs, write times and access groups before an exit. A hung disk does not prevent that exit.
     pub async fn save_state(&self) {
-        let store = self.get_store();
+        let store = self.current.read().store.clone();
         let save = tokio::task::spawn_blocking(move || store.save_state());
         if tokio::time::timeout(SAVE_TIMEOUT, save).await.is_err() {
             tracing::warn!("the state of the log files was not stored within {SAVE_TIMEOUT:?}");
@@ -53,10 +85,15 @@ impl ReloadableStore {
     }
 
     /// The old store answers until the new one is ready.
-    fn reopen(&self, config: StoreConfig, directories: AgentDirectories) -> anyhow::Result<()> {
-        let old_store = self.get_store();
-        let store = old_store.reopen(config, directories)?;
-        *self.0.write() = Arc::new(store);
+    fn reopen(
+        &self,
+        config: StoreConfig,
+        directories: AgentDirectories,
+        node: Node,
+    ) -> anyhow::Result<()> {
+        let old_store = self.current.read().store.clone();
+        let store = Arc::new(old_store.reopen(config, directories)?);
+        *self.current.write() = OpenedStore { store, node };
         Ok(())
     }
 }
@@ -64,10 +101,12 @@ impl ReloadableStore {
 #[deny(clippy::missing_trait_methods)]
 impl LogStore for ReloadableStore {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
+        self.wait_for_labels(&work);
         self.get_store().open_snapshot(work)
     }
 
     fn reopen_snapshot(&self, work: Arc<Work>, bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
+        self.wait_for_labels(&work);
         self.get_store().reopen_snapshot(work, bounds)
     }
 
@@ -76,7 +115,10 @@ impl LogStore for ReloadableStore {
     }
 
     fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore> {
-        self.get_store().limit_to_groups(groups)
+        Arc::new(ReloadableStore {
+            groups: Some(groups.to_vec()),
+            ..self.clone()
+        })
     }
 
     fn list_services(&self) -> BTreeSet<String> {
@@ -129,7 +171,14 @@ impl Reloader {
         let store_config = build_store_config(config, node, seed, parts.scheduler.clone())?;
         let store = Store::open(store_config, get_directories(config))?;
         Ok(Reloader {
-            store: Arc::new(ReloadableStore(RwLock::new(Arc::new(store)))),
+            store: Arc::new(ReloadableStore {
+                current: Arc::new(RwLock::new(OpenedStore {
+                    store: Arc::new(store),
+                    node: node.clone(),
+                })),
+                trust: trust.clone(),
+                groups: None,
+            }),
             path: path.to_owned(),
             values: flatten_values(config),
             node: node.clone(),
@@ -170,7 +219,8 @@ impl Reloader {
             let (config, scheduler) = (&self.applied_config, self.parts.scheduler.clone());
             let store_config =
                 build_store_config(config, node, inventory.fingerprint_seed, scheduler)?;
-            self.store.reopen(store_config, get_directories(config))?;
+            self.store
+                .reopen(store_config, get_directories(config), node.clone())?;
             self.node = node.clone();
             tracing::info!("applied the inventory's labels");
         }
@@ -208,7 +258,8 @@ impl Reloader {
         if applied_keys.iter().any(|key| is_listed(key, &STORE_KEYS))
             || node.labels != self.node.labels
         {
-            self.store.reopen(store_config, get_directories(&config))?;
+            self.store
+                .reopen(store_config, get_directories(&config), node.clone())?;
             self.node = node.clone();
             self.applied_config = config;
         }

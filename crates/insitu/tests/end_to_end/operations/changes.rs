@@ -320,6 +320,98 @@ fn published_labels_apply_without_a_reload() {
 }
 
 #[test]
+fn query_that_brings_new_labels_finds_them() {
+    let installation = Installation::start(&["a", "b"]);
+    let path = installation.get_path("inventory.toml");
+    let inventory = fs::read_to_string(&path).unwrap();
+    for tier in 0..10 {
+        let scope = ["--all-groups", "--groups=default"][tier % 2];
+        let renewal = installation.run_operator_command(&["user", "add", "admin", scope]);
+        assert_output(&renewal, 0, "");
+        let defaults = format!("[defaults]\nlabels.tier = 't{tier}'");
+        fs::write(&path, inventory.replace("[defaults]", &defaults)).unwrap();
+        assert_output(&installation.run_init(), 0, "inventory");
+        let line_count = count_lines(&installation, &format!("tier:t{tier}"));
+        assert_eq!(line_count, 2 * LINES_PER_NODE);
+    }
+}
+
+#[test]
+fn node_moves_with_its_host_name() {
+    check_host_name_move(false);
+}
+
+#[test]
+#[should_panic(expected = "a ready node's old machine is read")]
+fn known_issue_1362_node_with_a_cached_dns_answer_does_not_read_the_old_machine() {
+    check_host_name_move(true);
+}
+
+/// Only the agent of node a resolves the name, from its own `/etc/hosts`, which keeps the old address if `is_cached`.
+fn check_host_name_move(is_cached: bool) {
+    let mut installation = Installation::create(&["a", "b"]);
+    let address = installation.read_setting("cluster/nodes/b", "address");
+    let old_address: std::net::SocketAddrV4 = address.parse().unwrap();
+    let mut new_address = old_address;
+    // No process ID has this bit.
+    new_address.set_ip((old_address.ip().to_bits() | 1 << 22).into());
+    let path = installation.get_path("inventory.toml");
+    let inventory = fs::read_to_string(&path).unwrap();
+    let named_address = format!("b.test:{}", old_address.port());
+    let inventory = inventory.replace("metrics_listen", "# metrics_listen");
+    fs::write(path, inventory.replace(&address, &named_address)).unwrap();
+    fs::remove_dir_all(installation.get_path("cluster")).unwrap();
+    assert_output(&installation.run_init(), 0, "inventory 1");
+    let start_machine = |installation: &mut Installation, name, address: std::net::SocketAddrV4| {
+        let resolved_address = if is_cached { old_address } else { address };
+        let hosts = format!("{} b.test\n", resolved_address.ip());
+        fs::write(installation.get_path("hosts"), hosts).unwrap();
+        installation.copy_directory("cluster/nodes/b", name);
+        write_log(&installation.get_path(name).join("logs"), name);
+        super::membership::prepend_setting(installation, name, &format!("listen = '{address}'"));
+        installation.start_agent(name);
+    };
+    start_machine(&mut installation, "old", old_address);
+    installation.copy_directory("cluster/nodes/a", "a");
+    let script = r#"mount --bind ../hosts /etc/hosts && exec "$0" agent --config=agent.toml"#;
+    let mut agent = std::process::Command::new("unshare")
+        .args(["--map-root-user", "--mount", "sh", "-c", script, BINARY])
+        .current_dir(installation.get_path("a"))
+        .stdout(std::process::Stdio::piped())
+        .stderr(fs::File::create(installation.get_path("a/stderr")).unwrap())
+        .spawn()
+        .unwrap();
+    if std::io::Read::read_exact(agent.stdout.as_mut().unwrap(), &mut [0; 5]).is_err() {
+        agent.wait().unwrap();
+        let error = fs::read_to_string(installation.get_path("a/stderr")).unwrap();
+        assert!(
+            error.starts_with("unshare:") || error.starts_with("mount:"),
+            "{error}"
+        );
+        insitu_testkit::skip_test("namespaces", "cannot create a mount namespace");
+        return assert!(!is_cached, "skipped: a ready node's old machine is read");
+    }
+    let (admin, search) = (
+        installation.admin.clone(),
+        [&SEARCH_ALL[..], &["--coordinator=a"]].concat(),
+    );
+    let old_output = admin.run(&search);
+    start_machine(&mut installation, "new", new_address);
+    let result = wait_until("node a reads the new machine", TIMEOUT, || {
+        Ok(is_cached || String::from_utf8(admin.run(&search)?.stdout)?.contains("line 0 of new"))
+    });
+    let new_output = admin.run(&search);
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    assert_output(&old_output.unwrap(), 0, "line 0 of old");
+    result.unwrap();
+    let output = new_output.unwrap();
+    assert!(
+        output.exit_code != 0 || !String::from_utf8_lossy(&output.stdout).contains("line 0 of old"),
+        "a ready node's old machine is read"
+    );
+}
+
+#[test]
 fn reload_of_a_changed_address_asks_for_a_restart() {
     let installation = Installation::start(&["a"]);
     let config = fs::read_to_string(installation.get_path("a/agent.toml")).unwrap();
