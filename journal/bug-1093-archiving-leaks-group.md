@@ -5,6 +5,9 @@
 - **Cause.** The fix of bug 1060 compared the files' own bytes, and only for dated logs.
 - **Fix.** It compares samples of the content, also for undated logs of 64 KiB or more. A smaller one can be another job's equal output.
 - **Test.** `an_archived_copy_gets_the_group_of_its_deleted_source` in crates/logfiles/tests/files/access.rs.
-- **Left.** Such a small copy has the group of its path, since bug 1102 showed that it looks like another instance's log. `known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group` shows it.
-- **Later fix.** Such a copy gets the group once its source is truncated or deleted, if that was a live file and the copy is a rotation of its name without a live file. A listing in the middle of a `copytruncate`
-  had leaked it for good. It is still open until then. `a_small_undated_copy_gets_the_group_of_a_live_file_that_is_then_truncated` tests it.
+- **Second fix.** Such a small copy gets the group once its source is truncated or deleted, if that was a live file and the copy is a rotation of its name without a live file. A listing in the middle of a `copytruncate`
+  had leaked it for good. `a_small_undated_copy_gets_the_group_of_a_live_file_that_is_then_truncated` tests it.
+- **Third fix.** Until then, a file that would inherit the group needs both groups, and other users get a gap. Each listing decides that anew, so another instance's equal output is free again once either file changes.
+  `a_small_undated_copy_of_a_live_file_needs_its_group_before_the_truncation` and `another_instances_rotation_needs_no_group_of_an_equal_live_file` test it.
+- **Left.** A small copy of a rotation, a copy under another name, and one whose source grows on, have the group of their path. Bug 1102 showed that another instance's log has the same names, bytes and times.
+  `known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group` shows it.

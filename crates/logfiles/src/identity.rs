@@ -1,6 +1,7 @@
 //! Gives each generation an ID: the one that its content had in the last listing, or one derived from its start.
 
 mod absent;
+mod origins;
 
 pub(crate) use absent::AbsentIdentities;
 
@@ -343,6 +344,13 @@ pub(crate) fn update_identities(
             }
         }
     }
+    if group_history.has_named_group() {
+        origins::record_origins(group_history, streams, observations);
+        let copies = origins::find_possible_copies(group_history, streams, observations, comparer);
+        if copies != group_history.possible_copies {
+            Arc::make_mut(group_history).possible_copies = copies;
+        }
+    }
     absent_identities.remove_identities(&taken_ids);
     absent_identities.add_unlisted(&orphans, observation, group_history);
     absent_identities.update_unreadable(&orphans, &orphan_streams, observation);
@@ -418,7 +426,6 @@ fn assign_ids<'a>(
             .filter(|&length| Some(length) < min_length))
         .map(Reverse)
     });
-    let stream_hash = xxh3_64(files.real_path.as_os_str().as_encoded_bytes());
     for (member_index, fingerprint) in unknown {
         let member = &files.members[*member_index];
         let (path, file) = (
@@ -452,7 +459,7 @@ fn assign_ids<'a>(
             }
             Some(orphan) => (orphan.id, orphan.revision),
             None => (
-                derive_id(stream_hash, fingerprint, used_ids, retired_ids),
+                derive_id(&files.real_path, fingerprint, used_ids, retired_ids),
                 0,
             ),
         };
@@ -509,22 +516,27 @@ fn has_taken_over(
 }
 
 /// Hashes as little of `head` as tells generations apart, so that the result does not change as a file grows.
-fn derive_id(
-    stream_hash: u64,
-    file: &Fingerprint,
-    used_ids: &mut HashSet<u64>,
-    retired_ids: &RetiredIds,
-) -> u64 {
+fn hash_start(stream_path: &Path, file: &Fingerprint) -> u64 {
     let head = &*file.head;
     let first_line_end = || memchr::memchr(b'\n', head).map(|index| index + 1);
     let timed_line_end = find_timed_line_end(head);
     let length = timed_line_end.or_else(first_line_end).unwrap_or(head.len());
-    let mut id = xxh3_64_with_seed(&head[..length], stream_hash);
+    let stream_hash = xxh3_64(stream_path.as_os_str().as_encoded_bytes());
+    xxh3_64_with_seed(&head[..length], stream_hash)
+}
+
+fn derive_id(
+    stream_path: &Path,
+    file: &Fingerprint,
+    used_ids: &mut HashSet<u64>,
+    retired_ids: &RetiredIds,
+) -> u64 {
+    let mut id = hash_start(stream_path, file);
     // A program writes the same banner on each start, but the lines after it must get new IDs.
     let is_same_content =
         |id| file.is_distinctive() && retired_ids.contains(&hash_first_events(id, file));
     while (retired_ids.contains(&id) && !is_same_content(id)) || !used_ids.insert(id) {
-        id = xxh3_64_with_seed(head, id);
+        id = xxh3_64_with_seed(&file.head, id);
     }
     id
 }

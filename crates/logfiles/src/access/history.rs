@@ -16,6 +16,9 @@ pub(crate) struct GroupHistory {
     generations: HashMap<u64, KnownGroups>,
     /// By mount point.
     volumes: BTreeMap<OsString, Access>,
+    /// By ID, the groups of the live files that a generation may be a copy of. Each listing finds them again.
+    #[serde(skip)]
+    pub possible_copies: HashMap<u64, GroupSet>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -72,6 +75,9 @@ impl GroupHistory {
             && groups.ambiguous.is_subset(&groups.matched);
         let mut access = Access::for_sources(&known.named_sets);
         access.add_ambiguous_groups(ambiguous);
+        if let Some(source_groups) = self.possible_copies.get(&id) {
+            access.add_ambiguous_groups(source_groups);
+        }
         (access, (previous != Some(&known)).then_some(known))
     }
 
@@ -89,6 +95,18 @@ impl GroupHistory {
         for groups in known.into_iter().flat_map(|known| &known.named_sets) {
             access.add_affected_groups(groups);
         }
+    }
+
+    pub fn has_generation(&self, id: u64) -> bool {
+        self.generations.contains_key(&id)
+    }
+
+    /// Records that the generation `id` is the rotation that `groups` leaves in doubt.
+    pub fn record_rotation(&mut self, id: u64, groups: &PathGroups) {
+        let mut named = groups.get_named_groups();
+        named.insert_all(&groups.ambiguous);
+        let named_sets = &mut self.generations.entry(id).or_default().named_sets;
+        named_sets.extend((!named.is_empty()).then_some(named));
     }
 
     pub fn set_known_groups(&mut self, id: u64, known: KnownGroups) {

@@ -523,15 +523,46 @@ fn random_rotations_keep_each_line_in_its_group() {
 }
 
 #[test]
+fn a_small_undated_copy_of_a_live_file_needs_its_group_before_the_truncation() {
+    let directory = LogDirectory::new();
+    directory.write("p/a.log", "card declined\n");
+    let sources = ["p/*.log partner", "**/*.log"];
+    let catalog = open_catalog(&directory, &sources);
+    catalog.list();
+    directory.wait_for_settled_stamps();
+    directory.copy("p/a.log", "kept/a.log.1");
+    assert_views(&directory, &catalog, ["p/a.log gap:", "gap:"]);
+    drop(catalog);
+    let catalog = open_catalog(&directory, &sources);
+    assert_views(&directory, &catalog, ["p/a.log gap:", "gap:"]);
+    directory.write("p/a.log", "");
+    assert_views(&directory, &catalog, ["kept/a.log.1", ""]);
+}
+
+#[test]
+fn another_instances_rotation_needs_no_group_of_an_equal_live_file() {
+    let directory = LogDirectory::new();
+    let catalog = open_catalog(&directory, &["eu/*.log partner", "us/*.log"]);
+    for name in ["eu/job.log", "us/job.log"] {
+        directory.write(name, "done\n");
+        directory.wait_for_settled_stamps();
+        catalog.list();
+    }
+    directory.compress("us/job.log", "us/job.log.1.gz");
+    assert_views(&directory, &catalog, ["eu/job.log", "us/job.log.1.gz"]);
+}
+
+#[test]
 #[should_panic(expected = "the copy has left its source's group")]
 fn known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group() {
     let directory = LogDirectory::new();
-    directory.write("p/a.log", "card declined\n");
+    directory.write("p/a.log.1", "card declined\n");
     let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
     catalog.list();
-    directory.copy("p/a.log", "kept/a.log.1");
+    directory.wait_for_settled_stamps();
+    directory.copy("p/a.log.1", "kept/a.log.1");
     let view = describe_view(&directory, &catalog, "default");
-    assert_eq!(view, "", "the copy has left its source's group");
+    assert_ne!(view, "kept/a.log.1", "the copy has left its source's group");
 }
 
 #[test]
@@ -785,6 +816,27 @@ fn a_small_undated_copy_gets_the_group_of_a_live_file_that_is_then_truncated() {
         catalog.list();
         directory.write(name, "");
         assert_views(&directory, &catalog, expected);
+    }
+}
+
+/// Like an earlier release, a catalog without groups stores the IDs of the files and no groups.
+#[test]
+fn a_rotation_that_was_seen_without_recording_groups_needs_only_that_of_its_log() {
+    let directory = create_logs("a.log b.log attic/b.log");
+    let catalog = open_catalog(&directory, &["*.log", ""]);
+    catalog.list();
+    directory.rename("a.log", "attic/a.log.1");
+    directory.rename("attic/b.log", "attic/b.log.1");
+    directory.write("a.log", generate_lines(100..120));
+    catalog.list();
+    drop(catalog);
+    for _ in 0..2 {
+        let catalog = open_catalog(&directory, &["*.log partner", ""]);
+        assert_views(
+            &directory,
+            &catalog,
+            ["a.log attic/a.log.1 b.log gap:", "gap:"],
+        );
     }
 }
 
