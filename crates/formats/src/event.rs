@@ -1,7 +1,7 @@
 //! The parsed form of one event.
 
 use crate::limits::{MAX_ARRAY_FIELD_COUNT, MAX_FRAME_BYTES, MIN_CUT_BYTES};
-use crate::{Columns, Level, Skeleton};
+use crate::{Alternative, Columns, Level, Skeleton};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -186,6 +186,8 @@ pub struct Event<'a> {
     pub fields: &'a [Field<'a>],
     /// In the order of `fields`.
     pub sparse_arrays: &'a [SparseArray<'a>],
+    /// The other readings of the event's bytes. It is empty unless the event is *undecided*.
+    pub alternatives: &'a [Alternative<'a>],
     /// Set if the event was recognised as a variation of an earlier one, so that a consumer can reuse its work.
     pub skeleton: Option<&'a Skeleton>,
     /// The columns that the last header before the event names, unless they are the file's initial ones. A reader of

@@ -51,6 +51,7 @@ mod structured;
 mod tables;
 mod text;
 mod time;
+mod undecided;
 
 pub use context::{CONTEXT_BYTES, FileContext};
 pub use escape::{strip_color, strip_escaped_color, unescape};
@@ -68,3 +69,4 @@ pub use record_summary::RecordSummary;
 pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
 pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};
+pub use undecided::{Alternative, Reading};

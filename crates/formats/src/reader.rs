@@ -441,6 +441,7 @@ fn emit_event(
         parent_span_id: canonical.parent_span_id,
         fields,
         sparse_arrays: &record.sparse_arrays,
+        alternatives: &record.alternatives,
         skeleton,
         columns: clock.state.columns.as_ref(),
     });

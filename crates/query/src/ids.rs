@@ -85,6 +85,8 @@ impl IdKinds {
     pub const SEVERAL_TRACES: u8 = 16;
     /// Only for a set of events: one has [`Event::has_excess_fields`], so some of its IDs and values may be unnamed.
     pub const EXCESS_FIELDS: u8 = 32;
+    /// Only for a set of events: one [is undecided](Event::is_undecided).
+    pub const UNDECIDED: u8 = 64;
 
     #[inline]
     pub fn from_event(event: &Event<'_>) -> IdKinds {

@@ -8,7 +8,7 @@ use crate::fields::rank::{Origin, Rank, priority};
 use crate::id::form::IdForm;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::time::timestamp::Timestamp;
-use crate::{EnvelopeFormat, Field, Level, LineFormat, Nesting, Role, SparseArray};
+use crate::{Alternative, EnvelopeFormat, Field, Level, LineFormat, Nesting, Role, SparseArray};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 
@@ -57,6 +57,8 @@ pub struct Record<'a> {
     pub skeleton_fields: &'a [Field<'a>],
     pub sparse_arrays: ArenaVec<'a, SparseArray<'a>>,
     pub canonical: Canonical<'a>,
+    /// See [`Record::mark_undecided`].
+    pub alternatives: ArenaVec<'a, Alternative<'a>>,
     /// Further trace IDs, which may repeat. Each counts unless the first trace ID outranks it.
     pub more_trace_ids: ArenaVec<'a, (&'a [u8], Rank)>,
     pub(super) suppliers: Suppliers,
@@ -90,6 +92,7 @@ impl<'a> Record<'a> {
             skeleton_fields: &[],
             sparse_arrays: ArenaVec::new_in(arena),
             canonical: Canonical::default(),
+            alternatives: ArenaVec::new_in(arena),
             more_trace_ids: ArenaVec::new_in(arena),
             suppliers: Suppliers::default(),
             origin: Origin::Record,
