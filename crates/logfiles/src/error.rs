@@ -54,6 +54,9 @@ pub enum ReadError {
     Damaged(String),
     #[error("deleted or truncated during the query")]
     Gone,
+    /// The content has two readings. The text names the setting that decides it.
+    #[error("ambiguous: {0}")]
+    Ambiguous(String),
 }
 
 impl From<io::Error> for ReadError {

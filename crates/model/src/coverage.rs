@@ -91,6 +91,10 @@ pub enum GapReason {
     Unreadable,
     Damaged,
     Gone,
+    /// The agent had listed the content of this time, and it no longer exists.
+    Deleted,
+    /// The input has two readings, which give different answers to the query.
+    Ambiguous,
     /// The only reason that leaves a node complete.
     BeforeOldestLog,
     /// A later revision may cover the range. It never occurs in a final summary.

@@ -15,7 +15,7 @@ use insitu_query::time::Window;
 pub type FeatureLevel = u32;
 
 /// This release's level.
-pub const FEATURE_LEVEL: FeatureLevel = 2;
+pub const FEATURE_LEVEL: FeatureLevel = 3;
 /// From this level on, a node checks a resumed query for lost files, and reads context lines by their keys.
 pub(crate) const RESUMPTION_LEVEL: FeatureLevel = 2;
 /// From this level on, `-/health` is a negation, brackets are no part of an ID, and a long group value ends in its hash.

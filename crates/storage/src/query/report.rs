@@ -76,6 +76,7 @@ impl Findings {
             ReadError::Unreadable(_) => GapReason::Unreadable,
             ReadError::Damaged(_) => GapReason::Damaged,
             ReadError::Gone => GapReason::Gone,
+            ReadError::Ambiguous(_) => GapReason::Ambiguous,
         };
         let gap = Gap {
             window,
@@ -118,6 +119,12 @@ impl Findings {
     pub fn add_notice(&mut self, text: &str) {
         self.notices.insert(text.to_owned());
     }
+}
+
+fn describe_ambiguous_gap(gap: &Gap) -> Option<String> {
+    let detail = gap.detail.as_ref()?;
+    let path = gap.path.as_deref().unwrap_or("a log");
+    (gap.reason == GapReason::Ambiguous).then(|| format!("{path} is {detail}"))
 }
 
 fn is_inside_line(byte: u8) -> bool {
@@ -315,6 +322,7 @@ impl NodeSnapshot {
                     .filter_map(describe_zone),
             )
             .chain(self.has_excess_fields(window).then(|| EXCESS_NOTICE.into()))
+            .chain(gaps.iter().filter_map(describe_ambiguous_gap))
             .chain(self.findings.lock().notices.clone())
             .collect();
         let assumed_files = Vec::from_iter(self.findings.lock().assumed_files.clone());

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 /// The reasons for which a node reports content that it has read in part, or with `inventory`, nodes that the
 /// query has left out.
-const CONTENT_REASONS: [&str; 4] = ["unreadable", "damaged", "gone", "inventory"];
+const CONTENT_REASONS: [&str; 5] = ["unreadable", "damaged", "gone", "ambiguous", "inventory"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Inclusion {

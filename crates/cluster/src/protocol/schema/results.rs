@@ -227,7 +227,9 @@ tag_enum!(GapReason {
     13: Damaged,
     14: Gone,
     15: BeforeOldestLog,
-    16: Pending;
+    16: Pending,
+    17: Deleted,
+    18: Ambiguous;
     _ => Failed
 });
 tag_enum!(Round {
