@@ -4,14 +4,11 @@ use crate::long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use crate::source::Source;
 use crate::stream::undated::EventDater;
 use insitu_formats::limits::MAX_FRAME_BYTES;
-use insitu_formats::{
-    Columns, Event, EventReader, Format, Micros, ReadState, Resolution, YearStart,
-};
+use insitu_formats::{EventReader, Format, Micros, ReadState, YearStart};
+use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Locator, Stage};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
-use insitu_query::ids::IdKinds;
-use insitu_query::time::{SECOND, Window};
-use serde::{Deserialize, Serialize};
+use insitu_query::time::SECOND;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
@@ -21,86 +18,6 @@ pub const READ_BYTES: usize = 256 << 10;
 const CACHE_LINE_BYTES: usize = 64;
 /// How long a file must be idle before its unterminated last line counts as an event.
 const SETTLE_TIME: Micros = SECOND;
-
-/// A frame boundary from which parsing can resume.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cursor {
-    pub offset: u64,
-    pub state: ReadState,
-}
-
-/// The times of a set of events, which need not be in time order, and the kinds of their IDs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimeRange {
-    pub min: Micros,
-    pub max: Micros,
-    pub ids: IdKinds,
-}
-
-impl Default for TimeRange {
-    fn default() -> TimeRange {
-        TimeRange {
-            min: Micros::MAX,
-            max: Micros::MIN,
-            ids: IdKinds::default(),
-        }
-    }
-}
-
-impl TimeRange {
-    pub fn add_event(&mut self, event: &Event<'_>) {
-        self.min = self.min.min(event.time);
-        self.max = self.max.max(event.time);
-        self.ids.0 |= IdKinds::from_event(event).0;
-        self.ids.0 |= IdKinds::EXCESS_FIELDS * u8::from(event.has_excess_fields());
-    }
-
-    pub fn merge(self, other: TimeRange) -> TimeRange {
-        TimeRange {
-            min: self.min.min(other.min),
-            max: self.max.max(other.max),
-            ids: IdKinds(self.ids.0 | other.ids.0),
-        }
-    }
-
-    /// The smallest window with all events. It overlaps no window if there is no event.
-    pub fn to_window(self) -> Window {
-        Window {
-            since: self.min,
-            until: self.max.saturating_add(1),
-        }
-    }
-}
-
-/// Where an event is, and what a parse of its frame alone cannot tell.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Locator {
-    /// The event's identity within its generation.
-    pub offset: u64,
-    /// Whole frames, one of which holds the event.
-    pub frames: Range<u64>,
-    /// The bytes of `frames` that the index attributes to other events, or 0. See [`Locator::estimate_length`].
-    pub excess_length: u32,
-    pub time: Micros,
-    pub resolution: Resolution,
-    /// At the start of `frames`. See [`Event::columns`].
-    pub columns: Option<Arc<Columns>>,
-}
-
-impl Locator {
-    /// The length of the event's text, by which a page is sized before it is read.
-    pub fn estimate_length(&self) -> u64 {
-        self.frames.end - self.frames.start - u64::from(self.excess_length)
-    }
-}
-
-pub struct LocatedEvent<'a, 'b> {
-    pub event: &'a Event<'b>,
-    pub locator: Locator,
-    /// The bytes that the event's ranges refer to, and their offset in the generation.
-    pub buffer: &'a [u8],
-    pub buffer_offset: u64,
-}
 
 /// Parses `buffer`, which starts at `buffer_offset`, and returns the length of the frames that it read.
 pub fn parse_events(
@@ -190,17 +107,17 @@ impl Content {
         }
     }
 
-    pub fn get_start(&self) -> Cursor {
+    pub fn get_start(&self) -> FrameCursor {
         let mut state = ReadState::new(self.assumed_start).with_year_start(self.year_start);
         state.starts_in_second_pass = self.starts_in_second_pass;
-        Cursor {
+        FrameCursor {
             offset: self.generation.start,
             state,
         }
     }
 
     /// Whether a parse from `cursor` gives events the dates that they have now.
-    pub fn has_dates_of(&self, cursor: &Cursor) -> bool {
+    pub fn has_dates_of(&self, cursor: &FrameCursor) -> bool {
         cursor.state.get_assumed_start() == self.assumed_start
             && cursor.state.get_year_start() == self.year_start
             && cursor.state.starts_in_second_pass == self.starts_in_second_pass
@@ -364,15 +281,6 @@ impl Reader {
     }
 }
 
-/// How far an [`EventStream`] has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Stage {
-    Reading,
-    /// All bytes are read, and only the last frame, which more bytes could extend, is not parsed.
-    LastFrame,
-    Finished,
-}
-
 /// Parses a range of a generation in order, one read at a time.
 pub struct EventStream {
     pub reader: Reader,
@@ -393,7 +301,7 @@ impl EventStream {
     pub fn new(
         content: &Content,
         work: &Arc<Work>,
-        start: Cursor,
+        start: FrameCursor,
         end: Option<u64>,
     ) -> EventStream {
         EventStream {
@@ -407,53 +315,6 @@ impl EventStream {
             stage: Stage::Reading,
             hasher: None,
         }
-    }
-
-    /// See [`EventReader::prefer_skeletons`].
-    pub fn prefer_skeletons(&mut self) {
-        self.parser.prefer_skeletons();
-    }
-
-    pub fn start_checksum(&mut self) {
-        self.hasher = Some(crc32fast::Hasher::new());
-    }
-
-    /// The CRC-32 of the bytes that were parsed since [`Self::start_checksum`].
-    pub fn get_checksum(&self) -> u32 {
-        self.hasher.clone().unwrap_or_default().finalize()
-    }
-
-    pub fn get_stage(&self) -> Stage {
-        self.stage
-    }
-
-    pub fn get_offset(&self) -> u64 {
-        self.offset
-    }
-
-    /// The position after the frames that were visited.
-    pub fn get_cursor(&self) -> Cursor {
-        Cursor {
-            offset: self.offset,
-            state: self.parser.get_state(),
-        }
-    }
-
-    /// Visits the next events. Before it returns an error, it visits the whole lines that it has read.
-    pub fn advance(&mut self, visit: impl FnMut(LocatedEvent<'_, '_>)) -> Result<Stage, ReadError> {
-        if self.stage != Stage::Reading {
-            self.complete_last_frame();
-            self.parse_pending(true, visit);
-            self.stage = Stage::Finished;
-            return Ok(self.stage);
-        }
-        if let Err(error) = self.fill_buffer() {
-            self.drop_unterminated_line();
-            self.parse_pending(true, visit);
-            return Err(error);
-        }
-        self.parse_pending(false, visit);
-        Ok(self.stage)
     }
 
     fn fill_buffer(&mut self) -> Result<(), ReadError> {
@@ -544,5 +405,62 @@ impl EventStream {
     pub fn pause(&mut self) {
         self.reader
             .shrink_buffer(&mut self.buffer, self.pending_length);
+    }
+}
+
+impl EventSource for EventStream {
+    fn get_generation_id(&self) -> u64 {
+        self.reader.content.generation.id
+    }
+
+    fn get_format(&self) -> &Format {
+        &self.reader.content.format
+    }
+
+    fn create_mark(&mut self, offset: u64) -> Result<ContentMark, ReadError> {
+        self.reader.create_mark(offset)
+    }
+
+    fn prefer_skeletons(&mut self) {
+        self.parser.prefer_skeletons();
+    }
+
+    fn start_checksum(&mut self) {
+        self.hasher = Some(crc32fast::Hasher::new());
+    }
+
+    fn get_checksum(&self) -> u32 {
+        self.hasher.clone().unwrap_or_default().finalize()
+    }
+
+    fn get_stage(&self) -> Stage {
+        self.stage
+    }
+
+    fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
+    fn get_cursor(&self) -> FrameCursor {
+        FrameCursor {
+            offset: self.offset,
+            state: self.parser.get_state(),
+        }
+    }
+
+    fn advance(&mut self, visit: impl FnMut(LocatedEvent<'_, '_>)) -> Result<Stage, ReadError> {
+        if self.stage != Stage::Reading {
+            self.complete_last_frame();
+            self.parse_pending(true, visit);
+            self.stage = Stage::Finished;
+            return Ok(self.stage);
+        }
+        if let Err(error) = self.fill_buffer() {
+            self.drop_unterminated_line();
+            self.parse_pending(true, visit);
+            return Err(error);
+        }
+        self.parse_pending(false, visit);
+        Ok(self.stage)
     }
 }

@@ -1,11 +1,11 @@
 //! Keeps the decoded IDs of the blocks that lookups visit again and again. The newest traces of different queries
 //! lie in the same few blocks, and each query looks them up in several rounds.
 
-use crate::index::block::{Block, IdRows};
-use crate::index::codec::Result;
-use crate::index::segment::Segment;
-use crate::index::shape_table::ShapeHead;
 use crate::recent_cache::RecentCache;
+use insitu_index::block::{Block, IdRows};
+use insitu_index::codec::Result;
+use insitu_index::segment::Segment;
+use insitu_index::shape_table::ShapeHead;
 use insitu_model::store::Work;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

@@ -17,12 +17,13 @@ pub use control::{Control, Need};
 pub use recheck::CheckedFiles;
 
 use crate::config::{IndexConfig, OpenError};
-use crate::layout::{Layout, SegmentUse, group_by_segment};
+use crate::layout::{Layout, group_by_segment};
 use crate::store::Shared;
 use compaction::Compaction;
 use control::Demand;
 use disk::{Disk, WriteError};
 use foldhash::{HashMap, HashSet};
+use insitu_index::SegmentUse;
 use insitu_model::store::StoreStatus;
 use jobs::{Jobs, MIN_TAIL_BYTES};
 use parking_lot::Mutex;

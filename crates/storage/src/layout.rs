@@ -1,11 +1,8 @@
 //! A listing put in order: each stream's generations from oldest to newest, and each split into the parts
 //! that the index covers and the parts that must be scanned.
 
-use crate::content::{Content, Cursor};
-use crate::index::segment::Segment;
-use crate::index::trace_directory::TraceDirectory;
-use crate::index::{ExtentRef, SegmentSet};
-use crate::scan_cache::{Head, ScanCache};
+use crate::content::Content;
+use crate::scan_cache::ScanCache;
 use crate::store::Shared;
 use crate::stream::assumed_dates::assume_dates;
 use crate::stream::assumed_years::assume_years;
@@ -13,6 +10,9 @@ use crate::stream::order::{StreamPosition, order_files};
 use crate::stream::repeated_hour::choose_pass;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
+use insitu_index::chunk::Head;
+use insitu_index::events::FrameCursor;
+use insitu_index::{ExtentRef, SegmentSet, SegmentUse};
 use insitu_logfiles::{Generation, Listing, Stream};
 use insitu_model::store::{SnapshotBounds, Work};
 use insitu_query::filter::SourceFields;
@@ -61,24 +61,9 @@ pub enum Part {
     Indexed(ExtentRef),
     /// `end` is a frame boundary, or `None` for the end of the content.
     Unindexed {
-        start: Cursor,
+        start: FrameCursor,
         end: Option<u64>,
     },
-}
-
-/// A segment, with those of its extents that match the files on disk.
-pub struct SegmentUse {
-    pub segment: Arc<Segment>,
-    /// In the order of their blocks, each with the index of its file.
-    pub extents: Vec<(usize, ExtentRef)>,
-    /// Contains all their events.
-    pub window: Window,
-}
-
-impl SegmentUse {
-    pub fn get_trace_directory(&self) -> &TraceDirectory {
-        &self.extents[0].1.traces
-    }
 }
 
 impl LogFile {
@@ -147,7 +132,7 @@ impl LogFile {
     }
 
     /// The start and the end of each [`Part::Unindexed`].
-    pub fn list_unindexed_ranges(&self) -> impl Iterator<Item = (&Cursor, Option<u64>)> {
+    pub fn list_unindexed_ranges(&self) -> impl Iterator<Item = (&FrameCursor, Option<u64>)> {
         self.parts.iter().filter_map(|part| match part {
             Part::Indexed(_) => None,
             Part::Unindexed { start, end } => Some((start, *end)),
@@ -157,7 +142,7 @@ impl LogFile {
     /// Takes the size of the file for a compressed file of unknown length.
     pub fn get_unindexed_length(&self) -> u64 {
         let generation = &self.content.generation;
-        let get_length = |(start, end): (&Cursor, Option<u64>)| {
+        let get_length = |(start, end): (&FrameCursor, Option<u64>)| {
             end.or(generation.length)
                 .map_or(generation.file_size, |end| end.saturating_sub(start.offset))
         };
@@ -396,7 +381,7 @@ pub fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> V
 /// Like [`split_content`] for the range from `cursor` to `end`.
 fn split_range(
     content: &Content,
-    mut cursor: Cursor,
+    mut cursor: FrameCursor,
     end: Option<u64>,
     segments: &SegmentSet,
     work: &Work,

@@ -22,7 +22,6 @@ mod config;
 mod content;
 mod deleted_logs;
 mod id_row_cache;
-mod index;
 mod indexer;
 mod layout;
 mod located;

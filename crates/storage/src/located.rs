@@ -1,7 +1,8 @@
 //! Reads and parses scattered events whose locations are known.
 
-use crate::content::{Content, LocatedEvent, Locator, READ_BYTES, Reader, parse_events};
+use crate::content::{Content, READ_BYTES, Reader, parse_events};
 use insitu_formats::{EventReader, ReadState};
+use insitu_index::events::{LocatedEvent, Locator};
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
 use std::ops::{ControlFlow, Range};

@@ -49,11 +49,12 @@ mod value_counts;
 mod verdicts;
 mod verify;
 
-use crate::layout::{Layout, LogFile, SegmentUse, group_by_segment, hash_path};
+use crate::layout::{Layout, LogFile, group_by_segment, hash_path};
 use crate::store::Shared;
 use aggregates::LastCount;
 use duplicates::DuplicateFinder;
 use foldhash::HashMap;
+use insitu_index::SegmentUse;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::templates::Templates;
 use insitu_model::facts::FactSpec;

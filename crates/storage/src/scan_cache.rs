@@ -1,17 +1,18 @@
 //! What scans have learned about content that the index does not cover. It lets later scans skip chunks by
 //! time and run in parallel. It is kept in memory only.
 
-use crate::content::{Content, Cursor, EventStream, LocatedEvent, Stage, TimeRange, parse_events};
-use crate::index::SegmentSet;
+use crate::content::{Content, EventStream, parse_events};
 use crate::stream::assumed_years::YearCheck;
 use crate::stream::split_line::may_start_inside_line;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::{CONTEXT_BYTES, Format, Micros, ReadState, TimeSource};
-use insitu_logfiles::{ContentMark, Generation, ReadError};
+use insitu_index::SegmentSet;
+use insitu_index::chunk::{Chunk, Head};
+use insitu_index::events::{EventSource, LocatedEvent, Stage, TimeRange};
+use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_streams::order::StartTimes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
@@ -22,121 +23,69 @@ const MIN_CHUNK_BYTES: u64 = 64 << 10;
 /// The most bytes that a [`Head`] is derived from.
 pub const HEAD_BYTES: usize = 256 << 10;
 
-/// What the first bytes of a generation say about its position in the stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
-    pub first_time: Option<Micros>,
-    pub start_times: Option<StartTimes>,
-    /// The timestamps are times of day, and their dates are a guess.
-    pub is_date_assumed: bool,
-    /// The timestamps have no year.
-    pub is_year_assumed: bool,
-    /// Some of the first events have a trace ID or a request ID.
-    pub has_ids: bool,
-    /// The start of the first service that an event names, padded with zeros.
-    service: [u8; 32],
-    /// The first lines could belong to the last frame of the previous generation.
-    pub could_continue: bool,
-    /// Growth of the file changes none of this.
-    pub is_final: bool,
+pub fn read_head(content: &Content, work: &Arc<Work>) -> Result<Head, ReadError> {
+    let mut reader = content.open_reader(work);
+    let mut bytes = Vec::new();
+    for length in [HEAD_BYTES / 32, HEAD_BYTES] {
+        bytes = reader.read_prefix(content.generation.start, length)?;
+        let head = parse_head(content, &bytes, length, content.get_start().state);
+        if head.first_time.is_some() {
+            return Ok(head);
+        }
+        if bytes.len() < length {
+            break;
+        }
+    }
+    Ok(parse_head(
+        content,
+        &bytes,
+        HEAD_BYTES,
+        ReadState::assume_last_day(content.generation.modified),
+    ))
 }
 
-impl Head {
-    pub fn read(content: &Content, work: &Arc<Work>) -> Result<Head, ReadError> {
-        let mut reader = content.open_reader(work);
-        let mut bytes = Vec::new();
-        for length in [HEAD_BYTES / 32, HEAD_BYTES] {
-            bytes = reader.read_prefix(content.generation.start, length)?;
-            let head = Head::parse(content, &bytes, length, content.get_start().state);
-            if head.first_time.is_some() {
-                return Ok(head);
+/// `bytes` are the file's first `max_length` bytes, or all of it.
+fn parse_head(content: &Content, bytes: &[u8], max_length: usize, state: ReadState) -> Head {
+    let has_assumed_start = state.is_date_assumed();
+    let (mut parser, mut times) = (content.create_parser(state), Vec::new());
+    let mut event_count = 0;
+    let mut has_ids = false;
+    let mut service = [0; 32];
+    let is_inside_first_line = bytes.len() == HEAD_BYTES && !bytes.contains(&b'\n');
+    parse_events(
+        &mut parser,
+        bytes,
+        0,
+        // The first frame may end only after a long line.
+        bytes.len() < max_length || bytes.len() == HEAD_BYTES,
+        |LocatedEvent { event, .. }| {
+            times.extend((event.time_source == TimeSource::Own).then_some(event.time));
+            event_count += 1;
+            has_ids |= event.trace_id.is_some();
+            if let Some(name) = event.service.filter(|_| service[0] == 0) {
+                service
+                    .iter_mut()
+                    .zip(name)
+                    .for_each(|(target, byte)| *target = *byte);
             }
-            if bytes.len() < length {
-                break;
-            }
-        }
-        Ok(Head::parse(
-            content,
-            &bytes,
-            HEAD_BYTES,
-            ReadState::assume_last_day(content.generation.modified),
-        ))
+        },
+    );
+    // A few times of day among other lines do not date those lines.
+    if has_assumed_start && 2 * times.len() < event_count {
+        times.clear();
     }
-
-    /// `bytes` are the file's first `max_length` bytes, or all of it.
-    fn parse(content: &Content, bytes: &[u8], max_length: usize, state: ReadState) -> Head {
-        let has_assumed_start = state.is_date_assumed();
-        let (mut parser, mut times) = (content.create_parser(state), Vec::new());
-        let mut event_count = 0;
-        let mut has_ids = false;
-        let mut service = [0; 32];
-        let is_inside_first_line = bytes.len() == HEAD_BYTES && !bytes.contains(&b'\n');
-        parse_events(
-            &mut parser,
-            bytes,
-            0,
-            // The first frame may end only after a long line.
-            bytes.len() < max_length || bytes.len() == HEAD_BYTES,
-            |LocatedEvent { event, .. }| {
-                times.extend((event.time_source == TimeSource::Own).then_some(event.time));
-                event_count += 1;
-                has_ids |= event.trace_id.is_some();
-                if let Some(name) = event.service.filter(|_| service[0] == 0) {
-                    service
-                        .iter_mut()
-                        .zip(name)
-                        .for_each(|(target, byte)| *target = *byte);
-                }
-            },
-        );
-        // A few times of day among other lines do not date those lines.
-        if has_assumed_start && 2 * times.len() < event_count {
-            times.clear();
-        }
-        let first_time = times.first().copied();
-        Head {
-            first_time,
-            start_times: StartTimes::new(times),
-            is_date_assumed: has_assumed_start && first_time.is_some(),
-            is_year_assumed: parser.get_state().is_year_assumed(),
-            has_ids,
-            service,
-            could_continue: content.format.measure_continuation(None, bytes) > 0
-                || is_inside_first_line
-                || may_start_inside_line(bytes),
-            is_final: bytes.len() == max_length,
-        }
-    }
-
-    /// The start of the first service that an event names, or nothing.
-    pub fn get_service(&self) -> &[u8] {
-        self.service
-            .split(|&byte| byte == 0)
-            .next()
-            .unwrap_or_default()
-    }
-
-    /// Moves all times so that the first is `first_time`.
-    pub fn move_to(&mut self, first_time: Micros) {
-        let difference = first_time - self.first_time.replace(first_time).unwrap_or(first_time);
-        self.start_times = self.start_times.map(|times| times.shift(difference));
-    }
-}
-
-/// Whole frames that have been parsed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Chunk {
-    pub start: Cursor,
-    pub end: Cursor,
-    pub times: TimeRange,
-    /// The chunk is the last frame, which is valid only while nothing follows it.
-    pub is_last_frame: bool,
-    pub mark: ContentMark,
-}
-
-impl Chunk {
-    pub fn get_length(&self) -> u64 {
-        self.end.offset - self.start.offset
+    let first_time = times.first().copied();
+    Head {
+        first_time,
+        start_times: StartTimes::new(times),
+        is_date_assumed: has_assumed_start && first_time.is_some(),
+        is_year_assumed: parser.get_state().is_year_assumed(),
+        has_ids,
+        service,
+        could_continue: content.format.measure_continuation(None, bytes) > 0
+            || is_inside_first_line
+            || may_start_inside_line(bytes),
+        is_final: bytes.len() == max_length,
     }
 }
 
@@ -273,7 +222,7 @@ impl ScanCache {
         if let Some(head) = self.access(&content.generation, |entry| entry.head) {
             return Ok(head);
         }
-        let head = Head::read(content, work)?;
+        let head = read_head(content, work)?;
         self.access(&content.generation, |entry| entry.head = Some(head));
         Ok(head)
     }

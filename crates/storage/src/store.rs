@@ -3,10 +3,9 @@
 mod identities;
 
 use crate::config::{AgentDirectories, OpenError, StoreConfig};
-use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
+use crate::content::EventStream;
 use crate::deleted_logs::DeletedLogs;
 use crate::id_row_cache::IdRowCache;
-use crate::index::Index;
 use crate::indexer::{CheckedFiles, Control, IndexerHandle};
 use crate::layout::{Layout, LogFile, Part};
 use crate::pool::Pool;
@@ -15,6 +14,8 @@ use crate::scan_cache::ScanCache;
 use crate::source::Source;
 use crate::tail_cache::TailCache;
 use crate::tuple_cache::{TUPLE_CACHE_BYTES, TupleCache};
+use insitu_index::Index;
+use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Stage, TimeRange};
 use insitu_logfiles::{Catalog, CatalogConfig, Listing};
 use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
 use insitu_query::Micros;
@@ -284,9 +285,9 @@ fn read_last_time(file: &LogFile) -> Option<Micros> {
     let offset = generation.length?.saturating_sub(TAIL_BYTES);
     let (is_boundary, cursor) = (
         offset <= start.offset,
-        Cursor {
+        FrameCursor {
             offset,
-            ..Cursor::default()
+            ..FrameCursor::default()
         },
     );
     let mut stream = EventStream::new(

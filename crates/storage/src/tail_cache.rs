@@ -1,10 +1,11 @@
 //! An index in memory of the newest events of live files, which the indexer has not reached yet. The first query that
 //! parses them adds them, so that later rounds and queries parse only their candidates.
 
-use crate::content::{Content, Cursor, LocatedEvent, Locator, TimeRange};
-use crate::index::build::has_only_simple_escapes;
+use crate::content::Content;
 use fixedbitset::FixedBitSet;
 use insitu_formats::{Level, fingerprint_trace_id};
+use insitu_index::build::has_only_simple_escapes;
+use insitu_index::events::{FrameCursor, LocatedEvent, Locator, TimeRange};
 use insitu_logfiles::Generation;
 use insitu_model::store::Work;
 use insitu_query::ids::IdKinds;
@@ -54,7 +55,7 @@ pub struct TailRows {
 pub struct TailPiece {
     pub events: TailRows,
     pub start_offset: u64,
-    pub end: Cursor,
+    pub end: FrameCursor,
     /// The CRC-32 of its bytes.
     checksum: u32,
     /// The listing in which the bytes last had `checksum`.
@@ -123,7 +124,7 @@ impl TailPiece {
     pub fn new(
         events: TailRows,
         start_offset: u64,
-        end: Cursor,
+        end: FrameCursor,
         checksum: u32,
         generation: &Arc<Generation>,
     ) -> TailPiece {

@@ -4,10 +4,11 @@
 use super::job::get_stream_id;
 use super::jobs::Jobs;
 use crate::content::EventStream;
-use crate::index::build::Stop;
-use crate::index::trace_directory::group_by_directory;
-use crate::layout::{Layout, SegmentUse};
+use crate::layout::Layout;
 use crate::store::Shared;
+use insitu_index::SegmentUse;
+use insitu_index::build::Stop;
+use insitu_index::trace_directory::group_by_directory;
 use insitu_model::store::Work;
 use insitu_query::time::Window;
 use std::sync::Arc;

@@ -1,13 +1,13 @@
 //! The index directory: atomic writes, the disk budget and the free-space floor.
 
 use crate::config::IndexConfig;
-use crate::index::codec::IndexError;
-use crate::index::directory_merge::write_shared_directory;
-use crate::index::merge::merge_segments;
-use crate::index::segment::Segment;
-use crate::layout::SegmentUse;
 use crate::store::Shared;
 use insitu_formats::Micros;
+use insitu_index::SegmentUse;
+use insitu_index::codec::IndexError;
+use insitu_index::directory_merge::write_shared_directory;
+use insitu_index::merge::merge_segments;
+use insitu_index::segment::Segment;
 use insitu_logfiles::Listing;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};

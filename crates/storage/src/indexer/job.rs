@@ -1,12 +1,13 @@
 //! The unindexed ranges of a file, and how urgent each is.
 
 use super::control::{Demand, Need};
-use crate::content::{Content, Cursor};
-use crate::index::build::Stop;
+use crate::content::Content;
 use crate::layout::{LogFile, Part};
-use crate::scan_cache::Head;
 use foldhash::HashMap;
 use insitu_formats::Micros;
+use insitu_index::build::Stop;
+use insitu_index::chunk::Head;
+use insitu_index::events::FrameCursor;
 use insitu_query::time::{MINUTE, SECOND};
 use std::sync::Arc;
 
@@ -27,7 +28,7 @@ pub struct Job {
     /// See [`get_stream_id`].
     pub stream_id: u64,
     pub head: Head,
-    pub start: Cursor,
+    pub start: FrameCursor,
     pub end: Option<u64>,
     pub stop: Stop,
     /// An estimate for a compressed file of unknown length.
@@ -42,7 +43,7 @@ pub struct Job {
 }
 
 impl Job {
-    /// See [`crate::index::segment::Extent::is_outline`]. An archive that needs a decoder's memory gets none, since its
+    /// See [`insitu_index::segment::Extent::is_outline`]. An archive that needs a decoder's memory gets none, since its
     /// upgrade would read it from its start for each segment.
     pub fn is_outline(&self) -> bool {
         self.time < self.outline_until && !self.content.generation.needs_decoder_memory()
@@ -93,7 +94,7 @@ impl Job {
     }
 
     /// Leaves out the bytes before `start`.
-    pub fn advance_to(&mut self, start: Cursor) {
+    pub fn advance_to(&mut self, start: FrameCursor) {
         self.length -= start.offset - self.start.offset;
         self.time = start
             .state

@@ -6,13 +6,14 @@ use super::disk::{Disk, WriteError};
 use super::job::{Job, MAX_LIVE_BYTES, list_jobs};
 use crate::boundary::{find_cursor, guess_cursor};
 use crate::config::IndexConfig;
-use crate::content::{Cursor, EventStream};
-use crate::index::build::{BuildLimits, Profiles, SegmentBuilder, Stop};
+use crate::content::EventStream;
 use crate::layout::{Layout, Part};
 use crate::pool::Cost;
 use crate::store::Shared;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
+use insitu_index::build::{BuildLimits, Profiles, SegmentBuilder, Stop};
+use insitu_index::events::{EventSource, FrameCursor};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::time::SECOND;
@@ -63,7 +64,7 @@ struct Output {
     /// Empty if there was nothing to index.
     bytes: Vec<u8>,
     log_bytes: u64,
-    end: Option<Cursor>,
+    end: Option<FrameCursor>,
     errors: Vec<(Arc<Generation>, ReadError)>,
 }
 

@@ -1,7 +1,8 @@
 //! Chooses the segments that still have the words of deleted or edited content beside those of other files.
 
-use crate::layout::{Layout, SegmentUse};
+use crate::layout::Layout;
 use foldhash::{HashMap, HashSet};
+use insitu_index::SegmentUse;
 use std::time::{Duration, Instant};
 
 /// The average rate at which such segments are written again, so that short-lived logs do not wear the disk.

@@ -9,11 +9,11 @@ mod before_query;
 pub use before_query::CheckedFiles;
 
 use crate::content::{Content, READ_BYTES};
-use crate::index::codec::IndexError;
-use crate::index::{ExtentRef, Index, SegmentSet};
 use crate::layout::Layout;
 use foldhash::HashMap;
 use insitu_formats::Micros;
+use insitu_index::codec::IndexError;
+use insitu_index::{ExtentRef, Index, SegmentSet};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::time::SECOND;

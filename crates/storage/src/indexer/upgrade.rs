@@ -4,11 +4,13 @@
 use super::disk::{Disk, WriteError};
 use super::job::get_stream_id;
 use super::jobs::{Jobs, SLICE_BYTES};
-use crate::content::{Cursor, EventStream};
-use crate::index::build::{SegmentBuilder, Stop};
-use crate::layout::{Layout, SegmentUse};
+use crate::content::EventStream;
+use crate::layout::Layout;
 use crate::store::Shared;
 use foldhash::HashSet;
+use insitu_index::SegmentUse;
+use insitu_index::build::{SegmentBuilder, Stop};
+use insitu_index::events::{EventSource, FrameCursor};
 use insitu_model::store::Work;
 use std::sync::Arc;
 
@@ -17,7 +19,7 @@ struct Progress {
     segment_id: u64,
     /// The first of the outline's extents that `segments` do not cover whole, and where they end in it.
     extent_index: usize,
-    cursor: Option<Cursor>,
+    cursor: Option<FrameCursor>,
     segments: Vec<Vec<u8>>,
 }
 

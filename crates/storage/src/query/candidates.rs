@@ -3,12 +3,12 @@
 
 use super::predicates::{PredicateInfo, Predicates, Word, is_target};
 use super::pruning::SegmentWords;
-use crate::index::dictionary::{Attributes, FieldKey, Kind};
-use crate::index::directory::Entry;
-use crate::index::shape_sets::TemplateGroup;
-use crate::index::shape_table::ShapeTable;
-use crate::index::words::DIGITS;
 use fixedbitset::FixedBitSet;
+use insitu_index::dictionary::{Attributes, FieldKey, Kind};
+use insitu_index::directory::Entry;
+use insitu_index::shape_sets::TemplateGroup;
+use insitu_index::shape_table::ShapeTable;
+use insitu_index::words::DIGITS;
 use insitu_query::filter::{Filter, SourceFields, Target, Test};
 use insitu_query::pattern::StepMask;
 

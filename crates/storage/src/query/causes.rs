@@ -4,11 +4,11 @@ mod templates;
 
 use super::NodeSnapshot;
 use super::select::{Batch, Projection, Selection, Sink};
-use crate::content::{LocatedEvent, Locator};
 use crate::layout::LogFile;
 use crate::located::LocatedReader;
 use crate::pool::Cost;
 use foldhash::HashMap;
+use insitu_index::events::{LocatedEvent, Locator};
 use insitu_model::record::EventId;
 use insitu_model::store::ParsedEvent;
 use insitu_query::filter::Filter;

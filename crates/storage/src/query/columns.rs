@@ -3,10 +3,10 @@
 use super::decide::{Decider, PredicateMask, get_candidate_bit, get_hit_bit};
 use super::number_ranges::NumberRanges;
 use super::predicates::Outcome;
-use crate::index::block::{BlockReader, NumberColumns, Rows};
-use crate::index::codec::{Result, ensure};
-use crate::index::decimal::{Decimal, DecimalText};
-use crate::index::dictionary::Kind;
+use insitu_index::block::{BlockReader, NumberColumns, Rows};
+use insitu_index::codec::{Result, ensure};
+use insitu_index::decimal::{Decimal, DecimalText};
+use insitu_index::dictionary::Kind;
 use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,16 +1,16 @@
 //! A segment's constant text for one selection: which templates have a word, and the lists of choices on demand.
 
 use super::predicates::Outcome;
-use crate::index::choices::Choices;
-use crate::index::codec::{Result, ensure};
-use crate::index::decimal::{Decimal, DecimalText};
-use crate::index::dictionary::{Dictionary, Kind};
-use crate::index::directory::Entry;
-use crate::index::segment::Segment;
-use crate::index::shape_table::ShapeTable;
-use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key};
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
+use insitu_index::choices::Choices;
+use insitu_index::codec::{Result, ensure};
+use insitu_index::decimal::{Decimal, DecimalText};
+use insitu_index::dictionary::{Dictionary, Kind};
+use insitu_index::directory::Entry;
+use insitu_index::segment::Segment;
+use insitu_index::shape_table::ShapeTable;
+use insitu_index::words::{Alphabet, DIGITS, get_alphabet, get_word_key};
 use insitu_model::store::Work;
 use insitu_query::filter::{RequiredWord, WordKind};
 use parking_lot::Mutex;

@@ -2,9 +2,9 @@
 
 use super::decide::{Decider, get_presence};
 use super::predicates::is_target;
-use crate::index::dictionary::{FieldKey, Kind};
-use crate::index::shape_sets::TemplateGroup;
 use foldhash::HashMap;
+use insitu_index::dictionary::{FieldKey, Kind};
+use insitu_index::shape_sets::TemplateGroup;
 use insitu_query::filter::{CANONICAL_FIELDS, Target};
 
 /// What a projection sees of the templates of one group.

@@ -3,9 +3,9 @@
 
 use super::decide::Decider;
 use super::predicates::PredicateInfo;
-use crate::index::dictionary::Attributes;
-use crate::index::shape_sets::TemplateGroup;
 use foldhash::HashMap;
+use insitu_index::dictionary::Attributes;
+use insitu_index::shape_sets::TemplateGroup;
 use insitu_query::filter::Target;
 
 /// One bit for each distinct description of a template.

@@ -4,13 +4,13 @@ use super::NodeSnapshot;
 use super::decide::get_presence;
 use super::predicates::is_target;
 use super::select::{Batch, Selection, Sink};
-use crate::index::codec::Result;
-use crate::index::dictionary::FieldKey;
-use crate::index::shape_sets::TemplateGroup;
-use crate::index::shape_table::ShapeTable;
-use crate::layout::SegmentUse;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
+use insitu_index::SegmentUse;
+use insitu_index::codec::Result;
+use insitu_index::dictionary::FieldKey;
+use insitu_index::shape_sets::TemplateGroup;
+use insitu_index::shape_table::ShapeTable;
 use insitu_query::filter::{CANONICAL_FIELDS, Filter, SourceFields};
 use std::sync::atomic::Ordering;
 

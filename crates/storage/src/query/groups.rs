@@ -4,10 +4,10 @@ use super::blocks::RowMatch;
 use super::projector::Projector;
 use super::select::{Batch, Projection};
 use super::value_counts::ValueCounts;
-use crate::index::block::Rows;
-use crate::index::decimal::Decimal;
 use foldhash::HashMap;
 use insitu_formats::Micros;
+use insitu_index::block::Rows;
+use insitu_index::decimal::Decimal;
 use insitu_model::aggregate::{AggregateSpec, Sketch};
 use insitu_query::time::Window;
 

@@ -5,7 +5,7 @@
 
 use super::decide::Decider;
 use super::predicates::is_target;
-use crate::index::dictionary::{Attributes, FieldKey, Shape};
+use insitu_index::dictionary::{Attributes, FieldKey, Shape};
 use insitu_query::filter::Target;
 use memchr::memmem::Finder;
 

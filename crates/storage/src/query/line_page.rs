@@ -4,7 +4,7 @@ use super::NodeSnapshot;
 use super::lines::Position;
 use super::locate::LocatorFinder;
 use super::search::LastSearch;
-use crate::content::Locator;
+use insitu_index::events::Locator;
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::LinePage;
 

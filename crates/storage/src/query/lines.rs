@@ -3,13 +3,13 @@
 use super::NodeSnapshot;
 use super::locate::LocatorFinder;
 use super::search::LastSearch;
-use crate::content::{LocatedEvent, Locator};
-use crate::index::codec::IndexError;
 use crate::layout::{LogFile, Part};
 use crate::located::LocatedReader;
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost, TASK_COST};
 use foldhash::HashMap;
 use insitu_formats::Event;
+use insitu_index::codec::IndexError;
+use insitu_index::events::{LocatedEvent, Locator};
 use insitu_logfiles::ReadError;
 use insitu_model::record::{self, ContentFields, EventId, Line, LineKey, Placement};
 use insitu_model::timeline::find_logged_duration;

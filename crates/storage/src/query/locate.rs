@@ -2,12 +2,12 @@
 
 use super::NodeSnapshot;
 use super::scan::ScanTask;
-use crate::content::Locator;
-use crate::index::ExtentRef;
-use crate::index::block::{Block, BlockReader, Column, Rows};
-use crate::index::shape_table::ShapeTable;
 use crate::layout::{LogFile, Part};
 use foldhash::HashMap;
+use insitu_index::ExtentRef;
+use insitu_index::block::{Block, BlockReader, Column, Rows};
+use insitu_index::events::Locator;
+use insitu_index::shape_table::ShapeTable;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 

@@ -2,14 +2,15 @@
 
 use super::NodeSnapshot;
 use super::scan::{ScanTask, get_task_bytes};
-use crate::index::block::{Block, IdRows};
-use crate::index::codec::Result;
-use crate::index::directory::{Entry, get_key};
-use crate::index::segment::Segment;
-use crate::index::shape_table::ShapeHead;
-use crate::index::trace_directory::group_by_directory;
-use crate::layout::{LogFile, SegmentUse};
+use crate::layout::LogFile;
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
+use insitu_index::SegmentUse;
+use insitu_index::block::{Block, IdRows};
+use insitu_index::codec::Result;
+use insitu_index::directory::{Entry, get_key};
+use insitu_index::segment::Segment;
+use insitu_index::shape_table::ShapeHead;
+use insitu_index::trace_directory::group_by_directory;
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 use std::sync::Arc;

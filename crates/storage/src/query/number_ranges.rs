@@ -1,8 +1,8 @@
 //! The values of a numeric column that can pass a test, as one range of mantissas for each format. A comparison with
 //! it takes no conversion to a float or to text.
 
-use crate::index::addresses::find_addresses;
-use crate::index::decimal::{Decimal, FORMAT_COUNT};
+use insitu_index::addresses::find_addresses;
+use insitu_index::decimal::{Decimal, FORMAT_COUNT};
 use insitu_query::filter::{Compare, Test, WordKind};
 use insitu_query::number::Number;
 use std::ops::{Bound, Range, RangeBounds};

@@ -9,10 +9,10 @@ use super::select::{Batch, Selection};
 use super::shape_counts::TaskPosting;
 use super::task::BlockTask;
 use super::verify::Verifier;
-use crate::index::block::Rows;
-use crate::index::codec::Result;
-use crate::index::dictionary::Shape;
 use crate::layout::LogFile;
+use insitu_index::block::Rows;
+use insitu_index::codec::Result;
+use insitu_index::dictionary::Shape;
 use insitu_model::store::Tuple;
 use insitu_query::time::Window;
 

@@ -5,13 +5,13 @@ mod templates;
 use super::constants::get_constant_key;
 use super::prefilter::Prefilter;
 use super::select::Selection;
-use crate::index::addresses::find_addresses;
-use crate::index::dictionary::FieldKey;
-use crate::index::directory::get_key;
-use crate::index::grams::visit_grams;
-use crate::index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
+use insitu_index::addresses::find_addresses;
+use insitu_index::dictionary::FieldKey;
+use insitu_index::directory::get_key;
+use insitu_index::grams::visit_grams;
+use insitu_index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
 use insitu_query::filter::{
     Alternatives, Filter, Predicate, REQUEST_ID_NAME, RequiredWord, SourceFields, Target, Test,
     WordKind,

@@ -4,10 +4,10 @@ use super::NodeSnapshot;
 use super::constants::ConstantWords;
 use super::predicates::{PredicateInfo, Predicates, Word};
 use super::verdicts::{FoundBlocks, run_probes};
-use crate::index::codec::Result;
-use crate::index::summary::Summary;
-use crate::index::words::Variables;
-use crate::layout::SegmentUse;
+use insitu_index::SegmentUse;
+use insitu_index::codec::Result;
+use insitu_index::summary::Summary;
+use insitu_index::words::Variables;
 use insitu_query::filter::{SourceFields, Target, Test};
 use insitu_query::pattern::StepMask;
 

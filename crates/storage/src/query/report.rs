@@ -3,11 +3,11 @@
 mod undecided;
 
 use super::NodeSnapshot;
-use crate::content::{Cursor, LocatedEvent};
 use crate::layout::LogFile;
 use crate::stream::zone_check::describe_wrong_zone;
 use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
+use insitu_index::events::{FrameCursor, LocatedEvent};
 use insitu_logfiles::{Listing, ReadError};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::store::SnapshotReport;
@@ -185,7 +185,7 @@ impl NodeSnapshot {
     pub(super) fn has_excess_fields(&self, window: Window) -> bool {
         let extents = self.segments.iter().flat_map(|used| &used.extents);
         let cached = self.files.iter().flat_map(|file| {
-            let get_chunks = |(start, end): (&Cursor, _)| {
+            let get_chunks = |(start, end): (&FrameCursor, _)| {
                 (self.shared.scan_cache).get_chunks(&file.content, start.offset, end)
             };
             file.list_unindexed_ranges().flat_map(get_chunks)

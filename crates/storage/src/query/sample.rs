@@ -1,8 +1,8 @@
 //! Plans a selection of sampled traces from the segment's stored sample, so that it reads no postings and no block.
 
 use super::plan::{SegmentPlan, group_by_task};
-use crate::index::codec::{Result, ensure};
-use crate::index::stored_rows::decode_keys;
+use insitu_index::codec::{Result, ensure};
+use insitu_index::stored_rows::decode_keys;
 use insitu_model::store::Work;
 
 impl SegmentPlan<'_> {

@@ -3,12 +3,14 @@
 use super::NodeSnapshot;
 use super::pairs::ScannedRange;
 use crate::boundary::find_cursor;
-use crate::content::{Cursor, EventStream, LocatedEvent, Stage, TimeRange};
-use crate::index::block::Block;
-use crate::index::codec::IndexError;
-use crate::layout::{LogFile, SegmentUse};
+use crate::content::EventStream;
+use crate::layout::LogFile;
 use crate::pool::{Cost, THREAD_COST};
-use crate::scan_cache::Chunk;
+use insitu_index::SegmentUse;
+use insitu_index::block::Block;
+use insitu_index::chunk::Chunk;
+use insitu_index::codec::IndexError;
+use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Stage, TimeRange};
 use insitu_logfiles::ReadError;
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -29,7 +31,7 @@ const PARSE_COST_PER_BYTE: Cost = 1;
 #[derive(Clone)]
 pub struct ScanTask<'a> {
     pub file: &'a LogFile,
-    pub start: Cursor,
+    pub start: FrameCursor,
     /// `None` is the end of the content.
     pub end: Option<u64>,
     /// `None` if the range was never parsed.
@@ -84,7 +86,7 @@ impl NodeSnapshot {
     pub(super) fn split_range<'a>(
         &self,
         file: &'a LogFile,
-        start: &Cursor,
+        start: &FrameCursor,
         end: Option<u64>,
     ) -> Vec<ScanTask<'a>> {
         let mut tasks = self.split_at_chunks(file, start, end);
@@ -107,7 +109,7 @@ impl NodeSnapshot {
 
     /// The cursors are near multiples of a power of two, so that a later query finds the chunks of the same
     /// pieces, even if this one is cancelled.
-    fn find_piece_starts(&self, task: &ScanTask<'_>) -> Vec<Cursor> {
+    fn find_piece_starts(&self, task: &ScanTask<'_>) -> Vec<FrameCursor> {
         let (start, length) = (task.start.offset, task.get_length());
         let piece_bytes = (length / MAX_PIECE_COUNT)
             .next_power_of_two()
@@ -129,7 +131,7 @@ impl NodeSnapshot {
     pub(super) fn split_at_chunks<'a>(
         &self,
         file: &'a LogFile,
-        start: &Cursor,
+        start: &FrameCursor,
         end: Option<u64>,
     ) -> Vec<ScanTask<'a>> {
         let chunks = self

@@ -3,7 +3,7 @@
 use super::NodeSnapshot;
 use super::select::{Projection, Selection};
 use super::sinks::NewestSink;
-use crate::content::Locator;
+use insitu_index::events::Locator;
 use insitu_model::record::{EventId, LineKey};
 use insitu_model::store::{FoundLines, LineSearch};
 use insitu_query::Micros;

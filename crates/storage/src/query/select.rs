@@ -10,12 +10,13 @@ use super::scan::ScanTask;
 use super::sinks::DiscardingSink;
 use super::tail::TailFilter;
 use super::value_counts::ValueCounts;
-use crate::content::{LocatedEvent, Locator};
-use crate::index::codec::IndexError;
-use crate::index::dictionary::Attributes;
-use crate::layout::{LogFile, SegmentUse};
+use crate::layout::LogFile;
 use crate::pool::{Cost, TASK_COST};
 use insitu_formats::{Event, fingerprint_trace_id};
+use insitu_index::SegmentUse;
+use insitu_index::codec::IndexError;
+use insitu_index::dictionary::Attributes;
+use insitu_index::events::{LocatedEvent, Locator};
 use insitu_model::aggregate::{
     AggregateSpec, GroupBy, Sketch, ValueKinds, pack_elements, pack_nested_elements,
 };

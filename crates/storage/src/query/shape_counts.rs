@@ -2,11 +2,11 @@
 
 use super::plan::{SegmentPlan, group_by_task};
 use super::task::BlockTask;
-use crate::index::block::BlockReader;
-use crate::index::codec::Result;
-use crate::index::postings::read_postings;
-use crate::index::section::Section;
 use foldhash::HashMap;
+use insitu_index::block::BlockReader;
+use insitu_index::codec::Result;
+use insitu_index::postings::read_postings;
+use insitu_index::section::Section;
 use insitu_model::store::Work;
 use std::collections::BTreeSet;
 

@@ -1,10 +1,10 @@
 //! Decides from a shape's templates whether a phrase can span its values, as [`Spanning`] defines that.
 
 use super::constants::Constants;
-use crate::index::dictionary::{
+use insitu_index::dictionary::{
     Attributes, FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, Shape,
 };
-use crate::index::words::get_alphabet;
+use insitu_index::words::get_alphabet;
 use insitu_query::filter::{RequiredWord, Spanning};
 use insitu_query::words::{find_last_word, find_words};
 use std::sync::OnceLock;

@@ -3,10 +3,10 @@
 use super::plan::{SegmentPlan, group_by_task};
 use super::select::{Batch, Demand, Sink};
 use super::task::BlockTask;
-use crate::index::codec::{Result, ensure};
-use crate::index::postings::{StoredList, read_stored_list};
-use crate::index::section::Section;
-use crate::index::stored_rows::{RowKey, count_keys, decode_keys};
+use insitu_index::codec::{Result, ensure};
+use insitu_index::postings::{StoredList, read_stored_list};
+use insitu_index::section::Section;
+use insitu_index::stored_rows::{RowKey, count_keys, decode_keys};
 use insitu_model::store::{Tuple, Work};
 use insitu_query::time::Window;
 use std::collections::BTreeSet;

@@ -2,10 +2,10 @@
 
 use super::predicates::{PredicateInfo, Predicates};
 use super::prefilter::Prefilter;
-use crate::content::Locator;
 use crate::layout::LogFile;
 use crate::tail_cache::{RowClass, TailPiece};
 use fixedbitset::FixedBitSet;
+use insitu_index::events::Locator;
 use insitu_model::store::Work;
 use insitu_query::filter::{Filter, SourceFields, Target};
 use insitu_query::pattern::StepMask;

@@ -3,9 +3,9 @@
 use super::decide::PredicateMask;
 use super::select::Selection;
 use super::verdicts::VerdictTable;
-use crate::content::TimeRange;
-use crate::index::block::Block;
 use crate::layout::LogFile;
+use insitu_index::block::Block;
+use insitu_index::events::TimeRange;
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;

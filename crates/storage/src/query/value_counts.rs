@@ -2,10 +2,10 @@
 //! groups only for the values that may be among the first.
 
 use super::aggregates::permit::AggregateSize;
-use crate::index::decimal::{Decimal, DecimalText};
 use crate::pool::{Cost, Pool};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use insitu_index::decimal::{Decimal, DecimalText};
 use insitu_model::aggregate::{
     Aggregate, AggregateSpec, GroupBy, MAX_GROUP_VALUE_BYTES, SortOrder, is_packed,
 };

@@ -3,10 +3,10 @@
 use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
 use super::equal_shapes::{find_equal_candidates, find_equal_shapes};
 use super::predicates::{Predicates, Probe};
-use crate::index::codec::Result;
-use crate::index::directory::Entry;
-use crate::layout::SegmentUse;
 use foldhash::HashMap;
+use insitu_index::SegmentUse;
+use insitu_index::codec::Result;
+use insitu_index::directory::Entry;
 use insitu_model::store::Work;
 use insitu_query::filter::SourceFields;
 use insitu_query::pattern::StepMask;

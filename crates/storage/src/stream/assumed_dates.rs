@@ -7,10 +7,12 @@
 //! If neither is that of the last event, a date in the file's name is that of the first event.
 
 use crate::content::{Content, EventStream};
-use crate::index::SegmentSet;
 use crate::layout::{Part, split_content};
-use crate::scan_cache::{Head, ScanCache};
+use crate::scan_cache::{ScanCache, read_head};
 use insitu_formats::{Micros, ReadState};
+use insitu_index::SegmentSet;
+use insitu_index::chunk::Head;
+use insitu_index::events::EventSource;
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
 use insitu_query::time::{DAY, HOUR, MINUTE};
@@ -93,7 +95,7 @@ fn correct_start(
     let assumed_start = content
         .assumed_start
         .map(|start| start + day_count * DAY - DAY / 2);
-    Ok(Head::read(
+    Ok(read_head(
         &Content {
             assumed_start,
             ..content.clone()

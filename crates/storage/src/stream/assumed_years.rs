@@ -4,10 +4,12 @@
 //! months of a file. Here samples of the file measure its span. If that puts the first event in another year, parsing
 //! starts from that time, and each date follows from the one before it.
 
-use crate::content::{Content, LocatedEvent, parse_events};
-use crate::index::SegmentSet;
-use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
+use crate::content::{Content, parse_events};
+use crate::scan_cache::{HEAD_BYTES, ScanCache};
 use insitu_formats::{MAX_DAYS_BACK, Micros, ReadState, TimeSource, YearStart};
+use insitu_index::SegmentSet;
+use insitu_index::chunk::Head;
+use insitu_index::events::LocatedEvent;
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
 use insitu_query::time::{DAY, HOUR};

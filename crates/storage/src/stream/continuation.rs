@@ -1,11 +1,12 @@
 //! Gives each frame that a rotation has split to the generation in which it starts.
 
 use super::split_line::{LineRest, complete_timestamp, ends_inside_line, find_line_rest};
-use crate::content::{Content, Continuation, EventStream, Stage};
+use crate::content::{Content, Continuation, EventStream};
 use crate::layout::{Layout, LogFile, Part};
 use crate::scan_cache::{HEAD_BYTES, ScanCache};
 use insitu_formats::Micros;
 use insitu_formats::limits::MAX_FRAME_BYTES;
+use insitu_index::events::{EventSource, Stage};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::time::MINUTE;

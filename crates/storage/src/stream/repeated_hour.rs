@@ -4,10 +4,12 @@
 //! second pass has no such step, so the last write time of the previous file decides. A compression or a late
 //! writer can give it such a time too, so the lines of both files must agree.
 
-use crate::content::{Content, LocatedEvent, parse_events};
-use crate::index::SegmentSet;
-use crate::scan_cache::{HEAD_BYTES, Head, ScanCache};
+use crate::content::{Content, parse_events};
+use crate::scan_cache::{HEAD_BYTES, ScanCache, read_head};
 use insitu_formats::{Micros, ReadState, TimeSource};
+use insitu_index::SegmentSet;
+use insitu_index::chunk::Head;
+use insitu_index::events::LocatedEvent;
 use insitu_logfiles::{Generation, ReadError, Stream};
 use insitu_model::store::Work;
 use insitu_query::time::{MINUTE, SECOND};
@@ -112,7 +114,7 @@ pub fn choose_pass(
     }
     content.starts_in_second_pass = true;
     // A timestamp that states its zone does not move. A read error becomes a gap when the file is scanned.
-    match Head::read(content, work) {
+    match read_head(content, work) {
         Ok(moved) if moved.first_time == Some(second) => *head = moved,
         _ => content.starts_in_second_pass = false,
     }

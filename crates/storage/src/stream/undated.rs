@@ -1,8 +1,9 @@
 //! Gives the events without a timestamp their write times.
 
 use super::tail::{TAIL_BYTES, Tail};
-use crate::content::{Content, LocatedEvent, Locator, parse_events};
+use crate::content::{Content, parse_events};
 use insitu_formats::{Event, EventReader, Micros, Resolution, TimeSource};
+use insitu_index::events::{LocatedEvent, Locator};
 use insitu_model::store::Work;
 use insitu_streams::continuation::is_inside_event;
 use std::sync::Arc;

@@ -2,10 +2,10 @@
 //! of small local plain files. See journal/bug-808-edit-before-compression.md.
 
 use super::{DISK_PAUSE_FACTOR, MAX_DISK_PAUSE, MAX_STEP_DISK_WAIT, Recheck, Version};
-use crate::index::codec::IndexError;
-use crate::index::{ExtentRef, Index, SegmentSet};
 use crate::layout::{LogFile, Part};
 use foldhash::HashMap;
+use insitu_index::codec::IndexError;
+use insitu_index::{ExtentRef, Index, SegmentSet};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use parking_lot::Mutex;

@@ -1,14 +1,14 @@
 //! Counts the templates of `patterns`. A row whose shape decides its template is not read from the log.
 
 use super::build_parsed_event;
-use crate::content::LocatedEvent;
-use crate::index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Shape};
 use crate::layout::LogFile;
 use crate::query::NodeSnapshot;
 use crate::query::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use crate::query::blocks::{BlockView, RowMatch};
 use crate::query::select::{Batch, Demand, Projection, Selection, Sink};
 use foldhash::HashMap;
+use insitu_index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Shape};
+use insitu_index::events::LocatedEvent;
 use insitu_model::causes::masking::{
     write_message_template, write_template, write_template_of_masked,
 };

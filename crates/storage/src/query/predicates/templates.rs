@@ -1,12 +1,12 @@
 //! Decides a predicate for all values of a template.
 
 use super::{Outcome, PredicateInfo, Word, is_target};
-use crate::index::choices::Choices;
-use crate::index::dictionary::{
+use crate::query::constants::Constants;
+use insitu_index::choices::Choices;
+use insitu_index::dictionary::{
     FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, parse_masked_choice,
 };
-use crate::index::words::{DIGITS, Variables};
-use crate::query::constants::Constants;
+use insitu_index::words::{DIGITS, Variables};
 use insitu_query::filter::{Predicate, Target, Test};
 use insitu_query::names::is_within_name;
 use insitu_query::words::{find_words, with_folded_case};

@@ -2,12 +2,12 @@
 //!
 //! The index only shows that such an event may exist. Then the candidates are read, after the selection itself.
 
-use crate::content::{LocatedEvent, TimeRange};
 use crate::layout::LogFile;
 use crate::query::NodeSnapshot;
 use crate::query::scan::ScanTask;
 use crate::query::select::Selection;
 use insitu_formats::limits::MAX_FIELD_COUNT;
+use insitu_index::events::{LocatedEvent, TimeRange};
 use insitu_logfiles::ReadError;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::Gap;

@@ -1,0 +1,64 @@
+//! Collects an *outline*: each event's position, time, level, service and IDs, and nothing about its other values.
+
+use super::Collector;
+use super::fields::ANONYMOUS_FIELD;
+use crate::build::padded::Padded;
+use crate::dictionary::FieldKey;
+use crate::words::{WordSet, get_alphabet};
+use insitu_formats::Event;
+
+/// The indexes of an outline's fields, other than the anonymous one.
+#[derive(Clone, Copy)]
+pub struct OutlineFields {
+    message: usize,
+    service: usize,
+}
+
+impl Collector {
+    /// Call it before the first event.
+    pub fn start_outline(&mut self) {
+        let [message, service] = [FieldKey::MESSAGE, FieldKey::SERVICE].map(|targets| {
+            let key = FieldKey {
+                targets,
+                ..FieldKey::default()
+            };
+            self.create_field(key, false)
+        });
+        self.outline = Some(OutlineFields { message, service });
+        self.add_unknown_words(message, |words| words.extend(WordSet::ANY));
+    }
+
+    /// Applies `add` to the words of the message, which is the field `message`, and to those of the anonymous field.
+    fn add_unknown_words(&mut self, message: usize, add: impl Fn(&mut WordSet)) {
+        for index in [message, ANONYMOUS_FIELD] {
+            let id = self.fields[index].text_id as usize;
+            add(&mut self.values[id].variables.unindexed);
+        }
+    }
+
+    /// `is_borrowed` says that each value of `event` is a part of its bytes, which are in `buffer`.
+    #[inline]
+    pub(super) fn add_outline_values(
+        &mut self,
+        fields: OutlineFields,
+        event: &Event<'_>,
+        is_borrowed: bool,
+        buffer: &[u8],
+        scratch: &mut Vec<u8>,
+    ) {
+        if let Some(service) = event.service {
+            let id = self.add_value(fields.service, Padded::new(service, buffer, scratch), event);
+            self.value_ids.push(id);
+        }
+        if !event.message.is_empty() {
+            self.value_ids.push(self.fields[fields.message].text_id);
+        }
+        self.value_ids.push(self.fields[ANONYMOUS_FIELD].text_id);
+        if !is_borrowed || !event.raw.is_ascii() {
+            for field in event.fields.iter().filter(|field| !field.value.is_ascii()) {
+                let alphabet = get_alphabet(field.value);
+                self.add_unknown_words(fields.message, |words| words.insert(field.value, alphabet));
+            }
+        }
+    }
+}
