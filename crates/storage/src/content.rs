@@ -1,14 +1,18 @@
 //! Reads one generation's bytes and events.
 
-use crate::long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
+pub mod boundary;
+pub mod located;
+pub mod long_frames;
+
+use crate::snapshot::stream::undated::EventDater;
 use crate::source::Source;
-use crate::stream::undated::EventDater;
 use insitu_formats::limits::MAX_FRAME_BYTES;
 use insitu_formats::{EventReader, Format, Micros, ReadState, YearStart};
 use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Locator, Stage};
 use insitu_logfiles::{ContentMark, ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::time::SECOND;
+use long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
@@ -61,17 +65,17 @@ pub fn parse_events(
 pub struct Content {
     pub generation: Arc<Generation>,
     pub source: Arc<Source>,
-    /// The source's format with the context of this file, once [`crate::scan_cache::ScanCache::get_format`] has set it.
+    /// The source's format with the context of this file, once [`crate::cache::scans::ScanCache::get_format`] has set it.
     pub format: Arc<Format>,
     /// No writer is in the middle of a line, so an unterminated last line is an event.
     pub is_settled: bool,
     /// Set if the last frame continues in later generations. These bytes read as if they followed the end.
     pub continuation: Option<Arc<Continuation>>,
-    /// The time of the first event, if the file has only times of day. See [`crate::stream::assumed_dates`].
+    /// The time of the first event, if the file has only times of day. See [`crate::snapshot::stream::assumed_dates`].
     pub assumed_start: Option<Micros>,
-    /// The time of the first event, if the file has no years and is long. See [`crate::stream::assumed_years`].
+    /// The time of the first event, if the file has no years and is long. See [`crate::snapshot::stream::assumed_years`].
     pub year_start: Option<YearStart>,
-    /// See [`crate::stream::repeated_hour`].
+    /// See [`crate::snapshot::stream::repeated_hour`].
     pub starts_in_second_pass: bool,
     /// The first timestamp, which the events before it cannot be later than.
     pub first_time: Option<Micros>,

@@ -17,7 +17,7 @@ pub use control::{Control, Need};
 pub use recheck::CheckedFiles;
 
 use crate::config::{IndexConfig, OpenError};
-use crate::layout::{Layout, group_by_segment};
+use crate::snapshot::layout::{Layout, group_by_segment};
 use crate::store::Shared;
 use compaction::Compaction;
 use control::Demand;

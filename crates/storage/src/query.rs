@@ -1,58 +1,18 @@
 //! One query's view of the node.
 
 mod aggregates;
-mod assumptions;
 mod blocks;
-mod cached_tuples;
-mod candidates;
-mod causes;
-mod columns;
-mod constants;
-mod decide;
-mod duplicates;
-mod equal_projections;
-mod equal_shapes;
-mod far_future;
-mod field_counts;
-mod groups;
-mod json_member;
-mod line_page;
 mod lines;
-mod locate;
-mod lookup;
-mod number_ranges;
-mod output;
-mod pairs;
+mod links;
 mod plan;
-mod predicates;
-mod prefilter;
-mod projector;
-mod pruning;
-mod read_causes;
 mod report;
-mod sample;
 mod scan;
-mod search;
 mod select;
-mod shape_counts;
-mod shared_files;
 mod sinks;
-mod snapshot_files;
-mod spanning;
-mod stored;
-mod tail;
-mod tail_rows;
-mod task;
-mod traces;
-mod unindexed;
-mod value_counts;
-mod verdicts;
-mod verify;
 
-use crate::layout::{Layout, LogFile, group_by_segment, hash_path};
+use crate::snapshot::layout::{Layout, LogFile, group_by_segment, hash_path};
 use crate::store::Shared;
 use aggregates::LastCount;
-use duplicates::DuplicateFinder;
 use foldhash::HashMap;
 use insitu_index::SegmentUse;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
@@ -69,10 +29,11 @@ use insitu_query::Micros;
 use insitu_query::filter::Filter;
 use insitu_query::ids::{Id, Rank, RankMask};
 use insitu_query::time::Window;
-use pairs::ScannedRange;
+use lines::search::LastSearch;
+use links::pairs::ScannedRange;
 use parking_lot::Mutex;
 use report::Findings;
-use search::LastSearch;
+use report::duplicates::DuplicateFinder;
 use select::Projection;
 use sinks::{CountSink, TupleSink};
 use std::collections::BTreeMap;
@@ -294,7 +255,11 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn list_named_files(&self) -> Vec<NamedFile> {
-        Vec::from_iter(self.files.iter().map(snapshot_files::describe_names))
+        Vec::from_iter(
+            self.files
+                .iter()
+                .map(report::snapshot_files::describe_names),
+        )
     }
 
     fn list_empty_files(&self) -> EmptyFiles {
@@ -318,7 +283,7 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn count_events(&self, file_index: usize, max_count: usize) -> usize {
-        locate::LocatorFinder::new(self).count_events(file_index, max_count)
+        lines::locate::LocatorFinder::new(self).count_events(file_index, max_count)
     }
 
     fn get_bounds(&self) -> SnapshotBounds {
@@ -402,7 +367,7 @@ impl LinkSnapshot for NodeSnapshot {
         window: Window,
         visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     ) {
-        let kinds = pairs::get_linking_kinds(&self.get_fields().ids, child_ranks);
+        let kinds = links::pairs::get_linking_kinds(&self.get_fields().ids, child_ranks);
         self.find_events(ids, kinds, window, &[], visit);
     }
 }

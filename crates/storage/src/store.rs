@@ -2,18 +2,18 @@
 
 mod identities;
 
+use crate::cache::id_rows::IdRowCache;
+use crate::cache::scans::ScanCache;
+use crate::cache::tails::TailCache;
+use crate::cache::tuples::{TUPLE_CACHE_BYTES, TupleCache};
 use crate::config::{AgentDirectories, OpenError, StoreConfig};
 use crate::content::EventStream;
-use crate::deleted_logs::DeletedLogs;
-use crate::id_row_cache::IdRowCache;
 use crate::indexer::{CheckedFiles, Control, IndexerHandle};
-use crate::layout::{Layout, LogFile, Part};
 use crate::pool::Pool;
 use crate::query::NodeSnapshot;
-use crate::scan_cache::ScanCache;
+use crate::snapshot::deleted_logs::DeletedLogs;
+use crate::snapshot::layout::{Layout, LogFile, Part};
 use crate::source::Source;
-use crate::tail_cache::TailCache;
-use crate::tuple_cache::{TUPLE_CACHE_BYTES, TupleCache};
 use insitu_index::Index;
 use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Stage, TimeRange};
 use insitu_logfiles::{Catalog, CatalogConfig, Listing};

@@ -4,7 +4,7 @@
 use super::job::get_stream_id;
 use super::jobs::Jobs;
 use crate::content::EventStream;
-use crate::layout::Layout;
+use crate::snapshot::layout::Layout;
 use crate::store::Shared;
 use insitu_index::SegmentUse;
 use insitu_index::build::Stop;

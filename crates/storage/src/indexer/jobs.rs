@@ -4,11 +4,11 @@
 use super::control::Demand;
 use super::disk::{Disk, WriteError};
 use super::job::{Job, MAX_LIVE_BYTES, list_jobs};
-use crate::boundary::{find_cursor, guess_cursor};
 use crate::config::IndexConfig;
 use crate::content::EventStream;
-use crate::layout::{Layout, Part};
+use crate::content::boundary::{find_cursor, guess_cursor};
 use crate::pool::Cost;
+use crate::snapshot::layout::{Layout, Part};
 use crate::store::Shared;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
@@ -60,7 +60,7 @@ impl Slice {
 }
 
 #[derive(Default)]
-struct Output {
+struct BuildResult {
     /// Empty if there was nothing to index.
     bytes: Vec<u8>,
     log_bytes: u64,
@@ -520,14 +520,14 @@ impl Jobs {
         slices
     }
 
-    fn build_slice(&self, slice: &Slice, shared: &Shared, work: &Arc<Work>) -> Output {
+    fn build_slice(&self, slice: &Slice, shared: &Shared, work: &Arc<Work>) -> BuildResult {
         let largest_job = slice.jobs.iter().max_by_key(|job| job.length);
         let stream_id = largest_job.map_or(0, |job| job.stream_id);
         let mut builder = self.create_builder(shared, stream_id, slice.max_log_bytes);
         if slice.jobs[0].is_outline() {
             builder.start_outline();
         }
-        let mut output = Output::default();
+        let mut output = BuildResult::default();
         for Job {
             content,
             head,

@@ -1,6 +1,6 @@
 //! Chooses the segments that still have the words of deleted or edited content beside those of other files.
 
-use crate::layout::Layout;
+use crate::snapshot::layout::Layout;
 use foldhash::{HashMap, HashSet};
 use insitu_index::SegmentUse;
 use std::time::{Duration, Instant};

@@ -9,7 +9,7 @@ mod before_query;
 pub use before_query::CheckedFiles;
 
 use crate::content::{Content, READ_BYTES};
-use crate::layout::Layout;
+use crate::snapshot::layout::Layout;
 use foldhash::HashMap;
 use insitu_formats::Micros;
 use insitu_index::codec::IndexError;

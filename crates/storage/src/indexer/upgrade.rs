@@ -5,7 +5,7 @@ use super::disk::{Disk, WriteError};
 use super::job::get_stream_id;
 use super::jobs::{Jobs, SLICE_BYTES};
 use crate::content::EventStream;
-use crate::layout::Layout;
+use crate::snapshot::layout::Layout;
 use crate::store::Shared;
 use foldhash::HashSet;
 use insitu_index::SegmentUse;

@@ -1,16 +1,19 @@
 //! Computes an aggregate, and keeps the counts of a field's values for a round that asks for some of them.
 
+pub mod causes;
+pub mod field_counts;
 pub mod permit;
+pub mod value_counts;
 
 use super::NodeSnapshot;
 use super::select::{Projection, Selection};
 use super::sinks::AggregateSink;
-use super::value_counts::ValueCounts;
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use permit::LargeAggregatePermit;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use value_counts::ValueCounts;
 
 /// For all snapshots together. A query holds its snapshot while it waits for other nodes, so further counts are
 /// computed again.

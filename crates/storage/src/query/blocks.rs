@@ -1,22 +1,29 @@
 //! Runs a plan's block tasks: decodes rows, and decides those that the index can decide.
 
+pub mod groups;
+pub mod json_member;
+pub mod output;
+pub mod projector;
+pub mod read_causes;
+pub mod verify;
+
 use super::NodeSnapshot;
-use super::columns::ColumnHits;
-use super::decide::{PredicateMask, RowFacts, Verdict};
-use super::output::Output;
+use super::plan::columns::ColumnHits;
+use super::plan::decide::{PredicateMask, RowFacts, Verdict};
+use super::plan::task::BlockTask;
+use super::plan::verdicts::VerdictTable;
 use super::plan::{SegmentPlan, TaskGroup};
 use super::scan::ScanTask;
 use super::select::{Demand, Sink};
-use super::task::BlockTask;
-use super::verdicts::VerdictTable;
-use super::verify::Verifier;
 use insitu_index::block::{Block, BlockReader, Column, Rows};
 use insitu_index::codec::Result;
 use insitu_index::decimal::Decimal;
 use insitu_index::stored_rows::decode_stored_rows;
 use insitu_query::pattern::StepMask;
+use output::BatchWriter;
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
+use verify::Verifier;
 
 const MEMO_COUNT: usize = 1 << 9;
 
@@ -78,7 +85,7 @@ impl NodeSnapshot {
             memo: Vec::new(),
         };
         let (mut output, mut verifier, mut matches) = (
-            Output::new(plan, first.file),
+            BatchWriter::new(plan, first.file),
             Verifier::default(),
             Vec::new(),
         );
@@ -227,7 +234,7 @@ impl BlockView<'_> {
         goal: Goal<'_>,
         matches: &mut Vec<RowMatch>,
         verifier: &mut Verifier,
-        output: &mut Output<'_>,
+        output: &mut BatchWriter<'_>,
         sink: &dyn Sink,
     ) -> Result<()> {
         let task = self.task;
@@ -299,7 +306,7 @@ impl BlockView<'_> {
         self.reader.numbers.get_column(template)
     }
 
-    fn list_candidate_columns(&self, goal: &Goal<'_>, output: &Output<'_>) -> Vec<Column> {
+    fn list_candidate_columns(&self, goal: &Goal<'_>, output: &BatchWriter<'_>) -> Vec<Column> {
         let (task, infos) = (self.task, &self.plan.decider.predicates.infos);
         let needs_only_shapes = matches!(goal, Goal::Counts(_))
             || task.is_contained(self.block) && output.ignores_times(task.window);

@@ -1,11 +1,13 @@
 //! Reads the events with given keys, and their neighbours.
 
+pub mod line_page;
+pub mod locate;
+pub mod search;
+
 use super::NodeSnapshot;
-use super::locate::LocatorFinder;
-use super::search::LastSearch;
-use crate::layout::{LogFile, Part};
-use crate::located::LocatedReader;
+use crate::content::located::LocatedReader;
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost, TASK_COST};
+use crate::snapshot::layout::{LogFile, Part};
 use foldhash::HashMap;
 use insitu_formats::Event;
 use insitu_index::codec::IndexError;
@@ -15,6 +17,8 @@ use insitu_model::record::{self, ContentFields, EventId, Line, LineKey, Placemen
 use insitu_model::timeline::find_logged_duration;
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
+use locate::LocatorFinder;
+use search::LastSearch;
 use std::ops::Range;
 
 /// About the length of a block.
@@ -28,7 +32,7 @@ const MAX_REPEATED_SCAN_BYTES: u64 = 4 << 20;
 /// The index of a file, and an offset in it.
 pub(super) type Position = (usize, u64);
 /// The position of a key's line, and the index of the key.
-type Request = (Position, usize);
+type ContextRequest = (Position, usize);
 
 impl NodeSnapshot {
     /// Visits the events of `locators`, which ascend. What cannot be read becomes a gap.
@@ -107,10 +111,10 @@ impl NodeSnapshot {
     /// the last search has the locators of all their lines.
     fn split_requests<'a>(
         &self,
-        requests: &'a [Request],
+        requests: &'a [ContextRequest],
         context: usize,
         is_located: bool,
-    ) -> (Vec<&'a [Request]>, Cost) {
+    ) -> (Vec<&'a [ContextRequest]>, Cost) {
         let (mut tasks, mut start, mut task_cost, mut total_cost) = (Vec::new(), 0, 0, 0);
         for (index, &((file_index, offset), _)) in requests.iter().enumerate() {
             let file = &self.files[file_index];
@@ -159,7 +163,7 @@ impl NodeSnapshot {
     /// The line of each of `requests` among its neighbours, newest first and with the index of its key.
     fn read_neighbourhoods(
         &self,
-        requests: &[Request],
+        requests: &[ContextRequest],
         context: usize,
         search: Option<&LastSearch>,
     ) -> Vec<(usize, Line)> {
@@ -197,7 +201,7 @@ impl NodeSnapshot {
                 .zip(lines)
                 .collect();
         }
-        let copy_line = |(position, (key_position, key_index)): (Position, Request)| {
+        let copy_line = |(position, (key_position, key_index)): (Position, ContextRequest)| {
             let line = &lines[find_line(key_position).and(find_line(position))?];
             Some((
                 key_index,
@@ -215,7 +219,7 @@ impl NodeSnapshot {
     fn read_located_lines(
         &self,
         mut locators: Vec<(usize, Locator)>,
-        requests: &[Request],
+        requests: &[ContextRequest],
         filter: Option<&Filter>,
     ) -> (Vec<Position>, Vec<Line>) {
         locators.sort_by_key(|(file_index, locator)| (*file_index, locator.offset));

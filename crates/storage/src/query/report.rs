@@ -1,10 +1,14 @@
 //! What a snapshot could not cover, and the node's status.
 
+pub mod duplicates;
+pub mod far_future;
+pub mod shared_files;
+pub mod snapshot_files;
 mod undecided;
 
 use super::NodeSnapshot;
-use crate::layout::LogFile;
-use crate::stream::zone_check::describe_wrong_zone;
+use crate::snapshot::layout::LogFile;
+use crate::snapshot::stream::zone_check::describe_wrong_zone;
 use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
 use insitu_index::events::{FrameCursor, LocatedEvent};

@@ -1,11 +1,17 @@
 //! Reads events by parsing the log, where the index does not cover it.
 
+pub mod assumptions;
+pub mod prefilter;
+pub mod tail;
+pub mod tail_rows;
+pub mod unindexed;
+
 use super::NodeSnapshot;
-use super::pairs::ScannedRange;
-use crate::boundary::find_cursor;
+use super::links::pairs::ScannedRange;
 use crate::content::EventStream;
-use crate::layout::LogFile;
+use crate::content::boundary::find_cursor;
 use crate::pool::{Cost, THREAD_COST};
+use crate::snapshot::layout::LogFile;
 use insitu_index::SegmentUse;
 use insitu_index::block::Block;
 use insitu_index::chunk::Chunk;

@@ -1,17 +1,19 @@
 //! Finds the events that match a set of filters, and hands them to a sink in batches.
 
+pub mod cached_tuples;
+
 use super::NodeSnapshot;
+use super::aggregates::value_counts::ValueCounts;
 use super::blocks::{BlockView, RowMatch};
-use super::cached_tuples::{CachedSelection, Recorder};
+use super::plan::predicates::Predicates;
+use super::plan::pruning::find_possible_steps;
 use super::plan::{SegmentPlan, TaskGroup};
-use super::predicates::Predicates;
-use super::pruning::find_possible_steps;
 use super::scan::ScanTask;
+use super::scan::tail::TailFilter;
 use super::sinks::DiscardingSink;
-use super::tail::TailFilter;
-use super::value_counts::ValueCounts;
-use crate::layout::LogFile;
 use crate::pool::{Cost, TASK_COST};
+use crate::snapshot::layout::LogFile;
+use cached_tuples::{CachedSelection, Recorder};
 use insitu_formats::{Event, fingerprint_trace_id};
 use insitu_index::SegmentUse;
 use insitu_index::codec::IndexError;

@@ -1,11 +1,11 @@
 //! What each kind of query does with its matches.
 
 use super::aggregates::permit::{AggregateSize, LargeAggregatePermit};
-use super::search::FoundEvent;
+use super::aggregates::value_counts::ValueCounts;
+use super::lines::search::FoundEvent;
 use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
-use super::value_counts::ValueCounts;
-use crate::layout::LogFile;
 use crate::pool::{Cost, TASK_COST};
+use crate::snapshot::layout::LogFile;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun, Work};
 use insitu_query::Micros;

@@ -2,10 +2,10 @@
 //!
 //! The index only shows that such an event may exist. Then the candidates are read, after the selection itself.
 
-use crate::layout::LogFile;
 use crate::query::NodeSnapshot;
 use crate::query::scan::ScanTask;
 use crate::query::select::Selection;
+use crate::snapshot::layout::LogFile;
 use insitu_formats::limits::MAX_FIELD_COUNT;
 use insitu_index::events::{LocatedEvent, TimeRange};
 use insitu_logfiles::ReadError;
@@ -21,7 +21,7 @@ const EXCESS_DETAIL: &str = "an event has values past the field limit";
 
 impl NodeSnapshot {
     /// Call it after `selection` has run.
-    pub(in crate::query) fn report_undecided_events(&self, selection: &Selection<'_>) {
+    pub fn report_undecided_events(&self, selection: &Selection<'_>) {
         for &(filter, window) in &selection.steps {
             let comma_filters = Vec::from_iter(
                 (filter.get_predicates().into_iter())
@@ -60,12 +60,7 @@ impl NodeSnapshot {
     }
 
     /// Call it if the aggregate of `spec` has skipped an ambiguous summand.
-    pub(in crate::query) fn report_ambiguous_summands(
-        &self,
-        filter: &Filter,
-        window: Window,
-        spec: &AggregateSpec,
-    ) {
+    pub fn report_ambiguous_summands(&self, filter: &Filter, window: Window, spec: &AggregateSpec) {
         let Some(name) = &spec.value else {
             return;
         };

@@ -1,0 +1,35 @@
+//! Keeps the tuples that steps have matched in segments. In an incident, people send the same steps many times with other
+//! windows and patterns, and a segment never changes. journal/candidate-shapes.md has the gain.
+
+use super::recent::RecentCache;
+use insitu_model::store::Tuple;
+use insitu_query::time::Window;
+
+pub const TUPLE_CACHE_BYTES: usize = 12 << 20;
+
+/// Tuples of one file, in file order.
+pub struct CachedBatch {
+    pub generation: u64,
+    pub start_offset: u64,
+    pub tuples: Box<[Tuple]>,
+}
+
+/// All matches of some steps in one segment.
+pub struct SegmentTuples {
+    /// By step: the window that was searched.
+    pub windows: Vec<Window>,
+    pub batches: Vec<CachedBatch>,
+}
+
+/// The segment's ID, and a hash of the steps and of the files that use the segment.
+pub type TupleKey = (u64, u128);
+
+pub type TupleCache = RecentCache<TupleKey, SegmentTuples>;
+
+impl SegmentTuples {
+    /// In memory.
+    pub fn get_size(&self) -> usize {
+        let sizes = self.batches.iter().map(|batch| size_of_val(&*batch.tuples));
+        size_of_val(self.batches.as_slice()) + sizes.sum::<usize>()
+    }
+}

@@ -1,0 +1,37 @@
+//! Describes the files of a snapshot, so that a later snapshot can be compared with it.
+
+use crate::query::NodeSnapshot;
+use crate::snapshot::layout::LogFile;
+use insitu_model::store::{NamedFile, SnapshotFile};
+use insitu_query::time::Window;
+use std::sync::atomic::Ordering;
+
+impl NodeSnapshot {
+    pub fn describe_file(&self, file: &LogFile) -> SnapshotFile {
+        let generation = &file.content.generation;
+        let mut window = file.get_known_window(&self.shared.scan_cache);
+        if file.get_unindexed_length() > 0 {
+            window = window.unite(Window::at(generation.modified));
+        }
+        SnapshotFile {
+            generation: generation.id,
+            path: generation.path.to_string_lossy().into_owned(),
+            stream_index: file.stream_index,
+            length: generation.length,
+            is_settled: file.content.is_settled,
+            window,
+            has_matches: file.has_matches.load(Ordering::Relaxed),
+        }
+    }
+}
+
+pub fn describe_names(file: &LogFile) -> NamedFile {
+    NamedFile {
+        generation: file.content.generation.id,
+        inode: file.content.generation.get_file_id().1,
+        path: file.get_path().into_owned(),
+        stream_index: file.stream_index,
+        stream_path: file.get_stream_path(),
+        service: file.get_fields().service.clone(),
+    }
+}

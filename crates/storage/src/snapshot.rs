@@ -1,0 +1,5 @@
+//! The node's files at one moment: their order, the parts that the index covers, and the logs that were deleted.
+
+pub mod deleted_logs;
+pub mod layout;
+pub mod stream;

@@ -1,0 +1,258 @@
+//! Dates the events of a file whose timestamps have no year, such as syslog's, if it spans most of a year or more.
+//!
+//! The parser gives each date the year that is nearest to the file's modification time, which is right for the last
+//! months of a file. Here samples of the file measure its span. If that puts the first event in another year, parsing
+//! starts from that time, and each date follows from the one before it.
+
+use crate::cache::scans::{HEAD_BYTES, ScanCache};
+use crate::content::{Content, parse_events};
+use insitu_formats::{MAX_DAYS_BACK, Micros, ReadState, TimeSource, YearStart};
+use insitu_index::SegmentSet;
+use insitu_index::chunk::Head;
+use insitu_index::events::LocatedEvent;
+use insitu_logfiles::ReadError;
+use insitu_model::store::Work;
+use insitu_query::time::{DAY, HOUR};
+use jiff::{Timestamp, ToSpan, tz::TimeZone};
+use std::sync::Arc;
+
+const YEAR: Micros = 365 * DAY + 6 * HOUR;
+/// A large archive that seems to start at most this long before its modification time is not sampled, since that takes
+/// a pass over all of it.
+const MAX_ROTATION_PERIOD: Micros = 8 * DAY;
+/// It is sampled all the same if its first lines suggest a span of this length.
+const MAX_ESTIMATED_SPAN: Micros = 90 * DAY;
+/// Like [`MAX_ROTATION_PERIOD`] for a large plain file, if a few samples agree.
+const MAX_UNSAMPLED_SPAN: Micros = 2 * DAY;
+/// How far the first event may be after the last, and the last after the modification time.
+const TOLERANCE: Micros = 7 * DAY;
+const MAX_STEP_BACK: Micros = MAX_DAYS_BACK as Micros * DAY;
+const SAMPLE_BYTES: u64 = 8 << 10;
+const SAMPLE_COUNT: u64 = 64;
+/// The samples that show whether a large plain file needs more.
+const FIRST_SAMPLE_COUNT: u64 = 3;
+
+/// The result of sampling a file at one modification time.
+#[derive(Clone, Copy)]
+pub struct YearCheck {
+    modified: Micros,
+    year_start: Option<YearStart>,
+}
+
+/// Sets the `year_start` of `content` if it needs one, and moves the times of `head` to it.
+pub fn assume_years(
+    content: &mut Content,
+    head: &mut Head,
+    segments: &SegmentSet,
+    scan_cache: &ScanCache,
+    work: &Arc<Work>,
+) {
+    let Some(first_time) = head.first_time else {
+        return;
+    };
+    let generation = &content.generation;
+    let modified = generation.modified;
+    let extents = segments.get_extents(generation.id).iter();
+    let indexed_start = extents
+        .max_by_key(|extent| extent.segment.id)
+        .map(|extent| extent.chunk.start.state.get_year_start());
+    // A start stays right as the file grows, but a file without one may come to need it.
+    let is_current = |check: &YearCheck| {
+        check.year_start.is_some() || check.modified.abs_diff(modified) < DAY as u64
+    };
+    let known_start = indexed_start
+        .filter(|start| start.is_some() || generation.is_compressed)
+        .or_else(|| {
+            Some(
+                scan_cache
+                    .get_year_check(generation)
+                    .filter(is_current)?
+                    .year_start,
+            )
+        });
+    content.year_start = known_start.unwrap_or_else(|| {
+        // A read error becomes a gap when the file is scanned.
+        let year_start = find_year_start(content, first_time, work).ok()?;
+        scan_cache.set_year_check(
+            generation,
+            YearCheck {
+                modified,
+                year_start,
+            },
+        );
+        year_start
+    });
+    if let Some(start) = content.year_start {
+        head.move_to(start.time);
+    }
+}
+
+/// The time of the first event, if the modification time alone would put it in another year.
+fn find_year_start(
+    content: &Content,
+    first_time: Micros,
+    work: &Arc<Work>,
+) -> Result<Option<YearStart>, ReadError> {
+    let generation = &content.generation;
+    let max_span = match generation.is_compressed {
+        true => MAX_ROTATION_PERIOD,
+        false => MAX_UNSAMPLED_SPAN,
+    };
+    let is_recent = |time: Micros| time.abs_diff(first_time) <= max_span as u64;
+    let has_short_span = is_recent(generation.modified)
+        || content.format.get_file_day_start().is_some_and(is_recent);
+    // A file that starts a whole number of years ago also seems to be recent.
+    if has_short_span
+        && generation.file_size > HEAD_BYTES as u64
+        && match generation.is_compressed {
+            true => {
+                first_time < generation.modified
+                    && estimate_span(content, first_time, work)? < MAX_ESTIMATED_SPAN
+            }
+            false => sample_times(content, FIRST_SAMPLE_COUNT, work)?
+                .into_iter()
+                .all(is_recent),
+        }
+    {
+        return Ok(None);
+    }
+    let times = sample_times(content, SAMPLE_COUNT, work)?;
+    let (Some(&first), Some(&last)) = (times.first(), times.last()) else {
+        return Ok(None);
+    };
+    // A copy may be a concatenation in any order.
+    let has_long_pauses =
+        last.abs_diff(generation.modified) <= TOLERANCE as u64 && has_long_pauses(&times);
+    let max_step_back = if has_long_pauses {
+        MAX_STEP_BACK
+    } else {
+        YEAR / 2
+    };
+    let steps = times
+        .array_windows()
+        .map(|&[from, to]| measure_step(from, to, max_step_back));
+    let mut start = last - steps.sum::<Micros>();
+    // A long pause reads as a step back.
+    if start > last.max(generation.modified) + TOLERANCE {
+        start -= YEAR;
+    }
+    let year_count = (first - start + YEAR / 2).div_euclid(YEAR);
+    let subtract_years = || {
+        let time = TimeZone::UTC.to_datetime(Timestamp::from_microsecond(first)?);
+        TimeZone::UTC.to_timestamp(time.checked_sub(year_count.years())?)
+    };
+    let start = subtract_years().ok().filter(|_| year_count > 0);
+    Ok(start.map(|start| YearStart {
+        time: start.as_microsecond(),
+        has_long_pauses,
+    }))
+}
+
+/// The time that the whole file spans if it grows at the rate of its head, whose first event is at `first_time`.
+fn estimate_span(
+    content: &Content,
+    first_time: Micros,
+    work: &Arc<Work>,
+) -> Result<Micros, ReadError> {
+    let start = content.generation.start;
+    let bytes = content.open_reader(work).read_prefix(start, HEAD_BYTES)?;
+    let mut parser = content.create_parser(ReadState::default());
+    parse_events(&mut parser, &bytes, start, false, |_| {});
+    let head_span = parser
+        .get_state()
+        .get_time()
+        .map_or(0, |time| time.abs_diff(first_time));
+    let scale = content.estimate_length(start, None) as f64 / bytes.len().max(1) as f64;
+    Ok((head_span as f64 * scale) as Micros)
+}
+
+/// The time from `from` to `to`, which may each be off by whole years, if it is at most `max_step_back` backwards.
+fn measure_step(from: Micros, to: Micros, max_step_back: Micros) -> Micros {
+    (to - from + max_step_back).rem_euclid(YEAR) - max_step_back
+}
+
+/// Whether the jumps back in `times` are pauses of over half a year. They may also be a clock that is stale after a
+/// boot, but that soon jumps forward again, in a file that otherwise has no jumps. If it is over half a year stale, the
+/// two jumps seem to have the opposite directions.
+fn has_long_pauses(times: &[Micros]) -> bool {
+    let measure = |from: Micros, to: Micros| measure_step(from, to, YEAR / 2);
+    let runs =
+        Vec::from_iter(times.chunk_by(|&from, &to| measure(from, to).abs() <= MAX_STEP_BACK));
+    let measure_run = |run: &[Micros]| measure(run[0], run[run.len() - 1]).abs();
+    let jumps = Vec::from_iter(
+        runs.array_windows()
+            .map(|[from, to]| measure(from[from.len() - 1], to[0])),
+    );
+    let Some(first_back) = jumps.iter().position(|&jump| jump < 0) else {
+        return false;
+    };
+    let is_sparse = runs.len() > 3 && runs.iter().all(|run| measure_run(run) < HOUR);
+    // Each of the two jumps also has the time between two samples.
+    let steps = runs
+        .iter()
+        .flat_map(|run| run.array_windows())
+        .map(|&[from, to]| measure(from, to));
+    let tolerance = TOLERANCE + 2 * steps.fold(0, Micros::max);
+    let has_return = (jumps.array_windows()).any(|[out, back]| (out + back).abs() <= tolerance);
+    match jumps[first_back..].iter().any(|&jump| jump > 0) {
+        _ if has_return => false,
+        true => is_sparse && first_back > 0,
+        false => is_sparse || measure_run(runs[runs.len() - 1]) > DAY,
+    }
+}
+
+/// The times of events without a year in evenly spaced samples, from the first event to the last.
+fn sample_times(
+    content: &Content,
+    sample_count: u64,
+    work: &Arc<Work>,
+) -> Result<Vec<Micros>, ReadError> {
+    let generation = &content.generation;
+    let mut reader = content.open_reader(work);
+    let step = (content.estimate_length(generation.start, None) / sample_count).max(SAMPLE_BYTES);
+    let mut parser = content.create_parser(ReadState::default());
+    let mut times = Vec::new();
+    let mut sampled_end = generation.start;
+    let mut add_sample = |mut offset: u64, bytes: &[u8]| {
+        for (index, line) in bytes.split_inclusive(|&byte| byte == b'\n').enumerate() {
+            let is_new = offset == sampled_end || offset > sampled_end && index > 0;
+            offset += line.len() as u64;
+            if is_new && line.ends_with(b"\n") {
+                sampled_end = offset;
+                let mut time = None;
+                parse_events(
+                    &mut parser,
+                    line,
+                    0,
+                    true,
+                    |LocatedEvent { event, .. }| {
+                        time = (event.time_source == TimeSource::Own).then_some(event.time);
+                    },
+                );
+                times.extend(time.filter(|_| parser.get_state().is_year_assumed()));
+            }
+        }
+    };
+    if let Some(length) = generation.length {
+        let last_offset = length.saturating_sub(SAMPLE_BYTES).max(generation.start);
+        let offsets = (generation.start..last_offset).step_by(step as usize);
+        for offset in offsets.chain([last_offset]) {
+            add_sample(offset, &reader.read_prefix(offset, SAMPLE_BYTES as usize)?);
+        }
+        return Ok(times);
+    }
+    // The end of an archive is found only by reading all of it.
+    let mut offset = generation.start;
+    let mut last_bytes = Vec::new();
+    loop {
+        let bytes = reader.read_prefix(offset, HEAD_BYTES.min(step as usize))?;
+        if bytes.is_empty() {
+            add_sample(offset - last_bytes.len() as u64, &last_bytes);
+            return Ok(times);
+        }
+        add_sample(offset, &bytes[..bytes.len().min(SAMPLE_BYTES as usize)]);
+        offset += bytes.len() as u64;
+        last_bytes.extend(bytes);
+        last_bytes.drain(..last_bytes.len().saturating_sub(SAMPLE_BYTES as usize));
+    }
+}

@@ -1,0 +1,169 @@
+//! Gives each frame that a rotation has split to the generation in which it starts.
+
+use super::split_line::{LineRest, complete_timestamp, ends_inside_line, find_line_rest};
+use crate::cache::scans::{HEAD_BYTES, ScanCache};
+use crate::content::{Content, Continuation, EventStream};
+use crate::snapshot::layout::{Layout, LogFile, Part};
+use insitu_formats::Micros;
+use insitu_formats::limits::MAX_FRAME_BYTES;
+use insitu_index::events::{EventSource, Stage};
+use insitu_logfiles::{Generation, ReadError};
+use insitu_model::store::Work;
+use insitu_query::time::MINUTE;
+use insitu_streams::continuation::Boundary;
+use std::sync::Arc;
+
+/// Two files without timestamps that start with this many equal bytes are from two runs.
+const RUN_START_LENGTH: usize = 4;
+
+impl Layout {
+    /// Moves the first lines of each file that continue the last frame of its predecessor to that frame.
+    pub fn join_continuations(&mut self, scan_cache: &ScanCache, work: &Arc<Work>) {
+        let mut owner_index = 0;
+        for index in 1..self.files.len() {
+            let (older, newer) = self.files.split_at_mut(index);
+            let owner = &mut older[owner_index];
+            let file = &mut newer[0];
+            // A head with one record has no other to show that its start is missing.
+            let may_have_one_record =
+                !file.head.is_final && (file.head.start_times).is_none_or(|it| it.min == it.max);
+            let is_undated = file.head.first_time.is_none();
+            if (file.head.could_continue || may_have_one_record || is_undated)
+                && file.position.has_predecessor()
+            {
+                // The content records a read error, which becomes a gap.
+                let _ = join_continuation(scan_cache, owner, file, work);
+            }
+            if Some(file.visible_start) != file.content.generation.length {
+                owner_index = index;
+            }
+        }
+    }
+}
+
+fn join_continuation(
+    scan_cache: &ScanCache,
+    owner: &mut LogFile,
+    file: &mut LogFile,
+    work: &Arc<Work>,
+) -> Result<(), ReadError> {
+    let generation: &Arc<Generation> = &file.content.generation;
+    if scan_cache.is_unrelated(&owner.content.generation, generation) {
+        return Ok(());
+    }
+    if !file.head.could_continue && !ends_inside_line(&owner.content) {
+        scan_cache.set_unrelated(&owner.content.generation, generation);
+        return Ok(());
+    }
+    // The last frame is read from the log, since the index has it without its continuation.
+    let (part_count, mut start) = match owner.parts.last() {
+        Some(Part::Indexed(extent)) if extent.chunk.is_last_frame => {
+            (owner.parts.len() - 1, extent.chunk.start.clone())
+        }
+        Some(Part::Unindexed { start, end: None }) => (owner.parts.len() - 1, start.clone()),
+        _ => return Ok(()),
+    };
+    let tail = Part::Unindexed {
+        start: start.clone(),
+        end: None,
+    };
+    if let Some(chunk) = scan_cache
+        .get_chunks(&owner.content, start.offset, None)
+        .into_iter()
+        .rfind(|chunk| !chunk.is_last_frame)
+    {
+        start = chunk.end;
+    }
+    // A continuation follows all bytes of the owner, also a last line that has only just been written.
+    let settled_content = Content {
+        is_settled: true,
+        ..owner.content.clone()
+    };
+    let (frame_offset, frame, older_last_time) =
+        read_last_frame(EventStream::new(&settled_content, work, start, None))?;
+    let frame_end = frame_offset + frame.len() as u64;
+    let (bytes, line_rest) = read_continuation(&file.content, &frame, work)?;
+    let completed_time =
+        (line_rest.as_ref()).and_then(|_| complete_timestamp(&file.content, &frame, &bytes));
+    let older_last_time = older_last_time.map(|time| completed_time.unwrap_or(time));
+    let length = bytes.len();
+    let boundary = Boundary {
+        older_last_time,
+        older_modified: owner.content.generation.modified,
+        newer_first_time: file.head.first_time,
+        newer_first_write: generation.write_history.get_write_time(0),
+    };
+    let is_continued = match line_rest {
+        None => boundary.is_continued_by(&bytes),
+        Some(LineRest::Certain) => true,
+        Some(LineRest::Possible) if older_last_time.is_some() => boundary.is_continued_by(&bytes),
+        // A job can end each output without a newline. That is then its only line, or the next run starts like the last.
+        Some(LineRest::Possible) => {
+            let older = &owner.content.generation;
+            let last_write_time = older.write_history.get_write_time(u64::MAX);
+            let mut reader = owner.content.open_reader(work);
+            let first_bytes = &bytes[..length.min(RUN_START_LENGTH)];
+            (frame_offset > older.start || frame.contains(&b'\n'))
+                && boundary.newer_first_write.abs_diff(last_write_time) <= MINUTE as u64
+                && reader.read_prefix(older.start, first_bytes.len())? != first_bytes
+        }
+    };
+    if length == 0 || frame.is_empty() || !is_continued {
+        scan_cache.set_unrelated(&owner.content.generation, generation);
+        return Ok(());
+    }
+    let empty = || {
+        Continuation {
+            offset: frame_end,
+            bytes: Vec::new(),
+            origins: Vec::new(),
+        }
+        .into()
+    };
+    let continuation = Arc::make_mut(owner.content.continuation.get_or_insert_with(empty));
+    continuation.bytes.extend_from_slice(&bytes);
+    continuation
+        .origins
+        .push((generation.clone(), length as u64));
+    owner.parts.truncate(part_count);
+    owner.parts.push(tail);
+    file.visible_start += length as u64;
+    Ok(())
+}
+
+/// The first lines of `content` that continue `frame`, and how its last line is completed if it lacks a newline.
+fn read_continuation(
+    content: &Content,
+    frame: &[u8],
+    work: &Arc<Work>,
+) -> Result<(Vec<u8>, Option<LineRest>), ReadError> {
+    let (mut reader, mut max_length) = (content.open_reader(work), HEAD_BYTES);
+    loop {
+        let mut head = reader.read_prefix(content.generation.start, max_length)?;
+        let (rest_length, line_rest) = find_line_rest(content, frame, &head).unzip();
+        let (rest, lines) = head.split_at(rest_length.unwrap_or(0));
+        let whole_frame = [frame, rest].concat();
+        let length = rest.len()
+            + content
+                .format
+                .measure_continuation(Some(&whole_frame), lines);
+        // With only empty lines left, the file has no frame of its own that the next file could continue.
+        if length > 0 && head.len() < max_length && head[length..].trim_ascii().is_empty() {
+            return Ok((head, line_rest));
+        }
+        let has_next_line = head[length..].trim_ascii_start().contains(&b'\n');
+        if has_next_line || head.len() < max_length || max_length >= MAX_FRAME_BYTES {
+            head.truncate(length);
+            return Ok((head, line_rest));
+        }
+        max_length *= 4;
+    }
+}
+
+/// The offset and bytes of the last frame, with the continuation that it has so far, and the last timestamp.
+fn read_last_frame(mut stream: EventStream) -> Result<(u64, Vec<u8>, Option<Micros>), ReadError> {
+    while stream.advance(|_| {})? == Stage::Reading {}
+    let (offset, mut frame) = (stream.get_offset(), Vec::new());
+    stream.advance(|located| located.buffer.clone_into(&mut frame))?;
+    Ok((offset, frame, stream.get_cursor().state.get_time()))
+}

@@ -1,0 +1,175 @@
+//! Sorts the files of a stream, and finds the runs within which file position orders events.
+
+use super::tail::Tail;
+use crate::cache::scans::{EndTime, ScanCache};
+use crate::content::Content;
+use crate::snapshot::layout::{LogFile, Part};
+use insitu_logfiles::{MAX_FILE_COUNT, Stream};
+use insitu_model::store::{LOG_ID_BITS, Work};
+use insitu_streams::order::{AgeKey, FileNaming, Order, Runs, StartTimes};
+use std::sync::Arc;
+
+/// A position in a stream is a generation's rank above an offset of this many bits.
+const OFFSET_BITS: u32 = 41;
+
+/// Where a file is in its stream.
+#[derive(Default)]
+pub struct StreamPosition {
+    /// The index in the layout of the stream's oldest file.
+    first_index: usize,
+    /// The number of older files in the stream.
+    rank: usize,
+    /// `None` if the stream has one file.
+    order: Option<Arc<StreamOrder>>,
+}
+
+struct StreamOrder {
+    naming: FileNaming,
+    /// By the rank of the older file.
+    boundaries: Vec<Boundary>,
+    runs: Runs,
+    work: Arc<Work>,
+}
+
+enum Boundary {
+    Known(Order),
+    /// The order depends on the tail of `older`.
+    Unread {
+        older: Content,
+        older_end: EndTime,
+        newer_start: StartTimes,
+    },
+}
+
+/// Sorts `files`, which are those of `stream` and start at `first_index` of the layout, and sets their positions.
+pub fn order_files(
+    files: &mut [LogFile],
+    first_index: usize,
+    stream: &Stream,
+    scan_cache: &ScanCache,
+    work: &Arc<Work>,
+) {
+    files.sort_by_key(|file| {
+        let generation = &file.content.generation;
+        let is_live = generation.path == stream.path;
+        AgeKey::new(is_live, file.head.start_times, generation.modified)
+    });
+    let order = (files.len() > 1).then(|| {
+        let boundaries = files
+            .array_windows()
+            .map(|[older, newer]| Boundary::new(stream.naming, older, newer, scan_cache));
+        Arc::new(StreamOrder {
+            naming: stream.naming,
+            boundaries: boundaries.collect(),
+            runs: Runs::new(files.len()),
+            work: work.clone(),
+        })
+    });
+    for (rank, file) in files.iter_mut().enumerate() {
+        file.position = StreamPosition {
+            first_index,
+            rank,
+            order: order.clone(),
+        };
+    }
+}
+
+impl Boundary {
+    /// Uses the index only where it implies the order that the tail would give.
+    fn new(
+        naming: FileNaming,
+        older: &LogFile,
+        newer: &LogFile,
+        scan_cache: &ScanCache,
+    ) -> Boundary {
+        let get_order = |older_end| Order::between(naming, older_end, newer.head.start_times);
+        let Some(newer_start) = newer
+            .head
+            .start_times
+            .filter(|_| naming != FileNaming::Writers)
+        else {
+            return Boundary::Known(get_order(None));
+        };
+        let mut max_time = None;
+        let mut last_time = None;
+        for part in &older.parts {
+            let Part::Indexed(extent) = part else {
+                max_time = None;
+                break;
+            };
+            max_time = max_time.max(Some(extent.chunk.times.max));
+            last_time = extent.chunk.end.state.get_time();
+        }
+        // The latest time of the tail is from `last_time` to `max_time`.
+        if max_time.is_some() && get_order(max_time) == get_order(last_time) {
+            return Boundary::Known(get_order(max_time));
+        }
+        Boundary::Unread {
+            older: older.content.clone(),
+            older_end: scan_cache.get_end_time(&older.content.generation),
+            newer_start,
+        }
+    }
+}
+
+impl StreamOrder {
+    fn find_order(&self, older_rank: usize) -> Order {
+        let (older, older_end, newer_start) = match &self.boundaries[older_rank] {
+            Boundary::Known(order) => return *order,
+            Boundary::Unread {
+                older,
+                older_end,
+                newer_start,
+            } => (older, older_end, *newer_start),
+        };
+        if older_end.get().is_none()
+            && let Ok(tail) = Tail::read(older, older.generation.length, &self.work)
+        {
+            older_end.get_or_init(|| tail.max_time);
+        }
+        older_end.get().map_or(Order::Unknown, |&older_end| {
+            Order::between(self.naming, older_end, Some(newer_start))
+        })
+    }
+}
+
+impl StreamPosition {
+    /// Equal for the files of one run, and distinct otherwise. Its log ID is the index in the layout of a file of the
+    /// stream. The first call may read the tails of newer files.
+    pub fn get_run_id(&self) -> u32 {
+        const { assert!(MAX_FILE_COUNT < 1 << LOG_ID_BITS) };
+        let Some(order) = &self.order else {
+            return self.first_index as u32;
+        };
+        let run_end = order
+            .runs
+            .get_run_end(self.rank, |rank| order.find_order(rank));
+        let newer_count = order.boundaries.len() - run_end;
+        match order.naming {
+            FileNaming::Rotations => (newer_count << LOG_ID_BITS | self.first_index) as u32,
+            _ => (self.first_index + run_end) as u32,
+        }
+    }
+
+    /// The position of the file's `offset` in the whole stream.
+    pub fn add_offset(&self, offset: u64) -> u64 {
+        ((self.rank as u64) << OFFSET_BITS) + offset
+    }
+
+    /// Whether an older file of the stream may have been rotated to make way for this one. Reads nothing.
+    pub fn is_rotation(&self) -> bool {
+        let order = self.order.as_ref();
+        self.rank > 0 && order.is_some_and(|order| order.naming != FileNaming::Writers)
+    }
+
+    /// Whether the file is a rotation of the one before it, so that context and multi-line events cross from
+    /// that one. A few events with overlapping times do not change that, if the names are unambiguous.
+    pub fn has_predecessor(&self) -> bool {
+        let Some((order, older_rank)) = self.order.as_ref().zip(self.rank.checked_sub(1)) else {
+            return false;
+        };
+        let find_order = |rank| order.find_order(rank);
+        order.naming == FileNaming::Rotations
+            || order.runs.get_order(older_rank, find_order) == Order::Sequential
+    }
+}
