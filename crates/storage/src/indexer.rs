@@ -5,20 +5,20 @@
 //! demand it through `control`, and wait.
 
 mod compaction;
-mod control;
+pub mod control;
 mod disk;
 mod job;
 mod jobs;
 mod purge;
-mod recheck;
+pub mod recheck;
 mod upgrade;
 
-pub use control::{Control, Need};
-pub use recheck::CheckedFiles;
+use control::Control;
 
 use crate::config::{IndexConfig, OpenError};
-use crate::snapshot::layout::{Layout, group_by_segment};
-use crate::store::Shared;
+use crate::shared::Shared;
+use crate::snapshot::layout::Layout;
+use crate::snapshot::log_file::group_by_segment;
 use compaction::Compaction;
 use control::Demand;
 use disk::{Disk, WriteError};

@@ -19,6 +19,7 @@ mod content;
 mod indexer;
 mod pool;
 mod query;
+mod shared;
 mod snapshot;
 mod source;
 mod store;

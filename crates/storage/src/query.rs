@@ -4,17 +4,16 @@ mod aggregates;
 mod blocks;
 mod lines;
 mod links;
+pub mod node_snapshot;
 mod plan;
 mod report;
 mod scan;
 mod select;
 mod sinks;
 
-use crate::snapshot::layout::{Layout, LogFile, group_by_segment, hash_path};
-use crate::store::Shared;
-use aggregates::LastCount;
-use foldhash::HashMap;
-use insitu_index::SegmentUse;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::Projection;
+use crate::snapshot::log_file::{LogFile, hash_path};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::templates::Templates;
 use insitu_model::facts::FactSpec;
@@ -23,79 +22,18 @@ use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
     EmptyFiles, Extent, FileIdentity, FoundLines, GenerationBound, LinePage, LineSearch, NamedFile,
     ParsedEvent, SharedFile, Snapshot, SnapshotBounds, SnapshotFile, SnapshotReport, StepCounts,
-    StepScan, Tuple, TupleRun, Work,
+    StepScan, Tuple, TupleRun,
 };
 use insitu_query::Micros;
 use insitu_query::filter::Filter;
 use insitu_query::ids::{Id, Rank, RankMask};
 use insitu_query::time::Window;
-use lines::search::LastSearch;
-use links::pairs::ScannedRange;
-use parking_lot::Mutex;
-use report::Findings;
 use report::duplicates::DuplicateFinder;
-use select::Projection;
 use sinks::{CountSink, TupleSink};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
-
-pub struct NodeSnapshot {
-    shared: Arc<Shared>,
-    work: Arc<Work>,
-    time: Micros,
-    listing: Arc<insitu_logfiles::Listing>,
-    /// By stream, and then oldest first.
-    files: Vec<LogFile>,
-    /// Newest first.
-    segments: Vec<SegmentUse>,
-    fields: OnceLock<Arc<QueryFields>>,
-    /// See [`Snapshot::allow_assumptions`]. The snapshots that replace this one share it.
-    may_assume: Arc<AtomicBool>,
-    /// By the index of a file, the identity under which other nodes are known to read it.
-    shared_identities: HashMap<usize, u64>,
-    findings: Arc<Mutex<Findings>>,
-    scanned_ranges: Mutex<Vec<ScannedRange>>,
-    last_search: Mutex<Option<Arc<LastSearch>>>,
-    last_count: Mutex<Option<LastCount>>,
-}
-
-impl NodeSnapshot {
-    pub fn new(shared: Arc<Shared>, work: Arc<Work>, layout: Layout) -> NodeSnapshot {
-        let findings = Arc::new(Mutex::new(Findings::new(&layout.listing)));
-        let segments = group_by_segment(&layout.files);
-        NodeSnapshot {
-            shared,
-            work,
-            time: layout.time,
-            listing: layout.listing,
-            files: layout.files,
-            segments,
-            fields: OnceLock::new(),
-            may_assume: Arc::default(),
-            shared_identities: HashMap::default(),
-            findings,
-            scanned_ranges: Mutex::default(),
-            last_search: Mutex::default(),
-            last_count: Mutex::default(),
-        }
-    }
-
-    fn get_fields(&self) -> &QueryFields {
-        self.fields.get_or_init(Arc::default)
-    }
-
-    /// Counts one unit of progress, and breaks if the query is cancelled.
-    fn report_progress(&self) -> ControlFlow<()> {
-        self.work.report_progress();
-        if self.work.is_cancelled.load(Ordering::Relaxed) {
-            ControlFlow::Break(())
-        } else {
-            ControlFlow::Continue(())
-        }
-    }
-}
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 impl Snapshot for NodeSnapshot {
     fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts {

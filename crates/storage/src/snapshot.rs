@@ -2,4 +2,5 @@
 
 pub mod deleted_logs;
 pub mod layout;
+pub mod log_file;
 pub mod stream;

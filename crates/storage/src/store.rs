@@ -8,15 +8,19 @@ use crate::cache::tails::TailCache;
 use crate::cache::tuples::{TUPLE_CACHE_BYTES, TupleCache};
 use crate::config::{AgentDirectories, OpenError, StoreConfig};
 use crate::content::EventStream;
-use crate::indexer::{CheckedFiles, Control, IndexerHandle};
+use crate::indexer::IndexerHandle;
+use crate::indexer::control::Control;
+use crate::indexer::recheck::CheckedFiles;
 use crate::pool::Pool;
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::shared::Shared;
 use crate::snapshot::deleted_logs::DeletedLogs;
-use crate::snapshot::layout::{Layout, LogFile, Part};
+use crate::snapshot::layout::Layout;
+use crate::snapshot::log_file::{LogFile, Part};
 use crate::source::Source;
 use insitu_index::Index;
 use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Stage, TimeRange};
-use insitu_logfiles::{Catalog, CatalogConfig, Listing};
+use insitu_logfiles::{Catalog, CatalogConfig};
 use insitu_model::store::{LogStore, Snapshot, SnapshotBounds, StoreStatus, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -28,44 +32,6 @@ const WAKEUP_LAG_BYTES: u64 = 4 << 20;
 
 /// How much of an unindexed file's end the status reads for its newest time.
 const TAIL_BYTES: u64 = 16 << 10;
-
-/// What queries and the indexer share.
-pub struct Shared {
-    pub node: String,
-    pub fingerprint_seed: u64,
-    pub sources: Vec<Arc<Source>>,
-    pub catalog: Catalog,
-    pub scan_cache: ScanCache,
-    pub tail_cache: TailCache,
-    pub tuple_cache: TupleCache,
-    pub id_row_cache: IdRowCache,
-    pub index: Index,
-    pub checked_files: CheckedFiles,
-    pub deleted_logs: DeletedLogs,
-    pub pool: Pool,
-    /// `None` without an index.
-    pub indexer: Option<Arc<Control>>,
-}
-
-impl Shared {
-    /// All files, or those of `groups`.
-    pub fn list_files(&self, groups: Option<&[String]>) -> Listing {
-        let mut listing = self.catalog.list();
-        if self.indexer.is_none() {
-            self.catalog.save_state();
-        }
-        let generations = listing
-            .streams
-            .iter()
-            .flat_map(|stream| &stream.generations);
-        self.scan_cache
-            .retain(generations.map(|generation| generation.id));
-        if let Some(groups) = groups {
-            listing.limit_to_groups(groups);
-        }
-        listing
-    }
-}
 
 pub struct Store {
     shared: Arc<Shared>,

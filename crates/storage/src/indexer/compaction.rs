@@ -4,8 +4,8 @@
 use super::job::get_stream_id;
 use super::jobs::Jobs;
 use crate::content::EventStream;
+use crate::shared::Shared;
 use crate::snapshot::layout::Layout;
-use crate::store::Shared;
 use insitu_index::SegmentUse;
 use insitu_index::build::Stop;
 use insitu_index::trace_directory::group_by_directory;

@@ -1,7 +1,7 @@
 //! The index directory: atomic writes, the disk budget and the free-space floor.
 
 use crate::config::IndexConfig;
-use crate::store::Shared;
+use crate::shared::Shared;
 use insitu_formats::Micros;
 use insitu_index::SegmentUse;
 use insitu_index::codec::IndexError;

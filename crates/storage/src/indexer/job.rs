@@ -2,7 +2,7 @@
 
 use super::control::{Demand, Need};
 use crate::content::Content;
-use crate::snapshot::layout::{LogFile, Part};
+use crate::snapshot::log_file::{LogFile, Part};
 use foldhash::HashMap;
 use insitu_formats::Micros;
 use insitu_index::build::Stop;

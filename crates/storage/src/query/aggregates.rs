@@ -2,50 +2,19 @@
 
 pub mod causes;
 pub mod field_counts;
+pub mod last_count;
 pub mod permit;
 pub mod value_counts;
 
-use super::NodeSnapshot;
-use super::select::{Projection, Selection};
 use super::sinks::AggregateSink;
-use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
+use crate::query::aggregates::last_count::LastCount;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::{Projection, Selection};
+use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use permit::LargeAggregatePermit;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use value_counts::ValueCounts;
-
-/// For all snapshots together. A query holds its snapshot while it waits for other nodes, so further counts are
-/// computed again.
-const MAX_STORED_BYTES: usize = 20 << 20;
-
-static STORED_BYTES: AtomicUsize = AtomicUsize::new(0);
-
-/// What a snapshot keeps of its last count of a field's values. A query counts those of one filter only.
-pub struct LastCount {
-    window: Window,
-    by: GroupBy,
-    values: ValueCounts,
-    /// The groups of absent values and of arrays.
-    others: Aggregate,
-    /// Its share of [`STORED_BYTES`].
-    stored_bytes: usize,
-}
-
-impl LastCount {
-    /// Whether the count fits in [`MAX_STORED_BYTES`] beside those that are stored already.
-    fn reserve_memory(&mut self) -> bool {
-        let size = self.values.get_size() + self.others.get_size_bytes();
-        STORED_BYTES.fetch_sub(std::mem::replace(&mut self.stored_bytes, size), Relaxed);
-        STORED_BYTES.fetch_add(size, Relaxed) + size <= MAX_STORED_BYTES
-    }
-}
-
-impl Drop for LastCount {
-    fn drop(&mut self) {
-        STORED_BYTES.fetch_sub(self.stored_bytes, Relaxed);
-    }
-}
 
 impl NodeSnapshot {
     pub(super) fn aggregate_matches(

@@ -7,14 +7,14 @@ pub mod projector;
 pub mod read_causes;
 pub mod verify;
 
-use super::NodeSnapshot;
 use super::plan::columns::ColumnHits;
 use super::plan::decide::{PredicateMask, RowFacts, Verdict};
 use super::plan::task::BlockTask;
 use super::plan::verdicts::VerdictTable;
 use super::plan::{SegmentPlan, TaskGroup};
 use super::scan::ScanTask;
-use super::select::{Demand, Sink};
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::{Demand, Sink};
 use insitu_index::block::{Block, BlockReader, Column, Rows};
 use insitu_index::codec::Result;
 use insitu_index::decimal::Decimal;

@@ -1,13 +1,15 @@
 //! Reads the events with given keys, and their neighbours.
 
+pub mod last_search;
 pub mod line_page;
 pub mod locate;
 pub mod search;
 
-use super::NodeSnapshot;
 use crate::content::located::LocatedReader;
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost, TASK_COST};
-use crate::snapshot::layout::{LogFile, Part};
+use crate::query::lines::last_search::LastSearch;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::snapshot::log_file::{LogFile, Part};
 use foldhash::HashMap;
 use insitu_formats::Event;
 use insitu_index::codec::IndexError;
@@ -18,7 +20,6 @@ use insitu_model::timeline::find_logged_duration;
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use locate::LocatorFinder;
-use search::LastSearch;
 use std::ops::Range;
 
 /// About the length of a block.

@@ -16,12 +16,12 @@ pub mod stored;
 pub mod task;
 pub mod verdicts;
 
-use super::NodeSnapshot;
 use super::blocks::projector::Projector;
 use super::scan::get_task_bytes;
-use super::select::{Demand, Sink};
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
-use crate::snapshot::layout::LogFile;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::{Demand, Sink};
+use crate::snapshot::log_file::LogFile;
 use candidates::find_candidates;
 use columns::ColumnTests;
 use constants::Constants;

@@ -2,16 +2,17 @@
 
 pub mod assumptions;
 pub mod prefilter;
+pub mod scanned_range;
 pub mod tail;
 pub mod tail_rows;
 pub mod unindexed;
 
-use super::NodeSnapshot;
-use super::links::pairs::ScannedRange;
 use crate::content::EventStream;
 use crate::content::boundary::find_cursor;
 use crate::pool::{Cost, THREAD_COST};
-use crate::snapshot::layout::LogFile;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::scan::scanned_range::ScannedRange;
+use crate::snapshot::log_file::LogFile;
 use insitu_index::SegmentUse;
 use insitu_index::block::Block;
 use insitu_index::chunk::Chunk;

@@ -2,10 +2,10 @@
 
 use super::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use super::aggregates::value_counts::ValueCounts;
-use super::lines::search::FoundEvent;
-use super::select::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
 use crate::pool::{Cost, TASK_COST};
-use crate::snapshot::layout::LogFile;
+use crate::query::lines::last_search::FoundEvent;
+use crate::query::select::selection::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
+use crate::snapshot::log_file::LogFile;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun, Work};
 use insitu_query::Micros;

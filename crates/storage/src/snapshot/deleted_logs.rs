@@ -1,8 +1,8 @@
 //! The times of the logs that one listing had and a later one lacks. No absence in those times is certain.
 
-use super::layout::{LogFile, Part, hash_path};
 use crate::cache::scans::ScanCache;
 use crate::config::SourceConfig;
+use crate::snapshot::log_file::{LogFile, Part, hash_path};
 use foldhash::{HashMap, HashSet};
 use insitu_logfiles::{Problem, SourcePaths};
 use insitu_query::Micros;

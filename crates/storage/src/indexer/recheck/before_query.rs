@@ -2,7 +2,7 @@
 //! of small local plain files. See journal/bug-808-edit-before-compression.md.
 
 use super::{DISK_PAUSE_FACTOR, MAX_DISK_PAUSE, MAX_STEP_DISK_WAIT, Recheck, Version};
-use crate::snapshot::layout::{LogFile, Part};
+use crate::snapshot::log_file::{LogFile, Part};
 use foldhash::HashMap;
 use insitu_index::codec::IndexError;
 use insitu_index::{ExtentRef, Index, SegmentSet};

@@ -4,9 +4,9 @@ mod templates;
 
 use crate::content::located::LocatedReader;
 use crate::pool::Cost;
-use crate::query::NodeSnapshot;
-use crate::query::select::{Batch, Projection, Selection, Sink};
-use crate::snapshot::layout::LogFile;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::{Batch, Projection, Selection, Sink};
+use crate::snapshot::log_file::LogFile;
 use foldhash::HashMap;
 use insitu_index::events::{LocatedEvent, Locator};
 use insitu_model::record::EventId;

@@ -1,9 +1,9 @@
 //! Counts the events of each field name in a whole segment from its shape table, without reading any postings.
 
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::plan::decide::get_presence;
 use crate::query::plan::predicates::is_target;
-use crate::query::select::{Batch, Selection, Sink};
+use crate::query::select::selection::{Batch, Selection, Sink};
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use insitu_index::SegmentUse;

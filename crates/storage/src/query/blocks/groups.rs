@@ -3,7 +3,7 @@
 use super::RowMatch;
 use super::projector::Projector;
 use crate::query::aggregates::value_counts::ValueCounts;
-use crate::query::select::{Batch, Projection};
+use crate::query::select::selection::{Batch, Projection};
 use foldhash::HashMap;
 use insitu_formats::Micros;
 use insitu_index::block::Rows;

@@ -5,7 +5,7 @@ use crate::query::plan::SegmentPlan;
 use crate::query::plan::decide::{Decider, get_presence};
 use crate::query::plan::equal_projections::Projections;
 use crate::query::plan::predicates::{is_aggregated, is_target};
-use crate::query::select::{Value, join_field_names};
+use crate::query::select::selection::{Value, join_field_names};
 use foldhash::HashMap;
 use insitu_index::choices::Choices;
 use insitu_index::codec::Result;

@@ -10,7 +10,7 @@ use super::{BlockView, RowMatch, select_rows};
 use crate::content::Reader;
 use crate::content::located::{group_frames, parse_located_events};
 use crate::query::plan::decide::PredicateMask;
-use crate::query::select::{Sink, Value};
+use crate::query::select::selection::{Sink, Value};
 use insitu_formats::{EventReader, ReadState};
 use insitu_index::block::Column;
 use insitu_index::codec::{IndexError, Result};

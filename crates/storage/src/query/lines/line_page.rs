@@ -2,8 +2,8 @@
 
 use super::Position;
 use super::locate::LocatorFinder;
-use super::search::LastSearch;
-use crate::query::NodeSnapshot;
+use crate::query::lines::last_search::LastSearch;
+use crate::query::node_snapshot::NodeSnapshot;
 use insitu_index::events::Locator;
 use insitu_model::record::{Line, LineKey};
 use insitu_model::store::LinePage;

@@ -1,8 +1,8 @@
 //! Finds an event by its offset, and the events around it in its stream.
 
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
-use crate::snapshot::layout::{LogFile, Part};
+use crate::snapshot::log_file::{LogFile, Part};
 use foldhash::HashMap;
 use insitu_index::ExtentRef;
 use insitu_index::block::{Block, BlockReader, Column, Rows};

@@ -1,54 +1,15 @@
 //! Finds the keys of the newest lines, and stores where those are for the call that reads them.
 
-use crate::query::NodeSnapshot;
-use crate::query::select::{Projection, Selection};
+use crate::query::lines::last_search::{FoundEvent, LastSearch};
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::{Projection, Selection};
 use crate::query::sinks::NewestSink;
-use insitu_index::events::Locator;
-use insitu_model::record::{EventId, LineKey};
+use insitu_model::record::LineKey;
 use insitu_model::store::{FoundLines, LineSearch};
-use insitu_query::Micros;
-use insitu_query::filter::Filter;
 use std::sync::Arc;
 
 /// About 1 MB. The lines of a longer page are dense enough to share the cost of decoding their blocks.
 const MAX_STORED_EVENTS: usize = 20_000;
-
-pub struct FoundEvent {
-    pub generation: u64,
-    pub locator: Locator,
-}
-
-impl FoundEvent {
-    fn get_id(&self) -> EventId {
-        EventId {
-            generation: self.generation,
-            offset: self.locator.offset,
-        }
-    }
-
-    #[inline]
-    pub fn get_sort_key(&self) -> (Micros, EventId) {
-        (self.locator.time, self.get_id())
-    }
-}
-
-/// What a snapshot keeps of its last search.
-pub struct LastSearch {
-    /// The lines that are then read must still match it.
-    pub filter: Filter,
-    /// By ID.
-    events: Vec<FoundEvent>,
-}
-
-impl LastSearch {
-    pub fn find_locator(&self, id: EventId) -> Option<&Locator> {
-        let index = self
-            .events
-            .binary_search_by_key(&id, FoundEvent::get_id)
-            .ok()?;
-        Some(&self.events[index].locator)
-    }
-}
 
 impl NodeSnapshot {
     pub fn search_lines(&self, search: &LineSearch<'_>) -> FoundLines {

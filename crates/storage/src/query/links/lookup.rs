@@ -1,9 +1,9 @@
 //! Finds the blocks that the trace directory names for a set of IDs, and the ranges that it does not cover.
 
 use crate::pool::{COMPRESSED_BLOCK_COST, Cost};
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::{ScanTask, get_task_bytes};
-use crate::snapshot::layout::LogFile;
+use crate::snapshot::log_file::LogFile;
 use insitu_index::SegmentUse;
 use insitu_index::block::{Block, IdRows};
 use insitu_index::codec::Result;

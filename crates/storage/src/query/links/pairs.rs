@@ -2,24 +2,17 @@
 
 use super::lookup::{BlockGroup, IdLookup};
 use crate::cache::tails::TailRow;
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
 use crate::query::scan::tail::TailFilter;
-use crate::snapshot::layout::LogFile;
+use crate::snapshot::log_file::LogFile;
 use insitu_index::block::{Block, BlockReader, FingerprintSet, PairRow, list_pairs};
 use insitu_index::codec::Result;
 use insitu_index::events::{LocatedEvent, TimeRange};
 use insitu_model::links::{IdPresence, Pair};
 use insitu_query::ids::{Id, IdField, IdFields, IdKinds, KEY_RANK, Rank, RankMask};
 use insitu_query::time::Window;
-use std::ops::{ControlFlow, Range};
-
-/// A range that had never been parsed, and what a scan of this snapshot found in it.
-pub struct ScannedRange {
-    pub generation: u64,
-    pub offsets: Range<u64>,
-    pub times: TimeRange,
-}
+use std::ops::ControlFlow;
 
 struct PairSearch<'a> {
     snapshot: &'a NodeSnapshot,

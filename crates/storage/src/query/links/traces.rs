@@ -3,13 +3,13 @@
 use super::lookup::{BlockGroup, IdLookup};
 use crate::cache::tails::TailRow;
 use crate::content::located::LocatedReader;
-use crate::query::NodeSnapshot;
 use crate::query::aggregates::causes::build_parsed_event;
 use crate::query::lines::create_line;
+use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
 use crate::query::scan::tail::TailFilter;
-use crate::query::select::{Projection, Selection};
-use crate::snapshot::layout::LogFile;
+use crate::query::select::selection::{Projection, Selection};
+use crate::snapshot::log_file::LogFile;
 use foldhash::HashSet;
 use insitu_index::block::{FingerprintSet, IdRows, TraceLookup};
 use insitu_index::events::LocatedEvent;

@@ -4,7 +4,7 @@ mod templates;
 
 use super::constants::get_constant_key;
 use crate::query::scan::prefilter::Prefilter;
-use crate::query::select::Selection;
+use crate::query::select::selection::Selection;
 use foldhash::HashMap;
 use insitu_formats::fingerprint_trace_id;
 use insitu_index::addresses::find_addresses;

@@ -3,7 +3,7 @@
 use super::constants::ConstantWords;
 use super::predicates::{PredicateInfo, Predicates, Word};
 use super::verdicts::{FoundBlocks, run_probes};
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use insitu_index::SegmentUse;
 use insitu_index::codec::Result;
 use insitu_index::summary::Summary;

@@ -2,7 +2,7 @@
 
 use super::task::BlockTask;
 use super::{SegmentPlan, group_by_task};
-use crate::query::select::{Batch, Demand, Sink};
+use crate::query::select::selection::{Batch, Demand, Sink};
 use insitu_index::codec::{Result, ensure};
 use insitu_index::postings::{StoredList, read_stored_list};
 use insitu_index::section::Section;

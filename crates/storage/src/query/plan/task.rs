@@ -2,8 +2,8 @@
 
 use super::decide::PredicateMask;
 use super::verdicts::VerdictTable;
-use crate::query::select::Selection;
-use crate::snapshot::layout::LogFile;
+use crate::query::select::selection::Selection;
+use crate::snapshot::log_file::LogFile;
 use insitu_index::block::Block;
 use insitu_index::events::TimeRange;
 use insitu_query::Micros;

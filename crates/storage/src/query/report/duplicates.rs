@@ -1,7 +1,7 @@
 //! Finds the records that a logger writes to two files, as winston does with `error.log` and `combined.log`. Each
 //! copy is an event, so one failure would match `times 2` without a notice.
 
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use foldhash::HashMap;
 use insitu_model::store::{StepScan, TupleRun, get_log_id};
 use insitu_query::Micros;

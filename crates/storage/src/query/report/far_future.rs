@@ -1,8 +1,8 @@
 //! Ends a window without an end a day after the node's clock, and reports the matches that this leaves out.
 
-use crate::query::NodeSnapshot;
-use crate::query::select::{Batch, Projection, Selection, Sink};
-use crate::snapshot::layout::LogFile;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::{Batch, Projection, Selection, Sink};
+use crate::snapshot::log_file::LogFile;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::ops::ControlFlow;

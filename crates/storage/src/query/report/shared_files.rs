@@ -1,8 +1,8 @@
 //! The files that other nodes read too, as on a share that several mount.
 
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::unindexed::get_first_service;
-use crate::snapshot::layout::{LogFile, Part, group_by_segment};
+use crate::snapshot::log_file::{LogFile, Part, group_by_segment};
 use foldhash::HashMap;
 use insitu_model::store::{FileIdentity, SharedFile};
 use insitu_query::filter::{Filter, Target};

@@ -1,7 +1,7 @@
 //! Describes the files of a snapshot, so that a later snapshot can be compared with it.
 
-use crate::query::NodeSnapshot;
-use crate::snapshot::layout::LogFile;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::snapshot::log_file::LogFile;
 use insitu_model::store::{NamedFile, SnapshotFile};
 use insitu_query::time::Window;
 use std::sync::atomic::Ordering;

@@ -2,10 +2,10 @@
 //!
 //! The index only shows that such an event may exist. Then the candidates are read, after the selection itself.
 
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
-use crate::query::select::Selection;
-use crate::snapshot::layout::LogFile;
+use crate::query::select::selection::Selection;
+use crate::snapshot::log_file::LogFile;
 use insitu_formats::limits::MAX_FIELD_COUNT;
 use insitu_index::events::{LocatedEvent, TimeRange};
 use insitu_logfiles::ReadError;

@@ -1,7 +1,7 @@
 //! Lets an early answer skip the unread archives whose dates lie before its window, and reads them for the final one.
 
 use super::ScanTask;
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use insitu_query::Micros;
 use insitu_query::time::{MINUTE, Window};
 use std::ops::ControlFlow;

@@ -3,7 +3,7 @@
 use super::prefilter::Prefilter;
 use crate::cache::tails::{RowClass, TailPiece};
 use crate::query::plan::predicates::{PredicateInfo, Predicates};
-use crate::snapshot::layout::LogFile;
+use crate::snapshot::log_file::LogFile;
 use fixedbitset::FixedBitSet;
 use insitu_index::events::Locator;
 use insitu_model::store::Work;

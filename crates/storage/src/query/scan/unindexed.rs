@@ -2,9 +2,10 @@
 //! all of them.
 
 use super::ScanTask;
-use crate::indexer::Need;
-use crate::query::NodeSnapshot;
-use crate::snapshot::layout::{LogFile, apply_current_index, group_by_segment};
+use crate::indexer::control::Need;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::snapshot::layout::apply_current_index;
+use crate::snapshot::log_file::{LogFile, group_by_segment};
 use insitu_model::store::Extent;
 use insitu_query::Micros;
 use insitu_query::filter::{Filter, Target};

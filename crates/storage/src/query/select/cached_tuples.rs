@@ -1,12 +1,12 @@
 //! Answers a selection of tuples in a segment from the tuple cache, or records its matches there.
 
-use super::{Batch, Demand, Sink};
 use crate::cache::tuples::{CachedBatch, SegmentTuples, TupleKey};
 use crate::pool::Cost;
-use crate::query::NodeSnapshot;
+use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::plan::predicates::Predicates;
 use crate::query::plan::pruning::find_possible_steps;
-use crate::snapshot::layout::LogFile;
+use crate::query::select::selection::{Batch, Demand, Sink};
+use crate::snapshot::log_file::LogFile;
 use insitu_index::SegmentUse;
 use insitu_model::store::Tuple;
 use insitu_query::pattern::StepMask;

@@ -8,7 +8,7 @@
 
 use crate::cache::scans::{ScanCache, read_head};
 use crate::content::{Content, EventStream};
-use crate::snapshot::layout::{Part, split_content};
+use crate::snapshot::log_file::{Part, split_content};
 use insitu_formats::{Micros, ReadState};
 use insitu_index::SegmentSet;
 use insitu_index::chunk::Head;

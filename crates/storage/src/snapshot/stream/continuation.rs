@@ -3,7 +3,8 @@
 use super::split_line::{LineRest, complete_timestamp, ends_inside_line, find_line_rest};
 use crate::cache::scans::{HEAD_BYTES, ScanCache};
 use crate::content::{Content, Continuation, EventStream};
-use crate::snapshot::layout::{Layout, LogFile, Part};
+use crate::snapshot::layout::Layout;
+use crate::snapshot::log_file::{LogFile, Part};
 use insitu_formats::Micros;
 use insitu_formats::limits::MAX_FRAME_BYTES;
 use insitu_index::events::{EventSource, Stage};

@@ -3,7 +3,7 @@
 use super::tail::Tail;
 use crate::cache::scans::{EndTime, ScanCache};
 use crate::content::Content;
-use crate::snapshot::layout::{LogFile, Part};
+use crate::snapshot::log_file::{LogFile, Part};
 use insitu_logfiles::{MAX_FILE_COUNT, Stream};
 use insitu_model::store::{LOG_ID_BITS, Work};
 use insitu_streams::order::{AgeKey, FileNaming, Order, Runs, StartTimes};

@@ -2,7 +2,7 @@
 
 use crate::cache::scans::ScanCache;
 use crate::content::parse_events;
-use crate::snapshot::layout::{LogFile, Part};
+use crate::snapshot::log_file::{LogFile, Part};
 use insitu_formats::{Micros, ReadState};
 use insitu_model::store::Work;
 use insitu_query::time::{DAY, HOUR, MINUTE, Window};

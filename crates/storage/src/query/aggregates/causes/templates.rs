@@ -1,11 +1,11 @@
 //! Counts the templates of `patterns`. A row whose shape decides its template is not read from the log.
 
 use super::build_parsed_event;
-use crate::query::NodeSnapshot;
 use crate::query::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use crate::query::blocks::{BlockView, RowMatch};
-use crate::query::select::{Batch, Demand, Projection, Selection, Sink};
-use crate::snapshot::layout::LogFile;
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::{Batch, Demand, Projection, Selection, Sink};
+use crate::snapshot::log_file::LogFile;
 use foldhash::HashMap;
 use insitu_index::dictionary::{Dictionary, FieldKey, Kind, PLACEHOLDER, Shape};
 use insitu_index::events::LocatedEvent;

@@ -1,0 +1,74 @@
+//! The state of one query on this node, which all of its calls share.
+
+use crate::query::aggregates::last_count::LastCount;
+use crate::query::lines::last_search::LastSearch;
+use crate::query::report::findings::Findings;
+use crate::query::scan::scanned_range::ScannedRange;
+use crate::shared::Shared;
+use crate::snapshot::layout::Layout;
+use crate::snapshot::log_file::{LogFile, group_by_segment};
+use foldhash::HashMap;
+use insitu_index::SegmentUse;
+use insitu_model::links::QueryFields;
+use insitu_model::store::Work;
+use insitu_query::Micros;
+use parking_lot::Mutex;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+pub struct NodeSnapshot {
+    pub shared: Arc<Shared>,
+    pub work: Arc<Work>,
+    pub time: Micros,
+    pub listing: Arc<insitu_logfiles::Listing>,
+    /// By stream, and then oldest first.
+    pub files: Vec<LogFile>,
+    /// Newest first.
+    pub segments: Vec<SegmentUse>,
+    pub fields: OnceLock<Arc<QueryFields>>,
+    /// See [`Snapshot::allow_assumptions`]. The snapshots that replace this one share it.
+    pub may_assume: Arc<AtomicBool>,
+    /// By the index of a file, the identity under which other nodes are known to read it.
+    pub shared_identities: HashMap<usize, u64>,
+    pub findings: Arc<Mutex<Findings>>,
+    pub scanned_ranges: Mutex<Vec<ScannedRange>>,
+    pub last_search: Mutex<Option<Arc<LastSearch>>>,
+    pub last_count: Mutex<Option<LastCount>>,
+}
+
+impl NodeSnapshot {
+    pub fn new(shared: Arc<Shared>, work: Arc<Work>, layout: Layout) -> NodeSnapshot {
+        let findings = Arc::new(Mutex::new(Findings::new(&layout.listing)));
+        let segments = group_by_segment(&layout.files);
+        NodeSnapshot {
+            shared,
+            work,
+            time: layout.time,
+            listing: layout.listing,
+            files: layout.files,
+            segments,
+            fields: OnceLock::new(),
+            may_assume: Arc::default(),
+            shared_identities: HashMap::default(),
+            findings,
+            scanned_ranges: Mutex::default(),
+            last_search: Mutex::default(),
+            last_count: Mutex::default(),
+        }
+    }
+
+    pub fn get_fields(&self) -> &QueryFields {
+        self.fields.get_or_init(Arc::default)
+    }
+
+    /// Counts one unit of progress, and breaks if the query is cancelled.
+    pub fn report_progress(&self) -> ControlFlow<()> {
+        self.work.report_progress();
+        if self.work.is_cancelled.load(Ordering::Relaxed) {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+}

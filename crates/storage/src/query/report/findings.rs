@@ -1,0 +1,110 @@
+//! The gaps and notices that a snapshot's calls have met so far.
+
+use crate::snapshot::log_file::LogFile;
+use insitu_logfiles::{Listing, ReadError};
+use insitu_model::coverage::{Gap, GapReason};
+use insitu_query::Micros;
+use insitu_query::time::{HOUR, Window};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How much later than a file's modification time its timestamps can be: a zone's largest offset from UTC.
+pub const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
+
+pub const CUT_NOTICE: &str = "a line or record over the size limit is split into several events";
+
+#[derive(Default)]
+pub struct Findings {
+    pub gaps: Vec<Gap>,
+    pub notices: BTreeSet<String>,
+    /// Some listed file could not be read.
+    pub has_read_error: bool,
+    /// The indexes of the files whose unread content a call has skipped.
+    pub assumed_files: BTreeSet<usize>,
+    /// By selection: the last window that was searched for undecided events.
+    pub checked_windows: BTreeMap<String, Window>,
+    /// The generation, offset and time of each returned event that is the rest of a cut line unless a newline precedes it.
+    pub unchecked_starts: BTreeSet<(u64, u64, Micros)>,
+}
+
+impl Findings {
+    pub fn new(listing: &Listing) -> Findings {
+        let mut findings = Findings::default();
+        findings.notices.extend(listing.describe_skipped_files());
+        for problem in &listing.problems {
+            let until = problem
+                .modified
+                .map_or(Micros::MAX, |time| time.saturating_add(MAX_TIMESTAMP_LEAD));
+            findings.add_gap(
+                problem.get_visible_path(),
+                Window {
+                    since: Micros::MIN,
+                    until,
+                },
+                &problem.error,
+            );
+        }
+        findings
+    }
+
+    /// Records that events of `file` in `window` could not be read.
+    pub fn add_error(&mut self, file: &LogFile, mut window: Window, error: &ReadError) {
+        self.has_read_error = true;
+        if window == Window::ALL {
+            let modified = file.content.generation.modified;
+            window.until = modified
+                .max(file.head.first_time.unwrap_or(modified))
+                .saturating_add(MAX_TIMESTAMP_LEAD);
+        }
+        self.add_gap(Some(file.get_path().into_owned()), window, error);
+    }
+
+    /// A path has one gap for each reason, which spans all its windows.
+    pub fn add_gap(&mut self, path: Option<String>, window: Window, error: &ReadError) {
+        let reason = match error {
+            ReadError::Unreadable(_) => GapReason::Unreadable,
+            ReadError::Damaged(_) => GapReason::Damaged,
+            ReadError::Gone => GapReason::Gone,
+            ReadError::Ambiguous(_) => GapReason::Ambiguous,
+        };
+        let gap = Gap {
+            window,
+            reason,
+            path,
+            round: None,
+            detail: Some(error.to_string()),
+        };
+        let is_same_kind = |known: &&mut Gap| {
+            (known.reason, &known.path) == (reason, &gap.path)
+                && known.is_ambiguous_value() == gap.is_ambiguous_value()
+        };
+        match self.gaps.iter_mut().find(is_same_kind) {
+            Some(Gap { window: known, .. }) => *known = known.unite(window),
+            None => self.gaps.push(gap),
+        }
+    }
+
+    /// Whether some content that may have events in `window` could not be read.
+    pub fn has_unread_content(&self, window: Window) -> bool {
+        (self.gaps.iter()).any(|gap| gap.window.overlaps(window) && !gap.is_ambiguous_value())
+    }
+
+    /// Records that the line of `path` at `time` is gone, unless a failed read explains why it was not found.
+    pub fn add_missing_line(&mut self, path: Option<String>, time: Micros) {
+        let window = Window::at(time);
+        if !(self.gaps.iter()).any(|gap| gap.path == path && gap.window.overlaps(window))
+            || path.is_none()
+        {
+            self.add_gap(path, window, &ReadError::Gone);
+        }
+    }
+
+    pub fn add_cut_gap(&mut self, file: &LogFile, time: Micros) {
+        let error = ReadError::Unreadable(CUT_NOTICE.to_owned());
+        self.add_gap(Some(file.get_path().into_owned()), Window::at(time), &error);
+        self.add_notice(&format!("in {}, {CUT_NOTICE}", file.get_stream_path()));
+    }
+
+    pub fn add_notice(&mut self, text: &str) {
+        self.notices.insert(text.to_owned());
+    }
+}

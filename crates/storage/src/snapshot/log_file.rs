@@ -1,0 +1,248 @@
+//! One generation within a layout, split into the parts that the index covers and the parts that must be scanned.
+
+use crate::cache::scans::ScanCache;
+use crate::content::Content;
+use crate::snapshot::stream::order::StreamPosition;
+use foldhash::HashMap;
+use insitu_index::chunk::Head;
+use insitu_index::events::FrameCursor;
+use insitu_index::{ExtentRef, SegmentSet, SegmentUse};
+use insitu_logfiles::{Listing, Stream};
+use insitu_model::store::Work;
+use insitu_query::filter::SourceFields;
+use insitu_query::time::Window;
+use std::borrow::Cow;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::{Arc, OnceLock};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// One generation within a layout.
+pub struct LogFile {
+    pub content: Content,
+    pub stream_index: u32,
+    pub listing: Arc<Listing>,
+    pub position: StreamPosition,
+    pub head: Head,
+    /// Events before this offset are part of the previous generation's last frame.
+    pub visible_start: u64,
+    /// In file order.
+    pub parts: Vec<Part>,
+    /// The oldest time that scans of this layout have seen.
+    pub oldest_scanned_time: AtomicI64,
+    /// Some selection has matched an event of the file.
+    pub has_matches: AtomicBool,
+    /// The query has waited for the indexer in vain, and scans the file itself.
+    pub has_waited: AtomicBool,
+    /// The path that filters test, if it is not the generation's. It is set before the first [`LogFile::get_fields`].
+    pub filter_path: Option<PathBuf>,
+    /// Replaces the default service. It is set like `filter_path`.
+    pub followed_service: Option<String>,
+    pub(super) fields: OnceLock<SourceFields>,
+}
+
+#[derive(Clone)]
+pub enum Part {
+    Indexed(ExtentRef),
+    /// `end` is a frame boundary, or `None` for the end of the content.
+    Unindexed {
+        start: FrameCursor,
+        end: Option<u64>,
+    },
+}
+
+impl LogFile {
+    pub fn get_stream(&self) -> &Stream {
+        &self.listing.streams[self.stream_index as usize]
+    }
+
+    pub fn get_fields(&self) -> &SourceFields {
+        self.fields.get_or_init(|| {
+            let path = self
+                .filter_path
+                .as_ref()
+                .unwrap_or(&self.content.generation.path);
+            let mut fields = self.content.source.create_fields(self.get_stream(), path);
+            if let Some(service) = &self.followed_service {
+                fields.service.clone_from(service);
+            }
+            fields
+        })
+    }
+
+    /// Where the file was when it was listed.
+    pub fn get_path(&self) -> Cow<'_, str> {
+        match self.filter_path {
+            Some(_) => self.content.generation.path.to_string_lossy(),
+            None => Cow::from(&self.get_fields().path),
+        }
+    }
+
+    pub fn get_stream_path(&self) -> String {
+        self.get_stream().path.to_string_lossy().into_owned()
+    }
+
+    /// Equal for the files whose events are ordered by their position.
+    pub fn get_ordered_stream(&self) -> u32 {
+        self.position.get_run_id()
+    }
+
+    /// The position of `offset` in the whole stream.
+    pub fn get_position(&self, offset: u64) -> u64 {
+        self.position.add_offset(offset)
+    }
+
+    /// The times of the file's events, as far as they are known without a scan.
+    pub fn get_known_window(&self, scan_cache: &ScanCache) -> Window {
+        let first_write = self.content.generation.write_history.get_write_time(0);
+        let first_time = self.head.first_time.unwrap_or(first_write);
+        let since = first_time.min(self.oldest_scanned_time.load(Ordering::Relaxed));
+        let mut window = Window {
+            since,
+            until: first_time.saturating_add(1),
+        };
+        for part in &self.parts {
+            match part {
+                Part::Indexed(extent) => window = window.unite(extent.chunk.times.to_window()),
+                Part::Unindexed { start, end } => {
+                    let chunks = scan_cache.get_chunks(&self.content, start.offset, *end);
+                    window = chunks
+                        .iter()
+                        .map(|chunk| chunk.times.to_window())
+                        .fold(window, Window::unite);
+                }
+            }
+        }
+        window
+    }
+
+    /// The start and the end of each [`Part::Unindexed`].
+    pub fn list_unindexed_ranges(&self) -> impl Iterator<Item = (&FrameCursor, Option<u64>)> {
+        self.parts.iter().filter_map(|part| match part {
+            Part::Indexed(_) => None,
+            Part::Unindexed { start, end } => Some((start, *end)),
+        })
+    }
+
+    /// Takes the size of the file for a compressed file of unknown length.
+    pub fn get_unindexed_length(&self) -> u64 {
+        let generation = &self.content.generation;
+        let get_length = |(start, end): (&FrameCursor, Option<u64>)| {
+            end.or(generation.length)
+                .map_or(generation.file_size, |end| end.saturating_sub(start.offset))
+        };
+        self.list_unindexed_ranges().map(get_length).sum()
+    }
+
+    /// In uncompressed bytes. See [`Content::estimate_length`].
+    pub fn estimate_unindexed_length(&self) -> u64 {
+        let ranges = self.list_unindexed_ranges();
+        ranges
+            .map(|(start, end)| self.content.estimate_length(start.offset, end))
+            .sum()
+    }
+
+    /// The same file, with those extents of `segments` that lie inside its unindexed parts.
+    pub fn apply_index(&self, segments: &SegmentSet, work: &Work) -> LogFile {
+        let content = Content {
+            generation: self.content.generation.refresh_length(),
+            ..self.content.clone()
+        };
+        let split_part = |part: &Part| match part {
+            Part::Indexed(_) => vec![part.clone()],
+            Part::Unindexed { start, end } => {
+                split_range(&content, start.clone(), *end, segments, work)
+            }
+        };
+        LogFile {
+            parts: self.parts.iter().flat_map(split_part).collect(),
+            content,
+            stream_index: self.stream_index,
+            listing: self.listing.clone(),
+            position: StreamPosition::default(),
+            head: self.head,
+            visible_start: self.visible_start,
+            oldest_scanned_time: self.oldest_scanned_time.load(Ordering::Relaxed).into(),
+            has_matches: self.has_matches.load(Ordering::Relaxed).into(),
+            has_waited: self.has_waited.load(Ordering::Relaxed).into(),
+            filter_path: self.filter_path.clone(),
+            followed_service: self.followed_service.clone(),
+            fields: OnceLock::new(),
+        }
+    }
+}
+
+pub fn hash_path(path: &Path) -> u64 {
+    xxh3_64(path.as_os_str().as_encoded_bytes())
+}
+
+/// The segments that `files` use, newest first.
+pub fn group_by_segment(files: &[LogFile]) -> Vec<SegmentUse> {
+    let mut uses: HashMap<u64, SegmentUse> = HashMap::default();
+    for (file_index, file) in files.iter().enumerate() {
+        for part in &file.parts {
+            let Part::Indexed(extent) = part else {
+                continue;
+            };
+            let window = extent.chunk.times.to_window();
+            let create_use = || SegmentUse {
+                segment: extent.segment.clone(),
+                extents: Vec::new(),
+                window,
+            };
+            let used = uses.entry(extent.segment.id).or_insert_with(create_use);
+            used.extents.push((file_index, extent.clone()));
+            used.window = used.window.unite(window);
+        }
+    }
+    let mut uses: Vec<SegmentUse> = uses.into_values().collect();
+    uses.iter_mut()
+        .for_each(|used| used.extents.sort_by_key(|(_, extent)| extent.index));
+    uses.sort_by_key(|used| std::cmp::Reverse((used.window.until, used.segment.id)));
+    uses
+}
+
+/// Covers `content` with the extents that still match it.
+pub fn split_content(content: &Content, segments: &SegmentSet, work: &Work) -> Vec<Part> {
+    split_range(content, content.get_start(), None, segments, work)
+}
+
+/// Like [`split_content`] for the range from `cursor` to `end`.
+fn split_range(
+    content: &Content,
+    mut cursor: FrameCursor,
+    end: Option<u64>,
+    segments: &SegmentSet,
+    work: &Work,
+) -> Vec<Part> {
+    let generation = &content.generation;
+    let report_progress = || work.report_progress();
+    let mut parts = Vec::new();
+    for extent in segments.get_extents(generation.id) {
+        let chunk = &extent.chunk;
+        if chunk.start.offset < cursor.offset
+            || (end.or(generation.length)).is_some_and(|end| chunk.end.offset > end)
+            || extent.segment.is_damaged()
+            || extent.format_digest != content.format.get_digest()
+            || !content.has_dates_of(&chunk.start)
+            || chunk.is_last_frame && !content.is_final_at(chunk.end.offset)
+            || !generation.has_mark_with_progress(&chunk.mark, &report_progress)
+        {
+            continue;
+        }
+        if chunk.start.offset > cursor.offset {
+            parts.push(Part::Unindexed {
+                start: cursor,
+                end: Some(chunk.start.offset),
+            });
+        }
+        parts.push(Part::Indexed(extent.clone()));
+        cursor = chunk.end.clone();
+    }
+    if end.map_or(!content.is_final_at(cursor.offset), |end| {
+        end > cursor.offset
+    }) {
+        parts.push(Part::Unindexed { start: cursor, end });
+    }
+    parts
+}
