@@ -19,7 +19,7 @@ pub struct ReceivedRevision {
 
 #[derive(Clone)]
 pub struct Connection {
-    client: insitu_cluster::Client,
+    client: insitu_client::Client,
     /// For the options that a `Query` does not set.
     options: Options,
 }

@@ -1,10 +1,12 @@
 //! Queries as users ask them. The CLI and the HTTP server share all of it, so they cannot disagree.
 //!
 //! [`arguments`] turns flags, or the parameters of a URL, into a [`Query`]. [`run_query`] streams its records.
-//! Most queries are one request to the cluster. The others are composed here from several: following a
+//! Most queries are one request, which a [`Client`] sends to a coordinator. The others
+//! are composed here from several: following a
 //! search, finding the events near a trace, waiting for indexes, and explaining why nothing matched.
 
 pub mod arguments;
+mod client;
 mod diagnosis;
 mod follow;
 mod indexing;
@@ -13,9 +15,9 @@ mod nearby;
 mod runner;
 mod shared_lines;
 
+pub use client::{Client, ClientError, ClientInventory, Response};
 pub use tokio_util::sync::CancellationToken;
 
-use insitu_cluster::{Client, ClientError};
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::record::Record;
 use insitu_model::request::{Operation, Request};

@@ -1,8 +1,8 @@
 //! Runs the requests of one query.
 
 use crate::shared_lines::SharedLines;
+use crate::{Client, ClientError};
 use futures::FutureExt;
-use insitu_cluster::{Client, ClientError};
 use insitu_model::record::{Progress, Record, Summary};
 use insitu_model::request::Request;
 use std::time::{Duration, Instant};

@@ -1,7 +1,7 @@
 //! An agent's settings and counters.
 
 use crate::membership::AgentStatus;
-use crate::protocol::FeatureLevel;
+use insitu_protocol::FeatureLevel;
 use insitu_query::Micros;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -17,7 +17,7 @@ pub struct AgentConfig {
     pub simulated_clock_offset: Micros,
     /// The logs' timestamps come from the agent's clock, so that its measured offset applies to them.
     pub shares_writer_clock: bool,
-    /// [`crate::FEATURE_LEVEL`], except in tests of an upgrade.
+    /// [`insitu_protocol::FEATURE_LEVEL`], except in tests of an upgrade.
     pub feature_level: FeatureLevel,
     /// Where the history of clock offsets is kept.
     pub state_directory: Option<PathBuf>,

@@ -5,7 +5,7 @@ use crate::inventory_sample::{InventorySample, sample_inventories};
 use crate::{ExitStatus, host};
 use anyhow::{bail, ensure};
 use futures::StreamExt;
-use insitu_cluster::Client;
+use insitu_client::Client;
 use insitu_model::record::{Record, Status};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::Micros;

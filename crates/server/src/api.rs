@@ -14,8 +14,7 @@ use insitu_client::arguments::{
     PatternsArguments, QueriesArguments, SearchArguments, StatsArguments, StatusArguments,
     TraceArguments, TracesArguments, ValuesArguments, parse_parameters,
 };
-use insitu_client::{CancellationToken, run_query};
-use insitu_cluster::Client;
+use insitu_client::{CancellationToken, Client, run_query};
 use insitu_model::display::EventParser;
 use insitu_model::ndjson::write_record;
 use insitu_model::record::Record;

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use insitu_cluster::ClientError;
+use insitu_client::ClientError;
 use serde_json::json;
 
 pub(crate) struct ApiError {

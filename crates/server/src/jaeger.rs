@@ -10,7 +10,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
-use insitu_cluster::Client;
+use insitu_client::Client;
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
 use insitu_model::record::{Record, Status, Summary, Trace};
 use insitu_model::request::{Operation, Options, Request};

@@ -12,7 +12,7 @@ mod jaeger;
 use axum::middleware::from_fn_with_state;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use insitu_cluster::Client;
+use insitu_client::Client;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;

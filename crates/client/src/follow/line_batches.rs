@@ -1,7 +1,7 @@
 //! Holds the lines of a first search without a limit, which arrive newest first and are returned oldest first.
 
+use crate::ClientError;
 use crate::runner::Stop;
-use insitu_cluster::ClientError;
 use insitu_model::record::Line;
 use std::fs::File;
 use std::io;

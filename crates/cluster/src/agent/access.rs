@@ -12,9 +12,9 @@ use super::Agent;
 use super::session::{Refusal, Session};
 use crate::fanout::Route;
 use crate::leaf::is_pulled;
-use crate::protocol::{Call, Delegation, NodeIndex, Query, Target};
 use bytes::Bytes;
 use insitu_model::coverage::GapReason;
+use insitu_protocol::{Call, Delegation, NodeIndex, Query, Target};
 use insitu_trust::{
     PermitKey, QuerySecret, Token, derive_pull_token, verify_gateway_certificate, verify_permit,
 };

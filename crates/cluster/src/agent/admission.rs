@@ -1,8 +1,8 @@
 //! Bounds the scans and the memory of all queries on one node.
 
 use crate::config::{Limits, Metrics};
-use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use insitu_model::coverage::GapReason;
+use insitu_protocol::timeouts::MAX_POLL_PERIOD;
 use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;

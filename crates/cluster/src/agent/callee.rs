@@ -5,21 +5,21 @@ use super::services::describe_incomplete_nodes;
 use super::session::{Refusal, Session, VerifiedQuery};
 use super::sessions::Attachment;
 use super::{Agent, find_node};
-use crate::engine_threads::poll_on_engine_thread;
 use crate::fanout::{RelayKind, Tree, merge_updates};
 use crate::leaf::{LocalEvent, run_call_with_early_frames};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::{ABANDONED_OWNER_TIMEOUT, LINGER_DURATION};
 use crate::operators::decode_task;
-use crate::protocol::{
-    Block, Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError,
-    WireWriter,
-};
-use crate::runtime::{run_until, to_duration};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
 use insitu_model::coverage::GapReason;
+use insitu_protocol::engine_threads::poll_on_engine_thread;
+use insitu_protocol::runtime::{run_until, to_duration};
+use insitu_protocol::timeouts::{ABANDONED_OWNER_TIMEOUT, LINGER_DURATION};
+use insitu_protocol::{
+    Block, Call, Frame, Hello, NodeIndex, Open, Start, ToCallee, ToCaller, Wire, WireError,
+    WireWriter,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

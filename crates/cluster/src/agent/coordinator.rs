@@ -1,24 +1,23 @@
 //! The coordinator's side of a client's channel: admission, heartbeats, records, and cancellation.
 
 use crate::agent::access::Access;
+use crate::agent::inventory_exchange::synchronize_inventory;
 use crate::agent::session::{Refusal, Session, VerifiedQuery};
 use crate::agent::sessions::Attachment;
 use crate::agent::{Agent, find_node};
-use crate::client::synchronize_inventory;
-use crate::engine::{Output, build_refusal, run_query};
+use crate::engine::{ResultWriter, build_refusal, run_query};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::{BLOCKED_WRITE_TIMEOUT, MAX_STALL_CREDIT};
-use crate::membership::InventoryVersion;
-use crate::protocol::{
-    ClientHedge, Frame, FromClient, NodeIndex, Outgoing, Parameters, Start, ToClient, Wire,
-    WireError, WireReader, WireWriter,
-};
-use crate::runtime::{run_until, run_with, to_duration, to_micros};
-use crate::statement::{get_timeline_window, is_administrative};
 use bytes::Bytes;
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::{Operation, Request};
+use insitu_protocol::runtime::{run_until, run_with, to_duration, to_micros};
+use insitu_protocol::statement::{get_timeline_window, is_administrative};
+use insitu_protocol::timeouts::{BLOCKED_WRITE_TIMEOUT, MAX_STALL_CREDIT};
+use insitu_protocol::{
+    ClientHedge, Frame, FromClient, InventoryVersion, NodeIndex, Outgoing, Parameters, Start,
+    ToClient, Wire, WireError, WireReader, WireWriter,
+};
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, Window};
 use insitu_trust::QuerySecret;
@@ -42,7 +41,7 @@ pub(crate) async fn serve_client(
     secret: Bytes,
     mut wire: Wire,
 ) {
-    let (output, receiver) = Output::create_queue();
+    let (output, receiver) = ResultWriter::create_queue();
     let interrupt = CancellationToken::new();
     let (verified, secret) = match verify_query(agent, user, &signed_query, &secret) {
         Ok(verified) => verified,

@@ -18,7 +18,7 @@ pub(super) const THROTTLE_DURATION: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Backlog {
     Short,
-    /// A first round is reported as [`crate::protocol::Update::is_overloaded`].
+    /// A first round is reported as [`insitu_protocol::Update::is_overloaded`].
     Long,
     /// A first round is refused, since each query in the backlog holds memory.
     Full,

@@ -3,13 +3,13 @@
 
 use super::clock_history::build_peer_key;
 use super::{Agent, find_node};
-use crate::liveness::Ticker;
 use crate::membership::Exchange;
-use crate::protocol::{Hello, NodeIndex, Ping, Pong, Wire};
-use crate::runtime::{JobKind, run_blocking, run_until, run_with};
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use insitu_model::coverage::GapReason;
+use insitu_protocol::runtime::{JobKind, run_blocking, run_until, run_with};
+use insitu_protocol::watch::Ticker;
+use insitu_protocol::{Hello, NodeIndex, Ping, Pong, Wire};
 use insitu_query::Micros;
 use insitu_trust::Inventory;
 use std::sync::Arc;

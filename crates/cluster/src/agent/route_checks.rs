@@ -2,9 +2,9 @@
 
 use super::Agent;
 use crate::fanout::{Route, RouteChecker, Routes};
-use crate::protocol::{Hello, NodeIndex, ToCaller, Wire};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use insitu_protocol::{Hello, NodeIndex, ToCaller, Wire};
 
 impl RouteChecker for Agent {
     fn get_routes(&self) -> &Routes {

@@ -5,10 +5,10 @@
 use super::session::Session;
 use super::{Agent, find_node};
 use crate::fanout::Updates;
-use crate::protocol::{NodeIndex, Update};
-use crate::runtime::{JobKind, run_blocking};
 use futures::StreamExt;
 use insitu_model::coverage::{Gap, GapReason};
+use insitu_protocol::runtime::{JobKind, run_blocking};
+use insitu_protocol::{NodeIndex, Update};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -6,14 +6,14 @@ use super::sessions::Attachment;
 use super::{Agent, find_node};
 use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
-use crate::liveness::timeouts::MIN_STALL_TIMEOUT;
-use crate::protocol::{
-    BASE_LEVEL, End, NodeIndex, Query, Start, decode, describe_outdated_agent, get_required_level,
-};
-use crate::runtime::{JobKind, to_duration};
-use crate::statement::Statement;
 use insitu_model::coverage::GapReason;
 use insitu_model::request::Request;
+use insitu_protocol::runtime::{JobKind, to_duration};
+use insitu_protocol::statement::Statement;
+use insitu_protocol::timeouts::MIN_STALL_TIMEOUT;
+use insitu_protocol::{
+    BASE_LEVEL, End, NodeIndex, Query, Start, decode, describe_outdated_agent, get_required_level,
+};
 use insitu_query::Micros;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
@@ -170,8 +170,8 @@ impl Session {
             target: "audit",
             user = self.user,
             query_id = format_args!("{:016x}", self.query.id),
-            text = crate::statement::describe_request(self.get_request()),
-            options = Some(crate::statement::describe_options(self.get_request())).filter(|text| !text.is_empty()),
+            text = insitu_protocol::statement::describe_request(self.get_request()),
+            options = Some(insitu_protocol::statement::describe_options(self.get_request())).filter(|text| !text.is_empty()),
             since = window.since,
             until = window.until,
             is_coordinator = self.interrupt.is_some(),

@@ -9,14 +9,14 @@ use crate::agent::aggregate_memory::FREE_AGGREGATE_BYTES;
 use crate::agent::session::Session;
 use crate::fanout::{Tree, Updates};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::ROUND_TIMEOUT;
 use crate::operators::Operator;
 use crate::operators::probe::Probe;
-use crate::protocol::{Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll};
 use insitu_model::coverage::{GapReason, Round};
+use insitu_protocol::timeouts::ROUND_TIMEOUT;
+use insitu_protocol::{Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,9 +67,9 @@ struct NodeRequests {
     /// Why the node cannot answer any more.
     loss: Option<GapReason>,
     /// Oldest first.
-    outstanding: Vec<Request>,
-    /// It has answered or advanced since [`Calls::clear_news`].
-    has_news: bool,
+    outstanding: Vec<OutstandingCall>,
+    /// It has answered or advanced since [`Calls::clear_progress`].
+    has_progressed: bool,
     has_answered: bool,
     /// See [`Update::slow`].
     is_slow: bool,
@@ -80,7 +80,7 @@ struct NodeRequests {
 }
 
 #[derive(Clone, Copy)]
-struct Request {
+struct OutstandingCall {
     call_number: u32,
     is_first_round: bool,
     /// When the reply would arrive from a node that answers at once, so that its region's distance does not count as waiting.
@@ -143,7 +143,7 @@ impl Calls {
     ) -> u32 {
         let number = self.take_call_number();
         let sent = Instant::now();
-        let mut request = Request {
+        let mut request = OutstandingCall {
             call_number: number,
             is_first_round: mode == CallMode::First,
             due: sent,
@@ -291,7 +291,7 @@ impl Calls {
         }
         for &node in &update.advanced {
             let state = &mut self.nodes[node as usize];
-            state.has_news = true;
+            state.has_progressed = true;
             state.find_request(number)?.has_frontier = true;
         }
         for node in update.list_finished_nodes() {
@@ -305,7 +305,7 @@ impl Calls {
             state
                 .outstanding
                 .retain(|request| request.call_number != number);
-            state.has_news |= !open.is_preview();
+            state.has_progressed |= !open.is_preview();
             state.has_answered |= open.is_reusable();
             open.outstanding_count -= 1;
         }
@@ -403,12 +403,12 @@ impl Calls {
         for &node in &self.late_nodes {
             let is_pending = self.is_pending(node);
             let is_slow = self.is_slow(node);
-            let has_news = self.nodes[node as usize].has_news;
+            let has_progressed = self.nodes[node as usize].has_progressed;
             state.has_pending_node |= is_pending;
             state.has_pending_slow_node |= is_pending && is_slow;
             state.has_working_fast_node |= is_pending && !is_slow && !self.is_silent(node);
-            state.has_finished_fast_node |= has_news && !is_pending && !is_slow;
-            state.has_news |= has_news;
+            state.has_finished_fast_node |= has_progressed && !is_pending && !is_slow;
+            state.has_progressed |= has_progressed;
         }
         state
     }
@@ -418,12 +418,12 @@ impl Calls {
         self.nodes[node as usize].has_answered
     }
 
-    pub fn has_news(&self, node: NodeIndex) -> bool {
-        self.nodes[node as usize].has_news
+    pub fn has_progressed(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_progressed
     }
 
-    pub fn clear_news(&mut self, node: NodeIndex) {
-        self.nodes[node as usize].has_news = false;
+    pub fn clear_progress(&mut self, node: NodeIndex) {
+        self.nodes[node as usize].has_progressed = false;
     }
 
     fn build_end(&self) -> End {
@@ -446,7 +446,7 @@ impl Calls {
 }
 
 impl NodeRequests {
-    fn find_request(&mut self, call_number: u32) -> Option<&mut Request> {
+    fn find_request(&mut self, call_number: u32) -> Option<&mut OutstandingCall> {
         self.outstanding
             .iter_mut()
             .find(|request| request.call_number == call_number)

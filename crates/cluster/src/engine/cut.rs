@@ -2,10 +2,10 @@
 //!
 //! Both are guesses that cost only time: a node that a pass leaves out is `pending`, and a later pass includes it.
 
-use crate::liveness::timeouts::{
+use insitu_protocol::Liveness;
+use insitu_protocol::timeouts::{
     EARLY_REVISION_PERIOD, MAX_REVISION_DELAY, ROUND_TIMEOUT, SUSPECT_TIMEOUT,
 };
-use crate::protocol::Liveness;
 use std::time::Duration;
 
 /// Until a query has this many revisions, the last late reply of a usually fast node starts a pass at once.
@@ -59,7 +59,7 @@ pub(super) struct PendingNodes {
     /// A fast one has answered all its requests.
     pub has_finished_fast_node: bool,
     /// Any has answered a request, or advanced its frontier.
-    pub has_news: bool,
+    pub has_progressed: bool,
     /// The last revision had no range of most nodes.
     pub was_mostly_empty: bool,
 }
@@ -76,7 +76,7 @@ impl PendingNodes {
     ) -> Option<Duration> {
         let factor = match (self.has_finished_fast_node, self.has_working_fast_node) {
             _ if !self.has_pending_node => 1.0,
-            _ if !self.has_news => return None,
+            _ if !self.has_progressed => return None,
             (true, false) if revision_count < MAX_IMMEDIATE_REVISIONS => 1.0,
             (true, _) => 1.5,
             (false, _) if self.was_mostly_empty => 1.5,

@@ -4,7 +4,7 @@ use super::broad::{NextPass, WorkingNodes};
 use super::calls::Calls;
 use super::cut::{CutRule, PendingNodes};
 use super::manifest::build_refused_coverage;
-use super::output::Output;
+use super::output::ResultWriter;
 use super::pass::{Context, Pass};
 use super::planner::plan_query;
 use super::stages::run_stage;
@@ -12,14 +12,14 @@ use crate::agent::Agent;
 use crate::agent::session::{Refusal, Session};
 use crate::fanout::keep_sessions_alive;
 use crate::liveness::Contact;
-use crate::liveness::timeouts::MAX_POLL_PERIOD;
 use crate::operators::encode_task;
 use crate::operators::probe::Probe;
-use crate::protocol::{BASE_LEVEL, NodeIndex, ToClient};
-use crate::runtime::{run_until, run_with};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
+use insitu_protocol::runtime::{run_until, run_with};
+use insitu_protocol::timeouts::MAX_POLL_PERIOD;
+use insitu_protocol::{BASE_LEVEL, NodeIndex, ToClient};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -33,7 +33,7 @@ const LATE_MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
 /// `contact` follows the client, which has found the `silent_nodes` silent.
 pub(crate) async fn run_query(
     session: &Arc<Session>,
-    output: &Output,
+    output: &ResultWriter,
     contact: &Arc<Contact>,
     started: Instant,
     silent_nodes: &[NodeIndex],

@@ -9,15 +9,15 @@ mod snapshots;
 use super::plan::NodeScope;
 use super::planner::may_refute_absence;
 use crate::agent::session::Session;
-use crate::protocol::{
-    BASE_LEVEL, FeatureLevel, FileDigest, FileLength, LeafReport, Loss, NodeIndex, VALUE_LEVEL,
-};
-use crate::statement::{get_timeline_window, is_administrative};
 use insitu_join::links::normalize_times;
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
+use insitu_protocol::statement::{get_timeline_window, is_administrative};
+use insitu_protocol::{
+    BASE_LEVEL, FeatureLevel, FileDigest, FileLength, LeafReport, Loss, NodeIndex, VALUE_LEVEL,
+};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
@@ -49,7 +49,7 @@ pub(super) struct Manifest {
     pub deferred_constant: Option<bool>,
     /// The lowest of the nodes that have answered the first round.
     min_feature_level: Option<FeatureLevel>,
-    /// Those of [`crate::protocol::build_mixed_fleet_gap`], until they apply.
+    /// Those of [`insitu_protocol::build_mixed_fleet_gap`], until they apply.
     mixed_fleet_gaps: Vec<(NodeIndex, Gap)>,
 }
 

@@ -23,4 +23,4 @@ mod stages;
 mod usage;
 
 pub(crate) use executor::{build_refusal, run_query};
-pub(crate) use output::Output;
+pub(crate) use output::ResultWriter;

@@ -3,10 +3,10 @@
 //! Lines leave in numbered *groups* of frames, which a page of timelines refers to. So they can leave while their round
 //! still waits for other nodes, and a later revision sends only the groups that the client lacks.
 
-use crate::protocol::{Frame, FrameKind, Outgoing, ToClient};
-use crate::timelines::TimelinePage;
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
+use insitu_protocol::timelines::TimelinePage;
+use insitu_protocol::{Frame, FrameKind, Outgoing, ToClient};
 use parking_lot::Mutex;
 use std::hash::BuildHasher;
 use tokio::sync::mpsc;
@@ -20,7 +20,7 @@ const MAX_EARLY_BYTES: usize = 4 << 20;
 /// The most that a client keeps for later revisions.
 const MAX_KEPT_BYTES: usize = 32 << 20;
 
-pub(crate) struct Output {
+pub(crate) struct ResultWriter {
     sender: mpsc::Sender<Outgoing>,
     lines: Mutex<SentLines>,
 }
@@ -44,11 +44,11 @@ struct Group {
     byte_count: usize,
 }
 
-impl Output {
-    pub fn create_queue() -> (Output, mpsc::Receiver<Outgoing>) {
+impl ResultWriter {
+    pub fn create_queue() -> (ResultWriter, mpsc::Receiver<Outgoing>) {
         let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let lines = Mutex::default();
-        (Output { sender, lines }, receiver)
+        (ResultWriter { sender, lines }, receiver)
     }
 
     /// Waits while the client is behind.

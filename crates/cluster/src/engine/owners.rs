@@ -4,13 +4,13 @@ use super::cut::CutRule;
 use super::pass::Pass;
 use crate::fanout::Updates;
 use crate::leaf::{OwnerOutput, Senders};
-use crate::liveness::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use crate::operators::Operator;
 use crate::operators::probe::Probe;
-use crate::protocol::{Liveness, NodeIndex, Usage, Value, decode};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use insitu_model::coverage::GapReason;
+use insitu_protocol::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
+use insitu_protocol::{Liveness, NodeIndex, Usage, Value, decode};
 use std::pin::pin;
 use tokio::time::{Instant, sleep};
 

@@ -4,20 +4,20 @@ use super::broad::EarlyRevisions;
 use super::calls::Calls;
 use super::cut::CutRule;
 use super::manifest::Manifest;
-use super::output::Output;
+use super::output::ResultWriter;
 use super::plan::{Decision, Plan};
 use crate::agent::admission::Reservation;
 use crate::agent::aggregate_memory::AggregateMemory;
 use crate::agent::session::Session;
 use crate::liveness::Contact;
-use crate::liveness::timeouts::{LATE_ROUND_TIMEOUT, REPEATED_SCAN_TIMEOUT};
-use crate::protocol::{Cursor, FEATURE_LEVEL, Frame, Losses, NodeIndex, Resume, ToClient};
-use crate::runtime::{run_until, to_duration};
-use crate::timelines::TimelinePage;
 use insitu_join::links::MAX_PARENT_COUNT;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{self, Count, Progress, Record, Status, Summary};
 use insitu_model::request::Request;
+use insitu_protocol::runtime::{run_until, to_duration};
+use insitu_protocol::timelines::TimelinePage;
+use insitu_protocol::timeouts::{LATE_ROUND_TIMEOUT, REPEATED_SCAN_TIMEOUT};
+use insitu_protocol::{FEATURE_LEVEL, Frame, Losses, NodeIndex, Resume, ResumeCursor, ToClient};
 use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
@@ -38,7 +38,7 @@ pub(super) struct Context<'a> {
     pub session: &'a Arc<Session>,
     pub plan: &'a Plan,
     pub started: Instant,
-    pub output: &'a Output,
+    pub output: &'a ResultWriter,
     contact: &'a Contact,
     interrupt: CancellationToken,
     /// An export has none, since each node's stall timeout bounds its time without progress.
@@ -92,7 +92,7 @@ impl<'a> Context<'a> {
     pub fn new(
         session: &'a Arc<Session>,
         plan: &'a Plan,
-        output: &'a Output,
+        output: &'a ResultWriter,
         contact: &'a Contact,
         started: Instant,
     ) -> Self {
@@ -299,7 +299,7 @@ impl<'a> Pass<'a> {
     }
 
     /// The last record that the client has from an earlier coordinator.
-    pub fn get_cursor(&self) -> Option<&'a Cursor> {
+    pub fn get_cursor(&self) -> Option<&'a ResumeCursor> {
         self.session
             .query
             .resume

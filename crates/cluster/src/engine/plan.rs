@@ -1,9 +1,9 @@
 //! What a query does, as data.
 
-use crate::protocol::NodeIndex;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::record::LineKey;
 use insitu_model::request::SemiJoin;
+use insitu_protocol::NodeIndex;
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use std::fmt;

@@ -3,13 +3,13 @@
 use super::cut::{CutRule, RoundWait};
 use super::pass::Pass;
 use crate::fanout::Merger;
-use crate::liveness::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use crate::operators::probe::Probe;
 use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
-use crate::protocol::{
+use insitu_model::coverage::{GapReason, Round};
+use insitu_protocol::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
+use insitu_protocol::{
     Block, CallMode, FileReport, Liveness, NodeIndex, Target, Task, Value, encode,
 };
-use insitu_model::coverage::{GapReason, Round};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -58,7 +58,7 @@ impl Pass<'_> {
         let has_previews = self.rule != CutRule::Prompt || unanswered.len() * 2 > target_count;
         let (previewed, mut unanswered): (Vec<_>, Vec<_>) =
             unanswered.into_iter().partition(|&node| {
-                self.calls.clear_news(node);
+                self.calls.clear_progress(node);
                 // In a long window, the nodes with matches are unfinished although they are healthy.
                 let has_preview = has_previews || self.context.plan.has_long_window;
                 let wait = self.calls.get_wait(node, true).filter(|_| has_preview);
@@ -199,7 +199,7 @@ impl Pass<'_> {
 
     /// Removes a node that has not answered from the rest of the pass, so that timeouts do not add up.
     pub fn remove_node(&mut self, node: NodeIndex) {
-        self.calls.clear_news(node);
+        self.calls.clear_progress(node);
         self.manifest.remove_node(node, self.get_gap_reason(node));
     }
 
@@ -389,7 +389,7 @@ impl Pass<'_> {
     fn list_finished_late_nodes(&self) -> impl Iterator<Item = NodeIndex> {
         self.calls.late_nodes.iter().copied().filter(|&node| {
             !self.calls.is_pending(node)
-                && (self.manifest.is_live(node) || self.calls.has_news(node))
+                && (self.manifest.is_live(node) || self.calls.has_progressed(node))
         })
     }
 

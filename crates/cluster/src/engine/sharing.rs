@@ -4,9 +4,9 @@
 //! and starts again, and the other nodes then leave those files out.
 
 use super::pass::Pass;
-use crate::protocol::{FileOwner, FileReport, LeafReport, NodeIndex, ToClient};
 use insitu_model::coverage::{Gap, GapReason, Round};
 use insitu_model::store::FileEnd;
+use insitu_protocol::{FileOwner, FileReport, LeafReport, NodeIndex, ToClient};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// More files with one start on different nodes share a banner, and are no forms of one log.

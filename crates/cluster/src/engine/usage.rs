@@ -1,8 +1,8 @@
 //! Sums the time, the network bytes and the disk reads of each round of a query.
 
-use crate::protocol::{self, NodeIndex};
 use insitu_model::coverage::Round;
 use insitu_model::record::{LogReadCause, RoundStats, Stats};
+use insitu_protocol::NodeIndex;
 use insitu_trust::Node;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,7 +33,7 @@ impl QueryUsage {
         }
     }
 
-    pub fn add_usage(&mut self, round: Round, usage: protocol::Usage) {
+    pub fn add_usage(&mut self, round: Round, usage: insitu_protocol::Usage) {
         LogReadCause::merge(&mut self.log_read_causes, usage.log_read_causes);
         self.get_round(round).add_bytes(
             usage.received_bytes,

@@ -4,7 +4,7 @@
 //! that group's member in the caller's layer. Nodes are numbered in the inventory's order, so
 //! adding a node moves no other unless the width grows.
 
-use crate::protocol::NodeIndex;
+use insitu_protocol::NodeIndex;
 
 /// Up to this many nodes, each is connected to all others, and a caller needs no relay.
 pub(super) const MAX_FLAT_NODE_COUNT: u32 = 64;

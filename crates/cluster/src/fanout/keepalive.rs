@@ -5,10 +5,10 @@
 
 use super::{Tree, Updates};
 use crate::liveness::Contact;
-use crate::liveness::timeouts::KEEPALIVE_PERIOD;
-use crate::protocol::{Call, CallMode, Target, Task};
 use futures::StreamExt;
 use futures::stream::SelectAll;
+use insitu_protocol::timeouts::KEEPALIVE_PERIOD;
+use insitu_protocol::{Call, CallMode, Target, Task};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};

@@ -6,15 +6,16 @@
 use super::link::{Signals, call_route};
 use super::routes::{Detour, Search, SearchResult};
 use super::{Route, Tree, Updates};
-use crate::liveness::timeouts::{
-    MAX_HEDGE_DELAY, MAX_LEAF_POLL_PERIOD, REFUSAL_TIMEOUT, ROUTE_HEDGE_DELAY,
-};
-use crate::liveness::{Contact, Detector, Observation, Signal, watch};
-use crate::protocol::{Call, Liveness, NodeIndex, RouteFailure, Update};
-use crate::runtime::{to_duration, to_micros};
+use crate::liveness::{Contact, Detector, Observation};
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use insitu_model::coverage::GapReason;
+use insitu_protocol::runtime::{to_duration, to_micros};
+use insitu_protocol::timeouts::{
+    MAX_HEDGE_DELAY, MAX_LEAF_POLL_PERIOD, REFUSAL_TIMEOUT, ROUTE_HEDGE_DELAY,
+};
+use insitu_protocol::watch::{Signal, watch};
+use insitu_protocol::{Call, Liveness, NodeIndex, RouteFailure, Update};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;

@@ -1,14 +1,14 @@
 //! The calling end of a channel to another agent's session.
 
 use super::{Host, Route, Tree};
-use crate::liveness::timeouts::MIN_POLL_PERIOD;
-use crate::liveness::{Signal, watch};
-use crate::protocol::{
-    Call, Frame, FrameHeader, NodeIndex, ToCallee, ToCaller, Update, Wire, WireError,
-};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use insitu_model::coverage::GapReason;
+use insitu_protocol::timeouts::MIN_POLL_PERIOD;
+use insitu_protocol::watch::{Signal, watch};
+use insitu_protocol::{
+    Call, Frame, FrameHeader, NodeIndex, ToCallee, ToCaller, Update, Wire, WireError,
+};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;

@@ -27,15 +27,15 @@ mod tree;
 pub(crate) use keepalive::keep_sessions_alive;
 pub(crate) use relay::{Merger, RelayKind, merge_updates};
 pub(crate) use routes::{RouteChecker, Routes};
-pub(crate) use topology::{Topology, get_region_label};
+pub(crate) use topology::Topology;
 pub(crate) use tree::Tree;
 
 use crate::liveness::{Contact, Peers};
-use crate::protocol::{Call, Delegation, NodeIndex, Update, Wire};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use insitu_model::coverage::GapReason;
+use insitu_protocol::{Call, Delegation, NodeIndex, Update, Wire};
 use insitu_trust::Node;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,12 +1,12 @@
 //! Merges the updates of a relay's leaves. If all answer promptly, the relay sends one message.
 
 use super::Updates;
-use crate::liveness::timeouts::{MAX_HOLD_DURATION, MIN_HOLD_DURATION};
-use crate::protocol::{Block, Frame, Liveness, NodeIndex, Update, WireError};
-use crate::runtime::run_until;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use insitu_model::coverage::GapReason;
+use insitu_protocol::runtime::run_until;
+use insitu_protocol::timeouts::{MAX_HOLD_DURATION, MIN_HOLD_DURATION};
+use insitu_protocol::{Block, Frame, Liveness, NodeIndex, Update, WireError};
 use std::collections::BTreeSet;
 use tokio::time::{Instant, sleep_until};
 

@@ -2,11 +2,13 @@
 
 use super::link::call_route;
 use super::{Route, Tree, Updates};
-use crate::liveness::timeouts::{MAX_POLL_PERIOD, OWNER_HEDGE_DELAY, RELAY_HEDGE_DELAY};
-use crate::liveness::{Contact, Race, Signal};
-use crate::protocol::{Call, Liveness, NodeIndex, Update};
+use crate::liveness::Contact;
 use futures::{StreamExt, stream};
 use insitu_model::coverage::GapReason;
+use insitu_protocol::race::Race;
+use insitu_protocol::timeouts::{MAX_POLL_PERIOD, OWNER_HEDGE_DELAY, RELAY_HEDGE_DELAY};
+use insitu_protocol::watch::Signal;
+use insitu_protocol::{Call, Liveness, NodeIndex, Update};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,7 +53,7 @@ pub(super) fn call_role(
         role,
         candidates: candidates.into_iter(),
         call,
-        race: Race::new(),
+        race: Race::default(),
         remote_attempt_count: 0,
         leader: None,
     };

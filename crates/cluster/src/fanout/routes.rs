@@ -1,15 +1,15 @@
 //! Finds a route to a node that its usual one does not reach, and remembers it for later queries.
 
 use super::{Route, Topology};
-use crate::liveness::timeouts::{
-    DETOUR_EXPIRY, MAX_ROUND_TRIP, ROUTE_HEDGE_DELAY, ROUTE_PREFERENCE_DELAY, ROUTE_SEARCH_TIMEOUT,
-    WIDE_SEARCH_PERIOD,
-};
-use crate::protocol::NodeIndex;
-use crate::runtime::run_until;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use insitu_protocol::NodeIndex;
+use insitu_protocol::runtime::run_until;
+use insitu_protocol::timeouts::{
+    DETOUR_EXPIRY, MAX_ROUND_TRIP, ROUTE_HEDGE_DELAY, ROUTE_PREFERENCE_DELAY, ROUTE_SEARCH_TIMEOUT,
+    WIDE_SEARCH_PERIOD,
+};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

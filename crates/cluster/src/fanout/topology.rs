@@ -3,7 +3,8 @@
 //! A node has a few peers in each other region, its *gateways* there. So a round crosses to a region on one channel.
 
 use super::grid::{Grid, MAX_FLAT_NODE_COUNT};
-use crate::protocol::NodeIndex;
+use insitu_protocol::NodeIndex;
+use insitu_protocol::get_region_label;
 use insitu_trust::Node;
 use std::collections::BTreeMap;
 
@@ -34,11 +35,6 @@ pub(super) enum Subtree {
     Region(usize),
     /// Of the caller's region.
     Group(u32),
-}
-
-/// The `region` label of `node`. All nodes without one share a region.
-pub(crate) fn get_region_label(node: &Node) -> Option<&str> {
-    node.labels.get("region").map(String::as_str)
 }
 
 /// Each node of a small region would be a gateway of too many others. So the regions with fewer than √N / 2 nodes

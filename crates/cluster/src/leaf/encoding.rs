@@ -2,13 +2,13 @@
 
 use super::{Leaf, Selection};
 use crate::operators::read_partition::Presence;
-use crate::protocol::{Frame, FrameKind};
 use insitu_join::presence::{PresenceSpec, PresenceWriter};
 use insitu_join::{
     BatchWriter, filter_run, get_existence_steps, get_positive_steps, measure_groups,
     retain_candidate_groups, scale_hash,
 };
 use insitu_model::store::TupleRun;
+use insitu_protocol::{Frame, FrameKind};
 use insitu_query::pattern::StepMask;
 use parking_lot::Mutex;
 use std::ops::Range;

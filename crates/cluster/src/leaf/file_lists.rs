@@ -4,11 +4,11 @@
 //! names each lost file. Without the list, as after a restart, the digest alone must show that no file is lost.
 
 use super::Leaf;
-use crate::protocol::{Cursor, FileDigest, FileLength, LeafReport};
-use crate::statement::has_revisions;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_model::store::{Snapshot, SnapshotFile};
+use insitu_protocol::statement::has_revisions;
+use insitu_protocol::{FileDigest, FileLength, LeafReport, ResumeCursor};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use lru::LruCache;
@@ -157,8 +157,8 @@ impl Leaf {
         };
         // The timeline of a match behind the cursor can have newer events.
         let max_needed_time = match &resume.cursor {
-            Cursor::Line(key) => key.time,
-            Cursor::Trace { .. } => Micros::MAX,
+            ResumeCursor::Line(key) => key.time,
+            ResumeCursor::Trace { .. } => Micros::MAX,
         };
         let is_lost = |file: &&SnapshotFile| {
             let is_shorter = |length: &Option<u64>| length.is_some() && *length < file.length;

@@ -28,7 +28,7 @@ pub(super) struct LinkMemory {
 }
 
 /// The tuples without the key of one selection.
-pub(crate) struct HeldIds {
+pub(crate) struct ReservedIds {
     pub tuples: KeylessTuples,
     /// The limit on their IDs, which is lower while other queries hold a part of the budget.
     pub max_count: u64,
@@ -123,7 +123,7 @@ impl Leaf {
         &self,
         tuple_count: u64,
         add_runs: impl FnOnce(&Mutex<KeylessCollector>),
-    ) -> HeldIds {
+    ) -> ReservedIds {
         let mut link_memory = self.create_link_memory();
         if let Some(reservation) = self.links.awaited_memory.lock().take() {
             link_memory.reservation = reservation;
@@ -144,7 +144,7 @@ impl Leaf {
         memory.reservation = (link_memory.reservation).split_off(get_charged_bytes(id_bytes));
         memory.set_size(id_bytes);
         link_memory.try_resize(id_count * LinkGraph::MAX_BYTES_PER_LINK);
-        HeldIds {
+        ReservedIds {
             tuples,
             max_count: max_count as u64,
             _memory: memory,

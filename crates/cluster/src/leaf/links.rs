@@ -1,9 +1,8 @@
 //! What a node keeps to link its tuples: their IDs, the links that it was sent, and its own links for owners.
 
 use super::Leaf;
-use super::link_memory::{HeldIds, LinkMemory};
+use super::link_memory::{LinkMemory, ReservedIds};
 use crate::agent::admission::Reservation;
-use crate::protocol::tag_struct;
 use bytes::Bytes;
 use insitu_join::links::{
     Link, LinkContext, LinkGraph, LinkGraphBuilder, LinkRequest, SortedIds, get_partition,
@@ -12,6 +11,7 @@ use insitu_join::links::{
 use insitu_model::coverage::GapReason;
 use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
+use insitu_protocol::tag_struct;
 use insitu_query::Micros;
 use insitu_query::ids::{Id, KEY_RANK, Rank};
 use insitu_query::time::Window;
@@ -83,10 +83,10 @@ struct LinkSet {
     missing_partitions: BTreeSet<u32>,
     /// Until all partitions have arrived.
     builder: Option<(LinkGraphBuilder, LinkMemory)>,
-    graph: Option<Arc<HeldGraph>>,
+    graph: Option<Arc<ReservedGraph>>,
 }
 
-pub(super) struct HeldGraph {
+pub(super) struct ReservedGraph {
     pub links: LinkGraph,
     pub is_large: bool,
     _memory: LinkMemory,
@@ -142,7 +142,7 @@ impl Leaf {
     pub fn add_links(
         &self,
         (id, range): (u64, Window),
-        ids: &HeldIds,
+        ids: &ReservedIds,
         partition: IdPartition,
         links: Vec<Link>,
     ) -> Result<(), GapReason> {
@@ -200,7 +200,7 @@ impl Leaf {
         &self,
         id: u64,
         range: Window,
-    ) -> Result<Arc<HeldGraph>, GapReason> {
+    ) -> Result<Arc<ReservedGraph>, GapReason> {
         let mut sets = self.links.sets.lock();
         let set = sets
             .iter_mut()
@@ -208,7 +208,7 @@ impl Leaf {
         let set = set.ok_or(GapReason::Failed)?;
         if let Some((builder, memory)) = set.builder.take_if(|_| set.missing_partitions.is_empty())
         {
-            set.graph = Some(Arc::new(HeldGraph {
+            set.graph = Some(Arc::new(ReservedGraph {
                 links: builder.finish(),
                 is_large: set.is_large,
                 _memory: memory,

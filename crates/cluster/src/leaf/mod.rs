@@ -39,20 +39,20 @@ pub(crate) use store_calls::StoreCalls;
 pub(crate) use trace_lines::TraceSet;
 
 use crate::agent::Agent;
-use crate::liveness::timeouts::URGENT_PERIOD;
 use crate::operators::Reply;
 use crate::operators::read_partition::PendingPass;
-use crate::protocol::{
-    Block, CallMode, FileOwner, LeafReport, NodeIndex, Query, Resume, Start, Usage, Value, encode,
-};
-use crate::runtime::to_duration;
-use crate::statement::{Statement, get_timeline_window};
 use insitu_join::get_step_scans;
 use insitu_model::aggregate::ValueKinds;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::LogReadCause;
 use insitu_model::request::Request;
 use insitu_model::store::{LogStore, Snapshot, SnapshotReport, StepScan, Work};
+use insitu_protocol::runtime::to_duration;
+use insitu_protocol::statement::{Statement, get_timeline_window};
+use insitu_protocol::timeouts::URGENT_PERIOD;
+use insitu_protocol::{
+    Block, CallMode, FileOwner, LeafReport, NodeIndex, Query, Resume, Start, Usage, Value, encode,
+};
 use insitu_query::Micros;
 use insitu_query::number::describe_ambiguous_numbers;
 use insitu_query::time::Window;

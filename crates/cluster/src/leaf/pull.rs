@@ -4,19 +4,19 @@
 
 use super::NodeCall;
 use crate::fanout::{Merger, Tree};
-use crate::liveness::timeouts::ROUND_TIMEOUT;
 use crate::operators::add_links::AddLinks;
 use crate::operators::find_links::FindLinks;
 use crate::operators::list_keyless_ids::ListKeylessIds;
 use crate::operators::read_link_partition::ReadLinkPartition;
 use crate::operators::read_partition::ReadPartition;
 use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
-use crate::protocol::{
-    Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Task, Usage, tag_struct,
-};
-use crate::runtime::run_until;
 use futures::StreamExt;
 use insitu_model::coverage::GapReason;
+use insitu_protocol::runtime::run_until;
+use insitu_protocol::timeouts::ROUND_TIMEOUT;
+use insitu_protocol::{
+    Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Task, Usage, tag_struct,
+};
 use std::collections::BTreeSet;
 use tokio::time::{Instant, sleep_until};
 

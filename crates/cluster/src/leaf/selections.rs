@@ -1,17 +1,17 @@
 //! The tuples that a node contributes to a join: selects them, and keeps small sets.
 
-use super::link_memory::HeldIds;
-use super::links::{HeldGraph, MAX_COORDINATOR_IDS};
+use super::link_memory::ReservedIds;
+use super::links::{MAX_COORDINATOR_IDS, ReservedGraph};
 use super::{Leaf, narrow_window};
 use crate::agent::admission::Reservation;
 use crate::operators::select_tuples::SemiJoinFilter;
-use crate::protocol::tag_struct;
-use crate::statement::Statement;
 use insitu_join::{IdFilter, filter_run, measure_groups};
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
 use insitu_model::sample::TraceSample;
 use insitu_model::store::{StepCounts, StepScan, Tuple, TupleRun};
+use insitu_protocol::statement::Statement;
+use insitu_protocol::tag_struct;
 use insitu_query::Micros;
 use insitu_query::extract::build_predicate;
 use insitu_query::filter::{Filter, Test};
@@ -78,9 +78,9 @@ pub(crate) struct Selection {
     pub(super) key: SelectionKey,
     range: Window,
     pub(super) scans: Vec<StepScan>,
-    graph: Option<Arc<HeldGraph>>,
+    graph: Option<Arc<ReservedGraph>>,
     filter: Option<(StepMask, IdFilter)>,
-    pub(super) keyless: OnceLock<HeldIds>,
+    pub(super) keyless: OnceLock<ReservedIds>,
     /// Set once a call has waited for the memory of `keyless`, so that a hedge does not wait again.
     pub(super) memory_wait: tokio::sync::OnceCell<()>,
     pub step_counts: Vec<u64>,
@@ -457,7 +457,7 @@ impl Leaf {
     }
 
     /// The first call reads the tuples.
-    pub fn find_keyless_tuples<'a>(&self, selection: &'a Selection) -> &'a HeldIds {
+    pub fn find_keyless_tuples<'a>(&self, selection: &'a Selection) -> &'a ReservedIds {
         selection.keyless.get_or_init(|| {
             self.collect_ids(selection.tuple_count, |collector| {
                 self.visit_runs(

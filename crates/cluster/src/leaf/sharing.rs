@@ -1,10 +1,10 @@
 //! Leaves out the files that another node answers for, and reports the files that another node may read too.
 
 use super::Leaf;
-use crate::protocol::FileReport;
 use insitu_model::record::ListedFile;
 use insitu_model::request::Operation;
 use insitu_model::store::{FileIdentity, SharedFile, Snapshot, SnapshotFile};
+use insitu_protocol::FileReport;
 use insitu_query::time::Window;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Chooses the time slices of a scan, from where the node's bytes lie and from how fast the last slice was. No I/O.
 
-use crate::liveness::timeouts::ROUND_TIMEOUT;
 use insitu_model::store::Extent;
+use insitu_protocol::timeouts::ROUND_TIMEOUT;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::time::Duration;

@@ -7,10 +7,10 @@
 
 use super::Leaf;
 use super::file_lists::MAX_UNLISTED_LIMIT;
-use crate::runtime::{JobKind, run_blocking};
 use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_model::request::Operation;
 use insitu_model::store::SnapshotBounds;
+use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_trust::{Visibility, write_atomically};
 use serde::de::DeserializeOwned;
 use std::path::{Path, PathBuf};

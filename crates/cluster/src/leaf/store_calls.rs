@@ -2,9 +2,9 @@
 
 use super::Leaf;
 use crate::liveness::Observation;
-use crate::runtime::{JobKind, run_blocking};
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
+use insitu_protocol::runtime::{JobKind, run_blocking};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;

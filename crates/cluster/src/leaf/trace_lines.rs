@@ -1,12 +1,12 @@
 //! Reads the lines of the traces that qualified.
 
 use super::{Leaf, narrow_window};
-use crate::protocol::tag_struct;
 use bytes::Bytes;
 use insitu_join::links::{Member, visit_trace_events, visit_trace_lines};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
 use insitu_model::store::ParsedEvent;
+use insitu_protocol::tag_struct;
 use insitu_query::Micros;
 use insitu_query::ids::{IdFields, KEY_RANK, LoggedId};
 use insitu_query::time::Window;

@@ -1,7 +1,9 @@
 //! The failure detector: a state machine without a clock or I/O, for a node's network and for its disk.
 
-use super::timeouts::{CONTACT_TIMEOUT, MIN_POLL_PERIOD, SILENCE_TIMEOUT, SUSPECT_TIMEOUT};
-use crate::protocol::Liveness;
+use insitu_protocol::Liveness;
+use insitu_protocol::timeouts::{
+    CONTACT_TIMEOUT, MIN_POLL_PERIOD, SILENCE_TIMEOUT, SUSPECT_TIMEOUT,
+};
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;

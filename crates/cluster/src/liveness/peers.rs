@@ -4,9 +4,11 @@
 //! called on other routes. It gets no role, and is pinged until it answers. A *stalled* node was silent on every route,
 //! and a call waits for it only briefly, unless it has a longer stall timeout.
 
-use super::timeouts::{MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD, SLOW_LINK_DELAY};
 use crate::config::Metrics;
-use crate::protocol::{End, NodeIndex};
+use insitu_protocol::timeouts::{
+    MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD, SLOW_LINK_DELAY,
+};
+use insitu_protocol::{End, NodeIndex};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -35,7 +37,7 @@ struct PeerState {
     silence: Duration,
     /// Of the latest pings.
     round_trips: VecDeque<Duration>,
-    /// See [`crate::protocol::Pong::host_load`].
+    /// See [`insitu_protocol::Pong::host_load`].
     host_load: u32,
     /// Makes the peer's ping task ping now.
     wakeup: Arc<Notify>,

@@ -3,7 +3,7 @@
 //! A peer's time is advanced by the monotonic clock, so a step of this node's wall clock shows before the next ping.
 
 use super::is_recent;
-use crate::runtime::to_micros;
+use insitu_protocol::runtime::to_micros;
 use insitu_query::Micros;
 use std::collections::BTreeMap;
 use tokio::time::Instant;

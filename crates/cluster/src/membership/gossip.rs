@@ -1,10 +1,9 @@
-//! What two peers tell each other with each ping and pong.
+//! Builds and applies the [`Gossip`] of each ping and pong.
 
 use super::notices::Finding;
-use super::{InventoryVersion, Membership, PongRecord, State, is_recent};
-use crate::protocol::tag_struct;
-use crate::runtime::to_micros;
-use bytes::Bytes;
+use super::{Membership, PongRecord, State, is_recent};
+use insitu_protocol::runtime::to_micros;
+use insitu_protocol::{Gossip, InventoryVersion};
 use insitu_query::Micros;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,37 +15,6 @@ const MIN_REPORTED_SILENCE: Duration = Duration::from_secs(17);
 const MAX_SHARED_STREAMS: usize = 4;
 /// How soon a joining node asks a peer again whether that has informed its own peers.
 const FORWARDING_POLL_PERIOD: Duration = Duration::from_millis(50);
-
-#[derive(Default)]
-pub(crate) struct Gossip {
-    instance_id: u64,
-    inventory: InventoryVersion,
-    /// Present once, if the receiver has an older inventory.
-    signed_inventory: Option<Bytes>,
-    /// In a ping: another process pings in the receiver's name. In a pong: the receiver is that other process.
-    is_cloned: bool,
-    /// In a ping, if they have changed: the identities of the sender's streams.
-    streams: Option<Vec<u64>>,
-    /// In a pong: some of the receiver's streams, each with another node that reads it.
-    shared_streams: Vec<(u64, String)>,
-    /// In a pong: the sender's silent peers, each with the time since its last pong.
-    silent_nodes: Vec<(String, Micros)>,
-    /// In a pong: the sender's peers have its inventory.
-    is_spread: bool,
-    /// See [`insitu_trust::Verifier::is_inventory_confirmed`].
-    is_unconfirmed: bool,
-}
-tag_struct!(Gossip {
-    1: instance_id,
-    2: inventory,
-    3: signed_inventory,
-    4: is_cloned,
-    5: streams,
-    6: shared_streams,
-    7: silent_nodes,
-    8: is_spread,
-    9: is_unconfirmed,
-});
 
 /// One end of a ping channel. The caller uses `build_ping` and `accept_pong`, and the callee `answer_ping`.
 pub(crate) struct Exchange<'a> {

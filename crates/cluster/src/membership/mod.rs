@@ -1,6 +1,6 @@
 //! What one agent knows of the fleet's members: the inventory, and what its peers report with their pings.
 //!
-//! Every ping and every pong carries a [`Gossip`]. Any two nodes have a common peer, so two hops are enough to
+//! Every ping and every pong carries a [`insitu_protocol::Gossip`]. Any two nodes have a common peer, so two hops are enough to
 //! spread an inventory or to compare two nodes, and queries carry none of this.
 
 mod clocks;
@@ -8,12 +8,12 @@ mod gossip;
 mod notices;
 mod spreading;
 
-pub(crate) use gossip::{Exchange, Gossip};
+pub(crate) use gossip::Exchange;
 
-use crate::protocol::tag_struct;
-use crate::runtime::{JobKind, Runtime, run_blocking};
 use clocks::PeerClocks;
 use insitu_model::store::LogStore;
+use insitu_protocol::InventoryVersion;
+use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_query::Micros;
 use insitu_trust::{Inventory, Verifier};
 use notices::Finding;
@@ -28,18 +28,6 @@ use tokio_util::sync::CancellationToken;
 
 /// How long something that a peer reported holds. It exceeds two ping periods.
 const REPORT_VALIDITY: Duration = Duration::from_secs(35);
-
-/// Tells apart two inventories, also if two copies of the operator's directory gave them one serial number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct InventoryVersion {
-    pub serial: u64,
-    /// See [`Inventory::hash_nodes`].
-    pub node_hash: [u8; 8],
-}
-tag_struct!(InventoryVersion {
-    1: serial,
-    2: node_hash
-});
 
 /// What an agent tells the program that runs it.
 #[derive(Debug, Default)]
@@ -97,15 +85,6 @@ struct PongRecord {
     sent: Instant,
     /// When another process than `instance_id` last sent a ping in the peer's name.
     last_clone_ping: Option<Instant>,
-}
-
-impl InventoryVersion {
-    pub fn new(inventory: &Inventory) -> InventoryVersion {
-        InventoryVersion {
-            serial: inventory.serial,
-            node_hash: inventory.hash_nodes(),
-        }
-    }
 }
 
 impl AgentStatus {
@@ -211,6 +190,6 @@ impl Membership {
     }
 
     fn to_time(&self, instant: Instant) -> Micros {
-        self.runtime.get_time() - crate::runtime::to_micros(instant.elapsed())
+        self.runtime.get_time() - insitu_protocol::runtime::to_micros(instant.elapsed())
     }
 }

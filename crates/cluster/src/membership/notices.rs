@@ -1,8 +1,9 @@
 //! Adds what a node knows to be wrong with itself or with the fleet to its share of each result.
 
-use super::{InventoryVersion, Membership, State, is_recent};
+use super::{Membership, State, is_recent};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::store::SnapshotReport;
+use insitu_protocol::InventoryVersion;
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, MINUTE, SECOND, Window, format_duration};
 use insitu_trust::{EXPIRY_NOTICE_PERIOD, format_time};

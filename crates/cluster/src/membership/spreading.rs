@@ -2,7 +2,7 @@
 //! coordinator knows it.
 
 use super::Membership;
-use crate::runtime::run_until;
+use insitu_protocol::runtime::run_until;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};

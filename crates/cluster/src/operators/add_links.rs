@@ -3,11 +3,11 @@
 use super::select_tuples::{NodeTuples, SelectTuples, select_tuples};
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, Leaf, NodeCall, SelectionKey};
-use crate::protocol::{Block, tag_struct};
 use bytes::Bytes;
 use insitu_join::links::decode_links;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, tag_struct};
 use insitu_trust::{Inventory, Node};
 
 #[derive(Clone)]

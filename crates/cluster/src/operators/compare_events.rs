@@ -3,7 +3,6 @@
 use super::count_lines::LineCounts;
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, Slicing, narrow_window};
-use crate::protocol::{Block, tag_enum, tag_struct};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::causes::Analysis;
 use insitu_model::causes::features::Features;
@@ -11,6 +10,7 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::EventId;
 use insitu_model::request::Operation;
 use insitu_model::store::ParsedEvent;
+use insitu_protocol::{Block, tag_enum, tag_struct};
 use insitu_query::extract::Extracts;
 use insitu_query::filter::Filter;
 use insitu_query::syntax::{parse_filter, quote_value};

@@ -3,7 +3,6 @@
 use super::compare_events::{FeatureCollector, Side};
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet, narrow_window};
-use crate::protocol::{Block, tag_enum, tag_struct};
 use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_model::causes::features::Features;
@@ -11,6 +10,7 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_model::sample::TraceSample;
 use insitu_model::store::{StepScan, TupleRun};
+use insitu_protocol::{Block, tag_enum, tag_struct};
 use insitu_query::Micros;
 use insitu_query::ids::Rank;
 use insitu_query::time::Window;

@@ -3,10 +3,10 @@
 use super::find_lines::{CompactKey, find_keys};
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, Slicing};
-use crate::protocol::{Block, NodeIndex, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::LineKey;
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use std::cmp::Reverse;

@@ -3,10 +3,10 @@
 use super::count_lines::LineCounts;
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, Slicing, narrow_window};
-use crate::protocol::{Block, tag_struct};
 use insitu_model::causes::templates::Templates;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 

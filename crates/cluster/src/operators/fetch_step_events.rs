@@ -2,12 +2,12 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
-use crate::protocol::{Block, tag_struct};
-use crate::timelines::get_trace_event;
 use insitu_join::TraceEvent;
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::timelines::get_trace_event;
+use insitu_protocol::{Block, tag_struct};
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;

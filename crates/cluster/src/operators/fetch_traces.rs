@@ -2,11 +2,11 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, Slicing, TraceSet};
-use crate::protocol::{Block, tag_struct};
-use crate::timelines::{LineWriter, is_unpaired, measure_line};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::timelines::{LineWriter, is_unpaired, measure_line};
+use insitu_protocol::{Block, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;

@@ -2,11 +2,11 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, narrow_window};
-use crate::protocol::{Block, NodeIndex, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{EventId, LineKey};
 use insitu_model::request::Operation;
 use insitu_model::store::LineSearch;
+use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};

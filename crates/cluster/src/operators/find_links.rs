@@ -2,12 +2,12 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall};
-use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
 };
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, Frame, FrameKind, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 

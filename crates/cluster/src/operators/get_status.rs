@@ -2,10 +2,10 @@
 
 use super::{Operator, Reply};
 use crate::leaf::NodeCall;
-use crate::protocol::{Block, NodeIndex, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::NodeHealth;
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_trust::{Inventory, Node};
 
 #[derive(Clone)]

@@ -7,8 +7,6 @@ use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::read_link_partition::ReadLinkPartition;
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, NodeCall, OwnerOutput, SelectionKey, Senders};
-use crate::protocol::{Block, NodeIndex, Target, encode, tag_struct};
-use crate::runtime::{JobKind, Runtime, run_blocking};
 use bytes::Bytes;
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, ParentSearch, decode_ids, encode_links,
@@ -16,6 +14,8 @@ use insitu_join::links::{
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
+use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
+use insitu_protocol::{Block, NodeIndex, Target, encode, tag_struct};
 use insitu_query::ids::Id;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};

@@ -2,11 +2,11 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, Leaf, NodeCall, Selection, SelectionKey};
-use crate::protocol::{Block, NodeIndex, tag_struct};
 use bytes::Bytes;
 use insitu_join::links::encode_ids;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 

@@ -3,11 +3,11 @@
 use super::{Operator, Reply};
 use crate::agent::session::Session;
 use crate::leaf::NodeCall;
-use crate::protocol::{Block, tag_struct};
-use crate::statement::describe_request;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::RunningQuery;
 use insitu_model::request::Operation;
+use insitu_protocol::statement::describe_request;
+use insitu_protocol::{Block, tag_struct};
 use insitu_trust::{Inventory, Node};
 
 #[derive(Clone, Debug, PartialEq)]

@@ -2,11 +2,11 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
-use crate::protocol::{Block, tag_struct};
-use crate::timelines::TraceSize;
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::timelines::TraceSize;
+use insitu_protocol::{Block, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use std::collections::BTreeMap;

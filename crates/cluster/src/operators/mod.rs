@@ -30,13 +30,13 @@ pub(crate) mod select_tuples;
 
 use crate::fanout::{Merger, RelayKind};
 use crate::leaf::{Leaf, NodeCall, TraceSet};
-use crate::protocol::{Block, FeatureLevel, Frame, Task, Value, WireError, decode, encode};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, FeatureLevel, Frame, Task, Value, WireError, decode, encode};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use std::sync::Arc;
@@ -139,8 +139,8 @@ macro_rules! register_operators {
         }
 
         #[cfg(test)]
-        pub(crate) fn describe_operators(schema: &mut crate::protocol::golden::Schema) {
-            $(schema.add_operator::<$operator>();)*
+        pub(crate) fn describe_operators(schema: &mut insitu_protocol::description::Schema) {
+            $(crate::golden::describe_operator::<$operator>(schema);)*
         }
     };
 }

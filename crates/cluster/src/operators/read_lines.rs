@@ -3,10 +3,10 @@
 use super::find_lines::CompactKey;
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall};
-use crate::protocol::{Block, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, tag_struct};
 use insitu_trust::{Inventory, Node};
 
 /// A page up to this size needs no reservation. Only a single line makes a page larger.

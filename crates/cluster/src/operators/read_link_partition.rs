@@ -2,9 +2,9 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{IdPartition, Leaf, NodeCall};
-use crate::protocol::{Block, Frame, FrameKind, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, Frame, FrameKind, tag_struct};
 use insitu_query::ids::Rank;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};

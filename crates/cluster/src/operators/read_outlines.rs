@@ -2,13 +2,13 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, TraceSet, narrow_window};
-use crate::protocol::{Block, NodeIndex, tag_struct};
 use bytes::Bytes;
 use insitu_join::links::{Member, visit_parsed_trace_lines};
 use insitu_model::aggregate::pack_elements;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{ContentFields, Line};
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_query::Level;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};

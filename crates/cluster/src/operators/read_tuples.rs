@@ -2,9 +2,9 @@
 
 use super::{Operator, Reply};
 use crate::leaf::{Leaf, NodeCall, SelectionKey};
-use crate::protocol::{Block, tag_struct};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
+use insitu_protocol::{Block, tag_struct};
 use insitu_query::pattern::StepMask;
 use insitu_trust::{Inventory, Node};
 

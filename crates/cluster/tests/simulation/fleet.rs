@@ -3,13 +3,13 @@
 use crate::network::{CLIENT, Direction, Endpoint, Switch};
 use crate::runtime::{Process, START_TIME};
 use crate::store::{Event, FINGERPRINT_SEED, Logs, Store};
-use insitu_cluster::{
-    AgentConfig, AgentStatus, Client, ClientError, FEATURE_LEVEL, Limits, Metrics, Response,
-    Runtime, run_agent_on,
-};
+use insitu_client::{Client, ClientError, Response};
+use insitu_cluster::{AgentConfig, AgentStatus, Limits, Metrics, run_agent_on};
 use insitu_model::coverage::{GapReason, NodeStatus};
 use insitu_model::record::{Line, Record, Summary, Trace};
 use insitu_model::request::{Operation, Options, Request};
+use insitu_protocol::FEATURE_LEVEL;
+use insitu_protocol::runtime::Runtime;
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
 use insitu_transport::Peer;

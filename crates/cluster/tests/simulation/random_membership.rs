@@ -6,7 +6,8 @@ use crate::random_faults::{FAULTS, PrintOnPanic, choose, draw_request, run_seeds
 use crate::runtime::START_TIME;
 use crate::store::Logs;
 use futures::future::{BoxFuture, join_all, join3};
-use insitu_cluster::{ClientInventory, Limits};
+use insitu_client::ClientInventory;
+use insitu_cluster::Limits;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::Status;
 use insitu_model::request::{Operation, Request};

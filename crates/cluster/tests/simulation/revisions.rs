@@ -5,7 +5,7 @@ use crate::fleet::*;
 use crate::random_faults::{FAULTS, PrintOnPanic, choose, draw_request, run_seeds};
 use crate::store::format_trace_id;
 use futures::future::{join, join_all};
-use insitu_cluster::Response;
+use insitu_client::Response;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::{GapReason, NodeStatus, Round};
 use insitu_model::record::{Record, Status};

@@ -1,7 +1,7 @@
 //! One simulated process: its tasks can be paused or killed, and its disk can be slow or hang.
 
 use futures::future::BoxFuture;
-use insitu_cluster::{JobKind, Runtime};
+use insitu_protocol::runtime::{JobKind, Runtime};
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
 use parking_lot::Mutex;

@@ -192,7 +192,7 @@ fn build_agent_config(
         shares_writer_clock,
         feature_level: config
             .simulated_feature_level
-            .unwrap_or(insitu_cluster::FEATURE_LEVEL),
+            .unwrap_or(insitu_protocol::FEATURE_LEVEL),
         state_directory: Some(config.state_directory.clone()),
         limits,
         metrics: Arc::default(),

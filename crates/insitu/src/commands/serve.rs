@@ -2,7 +2,7 @@
 
 use crate::config::ClientSetup;
 use crate::{ExitStatus, host};
-use insitu_cluster::Client;
+use insitu_client::Client;
 use insitu_server::{Server, ServerConfig};
 use insitu_trust::Credential;
 use std::io::Write;

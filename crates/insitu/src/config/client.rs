@@ -7,7 +7,7 @@ use crate::deployment::{
 use crate::inventory_sample::sample_inventories;
 use anyhow::{Context, ensure};
 use futures::future::BoxFuture;
-use insitu_cluster::{Client, ClientInventory};
+use insitu_client::{Client, ClientInventory};
 use insitu_transport::TlsNetwork;
 use insitu_trust::{
     Credential, EXPIRY_NOTICE_PERIOD, Inventory, Node, Role, SignedInventory, TrustError,

@@ -2,7 +2,7 @@
 
 use crate::partial_answers::{RELAY_PLAN, build_queries, create_logs, get_node_state, list_nodes};
 use crate::support::{ALL_TIME, Fixture, share_machine, start_cluster};
-use insitu_cluster::FEATURE_LEVEL;
+use insitu_protocol::FEATURE_LEVEL;
 use insitu_testkit::answer::{NodeStatus, Status};
 use insitu_testkit::{Operation, Query, ScriptedLogs};
 

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use insitu_cluster::Client;
+use insitu_client::Client;
 use insitu_query::time::get_current_time;
 use insitu_query::{fingerprint_trace_id, normalize_trace_id};
 use lru::LruCache;

@@ -1,9 +1,9 @@
 //! The part of a manifest that the client carries to the coordinator that resumes its query.
 
 use super::{Manifest, NodeState, build_gap, is_retention_gap};
-use crate::protocol::{FileLength, Loss, Losses, NodeIndex, RESUMPTION_LEVEL};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
+use insitu_protocol::{FileLength, Loss, Losses, NodeIndex, RESUMPTION_LEVEL};
 use insitu_query::time::Window;
 use std::collections::HashMap;
 
@@ -41,7 +41,7 @@ impl Manifest {
             .collect()
     }
 
-    /// See [`crate::protocol::LeafReport::lacks_file_list`].
+    /// See [`insitu_protocol::LeafReport::lacks_file_list`].
     pub fn lacks_file_list(&self, node: NodeIndex) -> bool {
         (self.nodes.get(node as usize)).is_some_and(|state| state.lacks_file_list)
     }

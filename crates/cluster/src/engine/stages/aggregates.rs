@@ -4,10 +4,10 @@ use super::lines::accept_line_counts;
 use super::top_groups::find_top_groups;
 use crate::engine::pass::Pass;
 use crate::operators::aggregate::AggregateLines;
-use crate::runtime::{JobKind, run_blocking};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, Row};
 use insitu_model::coverage::{Coverage, GapReason};
 use insitu_model::record::Record;
+use insitu_protocol::runtime::{JobKind, run_blocking};
 
 /// A row and the allocations of its group.
 const ROW_BYTES: usize = size_of::<Row>() + 128;

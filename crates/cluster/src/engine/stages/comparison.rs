@@ -9,13 +9,13 @@ use crate::operators::compare_events::{
     CountSide, CountedSide, SampleEvents, Side, build_service_spec,
 };
 use crate::operators::compare_traces::{ReadTraceFeatures, SampleIds, TraceFeatures, TraceSide};
-use crate::runtime::{JobKind, run_blocking};
 use insitu_join::links::LinkGraph;
 use insitu_model::causes::differences::rank_differences;
 use insitu_model::causes::features::Features;
 use insitu_model::record::Record;
 use insitu_model::request::Operation;
 use insitu_model::sample::TraceSample;
+use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_query::Micros;
 use insitu_query::ids::Id;
 use std::collections::BTreeSet;

@@ -9,9 +9,9 @@ use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
 use crate::engine::planner::MAX_COORDINATOR_TUPLES;
 use crate::leaf::SelectionKey;
-use crate::liveness::timeouts::SAMPLE_TIMEOUT;
 use insitu_join::list_source_steps;
 use insitu_model::record::Estimate;
+use insitu_protocol::timeouts::SAMPLE_TIMEOUT;
 use insitu_query::pattern::Pattern;
 
 /// Records the estimate for this pass and the later ones. `counted` has the tuples of the first round, and `manifest`

@@ -4,7 +4,6 @@ use super::members::{Members, find_members};
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
 use crate::operators::read_outlines::{OutlineEvent, ReadOutlines};
-use crate::runtime::{JobKind, run_blocking};
 use bytes::Bytes;
 use foldhash::HashMap;
 use insitu_join::links::LinkGraph;
@@ -12,6 +11,7 @@ use insitu_join::{Clocks, JoinResult};
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::GapReason;
 use insitu_model::timeline::stitch_timeline;
+use insitu_protocol::runtime::{JobKind, run_blocking};
 use std::cmp::Reverse;
 use std::ops::Range;
 

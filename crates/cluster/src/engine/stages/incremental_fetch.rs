@@ -7,8 +7,8 @@ use super::members::{Members, find_members};
 use crate::engine::pass::Pass;
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use crate::operators::{Reply, ReplyMerger};
-use crate::protocol::NodeIndex;
 use insitu_join::links::{LinkGraph, Member};
+use insitu_protocol::NodeIndex;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An earlier fetch is used again only if one of this many of its traces is still a winner, since the client decodes

@@ -14,10 +14,10 @@ use crate::operators::join_partition::{
 use crate::operators::read_partition::{Presence, ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::NodeTuples;
-use crate::runtime::{run_until, run_with};
 use insitu_join::JoinResult;
 use insitu_join::presence::has_exact_times;
 use insitu_model::coverage::{GapReason, Round};
+use insitu_protocol::runtime::{run_until, run_with};
 use insitu_query::Micros;
 use insitu_query::pattern::{Pattern, StepMask};
 use tokio::time::{Instant, sleep};

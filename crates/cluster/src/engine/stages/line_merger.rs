@@ -3,10 +3,10 @@
 use super::read_ranges::ReadRanges;
 use crate::agent::find_node;
 use crate::operators::find_lines::CompactKey;
-use crate::protocol::NodeIndex;
 use foldhash::HashSet;
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::get_log_id;
+use insitu_protocol::NodeIndex;
 use insitu_query::Micros;
 use insitu_trust::Inventory;
 use std::cmp::Ordering;

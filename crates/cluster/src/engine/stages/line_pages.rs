@@ -9,10 +9,10 @@ use crate::agent::admission::Reservation;
 use crate::engine::pass::Pass;
 use crate::operators::find_lines::CompactKey;
 use crate::operators::read_lines::{COPIES_PER_LINE, LineKeys, Lines, MAX_PAGE_BYTES, ReadLines};
-use crate::protocol::{NodeIndex, RESUMPTION_LEVEL};
 use insitu_model::coverage::GapReason;
 use insitu_model::record::{Line, LineKey, Record};
 use insitu_model::request::Operation;
+use insitu_protocol::{NodeIndex, RESUMPTION_LEVEL};
 use std::collections::BTreeMap;
 
 const EVENTS_PER_PAGE: usize = 8_192;

@@ -6,8 +6,8 @@ use crate::engine::pass::Pass;
 use crate::engine::plan::NodeScope;
 use crate::operators::count_lines::{CountLines, LineCounts};
 use crate::operators::find_lines::{CompactKey, FindLines, KeyPage};
-use crate::protocol::{Cursor, NodeIndex, ToClient};
 use insitu_model::record::LineKey;
+use insitu_protocol::{NodeIndex, ResumeCursor, ToClient};
 use insitu_query::Micros;
 use insitu_trust::Node;
 use std::cmp::Reverse;
@@ -197,8 +197,8 @@ pub(super) fn accept_line_counts(pass: &mut Pass<'_>, counts: &LineCounts) {
 
 pub(super) fn get_line_cursor(pass: &Pass<'_>) -> Option<LineKey> {
     match pass.get_cursor()? {
-        Cursor::Line(key) => Some(key.clone()),
-        Cursor::Trace { .. } => None,
+        ResumeCursor::Line(key) => Some(key.clone()),
+        ResumeCursor::Trace { .. } => None,
     }
 }
 

@@ -18,13 +18,13 @@ use crate::operators::link_partition::{LinkPartition, ListedIds};
 use crate::operators::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::SelectTuples;
-use crate::protocol::{NodeIndex, encode};
 use bytes::Bytes;
 use insitu_join::links::{
     ChildSearch, LinkGraph, LinkReply, LinkRequest, ParentSearch, encode_links, list_own_ids,
 };
 use insitu_join::read_fingerprints;
 use insitu_model::coverage::GapReason;
+use insitu_protocol::{NodeIndex, encode};
 use insitu_query::ids::{Id, IdField, RankMask};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;

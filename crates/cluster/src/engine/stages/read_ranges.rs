@@ -1,8 +1,8 @@
 //! Remembers which parts of each file a search with context has read, so that it returns each line once.
 
-use crate::protocol::NodeIndex;
 use foldhash::HashMap;
 use insitu_model::record::EventId;
+use insitu_protocol::NodeIndex;
 use std::collections::BTreeMap;
 
 /// This many of the last ranges stay exact. Twice as many take about 10 MB.

@@ -5,14 +5,14 @@
 
 use super::timelines::{MAX_PAGE_TRACES, MAX_TIED_TRACES, measure_winners};
 use crate::engine::pass::Pass;
-use crate::protocol::{Cursor, ToClient};
 use insitu_join::Winner;
 use insitu_join::links::LinkGraph;
+use insitu_protocol::{ResumeCursor, ToClient};
 
 /// Whether so many of `winners` have the time of `cursor` that its ID does not tell which were returned. All are then
 /// sent, and the client drops those that it has.
-pub(super) fn has_unordered_ties(cursor: &Cursor, winners: &[Winner]) -> bool {
-    let is_tie = |winner: &&Winner| matches!(cursor, Cursor::Trace { match_time, .. } if *match_time == winner.match_time);
+pub(super) fn has_unordered_ties(cursor: &ResumeCursor, winners: &[Winner]) -> bool {
+    let is_tie = |winner: &&Winner| matches!(cursor, ResumeCursor::Trace { match_time, .. } if *match_time == winner.match_time);
     winners.iter().filter(is_tie).count() > MAX_TIED_TRACES
 }
 
@@ -26,7 +26,7 @@ pub(super) async fn skip_preceding_matches<'w>(
     let Some(resume) = &pass.session.query.resume else {
         return winners;
     };
-    let Cursor::Trace {
+    let ResumeCursor::Trace {
         match_time,
         trace_id,
     } = &resume.cursor

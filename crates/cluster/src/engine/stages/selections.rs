@@ -13,13 +13,13 @@ use crate::operators::Reply;
 use crate::operators::join_partition::borrow_batches;
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::{NodeTuples, SelectTuples, SemiJoinFilter};
-use crate::protocol::{Frame, NodeIndex};
-use crate::runtime::{JobKind, run_blocking};
 use insitu_join::{
     IdFilter, choose_source_steps, could_match, list_source_steps, read_fingerprints,
 };
 use insitu_model::coverage::GapReason;
 use insitu_model::request::SemiJoin;
+use insitu_protocol::runtime::{JobKind, run_blocking};
+use insitu_protocol::{Frame, NodeIndex};
 use insitu_query::Micros;
 use insitu_query::pattern::{Pattern, StepMask};
 use insitu_query::time::Window;

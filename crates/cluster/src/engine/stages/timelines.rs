@@ -10,12 +10,12 @@ use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use crate::operators::measure_traces::MeasureTraces;
 use crate::operators::sample_trace::SampleTrace;
 use crate::operators::{Operator, Reply};
-use crate::protocol::{Cursor, NodeIndex};
-use crate::runtime::{JobKind, run_blocking};
-use crate::timelines::{Matcher, SampledMatch, TimelinePage, TraceSize};
 use insitu_join::links::{LinkGraph, Member};
 use insitu_join::{Clocks, TraceEvent, Verdict, Winner, find_match_with_any_duration};
 use insitu_model::request::Operation;
+use insitu_protocol::runtime::{JobKind, run_blocking};
+use insitu_protocol::timelines::{Matcher, SampledMatch, TimelinePage, TraceSize};
+use insitu_protocol::{NodeIndex, ResumeCursor};
 use insitu_query::Micros;
 use insitu_query::ids::KEY_RANK;
 use insitu_query::time::Window;
@@ -185,7 +185,7 @@ pub(super) async fn emit_winners(
         }
         let page;
         (page, winners) = winners.split_at(tied_length.min(length + MAX_TIED_TRACES));
-        let ties_with_cursor = matches!(pass.get_cursor(), Some(Cursor::Trace { match_time, .. }) if *match_time == page[0].match_time);
+        let ties_with_cursor = matches!(pass.get_cursor(), Some(ResumeCursor::Trace { match_time, .. }) if *match_time == page[0].match_time);
         // Few ties are cheaper to fetch than to order first.
         let needs_ids = ties_with_cursor || page.len() > length + length / 4 + 1;
         let mut fetch = Fetch {
@@ -271,7 +271,7 @@ impl Fetch<'_, '_> {
         &mut self,
         page: &[Winner],
         reply: Option<Reply<FetchedLines>>,
-        cursor: Option<&Cursor>,
+        cursor: Option<&ResumeCursor>,
     ) -> bool {
         let page_bytes = self.get_page_bytes();
         if let Some(reply) = reply.filter(|reply| !reply.output.is_oversized) {
@@ -358,7 +358,7 @@ impl Fetch<'_, '_> {
     async fn measure_page(
         &mut self,
         page: &[Winner],
-        cursor: Option<&Cursor>,
+        cursor: Option<&ResumeCursor>,
     ) -> Vec<(Winner, TraceSize)> {
         let mut sizes = self.measure_traces(page).await;
         let take_size = |winner: &Winner| {
@@ -371,7 +371,7 @@ impl Fetch<'_, '_> {
         sized.sort_by_cached_key(|(winner, size)| {
             Reverse((winner.match_time, size.trace_id.clone()))
         });
-        if let Some(Cursor::Trace {
+        if let Some(ResumeCursor::Trace {
             match_time,
             trace_id,
         }) = cursor

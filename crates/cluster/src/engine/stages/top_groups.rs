@@ -2,10 +2,10 @@
 
 use crate::engine::pass::Pass;
 use crate::operators::aggregate::AggregateLines;
-use crate::runtime::to_duration;
 use insitu_model::aggregate::{
     Aggregate, AggregateSpec, Contenders, MAX_AGGREGATE_BYTES, SortOrder,
 };
+use insitu_protocol::runtime::to_duration;
 use tokio::time::Instant;
 
 /// The groups that are counted again besides the `top` first. Each lowers the bound on all others.

@@ -9,8 +9,8 @@ use super::resumption::skip_preceding_matches;
 use super::selections::{Selections, count_tuples};
 use super::timelines::{build_matcher, emit_winners};
 use crate::engine::pass::Pass;
-use crate::timelines::Matcher;
 use insitu_model::aggregate::AggregateSpec;
+use insitu_protocol::timelines::Matcher;
 
 /// The first page of a pattern's matches, and what further pages and the fetch need.
 pub(super) struct Joined {

@@ -90,7 +90,7 @@ impl Target {
     /// Searches with a client that skips the CLI's own checks, and asserts that it gets no data.
     async fn assert_search_fails(&self, credential: &Credential, signer: impl Signer + 'static) {
         let network = Arc::new(TlsNetwork::for_user(credential.clone()).unwrap());
-        let client = insitu_cluster::Client::new(
+        let client = insitu_client::Client::new(
             network,
             Arc::new(signer),
             vec![("a".into(), self.address.clone())],
@@ -278,7 +278,7 @@ impl RunningSearch {
             Role::User,
         )
         .unwrap();
-        let client = insitu_cluster::Client::new(
+        let client = insitu_client::Client::new(
             Arc::new(TlsNetwork::for_user(user.clone()).unwrap()),
             Arc::new(UserSigner::new(&user).unwrap()),
             vec![("a".into(), installation.read_setting("a", "address"))],

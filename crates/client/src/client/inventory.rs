@@ -1,0 +1,80 @@
+//! The client's inventory, and its exchange with a coordinator: whichever has the older one gets the other's.
+
+use futures::future::BoxFuture;
+use insitu_model::coverage::{Gap, GapReason, NodeCoverage, NodeStatus};
+use insitu_model::record::{Status, Summary};
+use insitu_trust::Inventory;
+use std::collections::HashSet;
+use std::sync::Arc;
+
+/// A client's copy of the inventory, which coordinators keep up to date.
+pub trait ClientInventory: Send + Sync {
+    fn get_inventory(&self) -> Arc<Inventory>;
+
+    /// The current inventory with its signature.
+    fn export_inventory(&self) -> Vec<u8>;
+
+    /// Adopts and stores a coordinator's inventory if its signature is valid and its serial number is higher.
+    fn import_inventory(&self, signed_inventory: &[u8]);
+
+    /// Fetches the inventory from nodes that the client does not use as coordinators, since all of those have
+    /// failed, and may have been moved or retired.
+    fn refresh_inventory(&self) -> BoxFuture<'_, ()>;
+
+    /// The name and address of each node of `inventory` that the client may use.
+    fn list_coordinators(&self, inventory: &Inventory) -> Vec<(String, String)>;
+
+    /// What every summary should say about the client's own files, such as a credential that expires soon.
+    fn list_notices(&self) -> Vec<String>;
+
+    /// See [`super::Client::list_default_links`].
+    fn list_default_links(&self) -> Vec<String> {
+        Vec::new()
+    }
+}
+
+/// Adds the active nodes of the client's `inventory` that `summary` does not list as missing. There are such nodes
+/// only if the coordinator's inventory conflicts with the client's.
+pub(super) fn add_unlisted_nodes(summary: &mut Summary, inventory: &Inventory) {
+    let coverage = &mut summary.coverage;
+    let nodes = coverage.nodes.iter().zip(&inventory.nodes);
+    if nodes
+        .filter(|(left, right)| left.node == right.name)
+        .count()
+        == inventory.nodes.len()
+    {
+        return;
+    }
+    let listed: HashSet<String> = coverage.nodes.iter().map(|it| it.node.clone()).collect();
+    for node in inventory.list_active_nodes() {
+        if listed.contains(&node.name) {
+            continue;
+        }
+        let gap = Gap {
+            window: coverage.window,
+            reason: GapReason::Inventory,
+            path: None,
+            round: None,
+            detail: None,
+        };
+        coverage.nodes.push(NodeCoverage {
+            node: node.name.clone(),
+            status: NodeStatus::Missing,
+            reason: Some(gap.reason),
+            ranges: Vec::new(),
+            gaps: vec![gap],
+            services: Vec::new(),
+            assumed: Vec::new(),
+            last_seen: None,
+        });
+    }
+    if coverage.nodes.len() > listed.len() {
+        summary.status = summary.status.max(Status::Partial);
+        summary.count.exact = false;
+        summary.notices.push(
+            "the client's inventory conflicts with the coordinator's, since they come from different copies of \
+             the operator's directory; run `insitu node pull`"
+                .into(),
+        );
+    }
+}

@@ -1,0 +1,256 @@
+//! The user's end of a query.
+
+mod attempt;
+mod best_revision;
+mod candidates;
+mod failover;
+mod inventory;
+mod received_lines;
+mod records;
+mod returned_lines;
+mod returned_traces;
+mod summary;
+mod timelines;
+mod versions;
+
+pub use inventory::ClientInventory;
+
+use candidates::Preferences;
+use failover::Failover;
+use insitu_model::record::Record;
+use insitu_model::request::Request;
+use insitu_protocol::InventoryVersion;
+use insitu_protocol::runtime::run_until;
+use insitu_protocol::runtime::{Runtime, SystemRuntime};
+use insitu_transport::Network;
+use insitu_trust::{Inventory, Signer};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+/// Keeps its connections open, and fails over between coordinators.
+#[derive(Clone)]
+pub struct Client(Arc<Mutex<Arc<ClientState>>>);
+
+/// It is replaced when the inventory changes, and a query keeps the one that it started with.
+struct ClientState {
+    runtime: Arc<dyn Runtime>,
+    network: Arc<dyn Network>,
+    signer: Arc<dyn Signer>,
+    coordinators: Vec<(String, String)>,
+    preferences: Preferences,
+    /// The usual time that a coordinator takes to answer a poll.
+    response_time: Mutex<Duration>,
+    inventory: Option<PinnedInventory>,
+}
+
+/// The inventory that `ClientState::coordinators` come from.
+struct PinnedInventory {
+    store: Arc<dyn ClientInventory>,
+    content: Arc<Inventory>,
+    version: InventoryVersion,
+}
+
+type Batches = mpsc::Receiver<Result<Vec<Record>, ClientError>>;
+
+pub struct Response {
+    client: Arc<ClientState>,
+    batches: Batches,
+    /// Present until the first batch, since only a query without results can start over.
+    retry: Option<(Client, Request)>,
+    current_batch: std::vec::IntoIter<Record>,
+    interrupt: CancellationToken,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ClientError(pub String);
+
+impl ClientError {
+    const NO_COORDINATOR: &str = "no coordinator is available";
+
+    /// Whether the request may succeed once a coordinator is back.
+    pub fn is_outage(&self) -> bool {
+        self.0.starts_with(ClientError::NO_COORDINATOR)
+    }
+}
+
+impl Client {
+    /// `coordinators` holds the name and address of each agent that may be used.
+    pub fn new(
+        network: Arc<dyn Network>,
+        signer: Arc<dyn Signer>,
+        coordinators: Vec<(String, String)>,
+    ) -> Client {
+        Client::with_runtime(
+            Arc::new(SystemRuntime {
+                clock_offset: 0,
+                scheduler: None,
+                engine_threads: None,
+            }),
+            network,
+            signer,
+            coordinators,
+        )
+    }
+
+    /// [`Client::new`] with another clock and randomness than the system's.
+    pub fn with_runtime(
+        runtime: Arc<dyn Runtime>,
+        network: Arc<dyn Network>,
+        signer: Arc<dyn Signer>,
+        coordinators: Vec<(String, String)>,
+    ) -> Client {
+        let preferred = runtime.get_random() as usize % coordinators.len().max(1);
+        let preferences = Preferences::new(&coordinators, None, preferred);
+        Client(Arc::new(Mutex::new(Arc::new(ClientState {
+            runtime,
+            network,
+            signer,
+            coordinators,
+            preferences,
+            response_time: Mutex::default(),
+            inventory: None,
+        }))))
+    }
+
+    /// Takes the coordinators from `store` from now on, and keeps its inventory up to date.
+    #[must_use]
+    pub fn with_inventory(self, store: Arc<dyn ClientInventory>) -> Client {
+        let state = self.0.lock().pin_inventory(store);
+        Client(Arc::new(Mutex::new(state)))
+    }
+
+    /// Makes this client and its clones start their further queries as `other` does.
+    pub fn replace_with(&self, other: &Client) {
+        let state = other.0.lock().clone();
+        *self.0.lock() = state;
+    }
+
+    /// The fields that link events to traces in a query that names none.
+    pub fn list_default_links(&self) -> Vec<String> {
+        let state = self.0.lock();
+        (state.inventory.iter())
+            .flat_map(|pinned| pinned.store.list_default_links())
+            .collect()
+    }
+
+    fn get_current_state(&self) -> Arc<ClientState> {
+        let mut state = self.0.lock();
+        if let Some(pinned) = &state.inventory
+            && pinned.store.get_inventory().serial != pinned.version.serial
+        {
+            *state = state.pin_inventory(pinned.store.clone());
+        }
+        state.clone()
+    }
+
+    /// Starts `request`. Dropping the response cancels the query on every node.
+    pub fn run(&self, request: Request) -> Response {
+        let state = self.get_current_state();
+        let interrupt = CancellationToken::new();
+        let failover = Failover::new(state.clone(), request.clone(), interrupt.clone());
+        Response {
+            batches: state.spawn_query(async { Ok(failover) }),
+            retry: state.inventory.is_some().then(|| (self.clone(), request)),
+            client: state,
+            current_batch: Vec::new().into_iter(),
+            interrupt,
+        }
+    }
+
+    /// Runs `request` again if the coordinators of `failed`, with which it ended in `error`, are outdated.
+    fn retry_after_refresh(
+        self,
+        failed: &Arc<ClientState>,
+        request: Request,
+        interrupt: CancellationToken,
+        error: ClientError,
+    ) -> Batches {
+        let previous = failed.clone();
+        failed.spawn_query(async move {
+            if let Some(pinned) = &previous.inventory {
+                run_until(pinned.store.refresh_inventory(), interrupt.cancelled()).await;
+            }
+            let state = self.get_current_state();
+            if state.coordinators == previous.coordinators {
+                return Err(error);
+            }
+            Ok(Failover::new(state, request, interrupt))
+        })
+    }
+}
+
+impl ClientState {
+    /// Runs the query that `start` yields, until the returned receiver is dropped.
+    fn spawn_query(
+        &self,
+        start: impl Future<Output = Result<Failover, ClientError>> + Send + 'static,
+    ) -> Batches {
+        let (sender, batches) = mpsc::channel(1);
+        self.runtime.spawn(Box::pin(async move {
+            let run = async { start.await?.run(&sender).await };
+            if let Some(Err(error)) = run_until(run, sender.closed()).await {
+                sender.send(Err(error)).await.ok();
+            }
+        }));
+        batches
+    }
+
+    /// A copy with the coordinators of the current inventory of `store`, which prefers the same one if it can.
+    fn pin_inventory(&self, store: Arc<dyn ClientInventory>) -> Arc<ClientState> {
+        let content = store.get_inventory();
+        let coordinators = store.list_coordinators(&content);
+        let preferences =
+            self.preferences
+                .renew(&self.coordinators, &coordinators, &content, &*self.runtime);
+        Arc::new(ClientState {
+            runtime: self.runtime.clone(),
+            network: self.network.clone(),
+            signer: self.signer.clone(),
+            coordinators,
+            preferences,
+            response_time: Mutex::new(*self.response_time.lock()),
+            inventory: Some(PinnedInventory {
+                store,
+                version: InventoryVersion::new(&content),
+                content,
+            }),
+        })
+    }
+}
+
+impl Response {
+    /// The next record, or `None` after the final summary. Safe to cancel.
+    pub async fn next_record(&mut self) -> Result<Option<Record>, ClientError> {
+        loop {
+            if let Some(mut record) = self.current_batch.next() {
+                if let (Record::Summary(summary), Some(pinned)) =
+                    (&mut record, &self.client.inventory)
+                {
+                    inventory::add_unlisted_nodes(summary, &pinned.content);
+                    summary.notices.extend(pinned.store.list_notices());
+                }
+                return Ok(Some(record));
+            }
+            let Some(batch) = self.batches.recv().await else {
+                return Ok(None);
+            };
+            match (batch, self.retry.take()) {
+                (Err(error), Some((client, request))) => {
+                    let interrupt = self.interrupt.clone();
+                    self.batches =
+                        client.retry_after_refresh(&self.client, request, interrupt, error);
+                }
+                (batch, _) => self.current_batch = batch?.into_iter(),
+            }
+        }
+    }
+
+    /// Ends the query early: the remaining records hold what is covered so far, with status `truncated`.
+    pub fn interrupt(&mut self) {
+        self.interrupt.cancel();
+    }
+}

@@ -1,0 +1,36 @@
+//! What two peers tell each other with each ping and pong.
+
+use crate::{InventoryVersion, tag_struct};
+use bytes::Bytes;
+use insitu_query::Micros;
+
+#[derive(Default)]
+pub struct Gossip {
+    pub instance_id: u64,
+    pub inventory: InventoryVersion,
+    /// Present once, if the receiver has an older inventory.
+    pub signed_inventory: Option<Bytes>,
+    /// In a ping: another process pings in the receiver's name. In a pong: the receiver is that other process.
+    pub is_cloned: bool,
+    /// In a ping, if they have changed: the identities of the sender's streams.
+    pub streams: Option<Vec<u64>>,
+    /// In a pong: some of the receiver's streams, each with another node that reads it.
+    pub shared_streams: Vec<(u64, String)>,
+    /// In a pong: the sender's silent peers, each with the time since its last pong.
+    pub silent_nodes: Vec<(String, Micros)>,
+    /// In a pong: the sender's peers have its inventory.
+    pub is_spread: bool,
+    /// See [`insitu_trust::Verifier::is_inventory_confirmed`].
+    pub is_unconfirmed: bool,
+}
+tag_struct!(Gossip {
+    1: instance_id,
+    2: inventory,
+    3: signed_inventory,
+    4: is_cloned,
+    5: streams,
+    6: shared_streams,
+    7: silent_nodes,
+    8: is_spread,
+    9: is_unconfirmed,
+});

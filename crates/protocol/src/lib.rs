@@ -1,0 +1,48 @@
+//! What clients and agents share: the messages with their encoding, and the primitives that both ends of a channel need.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `messages`, `call`, `gossip`, `sharing` | The messages. `docs/protocol.md` describes their order |
+//! | [`codec`], `schema`, `frames`, `wire` | Their encoding, and that of other crates' types |
+//! | `features` | The feature levels of mixed fleets |
+//! | [`statement`] | A parsed request |
+//! | [`timelines`] | The frames that carry a trace's lines |
+//! | [`runtime`], [`engine_threads`] | The clock, randomness and threads |
+//! | [`watch`], [`race`], [`timeouts`] | Polling, hedging, and the table of timeouts |
+
+mod call;
+pub mod codec;
+mod compression;
+pub mod description;
+pub mod engine_threads;
+mod features;
+mod frames;
+mod gossip;
+mod inventory;
+mod messages;
+pub mod race;
+pub mod runtime;
+mod schema;
+mod sharing;
+pub mod statement;
+pub mod timelines;
+pub mod timeouts;
+pub mod watch;
+mod wire;
+
+pub use call::{
+    Block, Call, CallMode, Delegation, FileDigest, FileLength, LeafReport, Liveness, RouteFailure,
+    Target, Task, Update, Usage,
+};
+pub use codec::{Value, decode, encode};
+pub use features::RESUMPTION_LEVEL;
+pub use features::{
+    BASE_LEVEL, VALUE_LEVEL, build_mixed_fleet_gap, describe_outdated_agent, get_required_level,
+};
+pub use features::{FEATURE_LEVEL, FeatureLevel};
+pub use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
+pub use gossip::Gossip;
+pub use inventory::{InventoryVersion, get_region_label};
+pub use messages::*;
+pub use sharing::{FileOwner, FileReport, FileSharing};
+pub use wire::{Wire, WireError, WireReader, WireWriter};

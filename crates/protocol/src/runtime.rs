@@ -1,0 +1,136 @@
+//! The clock, randomness and threads, behind a trait so that the protocol can run in a simulation.
+
+use crate::engine_threads::EngineThreads;
+use futures::future::BoxFuture;
+use insitu_model::coverage::GapReason;
+use insitu_model::store::{Scheduler, Work, read_host_load, read_process_cpu_time};
+use insitu_query::Micros;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tokio::sync::oneshot;
+
+/// Timers are tokio's, which a simulation can pause.
+pub trait Runtime: Send + Sync {
+    /// This node's wall clock.
+    fn get_time(&self) -> Micros;
+
+    fn get_random(&self) -> u64;
+
+    /// See [`read_host_load`].
+    fn get_host_load(&self) -> u32;
+
+    /// See [`read_process_cpu_time`].
+    fn get_cpu_time(&self) -> Duration;
+
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>);
+
+    /// Polls `future` where a long poll does not keep this node from answering. Dropping the result drops `future`.
+    fn run_on_engine_thread(&self, future: BoxFuture<'static, ()>) -> BoxFuture<'static, ()>;
+}
+
+pub enum JobKind {
+    /// A call to the log store, which blocks for as long as the disk does, and reports to this [`Work`].
+    Store(Arc<Work>),
+    Compute,
+}
+
+pub struct SystemRuntime {
+    pub clock_offset: Micros,
+    /// An agent's. A client has none.
+    pub scheduler: Option<Scheduler>,
+    pub engine_threads: Option<EngineThreads>,
+}
+
+impl Runtime for SystemRuntime {
+    fn get_time(&self) -> Micros {
+        to_micros(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()) + self.clock_offset
+    }
+
+    fn get_random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn get_host_load(&self) -> u32 {
+        read_host_load()
+    }
+
+    fn get_cpu_time(&self) -> Duration {
+        read_process_cpu_time()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn run_on_engine_thread(&self, future: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        match &self.engine_threads {
+            Some(threads) => threads.run_future(future),
+            None => future,
+        }
+    }
+
+    fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
+        let Some(scheduler) = &self.scheduler else {
+            return drop(tokio::task::spawn_blocking(job));
+        };
+        let work = match kind {
+            JobKind::Store(work) => work,
+            JobKind::Compute => Arc::default(),
+        };
+        // A job may wake a task or start one.
+        let runtime = tokio::runtime::Handle::current();
+        let run_job = move || {
+            let _context = runtime.enter();
+            job();
+        };
+        if let Err(error) = scheduler.spawn(work, run_job) {
+            tracing::error!(%error, "cannot start a thread");
+        }
+    }
+}
+
+/// Starts `job` at once. A panic in it becomes [`GapReason::Failed`].
+pub fn run_blocking<T: Send + 'static, Job: FnOnce() -> T + Send + 'static>(
+    runtime: &dyn Runtime,
+    kind: JobKind,
+    job: Job,
+) -> impl Future<Output = Result<T, GapReason>> + use<T, Job> {
+    let (sender, receiver) = oneshot::channel();
+    let run_job = move || {
+        if let Ok(output) = catch_unwind(AssertUnwindSafe(job)) {
+            sender.send(output).ok();
+        }
+    };
+    runtime.spawn_blocking(kind, Box::new(run_job));
+    async { receiver.await.map_err(|_| GapReason::Failed) }
+}
+
+pub fn to_micros(duration: Duration) -> Micros {
+    Micros::try_from(duration.as_micros()).unwrap_or(Micros::MAX)
+}
+
+/// Clamps `micros` to between 0 and a year, which any timer can add to the current instant.
+pub fn to_duration(micros: Micros) -> Duration {
+    Duration::from_micros(micros.max(0).cast_unsigned()).min(Duration::from_secs(365 * 86_400))
+}
+
+/// Runs `future` until it completes, or until `trigger` completes first.
+pub async fn run_until<T>(future: impl Future<Output = T>, trigger: impl Future) -> Option<T> {
+    tokio::select! {
+        biased;
+        output = future => Some(output),
+        _ = trigger => None,
+    }
+}
+
+/// Runs `future` to completion, and polls `side_effect` meanwhile.
+pub async fn run_with<T>(future: impl Future<Output = T>, side_effect: impl Future) -> T {
+    tokio::select! {
+        biased;
+        output = future => output,
+        output = async { side_effect.await; std::future::pending().await } => output,
+    }
+}

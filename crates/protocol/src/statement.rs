@@ -1,0 +1,220 @@
+//! A request's operation with its text parsed.
+
+use insitu_join::get_negated_window;
+use insitu_model::causes::Analysis;
+use insitu_model::facts::FactSpec;
+use insitu_model::links::QueryFields;
+use insitu_model::request::{Operation, Request};
+use insitu_query::filter::{Filter, Test};
+use insitu_query::pattern::Pattern;
+use insitu_query::syntax::{SyntaxError, parse_filter, parse_pattern};
+use insitu_query::time::Window;
+use std::sync::Arc;
+
+/// A node reads all context lines of a match at once.
+const MAX_CONTEXT_LINES: u32 = 10_000;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StatementError {
+    #[error(transparent)]
+    Syntax(#[from] SyntaxError),
+    #[error("a context of {0} lines exceeds the limit of {MAX_CONTEXT_LINES}")]
+    Context(u32),
+    #[error("{0}")]
+    Options(String),
+}
+
+pub struct Statement {
+    body: Body,
+    pub fields: Arc<QueryFields>,
+    /// Empty unless the query has a pattern.
+    pub facts: FactSpec,
+    /// From `--nodes`.
+    pub node_filter: Option<Filter>,
+    /// The access groups that the user is limited to.
+    pub groups: Option<Vec<String>>,
+}
+
+enum Body {
+    Filter(Filter),
+    Pattern(Pattern),
+    /// The operation has no text to parse.
+    Plain,
+}
+
+impl Statement {
+    pub fn parse(request: &Request) -> Result<Statement, StatementError> {
+        let fields =
+            QueryFields::parse(&request.options.fields).map_err(StatementError::Options)?;
+        let mut facts = FactSpec::default();
+        let body = match &request.operation {
+            Operation::Search { context: count, .. } | Operation::Context { count, .. }
+                if *count > MAX_CONTEXT_LINES =>
+            {
+                return Err(StatementError::Context(*count));
+            }
+            Operation::Search { filter, .. } | Operation::Stats { filter, .. } => {
+                let mut filter = parse_filter(filter)?;
+                fields.extracts.bind_filter(&mut filter);
+                Body::Filter(filter)
+            }
+            Operation::Traces { pattern, aggregate } => {
+                let mut pattern = parse_pattern(pattern)?;
+                (pattern.steps.iter_mut())
+                    .for_each(|step| fields.extracts.bind_filter(&mut step.filter));
+                facts = FactSpec::new(&pattern, aggregate.as_ref());
+                facts
+                    .check_step_count(&pattern)
+                    .map_err(StatementError::Options)?;
+                Body::Pattern(pattern)
+            }
+            _ => Body::Plain,
+        };
+        Ok(Statement {
+            body,
+            fields: Arc::new(fields),
+            facts,
+            groups: None,
+            node_filter: request
+                .options
+                .nodes
+                .as_deref()
+                .map(parse_filter)
+                .transpose()?,
+        })
+    }
+
+    pub fn get_filter(&self) -> Option<&Filter> {
+        if let Body::Filter(filter) = &self.body {
+            Some(filter)
+        } else {
+            None
+        }
+    }
+
+    pub fn get_pattern(&self) -> Option<&Pattern> {
+        if let Body::Pattern(pattern) = &self.body {
+            Some(pattern)
+        } else {
+            None
+        }
+    }
+
+    /// The filter, or that of each step.
+    pub fn list_filters(&self) -> Vec<&Filter> {
+        match &self.body {
+            Body::Filter(filter) => vec![filter],
+            Body::Pattern(pattern) => pattern.steps.iter().map(|step| &step.filter).collect(),
+            Body::Plain => Vec::new(),
+        }
+    }
+
+    pub fn has_regex(&self) -> bool {
+        let mut predicates = self
+            .list_filters()
+            .into_iter()
+            .flat_map(Filter::get_predicates);
+        predicates.any(|predicate| matches!(predicate.test, Test::Regex(_)))
+    }
+
+    pub fn has_absence(&self) -> bool {
+        self.get_pattern()
+            .is_some_and(|pattern| pattern.steps.iter().any(|step| step.is_negated))
+    }
+
+    /// The range that decides which events or traces match `request`.
+    pub fn get_searched_window(&self, request: &Request) -> Window {
+        match self.body {
+            Body::Pattern(_) if self.has_absence() || self.facts.is_encoded() => {
+                get_timeline_window(request)
+            }
+            Body::Pattern(_) => request.window.widen(request.options.lookback, 0),
+            Body::Filter(_) | Body::Plain => request.window,
+        }
+    }
+}
+
+/// The range that timelines are collected from.
+pub fn get_timeline_window(request: &Request) -> Window {
+    get_negated_window(request.window, &request.options)
+}
+
+/// Whether a client gets the revisions of `request` before the final one. It holds each until its summary arrives.
+pub fn has_revisions(request: &Request) -> bool {
+    const MAX_REVISED_RESULTS: u64 = 10_000;
+    request.options.revisions
+        && request
+            .options
+            .limit
+            .is_some_and(|limit| limit <= MAX_REVISED_RESULTS)
+        && !is_administrative(&request.operation)
+        && !matches!(request.operation, Operation::Context { .. })
+}
+
+/// Whether `operation` is about the cluster itself. It reads no log, so overload must not keep it out.
+pub fn is_administrative(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Status | Operation::ListQueries | Operation::Cancel { .. }
+    )
+}
+
+/// For the audit log and the list of running queries.
+pub fn describe_request(request: &Request) -> String {
+    let analysis = &request.options.analysis;
+    match &request.operation {
+        Operation::Search { filter, .. } if let Some(Analysis::Patterns { .. }) = analysis => {
+            format!("patterns {filter}")
+        }
+        Operation::Search { filter: text, .. } | Operation::Traces { pattern: text, .. }
+            if let Some(Analysis::Compare { baseline, .. }) = analysis =>
+        {
+            match baseline {
+                Some(baseline) => format!("compare {text} --baseline {baseline}"),
+                None => format!("compare {text}"),
+            }
+        }
+        Operation::Search { filter, .. } => format!("search {filter}"),
+        Operation::Traces { pattern, .. } => format!("traces {pattern}"),
+        Operation::Trace { trace_id } => format!("trace {trace_id}"),
+        Operation::Stats { filter, .. } => format!("stats {filter}"),
+        Operation::Context { key, count } => {
+            format!(
+                "context {count} around {}:{:x}:{}",
+                key.node, key.id.generation, key.id.offset
+            )
+        }
+        Operation::Status => "status".into(),
+        Operation::ListQueries => "queries".into(),
+        Operation::Cancel { query_id } => format!("cancel {query_id:016x}"),
+    }
+}
+
+/// The flags of `request` that choose the fields and the events that it returns, for the audit log.
+pub fn describe_options(request: &Request) -> String {
+    let (fields, aggregate) = (&request.options.fields, request.operation.get_aggregate());
+    let context = match request.operation {
+        Operation::Search { context, .. } if context > 0 => Some(context.to_string()),
+        _ => None,
+    };
+    let flags: [(&str, Vec<String>); 9] = [
+        ("by", request.operation.get_group_names()),
+        (
+            "value",
+            Vec::from_iter(aggregate.and_then(|spec| spec.value.clone())),
+        ),
+        (
+            "distinct",
+            Vec::from_iter(aggregate.and_then(|spec| spec.distinct.clone())),
+        ),
+        ("extract", fields.extracts.clone()),
+        ("key", Vec::from_iter(fields.key.clone())),
+        ("link", fields.links.clone()),
+        ("fields", fields.columns.clone()),
+        ("context", Vec::from_iter(context)),
+        ("nodes", Vec::from_iter(request.options.nodes.clone())),
+    ];
+    let words = (flags.iter())
+        .flat_map(|(flag, values)| values.iter().map(move |value| format!("--{flag} {value}")));
+    Vec::from_iter(words).join(" ")
+}

@@ -1,0 +1,40 @@
+//! The parts of a [`MatchContext`] that the owners, the coordinator and the client must agree on.
+
+use crate::tag_struct;
+use insitu_join::{Clocks, MatchContext};
+use insitu_query::Micros;
+use insitu_query::pattern::Pattern;
+use insitu_query::time::Window;
+
+/// The fields are those of [`MatchContext`].
+#[derive(Clone)]
+pub struct Matcher {
+    pub window: Window,
+    pub settled_until: Micros,
+    pub has_gaps: bool,
+    pub clocks: Clocks,
+    pub copy_free_nodes: Vec<u32>,
+    pub deleted_times: Vec<Window>,
+}
+tag_struct!(Matcher {
+    1: window,
+    2: settled_until,
+    3: has_gaps,
+    4: clocks,
+    5: copy_free_nodes,
+    6: deleted_times
+});
+
+impl Matcher {
+    pub fn get_context<'a>(&'a self, pattern: &'a Pattern) -> MatchContext<'a> {
+        MatchContext {
+            pattern,
+            window: self.window,
+            settled_until: self.settled_until,
+            has_gaps: self.has_gaps,
+            deleted_times: &self.deleted_times,
+            clocks: &self.clocks,
+            copy_free_nodes: &self.copy_free_nodes,
+        }
+    }
+}
