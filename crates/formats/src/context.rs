@@ -147,6 +147,8 @@ impl FileLayout {
         };
         layout.header_rules.has_late_times =
             2 * (count_times(true) - count_times(false)) > lines.len();
+        layout.header_rules.has_syslog_tags =
+            text::syslog::has_tagged_lines(&lines, layout.header_rules);
         let count_levels = |has_late_levels| {
             let rules = HeaderRules {
                 has_late_levels,

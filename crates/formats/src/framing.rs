@@ -1,6 +1,7 @@
 //! Groups lines into frames.
 
 pub mod continuation;
+pub mod crash;
 pub mod envelope;
 pub mod frame;
 pub mod interleaved;

@@ -3,6 +3,7 @@
 //! Each row has an example and a counterexample in the tests' case files.
 
 pub mod conventions;
+pub mod crashes;
 pub mod ids;
 pub mod layouts;
 pub mod levels;

@@ -6,6 +6,7 @@
 mod client_text;
 mod combined;
 pub mod context_objects;
+mod error_context;
 pub mod free_text;
 pub mod header;
 pub mod ids;
@@ -14,7 +15,7 @@ pub mod inner_record;
 mod inner_time;
 pub mod layout;
 pub mod pairs;
-mod syslog;
+pub mod syslog;
 pub mod template;
 pub mod tokens;
 
@@ -23,6 +24,7 @@ use crate::escape::strip_escaped_color;
 use crate::fields::meaning::Meaning;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
+use crate::framing::crash;
 use crate::id::{is_hex_id, is_uuid};
 use crate::scan::{find_any, is_word_byte, skip_while};
 use crate::structured::json_scanner::Scanner;
@@ -93,9 +95,10 @@ fn add_any_fields<'a>(
         && record.with_origin(origin, |record| add_structured_message(record, message))
     {
         // A record inside a syslog line knows its own service and time, but may not state its zone.
-        let header_priority = header
-            .syslog
-            .map_or(priority::HEADER, |_| priority::CARRIER);
+        let header_priority = match header.syslog.is_some() && !is_payload(record, &header) {
+            true => priority::CARRIER,
+            false => priority::HEADER,
+        };
         let time_priority = match infer_inner_zone(record, &header) {
             true => priority::HEADER,
             false => header_priority,
@@ -144,6 +147,22 @@ fn add_any_fields<'a>(
 /// Whether `line`, which has `header`, may start as in winston's `simple` format: with a level in lower case and no time.
 pub fn is_winston_line(header: &Header<'_>, line: &[u8]) -> bool {
     header.time.is_none() && line.first().is_some_and(u8::is_ascii_lowercase)
+}
+
+/// Whether the fields of `record` are data that the line with `header` shows: they have no level, and another day. With
+/// the name of an event in place of a message, any other time counts, since they are no logger's record from a buffer.
+fn is_payload(record: &mut Record<'_>, header: &Header<'_>) -> bool {
+    let (None, Some(inner), Some((outer, _))) = (
+        record.canonical.level,
+        record.canonical.timestamp,
+        &header.time,
+    ) else {
+        return false;
+    };
+    record.depends_on_digits = true;
+    !inner_record::has_same_day(inner, *outer)
+        || record.get_rank(Role::Message).get_priority() < priority::ALTERNATIVE
+            && !inner_record::has_same_time_of_day(inner, *outer)
 }
 
 /// If only the timestamp of the syslog header states its zone, gives that of `record` the zone in which the two agree.
@@ -234,6 +253,8 @@ pub fn add_wrapped_fields<'a>(record: &mut Record<'a>, text: &'a [u8]) {
             add_doubtful_id(record, &header, text);
         });
         record.format = format;
+    } else if let Some(level) = crash::find_report_level(&text[..line_length], record.arena) {
+        record.add_level(b"", level, Rank::new(Origin::Embedded, priority::HEADER));
     }
 }
 
@@ -253,6 +274,9 @@ fn add_derived_fields<'a>(
         .filter(|_| !header.is_time_trailing)
         .map_or(0..0, |(_, range)| range.clone());
     let mut client_range = layout::add_request_fields(record, line);
+    if header.is_level_leading {
+        error_context::add_fields(record, &line[header.message_start..]);
+    }
     if !header.is_level_leading
         && (client_range.is_none() || record.find_field(b"status").is_none())
     {
@@ -279,6 +303,11 @@ fn add_derived_fields<'a>(
             FreeText::at(line_length - range.end),
         );
         return;
+    }
+    if !header.is_level_leading
+        && let Some(level) = crash::find_message_level(&line[header.message_start..], record.arena)
+    {
+        record.add_level(b"", level, Rank::new(Origin::Message, priority::HEADER));
     }
     layout::MESSAGE_ROWS.add_fields(record, line, header.message_start);
     if line[time.end..].starts_with(b",")
@@ -453,7 +482,10 @@ fn add_header_values<'a>(record: &mut Record<'a>, header: &Header<'a>, header_pr
         };
         record.add_level(name, level, rank);
     }
-    if let Some(service) = header.service.or(header.ids.and_then(|ids| ids.service)) {
+    if let Some(service) = (header.service)
+        .or(header.ids.and_then(|ids| ids.service))
+        .or(header.untraced_service)
+    {
         record.add(
             b"",
             service,

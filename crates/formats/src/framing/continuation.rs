@@ -11,6 +11,7 @@ use crate::fields::name_table::NameTable;
 
 use crate::fields::record::Record;
 use crate::format::Syntax;
+use crate::framing::crash;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::{Line, decode_text};
 use crate::framing::prefixed;
@@ -20,9 +21,9 @@ use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
 use crate::tables::records::{
-    BLOCK_STARTS, CAUSE_PREFIX, CRASH_HEADS, DRIVER_DETAILS, ELIXIR_EXCEPTION_PREFIX,
-    ELIXIR_REPORT_LINES, GO_OUTERMOST_FUNCTION, GROUP_TRACEBACK, HTTP_METHODS, RECORD_STARTS,
-    RESPONSE_REPORTS, TRACE_HEADS, TRACEBACK,
+    BLOCK_STARTS, CAUSE_PREFIX, DRIVER_DETAILS, ELIXIR_EXCEPTION_PREFIX, ELIXIR_REPORT_LINES,
+    GO_OUTERMOST_FUNCTION, GROUP_TRACEBACK, HTTP_METHODS, RECORD_STARTS, RESPONSE_REPORTS,
+    TRACEBACK,
 };
 use crate::tables::{equals_any, starts_with_any};
 use crate::text::header::{Header, parse_level_line};
@@ -208,21 +209,6 @@ impl Classifier {
             trial.begin_event(decode_text(head.bytes, head.has_color, arena))
         });
         let text = decode_text(line.bytes, line.has_color, arena);
-        // A traceback from the outermost frame is a crash, and no part of an earlier record that reports no failure.
-        if std::mem::take(&mut state.awaits_first_frame) {
-            if stack_trace::is_outermost_frame(text) {
-                return Membership::Unrelated;
-            }
-            state.is_in_trace = true;
-            trial.classify_line(state, TRACEBACK.as_bytes());
-        } else if equals_any(text, &[TRACEBACK, GROUP_TRACEBACK])
-            && !state.is_in_trace
-            && state.level.is_some_and(|level| level < Level::Warn)
-            && !stack_trace::mentions_failure(&state.head)
-        {
-            state.awaits_first_frame = true;
-            return Membership::Tentative;
-        }
         trial.classify_line(state, text)
     }
 
@@ -336,21 +322,6 @@ fn decode_output<'a>(content: Scalar<'a>, arena: &'a Bump) -> &'a [u8] {
     decode_text(text, text.contains(&ESCAPE), arena)
 }
 
-#[inline]
-fn is_crash_head(line: &[u8]) -> bool {
-    static FIRST_BYTES: LazyLock<[bool; 256]> = LazyLock::new(|| {
-        std::array::from_fn(|byte| {
-            TRACE_HEADS
-                .iter()
-                .chain(&CRASH_HEADS)
-                .any(|head| usize::from(head.as_bytes()[0]) == byte)
-        })
-    });
-    line.first()
-        .is_some_and(|&byte| FIRST_BYTES[usize::from(byte)])
-        && (starts_with_any(line, &TRACE_HEADS) || starts_with_any(line, &CRASH_HEADS))
-}
-
 /// Whether `line` has a method, a path and a status, as in `GET /cart 200`.
 fn is_access_line(line: &[u8]) -> bool {
     let mut words = line
@@ -402,6 +373,10 @@ impl<'a> Trial<'a> {
                         .match_after(line, 0, &mut Captures::new_in(self.arena))
                         .is_some()
             })
+    }
+
+    fn is_crash_head(&self, line: &[u8]) -> bool {
+        crash::find_report_level(line, self.arena).is_some()
     }
 
     fn matches_pattern(&self, line: &[u8]) -> bool {
@@ -458,7 +433,8 @@ impl<'a> Trial<'a> {
                 _ => HeadKind::Other,
             },
         };
-        let is_in_trace = stack_trace::is_trace_start(head) || is_crash_head(head);
+        let is_crash = kind == HeadKind::Other && self.is_crash_head(head);
+        let is_in_trace = is_crash || stack_trace::is_trace_start(head);
         let level = self.find_level(head);
         MultilineState {
             time_start,
@@ -484,7 +460,7 @@ impl<'a> Trial<'a> {
             message_line_budget: if stack_trace::is_exception_head(head) {
                 MAX_MESSAGE_LINES
             } else {
-                0
+                u8::from(is_crash && crash::has_second_line(head))
             },
             traceback: PrefixedTraceback::open(head, head),
             repeated_header: None,
@@ -516,6 +492,21 @@ impl<'a> Trial<'a> {
 
     /// No form identifies the lines of a message or the name of an exception, so the stack frame after them does.
     fn classify_line(&mut self, state: &mut MultilineState, line: &[u8]) -> Membership {
+        // A traceback from the outermost frame is a crash, and no part of an earlier record that reports no failure.
+        if std::mem::take(&mut state.awaits_first_frame) {
+            if stack_trace::is_outermost_frame(line) {
+                return Membership::Unrelated;
+            }
+            state.is_in_trace = true;
+            self.classify_line(state, TRACEBACK.as_bytes());
+        } else if equals_any(line, &[TRACEBACK, GROUP_TRACEBACK])
+            && !state.is_in_trace
+            && !state.is_failure
+            && !stack_trace::mentions_failure(&state.head)
+        {
+            state.awaits_first_frame = true;
+            return Membership::Tentative;
+        }
         if self.is_padded_record(state, line) {
             return Membership::Unrelated;
         }
@@ -598,9 +589,9 @@ impl<'a> Trial<'a> {
         );
         if state.tentative_count > MAX_MESSAGE_LINES
             || state.tentative_text_count > max_text_count
-            || is_crash_head(line)
             || line.starts_with(b"{") && state.head.starts_with(b"{")
             || self.starts_event(line, false)
+            || self.is_crash_head(line)
             || self.has_id(line)
         {
             Membership::Unrelated
@@ -752,13 +743,13 @@ impl<'a> Trial<'a> {
                 let is_next_request = state.level.is_none()
                     && starts_with_any(line, &RESPONSE_REPORTS)
                     && is_access_line(&state.head);
-                !is_crash_head(line)
-                    && !is_next_request
+                !is_next_request
                     && (!self.starts_event(line, is_time_leading)
                         || !self.matches_pattern(line)
                             && (self.repeats_error_id(state, line)
                                 || self.has_payload_time(line)
                                     && !self.has_payload_time(&state.head)))
+                    && !self.is_crash_head(line)
             }
             HeadKind::Other => {
                 let is_message = state.message_line_budget > 0 && !text.starts_with(b"{");
@@ -777,7 +768,9 @@ impl<'a> Trial<'a> {
                     || stack_trace::is_trace_start(line)
                     || (state.is_in_trace && (is_closing || stack_trace::is_trace_line(line)));
                 state.is_in_trace |= is_member;
-                is_member && !self.starts_event(line, true)
+                is_member
+                    && !self.starts_event(line, true)
+                    && !(is_message && self.is_crash_head(line))
             }
         }
     }

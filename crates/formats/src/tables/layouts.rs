@@ -113,9 +113,9 @@ const fn create_access_row(columns: &'static str) -> Row {
     }
 }
 
-const fn create_info_row(columns: &'static str) -> Row {
+pub(super) const fn create_level_row(level: Level, columns: &'static str) -> Row {
     Row {
-        level: Some(Level::Info),
+        level: Some(level),
         ..create_row(columns)
     }
 }
@@ -145,6 +145,8 @@ pub const LINE_ROWS: &[Row] = &[
         "{client:host}:{:number} [{}] {frontend:name} {backend}/{server} {:number}/{:number}/{duration_ms:number} \
          {bytes:number} {termination_state}",
     ),
+    // HAProxy's connection errors.
+    create_access_row("{client:host}:{:number} [{:number}/{}/{:number}:{}] {frontend}/{}:"),
     // Gin.
     create_access_row(
         "[GIN] {} - {} | {status:number} | {duration} | {client} | {method} {url:quoted}",
@@ -164,13 +166,13 @@ pub const LEVEL_ROWS: &[Row] = &[
     create_row("{@level:letter} |"),
     create_row("{@level:letter}/{:span}({:span}):"),
     // MongoDB's debug levels before 4.4.
-    Row {
-        level: Some(Level::Debug),
-        ..create_row("D{:number} {} [{:span}]")
-    },
+    create_level_row(Level::Debug, "D{:number} {} [{:span}]"),
     // MySQL 8 and PgBouncer.
-    create_info_row("{:number} [System] [MY-{}]"),
-    create_info_row("[{:number}] LOG"),
+    create_level_row(Level::Info, "{:number} [System] [MY-{}]"),
+    create_level_row(Level::Info, "[{:number}] LOG"),
+    // The diagnostics of PHP that have no level's name.
+    create_level_row(Level::Warn, "PHP Deprecated:"),
+    create_level_row(Level::Warn, "PHP Strict Standards:"),
 ];
 
 /// From the start of any message.
@@ -202,6 +204,22 @@ pub const TIME_ROWS: &[Row] = &[
     // The report headers of Erlang.
     create_row("={} REPORT==== {@time} ==="),
 ];
+
+/// The labels with which nginx appends a request's context to an error, in their order, and the names of their fields.
+/// The first two are always present.
+pub const CONTEXT_LABELS: [(&str, &str); 8] = [
+    (", client: ", "client"),
+    (", server: ", "server"),
+    (", login: ", "user"),
+    (", request: ", "request"),
+    (", subrequest: ", "subrequest"),
+    (", upstream: ", "upstream"),
+    (", host: ", "host"),
+    (", referrer: ", "referrer"),
+];
+
+/// The columns with which a message of Apache's error log starts. The second has the client's address.
+pub const ERROR_COLUMN_LABELS: [&str; 2] = ["[pid ", "[client "];
 
 /// What precedes the application and the thread name in the header of Spring Boot, and the width of that name.
 pub const SERVICE_MARKER: &str = " ---";

@@ -98,31 +98,24 @@ pub const TRACE_STARTS: [&str; 6] = [
     GROUP_TRACEBACK,
 ];
 
-/// First lines of an event that a stack trace follows: Go's and Java's.
-pub const TRACE_HEADS: [&str; 3] = ["panic: ", "fatal error: ", "Exception in thread \""];
-
-/// Further first lines of the report of a crash, which is no part of the last event that the program logged: those
-/// of Rust, .NET, C++, glibc, the shells, Python and the JVM.
-pub const CRASH_HEADS: [&str; 10] = [
-    "thread '",
-    "Unhandled exception. ",
-    "terminate called ",
-    "double free or corruption",
-    "*** stack smashing ",
-    "Segmentation fault",
-    "Aborted (core dumped)",
-    "Killed",
-    "Fatal Python error: ",
-    "# A fatal error has been detected",
-];
-
-/// Lines that continue a stack trace of Python, Go or .NET.
-pub const TRACE_LINES: [&str; 5] = [
+/// Lines that continue a stack trace or a crash report of Python, Go, .NET, Rust or Node.
+pub const TRACE_LINES: [&str; 16] = [
     CHAIN_LINES[0],
     CHAIN_LINES[1],
     "created by ",
     "panic(",
+    "PC=0x",
+    "signal arrived during ",
     "--- End of ",
+    "Current thread 0x",
+    "Thread 0x",
+    "Extension modules: ",
+    "note: run with ",
+    "note: Some details are omitted",
+    "fatal runtime error: ",
+    "^",
+    "Emitted 'error' event ",
+    "Node.js v",
 ];
 
 /// The last function of a stack that Go's pkg/errors prints.

@@ -33,6 +33,8 @@ pub struct HeaderRules {
     pub has_late_levels: bool,
     /// The [`hash_application`] of the application that most lines name before their thread.
     pub application_hash: Option<u32>,
+    /// Most lines have a host and a tag after their timestamp, so those words are no sentence on any line.
+    pub has_syslog_tags: bool,
 }
 
 #[derive(Default)]
@@ -55,6 +57,8 @@ pub struct Header<'a> {
     pub priority_level: Option<Level>,
     pub syslog: Option<SyslogHeader<'a>>,
     pub service: Option<&'a [u8]>,
+    /// The service of a column such as `[service,trace,span]` whose IDs are empty.
+    pub untraced_service: Option<&'a [u8]>,
     pub ids: Option<IdColumn<'a>>,
     /// The offset of `ids`, if they are at the start of the message, where they could also name orders or files.
     pub doubtful_id_start: Option<usize>,
@@ -80,7 +84,8 @@ impl<'a> Header<'a> {
             if is_rfc5424 {
                 header.syslog = SyslogHeader::parse_rfc5424(line, range.end);
             } else if range.start == start {
-                header.syslog = SyslogHeader::parse(line, timestamp, range.clone());
+                header.syslog =
+                    SyslogHeader::parse(line, timestamp, range.clone(), rules.has_syslog_tags);
             }
         }
         if let Some(syslog) = &header.syslog {
@@ -339,7 +344,12 @@ impl<'a> Header<'a> {
                     }
                 }
                 _ if column.has_quoted_value() || column.text.starts_with(b"level=") => return,
-                _ if word_count == 0 => self.ids = self.ids.or_else(|| column.find_ids()),
+                _ if word_count == 0 => {
+                    self.ids = self.ids.or_else(|| column.find_ids());
+                    if previous.is_none() {
+                        self.untraced_service = column.find_untraced_service();
+                    }
+                }
                 _ => {}
             }
             if !matches!(column.text, b"-" | b":" | b"--") {
@@ -442,7 +452,8 @@ impl<'a> Header<'a> {
         let Some(found) = column.find_level(is_first).or_else(find_inner_level) else {
             return false;
         };
-        if is_request_method(line, column) {
+        if is_request_method(line, column) || is_leading && column.is_name_before_level(line, found)
+        {
             return false;
         }
         self.level = Some((found.level, found.name));

@@ -5,10 +5,12 @@ use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::id::classify::is_unique_column;
 use crate::scan::{find_any, find_closing_quote, skip_alphanumeric, skip_while};
+use crate::tables::crashes;
 use crate::tables::layouts::{self, COMMENT_PREFIX, RequestRow, Row};
 use crate::tables::levels::{LETTERS, RARE_LETTERS, SYMBOLS};
 use crate::text::template::{Captures, Class, Slot, Template};
 use crate::{Level, Role};
+use bumpalo::Bump;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -16,8 +18,8 @@ use std::sync::LazyLock;
 pub struct RowSet {
     rows: Vec<(&'static Row, Template)>,
     /// By byte: one bit for each row whose first word can start with it, and for each whose can end with it.
-    first_byte_masks: [u16; 256],
-    last_byte_masks: [u16; 256],
+    first_byte_masks: [u64; 256],
+    last_byte_masks: [u64; 256],
 }
 
 pub static LINE_ROWS: LazyLock<RowSet> = LazyLock::new(|| RowSet::compile(layouts::LINE_ROWS));
@@ -25,11 +27,12 @@ pub static LEVEL_ROWS: LazyLock<RowSet> = LazyLock::new(|| RowSet::compile(layou
 pub static MESSAGE_ROWS: LazyLock<RowSet> =
     LazyLock::new(|| RowSet::compile(layouts::MESSAGE_ROWS));
 pub static TIME_ROWS: LazyLock<RowSet> = LazyLock::new(|| RowSet::compile(layouts::TIME_ROWS));
+pub static CRASH_ROWS: LazyLock<RowSet> = LazyLock::new(|| RowSet::compile(crashes::CRASH_ROWS));
 
 impl RowSet {
     fn compile(rows: &'static [Row]) -> RowSet {
         assert!(
-            rows.len() <= u16::BITS as usize,
+            rows.len() <= u64::BITS as usize,
             "a mask has one bit for each row"
         );
         let rows: Vec<_> = rows
@@ -39,7 +42,7 @@ impl RowSet {
         let create_masks = |accepts: fn(&Template, u8) -> bool| {
             std::array::from_fn(|byte| {
                 rows.iter().rev().fold(0, |mask, (_, template)| {
-                    mask << 1 | u16::from(accepts(template, byte as u8))
+                    mask << 1 | u64::from(accepts(template, byte as u8))
                 })
             })
         };
@@ -58,28 +61,43 @@ impl RowSet {
         line: &'a [u8],
         start: usize,
     ) -> Option<(&'static Row, usize)> {
+        let mask = self.find_candidates(line, start)?;
+        let mut captures = Captures::new_in(record.arena);
+        let (row, end) = self.find_first_match(line, start, mask, &mut captures)?;
+        add_captures(record, &captures);
+        if let Some(level) = row.level {
+            record.add_level(b"", level, Rank::new(record.origin, priority::HEADER));
+        }
+        Some((row, end))
+    }
+
+    /// The level of the first row that matches the start of `line`.
+    #[inline]
+    pub fn find_level(&'static self, line: &[u8], arena: &Bump) -> Option<Level> {
+        let mask = self.find_candidates(line, 0)?;
+        let (row, _) = self.find_first_match(line, 0, mask, &mut Captures::new_in(arena))?;
+        row.level
+    }
+
+    /// The mask of the rows that may match `line` from `start` on, unless there is none.
+    #[inline(always)]
+    fn find_candidates(&self, line: &[u8], start: usize) -> Option<u64> {
         let mask = self.first_byte_masks[usize::from(*line.get(start)?)];
         let last_byte = (mask != 0).then(|| line[find_any(line, start + 1, [b' ', b'\t']) - 1])?;
-        let mask = mask & self.last_byte_masks[usize::from(last_byte)];
-        (mask != 0).then(|| self.add_first_match(record, line, start, mask))?
+        Some(mask & self.last_byte_masks[usize::from(last_byte)]).filter(|&mask| mask != 0)
     }
 
     #[inline(never)]
-    fn add_first_match<'a>(
+    fn find_first_match<'a>(
         &'static self,
-        record: &mut Record<'a>,
         line: &'a [u8],
         start: usize,
-        mut mask: u16,
+        mut mask: u64,
+        captures: &mut Captures<'a>,
     ) -> Option<(&'static Row, usize)> {
-        let mut captures = Captures::new_in(record.arena);
         while mask != 0 {
             let (row, template) = &self.rows[mask.trailing_zeros() as usize];
-            if let Some(end) = template.match_after(line, start, &mut captures) {
-                add_captures(record, &captures);
-                if let Some(level) = row.level {
-                    record.add_level(b"", level, Rank::new(record.origin, priority::HEADER));
-                }
+            if let Some(end) = template.match_after(line, start, captures) {
                 return Some((row, end));
             }
             mask &= mask - 1;

@@ -6,10 +6,12 @@ use crate::tables::layouts::CONTROL_ESCAPES;
 use crate::tables::levels::USUAL_SCALE;
 use crate::tables::starts_with_any;
 use crate::text::free_text::FreeText;
+use crate::text::header::{Header, HeaderRules};
 use crate::text::pairs;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Level, Resolution};
 use bumpalo::Bump;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const DAEMON_TIME_LENGTH: usize = "2024-03-05T10:00:00.123456+01:00".len();
@@ -57,9 +59,14 @@ impl<'a> SyslogHeader<'a> {
         parse_rfc5424_columns(line, host, index)
     }
 
-    /// Recognises either header after the timestamp at `time`.
+    /// Recognises either header after the timestamp at `time`. If `has_tags`, the file's other lines have one.
     #[inline]
-    pub fn parse(line: &'a [u8], timestamp: &Timestamp, time: Range<usize>) -> Option<Self> {
+    pub fn parse(
+        line: &'a [u8],
+        timestamp: &Timestamp,
+        time: Range<usize>,
+        has_tags: bool,
+    ) -> Option<Self> {
         let (host, index) = take_word(line, time.end)?;
         if !(host[0].is_ascii_alphanumeric() || host.starts_with(b"::"))
             || Level::parse(host.strip_suffix(b":").unwrap_or(host)).is_some()
@@ -100,13 +107,38 @@ impl<'a> SyslogHeader<'a> {
             || header.tag.ends_with(b"ing");
         let is_syslog = is_traditional
             || (!header.process_id.is_empty() && word.ends_with(b":"))
-            || (has_numeric_offset && (is_daemon_form || !is_sentence));
+            || (has_numeric_offset && (is_daemon_form || has_tags || !is_sentence));
         is_syslog.then_some(SyslogHeader {
             host,
             level,
             ..header
         })
     }
+}
+
+/// Whether most of the dated `lines` have a host and a tag, although some of those could also start a sentence. Two
+/// lines must have the same host, and that must be no plain word or have a line that is no sentence.
+pub fn has_tagged_lines(lines: &[&[u8]], rules: HeaderRules) -> bool {
+    let lenient_rules = HeaderRules {
+        has_syslog_tags: true,
+        ..rules
+    };
+    let mut dated_count = 0;
+    // By host: the number of its lines, and whether it is certain.
+    let mut hosts = BTreeMap::<&[u8], (usize, bool)>::new();
+    for line in lines {
+        let header = Header::parse(line, lenient_rules);
+        dated_count += usize::from(header.time.is_some());
+        if let Some(SyslogHeader { host, .. }) = header.syslog {
+            let (line_count, is_certain) = hosts.entry(host).or_default();
+            *line_count += 1;
+            *is_certain = *is_certain
+                || !host.iter().all(u8::is_ascii_alphabetic)
+                || Header::parse(line, rules).syslog.is_some();
+        }
+    }
+    2 * hosts.values().map(|host| host.0).sum::<usize>() > dated_count
+        && (hosts.values()).any(|&(line_count, is_certain)| line_count >= 2 && is_certain)
 }
 
 /// A daemon writes a message's tabs and line breaks as [`CONTROL_ESCAPES`], which would join the words

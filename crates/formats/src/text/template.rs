@@ -33,6 +33,8 @@ pub enum Class {
     List,
     /// The rest of the line, which may be empty.
     Rest,
+    /// Nothing, at the end of the line.
+    End,
     Uuid,
     /// At least 10 upper-case hex digits, or 12 to 20 letters and digits that start with a digit and have an upper-case letter.
     Code,
@@ -79,6 +81,7 @@ impl Class {
             "span" => Class::Span,
             "list" => Class::List,
             "rest" => Class::Rest,
+            "end" => Class::End,
             "uuid" => Class::Uuid,
             "code" => Class::Code,
             "command" => Class::Command,
@@ -129,6 +132,7 @@ impl Slot {
                 return Some(find_any(line, start, [stop])).map(|end| (&line[start..end], end));
             }
             Class::Rest => return Some((&line[start..], line.len())),
+            Class::End => return (start == line.len()).then_some((&line[start..], start)),
             Class::List => {
                 let mut end = find_word_end(start);
                 while end > start

@@ -3,6 +3,7 @@
 use crate::Level;
 use crate::id::{is_hex_id, is_uuid};
 use crate::scan::{find_any, has_uppercase, skip_alphanumeric, skip_while};
+use crate::tables::ids::NULL_VALUES;
 use crate::tables::levels::{
     ERROR_LOGGERS, INFO_COLUMN_SUFFIXES, LEVEL_LABELS, MARKED_COLUMNS, MARKED_FIRST_COLUMNS,
     MESSAGE_WORDS, Usage,
@@ -165,6 +166,61 @@ impl<'a> Column<'a> {
                 is_marked,
             },
         )
+    }
+
+    /// Whether this column of `line`, in which [`Column::find_level`] has `found` a level, is the name of a logger or a
+    /// thread, because a column with a level in upper case follows.
+    #[inline]
+    pub fn is_name_before_level(&self, line: &[u8], found: LevelColumn<'_>) -> bool {
+        const MAX_DISTANCE: usize = 3;
+        if matches!(found.name, b"INFO" | b"DEBUG") || found.name != self.text {
+            return false;
+        }
+        let Some((_, usage)) = Level::parse_with_usage(found.name) else {
+            return false;
+        };
+        if !is_ordinary_word(usage) && !found.name.iter().any(u8::is_ascii_lowercase) {
+            return false;
+        }
+        let parse_next = |previous: &Column<'_>| {
+            let start = skip_while(line, previous.end, |byte| b" \t|-".contains(&byte));
+            (start < line.len()).then(|| Column::parse(line, start))
+        };
+        let is_level = |column: &Column<'_>| {
+            column.text.iter().all(u8::is_ascii_uppercase)
+                && Level::parse_with_usage(column.text)
+                    .is_some_and(|(_, usage)| !is_ordinary_word(usage))
+        };
+        if usage != Usage::Plain {
+            let columns = std::iter::successors(parse_next(self), |column| {
+                (column.is_bracketed || column.is_delimited).then(|| parse_next(column))?
+            });
+            return columns.take(MAX_DISTANCE).any(|column| is_level(&column));
+        }
+        // After a usual level's name, a word in upper case may also start the message.
+        parse_next(self).filter(is_level).is_some_and(|next| {
+            let precedes_logger =
+                || parse_next(&next).is_some_and(|last| last.is_logger_name() && last.is_delimited);
+            self.is_delimited && next.is_delimited
+                || !found.is_marked && !matches!(found.level, Level::Info | Level::Warn)
+                || precedes_logger()
+        })
+    }
+
+    /// The service of a column such as `[service,,]`, which has IDs only inside a request.
+    #[inline]
+    pub fn find_untraced_service(&self) -> Option<&'a [u8]> {
+        let comma = find_any(Some(self.text).filter(|_| self.is_bracketed)?, 0, [b',']);
+        let mut ids = self.text.get(comma + 1..)?.split(|&byte| byte == b',');
+        let is_null = |id: &[u8]| matches!(id.trim_ascii(), b"" | b"-") || NULL_VALUES.contains(id);
+        let service = &self.text[..comma];
+        (service.first()?.is_ascii_alphabetic()
+            && skip_alphanumeric(service, 0, *b"-_.") == comma
+            && !is_null(service)
+            && is_null(ids.next()?)
+            && is_null(ids.next()?)
+            && ids.count() <= 1)
+            .then_some(service)
     }
 
     /// Finds a level after a label or a channel: `severity:ERROR`, `level: warn`, `[app.error]`, `app.error:`,

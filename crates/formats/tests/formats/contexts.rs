@@ -356,3 +356,34 @@ fn a_heading_that_is_aligned_with_tabs_names_no_columns() {
                \t\t     8 Query\tSELECT 1 /*traceparent='00-TRACE_ID-SPAN_ID-01'*/\n";
     assert_eq!(list_values(log, "trace_id"), ["-", "-", TRACE]);
 }
+
+#[test]
+fn a_syslog_tag_may_end_like_a_verb_if_other_lines_have_its_host() {
+    for (lines, expected) in [
+        (
+            &["web payment: full", "web shipping: full"][..],
+            &["payment", "shipping"][..],
+        ),
+        (
+            &["app-1 billing: full", "app-1 feed: full"],
+            &["billing", "feed"],
+        ),
+        (
+            &["Gateway cron[7]: run", "Gateway kernel: up"],
+            &["cron", "kernel"],
+        ),
+        (
+            &["connection failed: reset", "connection closed: idle"],
+            &["-", "-"],
+        ),
+        (&["job-1 failed: reset", "job-2 started: now"], &["-", "-"]),
+    ] {
+        let format_line = |line| format!("2024-03-05T10:00:01+00:00 {line}\n");
+        let log = String::from_iter(lines.iter().map(format_line));
+        assert_eq!(
+            crate::support::list_values(&log, "service"),
+            expected,
+            "{log}"
+        );
+    }
+}

@@ -4,6 +4,7 @@
 mod boundaries;
 mod config;
 mod contexts;
+mod crashes;
 mod framing;
 mod headers;
 mod invariants;
