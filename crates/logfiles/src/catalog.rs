@@ -2,7 +2,9 @@
 
 use crate::cache::Cache;
 use crate::config::CatalogConfig;
+use crate::discovery::report_closed_olddirs;
 use crate::error::{CatalogError, Problem, ReadError, SkippedFile};
+use crate::file::report_unchecked_holes;
 use crate::generation::Generation;
 use crate::mounts::{MountGuard, Mounts};
 use crate::observe::FileObserver;
@@ -388,6 +390,7 @@ impl Turn {
         };
         running.thread = Some(ThreadWatch::for_current_thread());
         let previous = latest.state.clone();
+        let (previous_listing, previous_start) = (latest.listing.clone(), latest.listing_start);
         drop(latest);
         let start = Instant::now();
         let observer = FileObserver::new(&catalog.patterns, &previous, &self.guard, &catalog.cache);
@@ -402,8 +405,16 @@ impl Turn {
             catalog: Arc::downgrade(catalog),
             guard: self.guard.clone(),
         };
-        let (state, listing) =
+        let (mut state, mut listing) =
             reconcile_observation(&previous, observation, &catalog.cache, &context);
+        let earlier = (
+            &*previous_listing,
+            previous_start.unwrap_or(start).elapsed(),
+        );
+        if report_closed_olddirs(&mut state.discovery, earlier, &mut listing) {
+            catalog.cache.mark_dirty();
+        }
+        report_unchecked_holes(&mut listing);
         let mut latest = catalog.latest.lock();
         if latest.is_running(&self.guard) {
             latest.state = Arc::new(state);

@@ -1,12 +1,16 @@
 //! Expands the sources into files, and groups the files into streams by name.
 
 mod claims;
+mod closed_directories;
 mod counted_files;
 mod directory;
 mod failures;
+mod numbered_files;
 mod possible_rotations;
 mod unmatched;
 mod walk;
+
+pub(crate) use closed_directories::report_closed_olddirs;
 
 use crate::access::{Access, PathGroups};
 use crate::error::{Problem, SkippedFile};
@@ -16,6 +20,7 @@ use crate::names::NameRank;
 use crate::pattern::Pattern;
 use crate::reconcile::{StreamStates, find_last_change_time};
 use crate::stamp::Stamp;
+use closed_directories::ClosedDirectory;
 use directory::ParsedNames;
 use foldhash::HashMap;
 use insitu_streams::order::FileNaming;
@@ -95,18 +100,21 @@ impl Member {
 }
 
 /// The result of one walk over the sources.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Discovery {
     pub streams: Vec<Arc<StreamFiles>>,
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
-    /// Without their modification times, which change unseen.
+    /// Also those that may be no logs of the sources. They lack their modification times, which change unseen.
     pub unsupported_files: Vec<Problem>,
     /// By the mount point of each mount that has not responded, the sources that lead into it.
     pub mount_accesses: HashMap<PathBuf, Access>,
     /// The real paths of the subdirectories without an archive's name that hold rotations, or held some when they
     /// were last readable.
     pub olddirs: BTreeSet<OsString>,
+    closed_directories: Vec<ClosedDirectory>,
+    /// The real paths of the numbered files that no source matches, and that are other instances' logs.
+    instance_paths: BTreeSet<PathBuf>,
     /// The directories and symlinks that the result depends on. `None` if their stamps prove nothing.
     dependencies: Option<Vec<(PathBuf, Option<Stamp>)>>,
     /// The mounts that the walk has seen, and the remote ones among them that it has entered.
@@ -147,6 +155,8 @@ impl Discovery {
             unsupported_files,
             mount_accesses,
             olddirs: walk.olddirs,
+            closed_directories: walk.closed_directories,
+            instance_paths: walk.instance_paths,
             dependencies: walk
                 .is_reusable
                 .then(|| walk.dependencies.into_iter().collect()),

@@ -8,6 +8,8 @@ mod nul_runs;
 mod page_cache;
 mod proxy;
 
+pub(crate) use nul_runs::skipped_holes::{has_data_before, report_unchecked_holes};
+
 use crate::mark::ContentMark;
 use crate::mounts::RemoteMount;
 use crate::stamp::{Stamp, get_birth_time};

@@ -6,7 +6,7 @@ use crate::consistency::{IMMEDIATE_ATTEMPT_COUNT, Observer, Outcome, observe_str
 use crate::copies::{Candidate, ObservedFile, remove_copies};
 use crate::discovery::{Discovery, Member, StreamFiles};
 use crate::error::{Problem, ReadError, SkippedFile};
-use crate::file::LogFile;
+use crate::file::{LogFile, has_data_before};
 use crate::fingerprint::Fingerprint;
 use crate::identity::{Identity, find_identity};
 use crate::mounts::{MountGuard, MountTable, Mounts};
@@ -229,7 +229,8 @@ impl<'a> FileObserver<'a> {
         }
         let file_id = stamp.get_file_id();
         let known = (self.new_fingerprints.get(&(stream_hash, file_id)))
-            .or_else(|| previous?.fingerprints.get(&file_id));
+            .or_else(|| previous?.fingerprints.get(&file_id))
+            .filter(|known| !has_data_before(file_id, known.start));
         if let Some(known) = known.filter(|known| known.is_settled && known.stamp == stamp) {
             return Ok(Some(known.clone()));
         }
@@ -413,12 +414,7 @@ impl StreamObservation {
     ) {
         let is_output = strip_compression(member.get_name()).len() < member.get_name().len();
         let is_source = |log: &Candidate<'_>| log.may_be_source_of(member);
-        if member.is_tentative {
-            self.add_skipped_file(
-                member,
-                "it cannot be opened, and its extension is not a log's",
-            );
-        } else if !(is_output && logs.iter().any(is_source)) {
+        if !(is_output && logs.iter().any(is_source)) {
             let stamp = Stamp::read(&member.real_path).ok();
             let identity = stamp.and_then(|stamp| previous?.identities.get(&stamp.get_file_id()));
             if let Some((stamp, identity)) = stamp.zip(identity)

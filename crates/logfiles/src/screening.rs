@@ -41,7 +41,7 @@ pub(crate) fn screen_file(
             .take(BROTLI_SAMPLE_LENGTH)
             .all(|&byte| byte >= b' ' || b"\t\n\r\x1b".contains(&byte));
     if member.is_tentative {
-        return Ok(screen_first_lines(head));
+        return screen_first_lines(head);
     }
     if let Some(format) =
         detect_unsupported_format(fingerprint).or(is_brotli.then_some("Brotli compression"))
@@ -76,7 +76,7 @@ fn is_web_asset(name: &OsStr) -> bool {
 }
 
 /// A script, a document or a table does not have a time of day in its first line, except in a comment.
-fn screen_first_lines(head: &[u8]) -> FileKind {
+fn screen_first_lines(head: &[u8]) -> Result<FileKind, ReadError> {
     let is_comment = matches!(head, [b'#' | b'/', ..]);
     // A header row or a title can precede the first record.
     let is_record = |(index, line): (usize, &[u8])| {
@@ -89,9 +89,11 @@ fn screen_first_lines(head: &[u8]) -> FileKind {
         .enumerate()
         .position(is_record)
     {
-        Some(0) => FileKind::Log,
-        Some(_) => FileKind::Skipped("its extension is not a log's; name it in `paths` to read it"),
-        None => FileKind::Other,
+        Some(0) => Ok(FileKind::Log),
+        Some(_) => Err(ReadError::Ambiguous(
+            "it may be a log with a header or other data, and is not read; name it in `paths` to read it, or use a glob such as `**/*.log` to leave it out".to_owned(),
+        )),
+        None => Ok(FileKind::Other),
     }
 }
 

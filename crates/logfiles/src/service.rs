@@ -1,8 +1,9 @@
 //! The service name that a stream's path suggests.
 
-use crate::names::{list_base_names, strip_log_extension};
+use crate::names::{StemNumber, list_base_names, strip_log_extension};
+use crate::stream::Stream;
 use regex::Regex;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 /// The characters of the random parts of Kubernetes names, which exclude vowels and the digits 0, 1 and 3.
@@ -50,6 +51,17 @@ pub(crate) fn derive_service(stream_path: &Path) -> String {
         .unwrap_or(&name)
         .to_string_lossy();
     DEPLOYMENT_SUFFIX.replace(&stem, "").into_owned()
+}
+
+impl Stream {
+    /// The path and the default service of the log that this stream may be a rotation of, as `app3.log` is of winston's
+    /// `app.log`.
+    pub fn get_stem_service(&self) -> Option<(PathBuf, String)> {
+        let (name, number) = StemNumber::parse(self.path.file_name()?)?;
+        let path = self.path.with_file_name(name);
+        let service = derive_service(&path);
+        (number.value > 0 && !number.is_instance_style).then_some((path, service))
+    }
 }
 
 #[cfg(test)]

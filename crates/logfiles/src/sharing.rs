@@ -80,6 +80,18 @@ impl Generation {
         self.hash_head(0, CONTENT_KEY_BYTES)
     }
 
+    /// The content key of each start of the file whose length is a power of two, in ascending order of length. The last
+    /// is among those of each file that has grown from this one.
+    pub fn compute_prefix_keys(&self) -> impl DoubleEndedIterator<Item = u64> {
+        let max_length = self.fingerprint.head.len().clamp(1, CONTENT_KEY_BYTES);
+        (0..=max_length.ilog2()).map(|exponent| self.hash_head(0, 1 << exponent))
+    }
+
+    /// Whether growth changes [`Generation::compute_content_key`].
+    pub fn has_short_head(&self) -> bool {
+        self.fingerprint.head.len() < CONTENT_KEY_BYTES
+    }
+
     fn hash_head(&self, inode: u64, max_length: usize) -> u64 {
         static BOOT_ID: LazyLock<Vec<u8>> =
             LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
@@ -102,6 +114,12 @@ impl Generation {
     pub fn has_end(self: &Arc<Self>, end: (u64, u64)) -> bool {
         let mark = ContentMark::from_hash(end.0, end.1).toggle_revision(self.revision);
         end == self.get_end() || (!self.is_compressed && self.has_mark(&mark))
+    }
+
+    /// Whether the content starts with that of a plain file with `end`. A new modification time does not change that.
+    pub fn has_content_end(self: &Arc<Self>, end: (u64, u64), report_progress: &dyn Fn()) -> bool {
+        let mark = ContentMark::from_hash(end.0, end.1).toggle_revision(self.revision);
+        self.has_mark_with_progress(&mark, report_progress)
     }
 
     fn is_on_shared_file_system(&self) -> bool {

@@ -2,15 +2,18 @@
 //! in their stem. It runs after all patterns, so a source that names such a file keeps it.
 
 use super::claims::Evidence;
+use super::closed_directories::ClosedDirectory;
 use super::directory::Entry;
+use super::numbered_files::{NumberedFile, classify_numbered_files};
 use super::walk::{LOST_AND_FOUND, Selector, StreamLocation, VisitedDirectory, Walk};
 use super::{Discovery, Member};
+use crate::error::ReadError;
 use crate::names::{self, NameRank};
 use crate::pattern::Component;
 use aho_corasick::AhoCorasick;
 use foldhash::HashMap;
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -106,6 +109,9 @@ impl<'a> Walk<'a> {
                             && may_be_olddir(selector, parent, &path))
                     {
                         self.report_error(selector, &path, error);
+                    } else {
+                        let real_path = real_path.clone();
+                        (self.closed_directories).push(ClosedDirectory { path, real_path });
                     }
                     false
                 }
@@ -199,7 +205,11 @@ impl<'a> Walk<'a> {
                 has_rotation = true;
             }
         }
-        has_rotation
+        let is_live = |name: &OsStr| {
+            (parent.directory.has_file(name) || selector.file.is_literal(name))
+                && (is_archive || !has_live_file(name))
+        };
+        self.add_numbered_files(selector, parent, child, is_live) || has_rotation
     }
 
     /// The files in `child` that have a live file's name, no source yet, and an inode that `previous` had in a stream of
@@ -234,7 +244,7 @@ impl<'a> Walk<'a> {
             .collect()
     }
 
-    /// A file that may be a rotation or the log of another instance is reported as skipped.
+    /// Adds the files of `visited` that their names or `previous` show to be rotations, and then the other numbered ones.
     fn add_numbered_stems(
         &mut self,
         selector: Selector<'a>,
@@ -265,11 +275,70 @@ impl<'a> Walk<'a> {
                 || (!is_claimed && previous.has_member(&location.real_path, &member))
             {
                 self.add_rotation(selector, location, member, Evidence::Weak);
-            } else if !is_claimed {
-                let cause = "its name is that of a rotation or of another instance; add it to `paths` to read it";
-                self.add_skipped_file(selector, member.path, cause);
             }
         }
+        self.add_numbered_files(selector, visited, visited, |_| true);
+    }
+
+    /// Judges the unclaimed files of `visited` that add a number to the name of a log in `parent` which passes `is_live`.
+    /// Returns whether one is a rotation.
+    fn add_numbered_files(
+        &mut self,
+        selector: Selector<'a>,
+        parent: &VisitedDirectory,
+        visited: &VisitedDirectory,
+        is_live: impl Fn(&OsStr) -> bool,
+    ) -> bool {
+        let mut entries_by_stem: BTreeMap<&OsStr, Vec<&Entry>> = BTreeMap::new();
+        for entry in &visited.directory.entries {
+            if let Some(stem) = &entry.numbered_stem
+                && selector.selects_stem(stem)
+                && is_live(&stem.stream_name)
+                && !(self.claimed_files)
+                    .contains(&visited.directory.real_path.join(entry.get_name()))
+            {
+                (entries_by_stem.entry(&stem.stream_name).or_default()).push(entry);
+            }
+        }
+        let is_archived = parent.directory.real_path != visited.directory.real_path;
+        let mut has_rotation = false;
+        for (name, entries) in entries_by_stem {
+            for (entry, verdict) in classify_numbered_files((parent, name), visited, entries) {
+                let mut member = visited.create_member(selector, entry, name);
+                match verdict {
+                    NumberedFile::Rotation => {
+                        member.is_archived = is_archived;
+                        self.add_rotation(
+                            selector,
+                            parent.locate_stream(name),
+                            member,
+                            Evidence::Weak,
+                        );
+                        has_rotation = true;
+                    }
+                    NumberedFile::Ambiguous
+                        if !self.previous.instance_paths.contains(&member.real_path) =>
+                    {
+                        // A write, which changes no directory, would show that it is an instance's.
+                        self.is_reusable = false;
+                        let error = ReadError::Ambiguous(format!(
+                            "it may be a rotation of {} or the log of a stopped instance, and is not read; add it to `paths` to read it",
+                            name.display()
+                        ));
+                        self.add_unread_file(selector, (member.real_path, member.path), error);
+                    }
+                    NumberedFile::Instance | NumberedFile::Ambiguous => {
+                        self.instance_paths.insert(member.real_path);
+                        if !is_archived {
+                            let cause =
+                                "it is the log of another instance; add it to `paths` to read it";
+                            self.add_skipped_file(selector, member.path, cause);
+                        }
+                    }
+                }
+            }
+        }
+        has_rotation
     }
 
     fn add_rotation(

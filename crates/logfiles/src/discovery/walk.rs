@@ -1,6 +1,7 @@
 //! Visits the directories that the patterns name, and adds the files that they match.
 
 use super::claims::Claims;
+use super::closed_directories::ClosedDirectory;
 use super::counted_files::find_counted_files;
 use super::directory::{Directory, Entry, NameParser, NumberedStem, ParsedNames};
 use super::failures::Failures;
@@ -102,12 +103,13 @@ impl VisitedDirectory {
 
 pub(super) struct Walk<'a> {
     pub mounts: &'a MountGuard,
-    previous: &'a Discovery,
+    pub previous: &'a Discovery,
     pub name_parser: NameParser<'a>,
     pub streams: BTreeMap<PathBuf, StreamFiles>,
     pub claims: Claims,
     pub failures: Failures,
-    /// The logs that `*` leaves out because their names show an unsupported format, by real path.
+    /// The logs that `*` leaves out because their names show an unsupported format, and the files that may be
+    /// rotations, by real path.
     unsupported_files: BTreeMap<PathBuf, Problem>,
     skipped: BTreeMap<PathBuf, SkippedFile>,
     pub dependencies: HashMap<PathBuf, Option<Stamp>>,
@@ -121,6 +123,8 @@ pub(super) struct Walk<'a> {
     searched_directories: HashSet<PathBuf>,
     /// The real paths of the subdirectories that hold rotations, or held some when they were last readable.
     pub olddirs: BTreeSet<OsString>,
+    pub closed_directories: Vec<ClosedDirectory>,
+    pub instance_paths: BTreeSet<PathBuf>,
     directories: HashMap<PathBuf, Option<Rc<Directory>>>,
     /// Real directories with the number of components left and whether the file component is `*`, which ends
     /// symlink loops.
@@ -148,6 +152,8 @@ impl<'a> Walk<'a> {
             claimed_files: HashSet::default(),
             searched_directories: HashSet::default(),
             olddirs: BTreeSet::new(),
+            closed_directories: Vec::new(),
+            instance_paths: BTreeSet::new(),
             directories: HashMap::default(),
             visited: HashSet::default(),
         }
@@ -301,16 +307,8 @@ impl<'a> Walk<'a> {
                 None => {
                     if let Some(cause) = names::describe_unreadable_log(name).filter(|_| is_any) {
                         let real_path = visited.directory.real_path.join(name);
-                        let file =
-                            self.unsupported_files
-                                .entry(real_path)
-                                .or_insert_with(|| Problem {
-                                    path: path(),
-                                    modified: None,
-                                    error: ReadError::Unreadable(cause.to_owned()),
-                                    access: Access::default(),
-                                });
-                        file.access.add_source(selector.groups);
+                        let error = ReadError::Unreadable(cause.to_owned());
+                        self.add_unread_file(selector, (real_path, path()), error);
                     }
                 }
             }
@@ -516,6 +514,22 @@ impl<'a> Walk<'a> {
             self.failures.add_excess(selector, path, MAX_FILE_COUNT);
         }
         count < MAX_FILE_COUNT
+    }
+
+    /// Makes the file at `real_path` a problem, unless a pattern selects it.
+    pub fn add_unread_file(
+        &mut self,
+        selector: Selector<'a>,
+        (real_path, path): (PathBuf, PathBuf),
+        error: ReadError,
+    ) {
+        let file = self.unsupported_files.entry(real_path).or_insert(Problem {
+            path,
+            modified: None,
+            error,
+            access: Access::default(),
+        });
+        file.access.add_source(selector.groups);
     }
 
     pub fn add_skipped_file(&mut self, selector: Selector<'a>, path: PathBuf, cause: &'static str) {

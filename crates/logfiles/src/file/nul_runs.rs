@@ -2,6 +2,8 @@
 //!
 //! Only reads are used: `SEEK_DATA` and `FS_IOC_FIEMAP` take the inode lock.
 
+pub(crate) mod skipped_holes;
+
 use super::LogFile;
 use std::io;
 use std::ops::Range;
@@ -47,12 +49,17 @@ impl LogFile {
     /// The offset at which to continue after `hole`, the last read of a leading run of NUL bytes.
     ///
     /// The rest of a long run is skipped if the data after it accounts for the file's allocated blocks. That is tested
-    /// whenever the run has doubled, since it can fail during a write.
+    /// whenever the run has doubled, since it can fail during a write. [`skipped_holes`] reads the rest later.
     pub fn skip_hole(&self, hole: Range<u64>) -> io::Result<u64> {
         if hole.end < MIN_SKIPPED_OFFSET || hole.start.leading_zeros() == hole.end.leading_zeros() {
             return Ok(hole.end);
         }
         let file = self.open_file.file.metadata()?;
+        if let Some(offset) = skipped_holes::get_data_offset((file.dev(), file.ino()))
+            && offset >= hole.end
+        {
+            return Ok(hole.end);
+        }
         let allocated_length = file.blocks() * 512;
         let start = (file.size().next_multiple_of(BLOCK_LENGTH)).saturating_sub(allocated_length);
         let max_start = start + allocated_length / METADATA_DIVISOR;

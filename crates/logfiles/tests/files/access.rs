@@ -608,7 +608,7 @@ fn a_glob_takes_no_other_instances_log_for_a_rotation() {
         (
             "a.log a-1.log 2027-01/a-3.log",
             ["b.log partner", "*.log"],
-            ["", "a-1.log a.log"],
+            ["", "a-1.log a.log gap:2027-01/a-3.log"],
         ),
         (
             "a.log old/a.log.1 old/a-3.log",

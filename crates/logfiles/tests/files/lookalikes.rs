@@ -4,7 +4,7 @@ use crate::support::*;
 use insitu_logfiles::{Catalog, SourcePaths};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 /// Longer than the delay after which equal content can be a copy.
@@ -199,22 +199,6 @@ fn known_issue_309_longer_output_that_is_rewritten_in_place_has_a_new_time() {
         write_time, file.modified,
         "the rewritten line has its old time"
     );
-}
-
-#[test]
-#[should_panic(expected = "a line inside a long hole is skipped")]
-fn known_issue_809_short_line_inside_a_long_hole_is_listed() {
-    let logs = LogDirectory::new();
-    logs.write("a.log", "");
-    let file = File::options()
-        .write(true)
-        .open(logs.get_path("a.log"))
-        .unwrap();
-    file.write_all_at(b"first\n", 300_000_000).unwrap();
-    file.write_all_at(&b"later\n".repeat(6 << 20), 900_000_000)
-        .unwrap();
-    let start = list_generations(&logs.open_catalog())[0].start;
-    assert_eq!(start, 300_000_000, "a line inside a long hole is skipped");
 }
 
 #[test]

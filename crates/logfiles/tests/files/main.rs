@@ -14,3 +14,4 @@ mod rotation;
 mod state;
 mod support;
 mod undated;
+mod unread_logs;

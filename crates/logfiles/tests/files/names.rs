@@ -1,7 +1,7 @@
 //! The rotations of common loggers, and the files that are named because they are not read.
 
 use crate::support::*;
-use insitu_logfiles::Catalog;
+use insitu_logfiles::{Catalog, ReadError};
 use std::fs::File;
 use std::time::{Duration, SystemTime};
 
@@ -55,6 +55,8 @@ fn live_file_brings_the_rotations_of_common_loggers() {
 #[test]
 fn numbered_file_of_another_source_or_instance_is_no_rotation() {
     let logs = write_logs("api.log api1.log api-1.log api-2.log api-2.log.1 api7.log");
+    logs.mark_written_later("api-1.log");
+    logs.mark_written_later("api7.log");
     let catalog = logs.open_glob_catalog(&["api.log", "api1.log"]);
     assert_eq!(list_names(&catalog), ["api.log", "api1.log"]);
     assert_eq!(list_skipped_names(&catalog), ["api-1.log", "api7.log"]);
@@ -92,8 +94,12 @@ fn first_line_decides_about_an_ambiguous_extension() {
         "# Audit\n\ntime,user\n2027-01-07 10:00:00,ada\n",
     );
     let catalog = logs.open_catalog();
-    assert_content(&catalog, &generate_lines(0..3));
-    assert_eq!(list_skipped_names(&catalog), ["audit.csv"]);
+    let mut listing = catalog.list();
+    let problem = listing.problems.pop().unwrap();
+    assert_eq!(problem.path, logs.get_path("audit.csv"));
+    assert!(matches!(problem.error, ReadError::Ambiguous(_)));
+    let content = String::from_iter(get_generations(&listing).iter().map(read_generation));
+    assert_eq!(content, generate_lines(0..3));
     let catalog = logs.open_glob_catalog(&["*", "audit.csv"]);
     assert_eq!(list_names(&catalog)[0], "audit.csv");
 }
@@ -234,11 +240,4 @@ fn list_services_after_pause(pause_seconds: u64) -> Option<Vec<String>> {
 #[test]
 fn counted_files_that_were_written_in_turn_have_one_service() {
     assert!(list_services_after_pause(0).is_none_or(|services| services == ["pay"]));
-}
-
-#[test]
-#[should_panic(expected = "each file has a service of its own")]
-fn known_issue_1368_counted_files_with_unrelated_times_have_one_service() {
-    let services = list_services_after_pause(3600).unwrap_or_default();
-    assert_eq!(services, ["pay"], "each file has a service of its own");
 }

@@ -68,6 +68,13 @@ impl LogDirectory {
         self.write(to, fs::read(self.get_path(from)).unwrap());
     }
 
+    /// Dates the last write to `name` well after the creation of all other files.
+    pub fn mark_written_later(&self, name: &str) {
+        let time = std::time::SystemTime::now() + Duration::from_secs(60);
+        let file = fs::File::open(self.get_path(name)).unwrap();
+        file.set_modified(time).unwrap();
+    }
+
     pub fn remove(&self, name: &str) {
         fs::remove_file(self.get_path(name)).unwrap();
     }
