@@ -43,6 +43,12 @@ impl Source {
         })
     }
 
+    /// Whether `service` or a group of `path_pattern` may replace the service that a file's name gives.
+    pub fn has_configured_service(&self) -> bool {
+        let mut names = self.path_pattern.iter().flat_map(Regex::capture_names);
+        self.service.is_some() || names.any(|name| name == Some("service"))
+    }
+
     /// The fields of the file of `stream` at `path`. A `service` group of `path_pattern` overrides the
     /// configured service, which overrides the stream's name.
     pub fn create_fields(&self, stream: &Stream, path: &Path) -> SourceFields {

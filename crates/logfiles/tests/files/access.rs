@@ -613,7 +613,7 @@ fn a_glob_takes_no_other_instances_log_for_a_rotation() {
         (
             "a.log old/a.log.1 old/a-3.log",
             ["b.log partner", "*.log"],
-            ["", "a.log old/a.log.1"],
+            ["", "a.log old/a.log.1 gap:old/a-3.log"],
         ),
         (
             "a.log pay/a1.log",
@@ -623,7 +623,7 @@ fn a_glob_takes_no_other_instances_log_for_a_rotation() {
         (
             "a.log 2027-01/a-3.log",
             ["a-*.log partner", "*.log"],
-            ["", "a.log"],
+            ["", "a.log gap:2027-01/a-3.log"],
         ),
     ] {
         let directory = create_logs(names);

@@ -5,6 +5,7 @@ pub mod far_future;
 pub mod findings;
 pub mod shared_files;
 pub mod snapshot_files;
+mod stem_services;
 mod undecided;
 
 use crate::query::node_snapshot::NodeSnapshot;

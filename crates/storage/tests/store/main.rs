@@ -17,6 +17,7 @@ mod pruning;
 mod random;
 mod sample;
 mod shared_directories;
+mod stem_services;
 mod support;
 mod tuple_cache;
 mod unindexed;

@@ -34,6 +34,7 @@ impl NodeSnapshot {
                 window.until = until;
             }
         }
+        self.report_stem_services(&included);
         self.select_in_windows(&included, sink);
         self.report_undecided_events(&included);
         if let Some((_, window)) = excluded_steps.first()
