@@ -3,7 +3,8 @@
 //! `INSITU_GOLDEN=add cargo test -p insitu-cluster golden` adds new lines to them. `INSITU_GOLDEN=replace` also
 //! removes lines, which is safe only for a renamed field or for one that no release has sent.
 
-use crate::operators::{Operator, describe_operators};
+use crate::leaf::Operator;
+use crate::operators::describe_operators;
 use bytes::Bytes;
 use insitu_join::links::{Link, encode_ids, encode_links};
 use insitu_join::presence::{PresenceSpec, PresenceWriter};

@@ -12,13 +12,14 @@
 //! | `leaf` | One node's snapshot of a query, and its scan in slices |
 //! | `fanout` | One call to many nodes, through relays |
 //! | `liveness` | The failure detector, and what a node remembers of its peers |
-//! | `agent` | Channels, sessions, admission, pings and clock offsets |
+//! | `service` | Accepts channels, and dispatches queries, calls and pings |
+//! | `session` | One node's state for one query, and the table of those |
+//! | `resources` | What all queries share: memory budgets, the store, clock offsets and caches |
 //! | `membership` | Spreads the inventory, and finds clones, shared files and wrong clocks |
 //!
 //! The network, the log store, trust and the runtime are traits, so `tests/simulation` runs this same code
 //! on virtual time.
 
-mod agent;
 mod config;
 mod engine;
 mod fanout;
@@ -30,10 +31,13 @@ mod leaf;
 mod liveness;
 mod membership;
 mod operators;
+mod resources;
+mod service;
+mod session;
 mod state_file;
 
-pub use agent::{UNCONFIRMED_INVENTORY_MESSAGE, run_agent, run_agent_on};
 pub use config::{AgentConfig, Limits, Metrics};
 #[cfg(fuzzing)]
 pub use fuzzing::decode_every_message;
 pub use membership::AgentStatus;
+pub use service::{UNCONFIRMED_INVENTORY_MESSAGE, run_agent, run_agent_on};

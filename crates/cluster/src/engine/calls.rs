@@ -4,13 +4,13 @@
 
 use super::cut::{NodeWait, PendingNodes};
 use super::usage::QueryUsage;
-use crate::agent::admission::Reservation;
-use crate::agent::aggregate_memory::FREE_AGGREGATE_BYTES;
-use crate::agent::session::Session;
 use crate::fanout::{Tree, Updates};
+use crate::leaf::Operator;
 use crate::liveness::Contact;
-use crate::operators::Operator;
 use crate::operators::probe::Probe;
+use crate::resources::admission::Reservation;
+use crate::resources::aggregate_memory::FREE_AGGREGATE_BYTES;
+use crate::session::Session;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll};
@@ -279,10 +279,7 @@ impl Calls {
             }
         }
         if update.is_overloaded {
-            self.session
-                .agent
-                .sessions
-                .throttle_user(&self.session.user);
+            self.session.sessions.throttle_user(&self.session.user);
         }
         for &node in &update.slow {
             let was_slow = std::mem::replace(&mut self.nodes[node as usize].is_slow, true);
@@ -315,10 +312,10 @@ impl Calls {
             self.tree.add_ineligible_node(node);
         }
         for (node, services) in update.services {
-            self.session.agent.services.set_services(node, services);
+            self.session.resources.services.set_services(node, services);
         }
         self.usage.add_usage(open.round, update.usage);
-        let budget = &self.session.agent.budgets.revision_memory;
+        let budget = &self.session.resources.budgets.revision_memory;
         if let Some(block) = update
             .block
             .as_ref()
@@ -436,7 +433,7 @@ impl Calls {
                 end.stalled.push(node);
             } else if state.loss.is_none()
                 && state.has_answered
-                && self.session.agent.peers.is_stalled(node)
+                && self.session.resources.peers.is_stalled(node)
             {
                 end.recovered.push(node);
             }

@@ -8,12 +8,12 @@ use super::output::ResultWriter;
 use super::pass::{Context, Pass};
 use super::planner::plan_query;
 use super::stages::run_stage;
-use crate::agent::Agent;
-use crate::agent::session::{Refusal, Session};
 use crate::fanout::keep_sessions_alive;
+use crate::leaf::encode_task;
 use crate::liveness::Contact;
-use crate::operators::encode_task;
 use crate::operators::probe::Probe;
+use crate::resources::Resources;
+use crate::session::{Refusal, Session};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
@@ -220,14 +220,14 @@ fn count_working_nodes(context: &Context<'_>, calls: &Calls) -> WorkingNodes {
 }
 
 /// The summary of a query that was not admitted.
-pub(crate) fn build_refusal(agent: &Agent, request: &Request, refusal: Refusal) -> Record {
-    let inventory = agent.verifier.get_inventory();
+pub(crate) fn build_refusal(resources: &Resources, request: &Request, refusal: Refusal) -> Record {
+    let inventory = resources.verifier.get_inventory();
     Record::Summary(Box::new(Summary {
         revision: 1,
         is_final: true,
         status: Status::Refused,
         reason: Some(refusal.cause),
-        retry_after_ms: Some(agent.config.limits.borrow().queue_timeout_ms),
+        retry_after_ms: Some(resources.config.limits.borrow().queue_timeout_ms),
         count: Count::default(),
         returned: 0,
         notices: Vec::new(),
@@ -238,7 +238,7 @@ pub(crate) fn build_refusal(agent: &Agent, request: &Request, refusal: Refusal) 
         coverage: build_refused_coverage(
             &inventory,
             request.window,
-            agent.runtime.get_time(),
+            resources.runtime.get_time(),
             refusal.reason,
         ),
         stats: Stats::default(),

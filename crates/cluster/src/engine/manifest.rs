@@ -8,7 +8,7 @@ mod snapshots;
 
 use super::plan::NodeScope;
 use super::planner::may_refute_absence;
-use crate::agent::session::Session;
+use crate::session::Session;
 use insitu_join::links::normalize_times;
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
@@ -324,7 +324,7 @@ impl Manifest {
     pub fn add_first_report(&mut self, node: NodeIndex, mut report: LeafReport, reason: GapReason) {
         let state = &mut self.nodes[node as usize];
         state.snapshot_time = Some(report.store.snapshot_time);
-        state.report_time = self.session.agent.runtime.get_time();
+        state.report_time = self.session.resources.runtime.get_time();
         state.frontier = report.frontier.map(|frontier| (frontier, reason));
         state.reported_frontier = report.frontier;
         state.clock_offset.clone_from(&report.clock_offset);
@@ -336,7 +336,7 @@ impl Manifest {
         state.lacks_file_list = report.lacks_file_list;
         let level = self
             .min_feature_level
-            .get_or_insert(self.session.agent.config.feature_level);
+            .get_or_insert(self.session.resources.config.feature_level);
         *level = report.feature_level.min(*level);
         let gaps = (report.store.gaps).extract_if(.., |gap| gap.reason == GapReason::Version);
         self.mixed_fleet_gaps.extend(gaps.map(|gap| (node, gap)));
@@ -372,7 +372,7 @@ impl Manifest {
 
     /// Adds a notice for each of `nodes` whose clock was measured beyond the bound, unless it has reported that itself.
     pub fn check_clock_offsets(&mut self, nodes: impl Iterator<Item = NodeIndex>) {
-        let config = &self.session.agent.config;
+        let config = &self.session.resources.config;
         let window = self.session.leaf.get_searched_window();
         for node in nodes {
             let offset = self.nodes[node as usize].clock_offset.as_ref();
@@ -614,12 +614,12 @@ impl Manifest {
             ranges: Vec::from_iter(range),
             gaps,
             services: match status.is_failed() && self.session.leaf.statement.groups.is_none() {
-                true => self.session.agent.services.list_services(index),
+                true => self.session.resources.services.list_services(index),
                 false => Vec::new(),
             },
             assumed: state.assumed.iter().cloned().collect(),
             last_seen: is_lost
-                .then(|| self.session.agent.membership.get_last_seen(&node.name))
+                .then(|| self.session.resources.membership.get_last_seen(&node.name))
                 .flatten(),
         }
     }

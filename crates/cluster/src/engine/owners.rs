@@ -3,8 +3,7 @@
 use super::cut::CutRule;
 use super::pass::Pass;
 use crate::fanout::Updates;
-use crate::leaf::{OwnerOutput, Senders};
-use crate::operators::Operator;
+use crate::leaf::{Operator, OwnerOutput, Senders};
 use crate::operators::probe::Probe;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;

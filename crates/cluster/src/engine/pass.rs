@@ -6,10 +6,10 @@ use super::cut::CutRule;
 use super::manifest::Manifest;
 use super::output::ResultWriter;
 use super::plan::{Decision, Plan};
-use crate::agent::admission::Reservation;
-use crate::agent::aggregate_memory::AggregateMemory;
-use crate::agent::session::Session;
 use crate::liveness::Contact;
+use crate::resources::admission::Reservation;
+use crate::resources::aggregate_memory::AggregateMemory;
+use crate::session::Session;
 use insitu_join::links::MAX_PARENT_COUNT;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{self, Count, Progress, Record, Status, Summary};
@@ -186,7 +186,7 @@ impl<'a> Context<'a> {
 }
 
 fn count_page_divisor(session: &Session) -> usize {
-    let sessions = session.agent.sessions.list_sessions();
+    let sessions = session.sessions.list_sessions();
     let coordinated = sessions
         .iter()
         .filter(|session| session.interrupt.is_some());
@@ -211,7 +211,7 @@ impl<'a> Pass<'a> {
             held_links: None,
             excluded_readers: Vec::new(),
             aggregate_memory: AggregateMemory::new(
-                &session.agent.budgets.merge_memory,
+                &session.resources.budgets.merge_memory,
                 session.get_rank(),
             ),
             announced_losses: None,

@@ -3,8 +3,8 @@
 use super::cut::{CutRule, RoundWait};
 use super::pass::Pass;
 use crate::fanout::Merger;
+use crate::leaf::{Operator, Reply, ReplyMerger, encode_task};
 use crate::operators::probe::Probe;
-use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_protocol::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use insitu_protocol::{

@@ -1,7 +1,7 @@
 //! Finds out whether two files of a node hold one record of a step that a pattern counts.
 
 use super::Leaf;
-use super::selections::Selection;
+use super::selection::Selection;
 use insitu_join::{get_counted_steps, split_overlapping};
 use insitu_model::facts::FactSpec;
 use insitu_query::ids::Id;

@@ -1,19 +1,31 @@
 //! Encodes a selection's tuples for their owners.
 
 use super::{Leaf, Selection};
-use crate::operators::read_partition::Presence;
 use insitu_join::presence::{PresenceSpec, PresenceWriter};
 use insitu_join::{
     BatchWriter, filter_run, get_existence_steps, get_positive_steps, measure_groups,
     retain_candidate_groups, scale_hash,
 };
 use insitu_model::store::TupleRun;
+use insitu_protocol::tag_struct;
 use insitu_protocol::{Frame, FrameKind};
+use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use parking_lot::Mutex;
 use std::ops::Range;
 
 const MIN_LONG_VALUE_BYTES: usize = 16;
+
+/// The fields of [`insitu_join::presence::PresenceSpec`] that a node does not know.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Presence {
+    pub steps: StepMask,
+    pub settled_until: Micros,
+}
+tag_struct!(Presence {
+    1: steps,
+    2: settled_until
+});
 
 impl Leaf {
     /// The selected tuples that have one of `steps`, for a single owner.

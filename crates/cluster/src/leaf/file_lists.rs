@@ -4,6 +4,7 @@
 //! names each lost file. Without the list, as after a restart, the digest alone must show that no file is lost.
 
 use super::Leaf;
+use crate::resources::file_lists::FileList;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_model::store::{Snapshot, SnapshotFile};
@@ -11,15 +12,9 @@ use insitu_protocol::statement::has_revisions;
 use insitu_protocol::{FileDigest, FileLength, LeafReport, ResumeCursor};
 use insitu_query::Micros;
 use insitu_query::time::Window;
-use lru::LruCache;
-use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 
-const MAX_LIST_BYTES: usize = 8 << 20;
-/// What a list takes besides its files.
-const ENTRY_BYTES: usize = 256;
 /// The lists of queries with a `limit` up to this are not kept, so that they do not evict those of exports.
 pub(super) const MAX_UNLISTED_LIMIT: u64 = 1_000;
 /// The nodes of a search share this many [`FileLength`]s, or as many as its `limit`.
@@ -27,49 +22,6 @@ const MAX_FLEET_LENGTH_COUNT: u64 = 1 << 18;
 const MIN_NODE_LENGTH_COUNT: u64 = 16;
 /// The generations that a node without the list adds up while it looks for the files of a digest.
 const MAX_SEARCH_STEPS: usize = 1 << 22;
-
-/// The user's access groups are part of it, so that a gap names only a path that the user may read.
-type ListKey = (Option<Vec<String>>, FileDigest);
-type FileList = Arc<[SnapshotFile]>;
-
-/// The files of this node's recent exports.
-pub(crate) struct FileLists(Mutex<StoredLists>);
-
-struct StoredLists {
-    by_key: LruCache<ListKey, FileList>,
-    byte_count: usize,
-}
-
-impl Default for FileLists {
-    fn default() -> FileLists {
-        FileLists(Mutex::new(StoredLists {
-            by_key: LruCache::unbounded(),
-            byte_count: 0,
-        }))
-    }
-}
-
-impl FileLists {
-    fn get_list(&self, key: &ListKey) -> Option<FileList> {
-        self.0.lock().by_key.get(key).cloned()
-    }
-
-    fn insert_list(&self, key: ListKey, files: FileList) {
-        let lists = &mut *self.0.lock();
-        lists.byte_count += measure_list(&files);
-        let replaced = lists.by_key.put(key, files);
-        lists.byte_count -= replaced.map_or(0, |files| measure_list(&files));
-        while lists.byte_count > MAX_LIST_BYTES
-            && let Some((_, files)) = lists.by_key.pop_lru()
-        {
-            lists.byte_count -= measure_list(&files);
-        }
-    }
-}
-
-fn measure_list(files: &[SnapshotFile]) -> usize {
-    ENTRY_BYTES + size_of_val(files) + files.iter().map(|file| file.path.len()).sum::<usize>()
-}
 
 impl Leaf {
     /// Describes in `report` the files that the result depends on, once the first round has read `window`, unless no
@@ -106,7 +58,7 @@ impl Leaf {
         }
         if !files.is_empty() && limit.is_none_or(|limit| limit > MAX_UNLISTED_LIMIT) {
             let key = (self.statement.groups.clone(), digest);
-            self.agent.file_lists.insert_list(key, files.into());
+            self.resources.file_lists.insert_list(key, files.into());
         }
     }
 
@@ -114,7 +66,7 @@ impl Leaf {
     fn find_first_files(&self) -> Option<(FileDigest, Option<FileList>)> {
         let digest = *self.resume.as_ref()?.lost.file_digests.get(&self.node)?;
         let key = (self.statement.groups.clone(), digest);
-        Some((digest, self.agent.file_lists.get_list(&key)))
+        Some((digest, self.resources.file_lists.get_list(&key)))
     }
 
     /// In a resumed query, the `gone` gaps within `window` of the content that its remaining records lack.

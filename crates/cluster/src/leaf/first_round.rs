@@ -1,10 +1,10 @@
 //! Runs a query's first scan in slices, newest first. Hedges share it, and a preview returns what it has finished.
 
+use super::scan_state::{FirstRound, ScanState};
 use super::slicer::{IndexUse, Slicer, Slicing, lacks_index};
-use super::{Leaf, NodeCall};
-use crate::agent::admission::{Rank, Reservation};
-use crate::agent::aggregate_memory::AggregateMemory;
-use crate::operators::{Operator, Reply, ReplyMerger};
+use super::{Leaf, NodeCall, Operator, Reply, ReplyMerger};
+use crate::resources::admission::{Rank, Reservation};
+use crate::resources::aggregate_memory::AggregateMemory;
 use insitu_model::aggregate::GroupBy;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
@@ -14,9 +14,8 @@ use insitu_query::Micros;
 use insitu_query::filter::Target;
 use insitu_query::time::{Window, format_duration};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 /// A scan returns its permit after this long, so that long scans cannot keep short ones waiting.
@@ -26,25 +25,6 @@ const COPIES_PER_REPLY: usize = 2;
 
 /// Reads the events in a range.
 type Read<O> = fn(&O, &Leaf, Window) -> Result<Reply<<O as Operator>::Output>, GapReason>;
-
-#[derive(Default)]
-pub(super) struct FirstRound {
-    state: watch::Sender<ScanState>,
-    /// No further slice starts once it is set.
-    is_stopped: AtomicBool,
-}
-
-#[derive(Default)]
-struct ScanState {
-    /// The reply for the finished range, or the error that ended the scan. A scan that is done has none if a call has
-    /// taken its reply, and the node had no memory to keep it.
-    latest: Option<Result<Block, GapReason>>,
-    is_done: bool,
-    /// Of a large final reply that no call has taken yet.
-    reply_reservation: Option<Reservation>,
-    /// Of such a reply afterwards.
-    cache_reservation: Option<Reservation>,
-}
 
 struct Scan<O: Operator> {
     operator: O,
@@ -71,7 +51,7 @@ impl ScanState {
         let byte_count = self.latest.iter().flatten().map(Block::get_size_bytes);
         let (byte_count, budgets) = (
             byte_count.sum::<usize>() as u64,
-            &call.session.agent.budgets,
+            &call.session.resources.budgets,
         );
         self.cache_reservation = [&budgets.cache_memory, &budgets.revision_memory]
             .into_iter()
@@ -173,11 +153,11 @@ impl NodeCall {
             deadline: options
                 .limit
                 .map(|_| Instant::now() + to_duration(options.timeout)),
-            memory: AggregateMemory::new(&session.agent.budgets.scan_memory, rank),
+            memory: AggregateMemory::new(&session.resources.budgets.scan_memory, rank),
             is_repeated,
         };
         let leaf = session.leaf.clone();
-        (session.agent).spawn(run_scan(scan, leaf, rank, first_round.clone()));
+        (session.resources).spawn(run_scan(scan, leaf, rank, first_round.clone()));
     }
 }
 
@@ -188,7 +168,7 @@ async fn run_scan<O: Operator>(
     first_round: Arc<FirstRound>,
 ) {
     let scan_all = async {
-        let permit = leaf.agent.budgets.scans.reserve(rank, 1).await?;
+        let permit = leaf.resources.budgets.scans.reserve(rank, 1).await?;
         let release_permit = async {
             sleep(MAX_PERMIT_DURATION).await;
             drop(permit);
@@ -358,7 +338,7 @@ impl<O: Operator> Scan<O> {
             None => window,
         };
         (report.gaps).extend(leaf.list_lost_content(result_window, frontier.is_none()));
-        if leaf.agent.config.feature_level >= VALUE_LEVEL
+        if leaf.resources.config.feature_level >= VALUE_LEVEL
             && (leaf.value_kinds.lock().has_long_values
                 || compares_ids(leaf) && snapshot.has_wrapped_ids())
         {

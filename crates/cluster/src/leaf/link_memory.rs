@@ -1,77 +1,25 @@
 //! Charges the IDs and links that a node keeps to its `link_memory`.
 
+use super::link_state::{
+    BYTES_PER_ID, LinkMemory, ReservedIds, UNCHARGED_ID_COUNT, get_charged_bytes,
+};
 use super::{Leaf, NodeCall, SelectionKey};
-use crate::agent::admission::Reservation;
-use insitu_join::links::{KeylessCollector, KeylessTuples, LinkGraph, SortedIds};
+use crate::resources::admission::Reservation;
+use insitu_join::links::{KeylessCollector, LinkGraph, SortedIds};
 use insitu_model::coverage::GapReason;
 use parking_lot::Mutex;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// The most IDs that a node links for one selection.
 const MAX_ID_COUNT: usize = 2_000_000;
-/// With one link.
-const BYTES_PER_ID: usize = SortedIds::BYTES_PER_ID + LinkGraph::MAX_BYTES_PER_LINK;
-/// This many are not charged, so that a broad query cannot make a narrow one fail.
-const UNCHARGED_ID_COUNT: usize = 2_048;
 /// Two queries may each hold the memory of a node that the other waits for. After this, a query takes what is left.
 const LINK_MEMORY_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// A part of the budget.
-pub(super) struct LinkMemory {
-    reservation: Reservation,
-    byte_count: usize,
-    /// The sum of all parts that this query has.
-    query_bytes: Arc<AtomicU64>,
-}
-
-/// The tuples without the key of one selection.
-pub(crate) struct ReservedIds {
-    pub tuples: KeylessTuples,
-    /// The limit on their IDs, which is lower while other queries hold a part of the budget.
-    pub max_count: u64,
-    _memory: LinkMemory,
-    /// For one link of each ID, until a link set takes it.
-    pub(super) link_memory: Mutex<Option<LinkMemory>>,
-}
-
-fn get_charged_bytes(byte_count: usize) -> u64 {
-    byte_count.saturating_sub(UNCHARGED_ID_COUNT * BYTES_PER_ID) as u64
-}
 
 /// The limit on the IDs of `tuple_count` tuples. An event with several IDs may have been counted as one tuple.
 fn get_max_id_count(tuple_count: u64) -> usize {
     MAX_ID_COUNT.min(2 * tuple_count as usize + UNCHARGED_ID_COUNT)
-}
-
-impl LinkMemory {
-    /// Returns false, and changes nothing, if the budget has no room for `byte_count`.
-    pub fn try_resize(&mut self, byte_count: usize) -> bool {
-        let is_resized = self.reservation.try_resize(get_charged_bytes(byte_count));
-        if is_resized {
-            self.set_size(byte_count);
-        }
-        is_resized
-    }
-
-    fn set_size(&mut self, byte_count: usize) {
-        let [old_bytes, new_bytes] = [self.byte_count, byte_count].map(get_charged_bytes);
-        self.query_bytes.fetch_add(new_bytes, Relaxed);
-        self.query_bytes.fetch_sub(old_bytes, Relaxed);
-        self.byte_count = byte_count;
-    }
-
-    pub fn get_size_bytes(&self) -> usize {
-        self.byte_count
-    }
-}
-
-impl Drop for LinkMemory {
-    fn drop(&mut self) {
-        self.set_size(0);
-    }
 }
 
 impl NodeCall {
@@ -87,7 +35,7 @@ impl NodeCall {
 
     async fn reserve_link_memory(&self, tuple_count: u64) {
         let leaf = &self.session.leaf;
-        let budget = &self.session.agent.budgets.link_memory;
+        let budget = &self.session.resources.budgets.link_memory;
         let byte_count = get_charged_bytes(get_max_id_count(tuple_count) * BYTES_PER_ID);
         let mut reservation = budget.try_reserve(byte_count);
         if reservation.is_none() {
@@ -104,7 +52,7 @@ impl NodeCall {
 
     /// Waits for the permit to read all pairs of a window.
     pub async fn reserve_link_scan(&self) -> Result<Reservation, GapReason> {
-        let budget = &self.session.agent.budgets.link_scans;
+        let budget = &self.session.resources.budgets.link_scans;
         budget.reserve(self.session.get_rank(), 1).await
     }
 }
@@ -112,7 +60,11 @@ impl NodeCall {
 impl Leaf {
     pub(super) fn create_link_memory(&self) -> LinkMemory {
         LinkMemory {
-            reservation: self.agent.budgets.link_memory.create_empty_reservation(),
+            reservation: self
+                .resources
+                .budgets
+                .link_memory
+                .create_empty_reservation(),
             byte_count: 0,
             query_bytes: self.links.query_bytes.clone(),
         }

@@ -1,12 +1,10 @@
 //! What a node keeps to link its tuples: their IDs, the links that it was sent, and its own links for owners.
 
 use super::Leaf;
-use super::link_memory::{LinkMemory, ReservedIds};
-use crate::agent::admission::Reservation;
+use super::link_state::{LinkPacks, LinkSet, MAX_COORDINATOR_IDS, ReservedGraph, ReservedIds};
 use bytes::Bytes;
 use insitu_join::links::{
-    Link, LinkContext, LinkGraph, LinkGraphBuilder, LinkRequest, SortedIds, get_partition,
-    pack_partitions,
+    Link, LinkContext, LinkGraphBuilder, LinkRequest, SortedIds, get_partition, pack_partitions,
 };
 use insitu_model::coverage::GapReason;
 use insitu_model::links::IdPresence;
@@ -15,16 +13,10 @@ use insitu_protocol::tag_struct;
 use insitu_query::Micros;
 use insitu_query::ids::{Id, KEY_RANK, Rank};
 use insitu_query::time::Window;
-use parking_lot::Mutex;
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 /// The coordinator uses only those of its last two passes, and the third allows for a call that arrives late.
 const MAX_LINK_SETS: usize = 3;
-/// Up to this many IDs without the key, the coordinator links them all, and a later pass may rely on the node having
-/// those links. The links of more IDs are *large*: only the latest pass uses them.
-pub(crate) const MAX_COORDINATOR_IDS: u64 = 250_000;
 
 /// One of `count` hash ranges of IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,52 +44,12 @@ impl IdPartition {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct LinkState {
-    /// Oldest first.
-    sets: Mutex<Vec<LinkSet>>,
-    /// The owners' pulls wait here, and not on a thread each, while the first one packs the links.
-    pub packing: tokio::sync::Mutex<()>,
-    packs: Mutex<Vec<LinkPacks>>,
-    /// For the next list of IDs.
-    pub(super) awaited_memory: Mutex<Option<Reservation>>,
-    /// How much of the budget this query holds, without `awaited_memory`.
-    pub(super) query_bytes: Arc<AtomicU64>,
-}
-
-/// This node's links of one rank.
-struct LinkPacks {
-    rank: Rank,
-    /// The window and the range that they were read for.
-    windows: [Window; 2],
-    /// By partition.
-    encoded: Vec<Bytes>,
-    _memory: LinkMemory,
-}
-
-/// The links of one selection's IDs.
-struct LinkSet {
-    id: u64,
-    range: Window,
-    is_large: bool,
-    missing_partitions: BTreeSet<u32>,
-    /// Until all partitions have arrived.
-    builder: Option<(LinkGraphBuilder, LinkMemory)>,
-    graph: Option<Arc<ReservedGraph>>,
-}
-
-pub(super) struct ReservedGraph {
-    pub links: LinkGraph,
-    pub is_large: bool,
-    _memory: LinkMemory,
-}
-
 impl Leaf {
     /// For the events in `window`, on the node's `range`.
     pub fn get_link_context(&self, window: Window, range: Window) -> LinkContext<'_> {
         LinkContext {
             fields: &self.statement.fields.ids,
-            fingerprint_seed: self.agent.verifier.get_inventory().fingerprint_seed,
+            fingerprint_seed: self.resources.verifier.get_inventory().fingerprint_seed,
             margin: match self.request.operation {
                 Operation::Trace { .. } => Micros::MAX,
                 _ => self.request.options.margin,

@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `call` | Runs one operator, and reports the disk's liveness meanwhile |
+//! | `operator`, `call`, `reply` | The interface of an operator, and what its node half works with |
 //! | `first_round`, `slicer` | Scan newest first, and keep what is finished |
 //! | `selections`, `encoding`, `trace_lines` | The tuples of a pattern, their batches, and the lines of traces |
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
@@ -10,7 +10,7 @@
 //! | `snapshot_bounds` | Where that snapshot ended |
 //! | `sharing` | The files that other nodes read too |
 //! | `pull` | An owner's call to the senders of its partition |
-//! | `store_calls` | The blocking calls of all queries |
+//! | `scan_state`, `selection`, `link_state`, `partition_scan` | The state that the calls of one query share |
 
 mod call;
 mod copies;
@@ -18,29 +18,35 @@ mod encoding;
 mod file_lists;
 mod first_round;
 mod link_memory;
+mod link_state;
 mod links;
+mod operator;
+mod partition_scan;
 mod path_filters;
 mod pull;
+mod reply;
+mod scan_state;
+mod selection;
 mod selections;
 mod sharing;
 mod slicer;
 mod snapshot_bounds;
-mod store_calls;
 mod trace_lines;
 
-pub(crate) use call::{LocalEvent, NodeCall, run_call, run_call_with_early_frames};
-pub(crate) use file_lists::FileLists;
-pub(crate) use links::{IdPartition, MAX_COORDINATOR_IDS};
-pub(crate) use path_filters::FollowedPaths;
-pub(crate) use pull::{OwnerOutput, Senders, is_pulled};
-pub(crate) use selections::{ENCODED_TUPLE_BYTES, Selection, SelectionKey};
+pub(crate) use call::{NodeCall, Notification};
+pub(crate) use encoding::Presence;
+pub(crate) use link_state::MAX_COORDINATOR_IDS;
+pub(crate) use links::IdPartition;
+pub(crate) use operator::{Operator, ReplyMerger, encode_task};
+pub(crate) use partition_scan::PartitionScan;
+pub(crate) use pull::{OwnerOutput, Senders};
+pub(crate) use reply::Reply;
+pub(crate) use selection::{Selection, SelectionKey, SemiJoinFilter};
+pub(crate) use selections::ENCODED_TUPLE_BYTES;
 pub(crate) use slicer::Slicing;
-pub(crate) use store_calls::StoreCalls;
 pub(crate) use trace_lines::TraceSet;
 
-use crate::agent::Agent;
-use crate::operators::Reply;
-use crate::operators::read_partition::PendingPass;
+use crate::resources::Resources;
 use insitu_join::get_step_scans;
 use insitu_model::aggregate::ValueKinds;
 use insitu_model::coverage::GapReason;
@@ -48,6 +54,7 @@ use insitu_model::record::LogReadCause;
 use insitu_model::request::Request;
 use insitu_model::store::{LogStore, Snapshot, SnapshotReport, StepScan, Work};
 use insitu_protocol::runtime::to_duration;
+use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_protocol::statement::{Statement, get_timeline_window};
 use insitu_protocol::timeouts::URGENT_PERIOD;
 use insitu_protocol::{
@@ -57,12 +64,13 @@ use insitu_query::Micros;
 use insitu_query::number::describe_ambiguous_numbers;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
+use partition_scan::PendingPass;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 /// The part of a session that store calls use. A hung call may keep it after the session has ended.
 pub(crate) struct Leaf {
-    agent: Arc<Agent>,
+    resources: Arc<Resources>,
     start: Start,
     pub node: NodeIndex,
     pub request: Request,
@@ -78,10 +86,10 @@ pub(crate) struct Leaf {
     readable_paths: OnceLock<Vec<String>>,
     /// The log and index bytes that updates have reported so far.
     reported_bytes: Mutex<(u64, u64)>,
-    first_round: OnceLock<Arc<first_round::FirstRound>>,
+    first_round: OnceLock<Arc<scan_state::FirstRound>>,
     /// Oldest first.
-    selections: Mutex<Vec<Arc<selections::Selection>>>,
-    pub links: links::LinkState,
+    selections: Mutex<Vec<Arc<Selection>>>,
+    pub links: link_state::LinkState,
     /// Of the aggregates so far.
     pub value_kinds: Mutex<ValueKinds>,
     pub partitions: tokio::sync::Mutex<PendingPass>,
@@ -99,7 +107,7 @@ pub(crate) fn narrow_window(window: Window, range: Window) -> Window {
 
 impl Leaf {
     pub fn new(
-        agent: &Arc<Agent>,
+        resources: &Arc<Resources>,
         node: NodeIndex,
         query: &Query,
         statement: Statement,
@@ -107,12 +115,15 @@ impl Leaf {
         user: &str,
     ) -> Leaf {
         let parameters = start.parameters;
-        let age = (agent.runtime.get_time().saturating_sub(parameters.started))
-            .saturating_add(parameters.client_elapsed);
+        let age = (resources
+            .runtime
+            .get_time()
+            .saturating_sub(parameters.started))
+        .saturating_add(parameters.client_elapsed);
         let work =
             Work::for_user(user).limit_urgency(URGENT_PERIOD.saturating_sub(to_duration(age)));
         Leaf {
-            agent: agent.clone(),
+            resources: resources.clone(),
             start,
             node,
             request: query.request.clone(),
@@ -126,10 +137,33 @@ impl Leaf {
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
             selections: Mutex::default(),
-            links: links::LinkState::default(),
+            links: link_state::LinkState::default(),
             value_kinds: Mutex::default(),
             partitions: tokio::sync::Mutex::default(),
         }
+    }
+
+    /// Runs `job` on a blocking thread. A panic in it becomes [`GapReason::Failed`].
+    pub async fn call_store<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Leaf) -> Result<T, GapReason> + Send + 'static,
+    ) -> Result<T, GapReason> {
+        let registration = self.resources.store_calls.register(self.work.clone())?;
+        let leaf = self.clone();
+        let run_job = move || {
+            let _registration = registration;
+            job(&leaf)
+        };
+        run_blocking(
+            &*self.resources.runtime,
+            JobKind::Store(self.work.clone()),
+            run_job,
+        )
+        .await?
+    }
+
+    pub fn has_first_round(&self) -> bool {
+        self.first_round.get().is_some()
     }
 
     /// What the store returns after a cancellation is incomplete, and must not be sent.
@@ -143,8 +177,8 @@ impl Leaf {
     /// The node's store, limited to the user's access groups.
     pub fn get_store(&self) -> Arc<dyn LogStore> {
         match &self.statement.groups {
-            Some(groups) => self.agent.store.limit_to_groups(groups),
-            None => self.agent.store.clone(),
+            Some(groups) => self.resources.store.limit_to_groups(groups),
+            None => self.resources.store.clone(),
         }
     }
 
@@ -157,7 +191,7 @@ impl Leaf {
             };
             let snapshot = self.exclude_shared_files(self.apply_followed_paths(snapshot));
             snapshot.bind_fields(self.statement.fields.clone());
-            if self.statement.groups.is_some() && self.agent.membership.has_shared_streams() {
+            if self.statement.groups.is_some() && self.resources.membership.has_shared_streams() {
                 let streams = self.get_store().list_stream_identities().into_iter();
                 (self.readable_paths).get_or_init(|| streams.map(|(_, path)| path).collect());
             }
@@ -274,7 +308,7 @@ impl Leaf {
         } else {
             let parameters = self.start.parameters;
             let window = self.get_searched_window();
-            self.agent.membership.amend_report(
+            self.resources.membership.amend_report(
                 &mut store,
                 parameters.inventory,
                 parameters.started,
@@ -282,8 +316,8 @@ impl Leaf {
                 (self.statement.groups.as_ref())
                     .map(|_| self.readable_paths.get().map_or(&[][..], Vec::as_slice)),
             );
-            report.feature_level = self.agent.config.feature_level;
-            if self.agent.config.shares_writer_clock {
+            report.feature_level = self.resources.config.feature_level;
+            if self.resources.config.shares_writer_clock {
                 report.clock_offset.clone_from(&self.start.clock_offset);
             }
         }
@@ -301,7 +335,7 @@ impl Leaf {
     }
 
     /// What the store has read since the last call of this method.
-    fn take_usage(&self) -> Usage {
+    pub fn take_usage(&self) -> Usage {
         let mut reported = self.reported_bytes.lock();
         let totals = (
             self.work.log_bytes_read.load(Relaxed),
@@ -317,7 +351,7 @@ impl Leaf {
                 .map(|(cause, bytes)| LogReadCause { cause, bytes })
                 .collect(),
         };
-        let metrics = &self.agent.config.metrics;
+        let metrics = &self.resources.config.metrics;
         metrics
             .log_bytes_read
             .fetch_add(usage.log_bytes_read, Relaxed);

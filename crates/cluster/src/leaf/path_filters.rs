@@ -1,23 +1,16 @@
 //! Keeps a rename from changing the matches of a `path:` or `service:` filter between the requests of one result.
 
 use super::Leaf;
+use crate::resources::followed_paths::{FirstNames, FirstPaths};
 use crate::state_file::encode_state_file;
 use insitu_model::store::{EmptyFiles, NamedFile, Snapshot};
 use insitu_query::filter::{Filter, Target, Test};
-use lru::LruCache;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Of all followers in memory. The state directory has the others.
-const MAX_CACHED_PATH_COUNT: usize = 100_000;
 /// A follower keeps the paths of this many absent files, which may be unreadable only for a while.
 const MAX_ABSENT_PATH_COUNT: usize = 1_024;
-
-/// By generation, the path at which one follower first saw it.
-type FirstPaths = BTreeMap<u64, String>;
 
 struct NameTest<'a> {
     test: &'a Test,
@@ -30,38 +23,6 @@ impl NameTest<'_> {
     fn prefers_name(&self, name: &str, other: &str) -> bool {
         let passes = |name: &str| self.test.matches(name.as_bytes()) != self.is_negated;
         name != other && passes(name) && !passes(other)
-    }
-}
-
-/// What one follower has seen of this node's files.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct FirstNames {
-    paths: FirstPaths,
-    /// The default services, by generation.
-    services: BTreeMap<u64, String>,
-    /// As of its last request.
-    empty_files: EmptyFiles,
-}
-
-pub(crate) struct FollowedPaths(Mutex<LruCache<u64, Arc<FirstNames>>>);
-
-impl Default for FollowedPaths {
-    fn default() -> FollowedPaths {
-        FollowedPaths(Mutex::new(LruCache::unbounded()))
-    }
-}
-
-impl FollowedPaths {
-    fn insert_paths(&self, key: u64, names: Arc<FirstNames>) {
-        let count_paths = |names: &FirstNames| names.paths.len() + names.empty_files.len() + 1;
-        let mut followers = self.0.lock();
-        followers.put(key, names);
-        let mut path_count: usize = followers.iter().map(|(_, names)| count_paths(names)).sum();
-        while path_count > MAX_CACHED_PATH_COUNT
-            && let Some((_, names)) = followers.pop_lru()
-        {
-            path_count -= count_paths(&names);
-        }
     }
 }
 
@@ -85,7 +46,7 @@ impl Leaf {
             return snapshot;
         }
         let key = xxh3_64(&encode_state_file(&(follower_id, &self.statement.groups)));
-        let cached_names = self.agent.followed_paths.0.lock().get(&key).cloned();
+        let cached_names = self.resources.followed_paths.0.lock().get(&key).cloned();
         let previous_names =
             (cached_names.clone()).unwrap_or_else(|| Arc::new(self.load_first_names(key)));
         let files = snapshot.list_named_files();
@@ -100,7 +61,9 @@ impl Leaf {
             self.save_snapshot_state(key, encode_state_file(&*names));
         }
         if is_changed || cached_names.is_none() {
-            self.agent.followed_paths.insert_paths(key, names.clone());
+            self.resources
+                .followed_paths
+                .insert_paths(key, names.clone());
         }
         // A line has its file's present service, unless the filter tells the two apart.
         let find_service = |file: &NamedFile| {

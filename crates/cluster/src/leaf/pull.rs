@@ -2,21 +2,13 @@
 //!
 //! The tree's relays are the owner's layer, so different owners load different relays. That is the two-hop shuffle.
 
-use super::NodeCall;
+use super::{NodeCall, Operator, Reply, ReplyMerger, encode_task};
 use crate::fanout::{Merger, Tree};
-use crate::operators::add_links::AddLinks;
-use crate::operators::find_links::FindLinks;
-use crate::operators::list_keyless_ids::ListKeylessIds;
-use crate::operators::read_link_partition::ReadLinkPartition;
-use crate::operators::read_partition::ReadPartition;
-use crate::operators::{Operator, Reply, ReplyMerger, encode_task};
 use futures::StreamExt;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::ROUND_TIMEOUT;
-use insitu_protocol::{
-    Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Task, Usage, tag_struct,
-};
+use insitu_protocol::{Call, CallMode, LeafReport, Liveness, NodeIndex, Target, Usage, tag_struct};
 use std::collections::BTreeSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -54,18 +46,6 @@ pub(crate) struct OwnerOutput<T> {
 }
 tag_struct!(impl[T: Value] OwnerOutput<T> { 1: result, 2: lost, 3: reports, 4: usage, 5: has_constant });
 
-/// Whether owners pull with the operator of `task`. Their tokens allow no other, and none of these returns a line.
-pub(crate) fn is_pulled(task: &Task) -> bool {
-    [
-        ReadPartition::TAG,
-        ReadLinkPartition::TAG,
-        ListKeylessIds::TAG,
-        FindLinks::<false>::TAG,
-        AddLinks::TAG,
-    ]
-    .contains(&task.tag)
-}
-
 impl NodeCall {
     /// Has `senders` run `operator`. Returns at the first one that is lost or stalled. The caller sets `result`.
     pub async fn pull<O: Operator, T: Default>(
@@ -73,11 +53,12 @@ impl NodeCall {
         operator: O,
         senders: Senders,
     ) -> (Reply<O::Output>, OwnerOutput<T>) {
+        const { assert!(O::IS_PULLED) };
         let session = &self.session;
         let is_direct = session.get_request().options.plan.direct_shuffle;
         let tree = Tree::new_root(session.clone(), is_direct);
         // One trace is in one partition, which can therefore be much larger than planned.
-        tree.limit_frame_bytes(session.agent.budgets.working_memory.get_capacity() / 4);
+        tree.limit_frame_bytes(session.resources.budgets.working_memory.get_capacity() / 4);
         for node in senders.ineligible_nodes {
             tree.add_ineligible_node(node);
         }
@@ -98,11 +79,6 @@ impl NodeCall {
             is_regional: false,
             delegation: None,
         };
-        debug_assert!(
-            is_pulled(&call.task),
-            "`is_pulled` lacks operator {}",
-            O::TAG
-        );
         let mut merger = ReplyMerger::new(operator, session.inventory.clone());
         let mut output = OwnerOutput::default();
         let mut updates = tree.call(call, &self.contact);
@@ -132,7 +108,7 @@ impl NodeCall {
                 .liveness
                 .iter()
                 .filter(|change| change.1 == Liveness::Stalled);
-            let get_reason = |node| match session.agent.peers.is_stalled(node) {
+            let get_reason = |node| match session.resources.peers.is_stalled(node) {
                 true => GapReason::Unreachable,
                 false => GapReason::Stalled,
             };

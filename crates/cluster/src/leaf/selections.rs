@@ -1,21 +1,17 @@
 //! The tuples that a node contributes to a join: selects them, and keeps small sets.
 
-use super::link_memory::ReservedIds;
-use super::links::{MAX_COORDINATOR_IDS, ReservedGraph};
+use super::link_state::ReservedIds;
+use super::selection::{Selection, SelectionKey, SemiJoinFilter};
 use super::{Leaf, narrow_window};
-use crate::agent::admission::Reservation;
-use crate::operators::select_tuples::SemiJoinFilter;
-use insitu_join::{IdFilter, filter_run, measure_groups};
+use insitu_join::{IdFilter, measure_groups};
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
 use insitu_model::sample::TraceSample;
 use insitu_model::store::{StepCounts, StepScan, Tuple, TupleRun};
 use insitu_protocol::statement::Statement;
-use insitu_protocol::tag_struct;
-use insitu_query::Micros;
 use insitu_query::extract::build_predicate;
 use insitu_query::filter::{Filter, Test};
-use insitu_query::ids::{IdFields, KEY_RANK, RankMask};
+use insitu_query::ids::{KEY_RANK, RankMask};
 use insitu_query::pattern::{MAX_STEPS, StepMask};
 use insitu_query::time::Window;
 use parking_lot::Mutex;
@@ -38,107 +34,6 @@ const MAX_UNFILTERED_DURATIONS: u64 = 1 << 12;
 /// The selections that a node keeps, with a filter and without. The coordinator uses only those of its last two passes,
 /// which have up to three without a filter, and the rest allows for calls that a replaced relay delivers late.
 const MAX_SELECTIONS: usize = 8;
-
-/// Together with the call's range, it names a selection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct SelectionKey {
-    /// The start of the window, which the tuple budget may have moved.
-    pub since: Micros,
-    /// The auxiliary step selects the events that have the field of `--by`.
-    pub has_other_values: bool,
-    /// Names the links that resolve the tuples without the key. With `None`, those keep their own IDs.
-    pub link_set: Option<u64>,
-    /// `None` for all tuples.
-    pub filter_hash: Option<u64>,
-    /// Only the tuples of these traces are selected, after they are linked.
-    pub sample: Option<TraceSample>,
-}
-tag_struct!(SelectionKey {
-    1: since,
-    2: has_other_values,
-    3: link_set,
-    4: filter_hash,
-    5: sample
-});
-
-impl SelectionKey {
-    /// The tuples of the first round.
-    pub fn new(since: Micros) -> SelectionKey {
-        SelectionKey {
-            since,
-            has_other_values: false,
-            link_set: None,
-            filter_hash: None,
-            sample: None,
-        }
-    }
-}
-
-pub(crate) struct Selection {
-    pub(super) key: SelectionKey,
-    range: Window,
-    pub(super) scans: Vec<StepScan>,
-    graph: Option<Arc<ReservedGraph>>,
-    filter: Option<(StepMask, IdFilter)>,
-    pub(super) keyless: OnceLock<ReservedIds>,
-    /// Set once a call has waited for the memory of `keyless`, so that a hedge does not wait again.
-    pub(super) memory_wait: tokio::sync::OnceCell<()>,
-    pub step_counts: Vec<u64>,
-    /// An upper bound.
-    pub tuple_count: u64,
-    /// The estimated size of the tuples' distinct group values.
-    pub group_bytes: u64,
-    /// Without them, the tuples are read from the snapshot again.
-    held_runs: Option<(Vec<TupleRun>, Reservation)>,
-}
-
-impl Selection {
-    pub fn is_held(&self) -> bool {
-        self.held_runs.is_some()
-    }
-
-    pub(super) fn has_large_graph(&self) -> bool {
-        self.graph.as_ref().is_some_and(|graph| graph.is_large)
-    }
-
-    pub(super) fn has_many_ids(&self) -> bool {
-        (self.keyless.get()).is_some_and(|ids| ids.tuples.id_count > MAX_COORDINATOR_IDS)
-    }
-
-    /// Whether the sample and the filter keep a tuple of the trace with `fingerprint`.
-    #[inline]
-    fn is_kept(&self, steps: StepMask, fingerprint: u64) -> bool {
-        let passes_filter = |(source_steps, ids): &(StepMask, IdFilter)| {
-            (steps & source_steps != 0) | ids.contains(fingerprint)
-        };
-        (self.key.sample).is_none_or(|sample| sample.contains(fingerprint))
-            && self.filter.as_ref().is_none_or(passes_filter)
-    }
-
-    fn keeps_all(&self) -> bool {
-        self.filter.is_none() && self.key.sample.is_none()
-    }
-
-    /// False if every tuple is dropped that `tuple`, as the snapshot gives it, is resolved to.
-    fn may_keep(&self, fields: &IdFields, tuple: &Tuple) -> bool {
-        let is_resolved = tuple.origin.rank == KEY_RANK || self.keeps_all();
-        let Some(graph) = self.graph.as_ref().filter(|_| !is_resolved) else {
-            return self.is_kept(tuple.steps, tuple.fingerprint);
-        };
-        let mut ids = vec![tuple.get_id()];
-        graph.links.resolve_ids(fields, tuple.time, &mut ids);
-        (ids.iter()).any(|id| self.is_kept(tuple.steps, id.fingerprint))
-    }
-
-    fn apply_filter<'a>(&self, run: &'a TupleRun) -> Cow<'a, TupleRun> {
-        match self.keeps_all() {
-            true => Cow::Borrowed(run),
-            false => Cow::Owned(filter_run(run, |_, tuple| {
-                self.is_kept(tuple.steps, tuple.fingerprint)
-            })),
-        }
-    }
-}
 
 impl Leaf {
     /// The selection that an earlier call made. One without a filter can be made again.
@@ -211,7 +106,10 @@ impl Leaf {
             let byte_count = (capacity * size_of::<Tuple>() + group_bytes) as u64;
             Some((
                 runs,
-                self.agent.budgets.cache_memory.try_reserve(byte_count)?,
+                self.resources
+                    .budgets
+                    .cache_memory
+                    .try_reserve(byte_count)?,
             ))
         });
         selection.group_bytes = self.estimate_group_bytes(&selection);

@@ -64,8 +64,8 @@ impl Leaf {
         files.retain(|file| needs_all_files || file.may_match || owned.contains(&file.identity));
         files.sort_by_key(|file| !file.may_match);
         // Equal starts alone, such as banners, are no sign of a shared file.
-        let shares_files =
-            self.agent.membership.has_shared_streams() || files.iter().any(|file| file.is_shared);
+        let shares_files = self.resources.membership.has_shared_streams()
+            || files.iter().any(|file| file.is_shared);
         let pack_identities = |may_match| {
             let files = files.iter().filter(|file| file.may_match == may_match);
             files.flat_map(|file| file.identity.to_le_bytes()).collect()

@@ -35,7 +35,7 @@ impl Leaf {
     }
 
     fn get_bounds_path(&self, hash: u64) -> Option<PathBuf> {
-        let directory = self.agent.config.state_directory.as_ref()?;
+        let directory = self.resources.config.state_directory.as_ref()?;
         let name = match self.is_plain_search() {
             true => SEARCH_DIRECTORY_NAME,
             false => DIRECTORY_NAME,
@@ -60,8 +60,8 @@ impl Leaf {
     /// Starts saving `bytes` under `hash`. `None` without a state directory.
     pub(super) fn save_snapshot_state(&self, hash: u64, bytes: Vec<u8>) -> Option<()> {
         let path = self.get_bounds_path(hash)?;
-        let runtime = self.agent.runtime.clone();
-        self.agent.spawn(async move {
+        let runtime = self.resources.runtime.clone();
+        self.resources.spawn(async move {
             let write = move || write_bounds(&path, &bytes);
             if let Ok(Err(error)) =
                 run_blocking(&*runtime, JobKind::Store(Arc::default()), write).await

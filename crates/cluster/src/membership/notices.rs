@@ -25,7 +25,7 @@ impl Finding {
         match self {
             Finding::Clone => {
                 "a second machine runs with this node's credential, and its logs are not searched; \
-                 stop its agent, or give it a name of its own with `insitu node add`"
+                 stop its resources, or give it a name of its own with `insitu node add`"
                     .into()
             }
             Finding::Conflict { node } => format!(

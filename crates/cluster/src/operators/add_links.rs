@@ -1,8 +1,7 @@
 //! Gives each node the links of the IDs that it has listed.
 
 use super::select_tuples::{NodeTuples, SelectTuples, select_tuples};
-use super::{Operator, Reply};
-use crate::leaf::{IdPartition, Leaf, NodeCall, SelectionKey};
+use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, Reply, SelectionKey};
 use bytes::Bytes;
 use insitu_join::links::decode_links;
 use insitu_model::coverage::{GapReason, Round};
@@ -34,6 +33,7 @@ impl Operator for AddLinks {
     const TAG: u32 = 36;
     const ROUND: Round = Round::Join;
     /// By [`insitu_join::links::encode_links`], for the node's IDs in the partition.
+    const IS_PULLED: bool = true;
     type Argument = Bytes;
     /// That of `select`.
     type Output = Vec<NodeTuples>;

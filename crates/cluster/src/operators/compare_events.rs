@@ -1,8 +1,7 @@
 //! The rounds of `insitu compare FILTER`: count one side, and read the fields of a hash sample of it.
 
 use super::count_lines::LineCounts;
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, Slicing, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, narrow_window};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::causes::Analysis;
 use insitu_model::causes::features::Features;

@@ -1,8 +1,7 @@
 //! The rounds of `insitu compare PATTERN`: draw the baseline's IDs, and read the fields of a set of traces.
 
 use super::compare_events::{FeatureCollector, Side};
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, TraceSet, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet, narrow_window};
 use foldhash::HashMap;
 use insitu_join::links::Member;
 use insitu_model::causes::features::Features;

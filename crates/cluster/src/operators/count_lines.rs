@@ -1,8 +1,7 @@
 //! The first round of a line search: counts the matches, and finds the newest keys of all targets together.
 
 use super::find_lines::{CompactKey, find_keys};
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, Slicing};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::LineKey;
 use insitu_model::request::Operation;

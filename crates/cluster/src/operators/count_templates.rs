@@ -1,8 +1,7 @@
 //! Groups the matching events of `insitu patterns` by template.
 
 use super::count_lines::LineCounts;
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, Slicing, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, narrow_window};
 use insitu_model::causes::templates::Templates;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;

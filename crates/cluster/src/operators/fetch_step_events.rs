@@ -1,7 +1,6 @@
 //! Reads only what the evaluator needs of a trace that is too large to fetch whole.
 
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
 use insitu_join::TraceEvent;
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};

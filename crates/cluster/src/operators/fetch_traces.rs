@@ -1,7 +1,6 @@
 //! Reads the lines of the traces that qualified. They travel in text frames, which only the client decodes.
 
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, Slicing, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;

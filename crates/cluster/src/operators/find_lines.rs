@@ -1,7 +1,6 @@
 //! Finds each target's next page of keys, for a search that needs more lines than its first round found.
 
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, narrow_window};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{EventId, LineKey};
 use insitu_model::request::Operation;

@@ -1,7 +1,6 @@
 //! Finds the links of given IDs. They travel in the frames of the reply.
 
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply};
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, answer_request, decode_links, encode_links,
 };
@@ -34,6 +33,7 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     } else {
         Round::Join
     };
+    const IS_PULLED: bool = !IS_FOR_FETCH;
     type Argument = ();
     /// Without its links and constants.
     type Output = LinkReply;

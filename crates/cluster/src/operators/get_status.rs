@@ -1,7 +1,6 @@
 //! Each node's row of `insitu status`.
 
-use super::{Operator, Reply};
-use crate::leaf::NodeCall;
+use crate::leaf::{NodeCall, Operator, Reply};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::NodeHealth;
 use insitu_model::request::Operation;
@@ -32,7 +31,7 @@ impl Operator for GetStatus {
         let health = NodeHealth {
             version: env!("CARGO_PKG_VERSION").into(),
             inventory_serial: session.inventory.serial,
-            certificate_expiry: session.agent.verifier.get_certificate_expiry(),
+            certificate_expiry: session.resources.verifier.get_certificate_expiry(),
             clock_offset: clock_offset.map(|offset| offset.low.midpoint(offset.high)),
             store: session
                 .leaf

@@ -1,9 +1,8 @@
 //! Makes the target the owner of a hash partition: it pulls that partition's tuples, and joins them.
 
 use super::read_partition::{ReadPartition, is_presence_set};
-use super::{Operator, Reply};
-use crate::agent::session::Session;
-use crate::leaf::{NodeCall, OwnerOutput, Senders};
+use crate::leaf::{NodeCall, Operator, OwnerOutput, Reply, Senders};
+use crate::session::Session;
 use insitu_join::presence::expand_sets;
 use insitu_join::{JoinRequest, JoinResult, count_useful_threads, join_passes};
 use insitu_model::coverage::{GapReason, Round};
@@ -100,7 +99,7 @@ async fn expand_presence_sets(
         let sets = sets.iter().map(|set| &set.bytes[..]);
         expand_sets(sets, partition.index as usize, partition.count as usize)
     };
-    let expanded = run_blocking(&*session.agent.runtime, JobKind::Compute, expand).await?;
+    let expanded = run_blocking(&*session.resources.runtime, JobKind::Compute, expand).await?;
     let expanded = expanded.map_err(|_| GapReason::Failed)?;
     let build_frame = |bytes| Frame::new(session.own_node, FrameKind::Binary, bytes);
     frames.extend(expanded.batches.into_iter().map(build_frame));
@@ -119,7 +118,7 @@ pub(crate) async fn join_batches(
     batches: Vec<Frame>,
 ) -> Result<JoinResult, GapReason> {
     let thread_count = count_useful_threads(&borrow_batches(&batches))
-        .min(session.agent.config.limits.borrow().join_thread_count)
+        .min(session.resources.config.limits.borrow().join_thread_count)
         .max(1);
     let leaf = session.leaf.clone();
     let limit = join.limit as usize;
@@ -138,7 +137,7 @@ pub(crate) async fn join_batches(
     });
     let jobs: Vec<_> = std::iter::repeat_n(join_share, thread_count)
         .map(|join_share| {
-            run_blocking(&*session.agent.runtime, JobKind::Compute, move || {
+            run_blocking(&*session.resources.runtime, JobKind::Compute, move || {
                 join_share()
             })
         })

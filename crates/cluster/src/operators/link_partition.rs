@@ -5,8 +5,7 @@ use super::add_links::AddLinks;
 use super::find_links::{FindLinks, decode_link_frames};
 use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
 use super::read_link_partition::ReadLinkPartition;
-use super::{Operator, Reply};
-use crate::leaf::{IdPartition, NodeCall, OwnerOutput, SelectionKey, Senders};
+use crate::leaf::{IdPartition, NodeCall, Operator, OwnerOutput, Reply, SelectionKey, Senders};
 use bytes::Bytes;
 use insitu_join::links::{
     Link, LinkGraph, LinkReply, LinkRequest, ParentSearch, decode_ids, encode_links,
@@ -141,7 +140,7 @@ impl Owner<'_> {
         while let Some(request) = search.take_request() {
             search.add_reply(self.find_links(request).await?);
         }
-        let runtime = &*self.call.session.agent.runtime;
+        let runtime = &*self.call.session.resources.runtime;
         let (mut arguments, _) = listed_ids
             .encode_links(runtime, search.into_graph())
             .await?;

@@ -1,7 +1,6 @@
 //! Lists the IDs of the selected tuples that lack the key.
 
-use super::{Operator, Reply};
-use crate::leaf::{IdPartition, Leaf, NodeCall, Selection, SelectionKey};
+use crate::leaf::{IdPartition, Leaf, NodeCall, Operator, Reply, Selection, SelectionKey};
 use bytes::Bytes;
 use insitu_join::links::encode_ids;
 use insitu_model::coverage::{GapReason, Round};
@@ -64,6 +63,7 @@ impl ListKeylessIds {
 impl Operator for ListKeylessIds {
     const TAG: u32 = 32;
     const ROUND: Round = Round::Join;
+    const IS_PULLED: bool = true;
     type Argument = SelectionKey;
     /// Only of the nodes that have such tuples.
     type Output = Vec<KeylessIds>;

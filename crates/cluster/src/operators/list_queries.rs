@@ -1,8 +1,7 @@
 //! Lists the other queries that each node coordinates, or cancels one.
 
-use super::{Operator, Reply};
-use crate::agent::session::Session;
-use crate::leaf::NodeCall;
+use crate::leaf::{NodeCall, Operator, Reply};
+use crate::session::Session;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::RunningQuery;
 use insitu_model::request::Operation;
@@ -31,9 +30,9 @@ impl Operator for ListQueries {
     }
 
     async fn run(self, call: NodeCall, (): ()) -> Result<Block, GapReason> {
-        let agent = &call.session.agent;
+        let resources = &call.session.resources;
         let mut queries = Vec::new();
-        let sessions = agent.sessions.list_sessions();
+        let sessions = call.session.sessions.list_sessions();
         // While a coordinator is silent, its client also resumes the query on others.
         let cancelled = sessions
             .iter()
@@ -57,10 +56,10 @@ impl Operator for ListQueries {
                 continue;
             }
             if self.cancelled_id.is_some() {
-                agent.cancelled_queries.insert(query_id);
+                resources.cancelled_queries.insert(query_id);
                 get_previous_id(other)
                     .into_iter()
-                    .for_each(|id| agent.cancelled_queries.insert(id));
+                    .for_each(|id| resources.cancelled_queries.insert(id));
             }
             let Some(interrupt) = &other.interrupt else {
                 continue;
@@ -71,7 +70,7 @@ impl Operator for ListQueries {
             queries.push(RunningQuery {
                 query_id,
                 user: other.user.clone(),
-                coordinator: agent.config.node.clone(),
+                coordinator: resources.config.node.clone(),
                 started: other.start.parameters.started,
                 text: describe_request(other.get_request()),
             });

@@ -1,7 +1,6 @@
 //! Finds each trace's ID and size, for traces that do not fit one fetch or that tie in their match time.
 
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;

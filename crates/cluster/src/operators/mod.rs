@@ -28,100 +28,15 @@ pub(crate) mod read_tuples;
 pub(crate) mod sample_trace;
 pub(crate) mod select_tuples;
 
-use crate::fanout::{Merger, RelayKind};
-use crate::leaf::{Leaf, NodeCall, TraceSet};
+use crate::fanout::Merger;
+use crate::leaf::{NodeCall, Operator, ReplyMerger, TraceSet};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use insitu_join::links::Member;
-use insitu_model::coverage::{GapReason, Round};
-use insitu_model::request::Operation;
-use insitu_protocol::{Block, FeatureLevel, Frame, Task, Value, WireError, decode, encode};
-use insitu_query::time::Window;
-use insitu_trust::{Inventory, Node};
+use insitu_model::coverage::GapReason;
+use insitu_protocol::{Block, FeatureLevel, Task, WireError, decode};
+use insitu_trust::Inventory;
 use std::sync::Arc;
-
-/// The value is the part of a request that all targets share.
-pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
-    /// Identifies the operator on the wire.
-    const TAG: u32;
-    /// Labels its usage in `--explain`.
-    const ROUND: Round;
-    /// See [`Merger::is_worth_holding`].
-    const IS_WORTH_HOLDING: bool = false;
-    /// The part of a request that is for one target.
-    type Argument: Value + Send + 'static;
-    /// The default is the output of no node.
-    type Output: Value + Default + Send + 'static;
-
-    /// Whether the request reveals no more than the user's signed `operation` does.
-    fn is_allowed(
-        &self,
-        argument: &Self::Argument,
-        operation: &Operation,
-        inventory: &Inventory,
-    ) -> bool;
-
-    /// The traces whose lines the request reads, with their members.
-    fn get_traces<'a>(&'a self, _: &'a Self::Argument) -> Option<(&'a TraceSet, &'a [Member])> {
-        None
-    }
-
-    /// The node half. It depends only on the request, the call's range and the snapshot, so its reply may be cached.
-    fn run(
-        self,
-        call: NodeCall,
-        argument: Self::Argument,
-    ) -> impl Future<Output = Result<Block, GapReason>> + Send;
-
-    /// Adds the output of other nodes to `reply`, which already has their frames. The order must not matter.
-    fn merge(&self, reply: &mut Reply<Self::Output>, other: Self::Output, nodes: &[Node]);
-
-    /// The memory of an `output` whose size the coordinator cannot plan, or else 0. See [`crate::agent::aggregate_memory`].
-    fn measure_output(_output: &Self::Output) -> usize {
-        0
-    }
-
-    /// Lets a relay shrink a merged `reply` before it sends it.
-    fn reduce(&self, _reply: &mut Reply<Self::Output>) {}
-
-    /// What a relay of `kind` does before it sends each `reply` of one call. By default a gateway does nothing, since
-    /// its region's relays have kept to their shares.
-    fn reduce_on_relay(&mut self, reply: &mut Reply<Self::Output>, kind: RelayKind) {
-        if kind != RelayKind::Gateway {
-            self.reduce(reply);
-        }
-    }
-
-    /// The range whose gaps affect the reply.
-    fn get_window(&self, leaf: &Leaf) -> Window {
-        leaf.get_searched_window()
-    }
-}
-
-/// The decoded content of a block.
-#[derive(Default)]
-pub(crate) struct Reply<Output> {
-    pub output: Output,
-    pub frames: Vec<Frame>,
-}
-
-impl<Output> From<Output> for Reply<Output> {
-    fn from(output: Output) -> Self {
-        Reply {
-            output,
-            frames: Vec::new(),
-        }
-    }
-}
-
-pub(crate) fn encode_task<O: Operator>(operator: &O, feature_level: FeatureLevel) -> Task {
-    Task {
-        tag: O::TAG,
-        parameters: encode(operator),
-        feature_level,
-    }
-}
 
 /// Defines the functions that know every operator.
 macro_rules! register_operators {
@@ -136,6 +51,11 @@ macro_rules! register_operators {
                 $(<$operator>::TAG => Ok(Box::new(decode::<$operator>(&task.parameters)?)),)*
                 _ => Err(WireError::Malformed),
             }
+        }
+
+        /// See [`Operator::IS_PULLED`].
+        pub(crate) fn is_pulled(task: &Task) -> bool {
+            $((task.tag == <$operator>::TAG && <$operator>::IS_PULLED))||*
         }
 
         #[cfg(test)]
@@ -205,7 +125,7 @@ impl<O: Operator> AnyOperator for O {
                 || self.get_traces(&argument).is_some_and(exceeds_lookup)
             {
                 let cause = format!("operator {} is no part of the signed request", O::TAG);
-                session.agent.record_refusal(&session.user, &cause);
+                session.resources.record_refusal(&session.user, &cause);
                 return Err(GapReason::Unauthorized);
             }
             Operator::run(*self, call, argument).await
@@ -215,49 +135,5 @@ impl<O: Operator> AnyOperator for O {
 
     fn into_merger(self: Box<Self>, inventory: Arc<Inventory>) -> Box<dyn Merger> {
         Box::new(ReplyMerger::new(*self, inventory))
-    }
-}
-
-/// Merges the blocks of one operator.
-pub(crate) struct ReplyMerger<O: Operator> {
-    operator: O,
-    inventory: Arc<Inventory>,
-    pub reply: Reply<O::Output>,
-}
-
-impl<O: Operator> ReplyMerger<O> {
-    pub fn new(operator: O, inventory: Arc<Inventory>) -> Self {
-        ReplyMerger {
-            operator,
-            inventory,
-            reply: Reply::default(),
-        }
-    }
-
-    pub fn add_decoded(&mut self, other: Reply<O::Output>) {
-        self.reply.frames.extend(other.frames);
-        self.operator
-            .merge(&mut self.reply, other.output, &self.inventory.nodes);
-    }
-}
-
-impl<O: Operator> Merger for ReplyMerger<O> {
-    fn add_reply(&mut self, output: &[u8], frames: Vec<Frame>) -> Result<(), WireError> {
-        let output = decode(output)?;
-        self.add_decoded(Reply { output, frames });
-        Ok(())
-    }
-
-    fn is_worth_holding(&self) -> bool {
-        O::IS_WORTH_HOLDING
-    }
-
-    fn reduce_reply(&mut self, relay: RelayKind) {
-        self.operator.reduce_on_relay(&mut self.reply, relay);
-    }
-
-    fn take_reply(&mut self) -> (Bytes, Vec<Frame>) {
-        let reply = std::mem::take(&mut self.reply);
-        (encode(&reply.output), reply.frames)
     }
 }

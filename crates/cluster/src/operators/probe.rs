@@ -1,7 +1,6 @@
 //! Does nothing, and so finds the nodes that have fallen silent since their last reply.
 
-use super::{Operator, Reply};
-use crate::leaf::NodeCall;
+use crate::leaf::{NodeCall, Operator, Reply};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, tag_struct};

@@ -1,8 +1,7 @@
 //! Reads the lines that the coordinator chose by their keys.
 
 use super::find_lines::CompactKey;
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;

@@ -1,7 +1,6 @@
 //! Reads what places the events of some traces in their timelines, without their text, for `--by first_error`.
 
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, TraceSet, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet, narrow_window};
 use bytes::Bytes;
 use insitu_join::links::{Member, visit_parsed_trace_lines};
 use insitu_model::aggregate::pack_elements;

@@ -1,9 +1,10 @@
 //! Serves the owners' pulls of hash partitions. One scan feeds all owners of a pass, while it runs.
 
-use super::{Operator, Reply};
-use crate::agent::admission::{Budget, Reservation};
 use crate::fanout::RelayKind;
-use crate::leaf::{ENCODED_TUPLE_BYTES, Leaf, NodeCall, SelectionKey};
+use crate::leaf::{
+    ENCODED_TUPLE_BYTES, Leaf, NodeCall, Operator, PartitionScan, Presence, Reply, SelectionKey,
+};
+use crate::resources::admission::{Budget, Reservation};
 use insitu_join::MAX_PARTITIONS;
 use insitu_join::presence::unite_sets;
 use insitu_model::coverage::{GapReason, Round};
@@ -11,11 +12,10 @@ use insitu_model::request::Operation;
 use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::{MAX_HEDGE_DELAY, MIN_POLL_PERIOD};
 use insitu_protocol::{Block, Frame, FrameKind, tag_struct};
-use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,17 +42,6 @@ tag_struct!(ReadPartition {
     4: presence
 });
 
-/// The fields of [`insitu_join::presence::PresenceSpec`] that a node does not know.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Presence {
-    pub steps: StepMask,
-    pub settled_until: Micros,
-}
-tag_struct!(Presence {
-    1: steps,
-    2: settled_until
-});
-
 #[derive(Clone, Copy)]
 pub(crate) struct SelectedTuples {
     pub key: SelectionKey,
@@ -62,39 +51,6 @@ tag_struct!(SelectedTuples {
     1: key,
     2: tuple_count
 });
-
-/// The scan of the latest pass, while its partitions may still be pulled.
-#[derive(Default)]
-pub(crate) struct PendingPass {
-    call_number: u32,
-    scan: Option<Arc<PartitionScan>>,
-}
-
-/// The encoded partitions with `indexes`. It keeps them all, so a stalled owner delays no other, and a repeated pull
-/// costs no scan.
-struct PartitionScan {
-    indexes: Range<u32>,
-    /// The scan fails past this size, which only a pass that is much larger than planned reaches.
-    max_bytes: u64,
-    state: Mutex<ScanState>,
-    /// It wakes the pulls in their order, which a `watch` channel does not, so that a simulation repeats.
-    has_changed: Notify,
-    /// Cancelled once a pull is abandoned, as when its hedge has lost.
-    abandoned: CancellationToken,
-    /// The indexes of the partitions that a pull has taken whole.
-    pulled_indexes: watch::Sender<BTreeSet<u32>>,
-    /// For all partitions. Without it there is one, which has a permit of `partition_scans` while it is encoded.
-    reservation: Option<Reservation>,
-}
-
-#[derive(Default)]
-struct ScanState {
-    /// By partition.
-    batches: BTreeMap<u32, Vec<Frame>>,
-    byte_count: u64,
-    /// Set at the end. The block has the scan's report.
-    result: Option<Result<Block, GapReason>>,
-}
 
 /// Batches with their partitions, which are sent together to wake the network threads less often.
 #[derive(Default)]
@@ -115,6 +71,7 @@ impl Burst {
 impl Operator for ReadPartition {
     const TAG: u32 = 10;
     const ROUND: Round = Round::Join;
+    const IS_PULLED: bool = true;
     type Argument = SelectedTuples;
     type Output = ();
 
@@ -184,7 +141,7 @@ impl ReadPartition {
             pass.scan = None;
             let pass_count = u64::from(self.count / self.count_per_pass);
             let byte_count = tuples.tuple_count.saturating_mul(ENCODED_TUPLE_BYTES) / pass_count;
-            let budget = &session.agent.budgets.reply_memory;
+            let budget = &session.resources.budgets.reply_memory;
             let reserve = budget.reserve(session.get_rank(), byte_count);
             if let Ok(Ok(reservation)) = timeout(PASS_MEMORY_TIMEOUT, reserve).await {
                 let first_index = self.index - self.index % self.count_per_pass;
@@ -212,7 +169,7 @@ impl ReadPartition {
     ) -> Arc<PartitionScan> {
         let scan = Arc::new(PartitionScan {
             indexes,
-            max_bytes: call.session.agent.budgets.working_memory.get_capacity(),
+            max_bytes: call.session.resources.budgets.working_memory.get_capacity(),
             state: Mutex::default(),
             has_changed: Notify::new(),
             abandoned: CancellationToken::new(),
@@ -220,7 +177,7 @@ impl ReadPartition {
             reservation,
         });
         let task = self.run_scan(call.clone(), key, scan.clone());
-        call.session.agent.spawn(task);
+        call.session.resources.spawn(task);
         scan
     }
 
@@ -257,7 +214,7 @@ impl ReadPartition {
         if scan.reservation.is_some() {
             let pulled_indexes = scan.pulled_indexes.subscribe();
             let leaf = Arc::downgrade(&call.session.leaf);
-            let budget = call.session.agent.budgets.reply_memory.clone();
+            let budget = call.session.resources.budgets.reply_memory.clone();
             let call_number = call.number;
             // The next pass, and the end of the session, must be able to free the partitions earlier.
             drop((scan, call));
@@ -287,7 +244,7 @@ impl PartitionScan {
 
     /// Fails once the scan's only pull has been abandoned.
     async fn reserve_permit(&self, call: &NodeCall) -> Result<Reservation, GapReason> {
-        let budget = &call.session.agent.budgets.partition_scans;
+        let budget = &call.session.resources.budgets.partition_scans;
         let reserve = budget.reserve(call.session.get_rank(), 1);
         (run_until(reserve, self.abandoned.cancelled()).await).unwrap_or(Err(GapReason::Deadline))
     }

@@ -1,7 +1,6 @@
 //! Sends selected tuples to the coordinator, in the frames of the reply.
 
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, SelectionKey};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, SelectionKey};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, tag_struct};

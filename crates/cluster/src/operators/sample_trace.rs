@@ -2,8 +2,7 @@
 
 use super::fetch_traces::FetchedLines;
 use super::measure_traces::measure_traces;
-use super::{Operator, Reply};
-use crate::leaf::{Leaf, NodeCall, TraceSet};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
 use insitu_join::links::Member;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::Line;

@@ -1,10 +1,11 @@
 //! Selects and counts each node's tuples for the join. With a filter, that is the semi-join.
 
 use super::list_keyless_ids::{KeylessIds, ListKeylessIds};
-use super::{Operator, Reply};
 use crate::fanout::RelayKind;
-use crate::leaf::{ENCODED_TUPLE_BYTES, IdPartition, Leaf, NodeCall, SelectionKey, Slicing};
-use bytes::Bytes;
+use crate::leaf::{
+    ENCODED_TUPLE_BYTES, IdPartition, Leaf, NodeCall, Operator, Reply, SelectionKey,
+    SemiJoinFilter, Slicing,
+};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, NodeIndex, tag_struct};
@@ -39,17 +40,6 @@ tag_struct!(SelectTuples {
     4: max_inline_tuples,
     5: max_relayed_tuples,
     6: max_region_tuples,
-});
-
-/// Drops the tuples without one of `source_steps` whose trace is not in `encoded_ids`.
-#[derive(Clone)]
-pub(crate) struct SemiJoinFilter {
-    pub source_steps: StepMask,
-    pub encoded_ids: Bytes,
-}
-tag_struct!(SemiJoinFilter {
-    1: source_steps,
-    2: encoded_ids
 });
 
 #[derive(Clone, Debug)]

@@ -24,7 +24,7 @@ impl Manifest {
             let is_plausible = corrected
                 <= state
                     .report_time
-                    .saturating_add(self.session.agent.config.clock_skew);
+                    .saturating_add(self.session.resources.config.clock_skew);
             let corrected = if is_plausible {
                 corrected.min(state.report_time)
             } else {
@@ -41,7 +41,7 @@ impl Manifest {
         let last_time = list_times().max()?;
         (last_time > since).then(|| Window {
             since,
-            until: last_time.saturating_add(self.session.agent.config.clock_skew),
+            until: last_time.saturating_add(self.session.resources.config.clock_skew),
         })
     }
 
@@ -60,6 +60,6 @@ impl Manifest {
     pub fn is_window_open(&self) -> bool {
         let started = self.session.start.parameters.started;
         self.session.get_request().window.until
-            > started.saturating_add(self.session.agent.config.clock_skew)
+            > started.saturating_add(self.session.resources.config.clock_skew)
     }
 }

@@ -57,8 +57,8 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
 fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
     let mut coverage = pass.manifest.build_coverage();
     if pass.manifest.is_window_open() {
-        let end =
-            (pass.manifest.find_snapshot_end()).unwrap_or(pass.session.agent.runtime.get_time());
+        let end = (pass.manifest.find_snapshot_end())
+            .unwrap_or(pass.session.resources.runtime.get_time());
         coverage.window.until = coverage.window.until.min(end.max(coverage.window.since));
     }
     let statement = &pass.session.leaf.statement;
@@ -95,7 +95,13 @@ pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &
     let spec = spec.clone();
     let coverage = build_row_coverage(pass);
     let build_rows = move || aggregate.list_rows(&spec, &coverage);
-    match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, build_rows).await {
+    match run_blocking(
+        &*pass.session.resources.runtime,
+        JobKind::Compute,
+        build_rows,
+    )
+    .await
+    {
         Ok((rows, notice)) => {
             pass.summary.notices.extend(notice);
             pass.emit(rows.into_iter().map(Record::Row)).await

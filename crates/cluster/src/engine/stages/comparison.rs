@@ -172,7 +172,7 @@ async fn emit_differences(pass: &mut Pass<'_>, matches: Features, baseline: Feat
         };
         rank_differences(matches, baseline, (query, &leaf.statement.list_filters()))
     };
-    let rows = match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, rank).await {
+    let rows = match run_blocking(&*pass.session.resources.runtime, JobKind::Compute, rank).await {
         Ok(rows) => rows,
         Err(reason) => return pass.truncate_for(reason),
     };

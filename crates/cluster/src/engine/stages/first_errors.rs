@@ -106,7 +106,12 @@ async fn read_first_errors(
         let find_value = |trace| find_first_error_value(outlines.remove(&trace)?, &clocks);
         Vec::from_iter(traces.into_iter().map(find_value))
     };
-    run_blocking(&*pass.session.agent.runtime, JobKind::Compute, list_values).await
+    run_blocking(
+        &*pass.session.resources.runtime,
+        JobKind::Compute,
+        list_values,
+    )
+    .await
 }
 
 fn find_first_error_value(events: Vec<OutlineEvent>, clocks: &Clocks) -> Option<Bytes> {

@@ -5,8 +5,8 @@
 
 use super::members::{Members, find_members};
 use crate::engine::pass::Pass;
+use crate::leaf::{Reply, ReplyMerger};
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
-use crate::operators::{Reply, ReplyMerger};
 use insitu_join::links::{LinkGraph, Member};
 use insitu_protocol::NodeIndex;
 use std::collections::{BTreeMap, BTreeSet};

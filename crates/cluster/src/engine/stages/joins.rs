@@ -1,25 +1,28 @@
 //! Joins the selected tuples, on the coordinator or on owners.
 
 use super::selections::{Selections, select_again};
-use super::timelines::build_matcher;
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::{PROGRESS_PERIOD, Pass};
 use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::plan_shuffle;
 use crate::engine::presence::{PresenceCase, choose_presence_steps};
-use crate::leaf::ENCODED_TUPLE_BYTES;
+use crate::leaf::{ENCODED_TUPLE_BYTES, Presence};
 use crate::operators::join_partition::{
     Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory, join_batches,
 };
-use crate::operators::read_partition::{Presence, ReadPartition, SelectedTuples};
+use crate::operators::read_partition::{ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::NodeTuples;
+use insitu_join::Clocks;
 use insitu_join::JoinResult;
 use insitu_join::presence::has_exact_times;
 use insitu_model::coverage::{GapReason, Round};
+use insitu_protocol::NodeIndex;
 use insitu_protocol::runtime::{run_until, run_with};
+use insitu_protocol::timelines::Matcher;
 use insitu_query::Micros;
 use insitu_query::pattern::{Pattern, StepMask};
+use insitu_query::time::Window;
 use tokio::time::{Instant, sleep};
 
 /// The winners that all owners together return from one join. An export joins again for each such page.
@@ -326,4 +329,34 @@ async fn join_on_owners(
         }
     }
     Ok(results)
+}
+
+/// The matcher of the manifest as it is now, with the clocks of `nodes`, or else of all.
+pub(super) fn build_matcher(
+    pass: &Pass<'_>,
+    since: Micros,
+    nodes: Option<&[NodeIndex]>,
+) -> Matcher {
+    let options = &pass.request.options;
+    Matcher {
+        window: Window {
+            since,
+            until: pass.request.window.until,
+        },
+        settled_until: pass
+            .session
+            .start
+            .parameters
+            .get_first_start()
+            .saturating_sub(options.settle),
+        has_gaps: pass.manifest.has_tuple_gaps(),
+        deleted_times: pass.manifest.list_deleted_times(),
+        copy_free_nodes: pass.copy_free_nodes.clone(),
+        clocks: Clocks {
+            skew: options
+                .clock_skew
+                .unwrap_or(pass.session.resources.config.clock_skew),
+            offsets: pass.manifest.list_clock_offsets(nodes),
+        },
+    }
 }

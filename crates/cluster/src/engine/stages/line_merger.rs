@@ -1,8 +1,8 @@
 //! Orders the lines of a search across its pages.
 
 use super::read_ranges::ReadRanges;
-use crate::agent::find_node;
 use crate::operators::find_lines::CompactKey;
+use crate::resources::find_node;
 use foldhash::HashSet;
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::get_log_id;

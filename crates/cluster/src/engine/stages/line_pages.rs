@@ -5,10 +5,10 @@
 
 use super::line_merger::{DeferredLine, LINE_OVERHEAD_BYTES, LineMerger};
 use super::lines::get_line_cursor;
-use crate::agent::admission::Reservation;
 use crate::engine::pass::Pass;
 use crate::operators::find_lines::CompactKey;
 use crate::operators::read_lines::{COPIES_PER_LINE, LineKeys, Lines, MAX_PAGE_BYTES, ReadLines};
+use crate::resources::admission::Reservation;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::{Line, LineKey, Record};
 use insitu_model::request::Operation;
@@ -37,7 +37,7 @@ impl<'a> LinePager<'a> {
             // The request names its only key, so its nodes read no others.
             _ => u64::MAX,
         };
-        let budget = &pass.session.agent.budgets.working_memory;
+        let budget = &pass.session.resources.budgets.working_memory;
         LinePager {
             merger: LineMerger::new(context, &pass.session.inventory, max_stored_bytes),
             key_reservation: budget

@@ -1,11 +1,11 @@
 //! Line search: finds the keys of the newest matches, and reads only those lines.
 
 use super::line_pages::LinePager;
-use crate::agent::find_node;
 use crate::engine::pass::Pass;
 use crate::engine::plan::NodeScope;
 use crate::operators::count_lines::{CountLines, LineCounts};
 use crate::operators::find_lines::{CompactKey, FindLines, KeyPage};
+use crate::resources::find_node;
 use insitu_model::record::LineKey;
 use insitu_protocol::{NodeIndex, ResumeCursor, ToClient};
 use insitu_query::Micros;

@@ -9,8 +9,7 @@ use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::{MAX_SOURCE_TUPLES, plan_link_shuffle, should_link_from_source};
-use crate::leaf::{IdPartition, MAX_COORDINATOR_IDS, SelectionKey};
-use crate::operators::Operator;
+use crate::leaf::{IdPartition, MAX_COORDINATOR_IDS, Operator, SelectionKey};
 use crate::operators::add_links::AddLinks;
 use crate::operators::find_links::{FindLinks, decode_link_frames};
 use crate::operators::join_partition::borrow_batches;
@@ -239,7 +238,7 @@ async fn link_on_coordinator(
     lists.extend(pass.gather(operator, targets).await.output);
     let listed_ids = ListedIds::decode(&lists)?;
     let graph = find_parents(pass, selections, listed_ids.list_ids(), window).await?;
-    let runtime = &*pass.session.agent.runtime;
+    let runtime = &*pass.session.resources.runtime;
     let (arguments, graph) = listed_ids.encode_links(runtime, graph).await?;
     send_links(pass, selections, arguments, graph).await;
     Ok(())

@@ -8,11 +8,10 @@ use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, SemiJoinPlan};
 use crate::engine::planner::{plan_inline_tuples, plan_region_tuples, plan_semi_join};
-use crate::leaf::SelectionKey;
-use crate::operators::Reply;
+use crate::leaf::{Reply, SelectionKey, SemiJoinFilter};
 use crate::operators::join_partition::borrow_batches;
 use crate::operators::read_tuples::ReadTuples;
-use crate::operators::select_tuples::{NodeTuples, SelectTuples, SemiJoinFilter};
+use crate::operators::select_tuples::{NodeTuples, SelectTuples};
 use insitu_join::{
     IdFilter, choose_source_steps, could_match, list_source_steps, read_fingerprints,
 };
@@ -168,7 +167,13 @@ pub(super) async fn select_within_budget(
     counted: Selections,
 ) -> Selections {
     let window = pass.request.window;
-    let max_count = pass.session.agent.config.limits.borrow().max_join_tuples;
+    let max_count = pass
+        .session
+        .resources
+        .config
+        .limits
+        .borrow()
+        .max_join_tuples;
     let mut selections = prepare_join(pass, pattern, counted.clone()).await;
     let has_estimate = pass.context.early_revisions.lock().estimate.is_some();
     if selections.count_tuples() > max_count && !has_estimate && !pass.context.is_due() {
@@ -382,7 +387,7 @@ async fn build_filter(
     };
     let encoded_ids = match plan.kind == SemiJoin::Bloom && byte_count <= MAX_QUICK_BUILD_BYTES {
         true => build(),
-        false => run_blocking(&*pass.session.agent.runtime, JobKind::Compute, build)
+        false => run_blocking(&*pass.session.resources.runtime, JobKind::Compute, build)
             .await
             .ok()?,
     };

@@ -2,10 +2,10 @@
 
 use super::line_pages::read_all_lines;
 use super::lines::accept_line_counts;
-use crate::agent::find_node;
 use crate::engine::pass::Pass;
 use crate::operators::count_templates::CountTemplates;
 use crate::operators::find_lines::CompactKey;
+use crate::resources::find_node;
 use insitu_model::causes::templates::{TemplateRow, TemplateStats};
 use insitu_model::coverage::{Coverage, GapReason};
 use insitu_model::record::{Line, LineKey, Record};
@@ -33,11 +33,11 @@ pub(super) async fn list_templates(
     accept_line_counts(pass, &output.counts);
     let count_error = output.templates.count_error;
     let rank = move || output.templates.into_ranked();
-    let mut ranked = match run_blocking(&*pass.session.agent.runtime, JobKind::Compute, rank).await
-    {
-        Ok(ranked) => ranked,
-        Err(reason) => return pass.truncate_for(reason),
-    };
+    let mut ranked =
+        match run_blocking(&*pass.session.resources.runtime, JobKind::Compute, rank).await {
+            Ok(ranked) => ranked,
+            Err(reason) => return pass.truncate_for(reason),
+        };
     let extents = ranked.iter().map(|(_, stats)| Window {
         since: stats.first_seen,
         until: stats.newest.time + 1,

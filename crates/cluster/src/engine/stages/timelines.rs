@@ -1,21 +1,21 @@
 //! The fetch round: collects the winners' lines from every node within a byte budget, and forwards them.
 
 use super::incremental_fetch::IncrementalFetch;
+use super::joins::build_matcher;
 use super::members::{Members, find_members, find_traces_of_id};
 use super::resumption::{has_unordered_ties, skip_preceding_matches};
 use crate::engine::pass::Pass;
-use crate::leaf::TraceSet;
+use crate::leaf::{Operator, Reply, TraceSet};
 use crate::operators::fetch_step_events::FetchStepEvents;
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use crate::operators::measure_traces::MeasureTraces;
 use crate::operators::sample_trace::SampleTrace;
-use crate::operators::{Operator, Reply};
 use insitu_join::links::{LinkGraph, Member};
-use insitu_join::{Clocks, TraceEvent, Verdict, Winner, find_match_with_any_duration};
+use insitu_join::{TraceEvent, Verdict, Winner, find_match_with_any_duration};
 use insitu_model::request::Operation;
+use insitu_protocol::ResumeCursor;
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_protocol::timelines::{Matcher, SampledMatch, TimelinePage, TraceSize};
-use insitu_protocol::{NodeIndex, ResumeCursor};
 use insitu_query::Micros;
 use insitu_query::ids::KEY_RANK;
 use insitu_query::time::Window;
@@ -31,36 +31,6 @@ const PAGE_BYTES: u64 = 24 << 20;
 const MAX_TRACE_BYTES: u64 = 80 << 20;
 /// More traces with one match time are ordered by fingerprint instead of ID.
 pub(super) const MAX_TIED_TRACES: usize = 20_000;
-
-/// The matcher of the manifest as it is now, with the clocks of `nodes`, or else of all.
-pub(super) fn build_matcher(
-    pass: &Pass<'_>,
-    since: Micros,
-    nodes: Option<&[NodeIndex]>,
-) -> Matcher {
-    let options = &pass.request.options;
-    Matcher {
-        window: Window {
-            since,
-            until: pass.request.window.until,
-        },
-        settled_until: pass
-            .session
-            .start
-            .parameters
-            .get_first_start()
-            .saturating_sub(options.settle),
-        has_gaps: pass.manifest.has_tuple_gaps(),
-        deleted_times: pass.manifest.list_deleted_times(),
-        copy_free_nodes: pass.copy_free_nodes.clone(),
-        clocks: Clocks {
-            skew: options
-                .clock_skew
-                .unwrap_or(pass.session.agent.config.clock_skew),
-            offsets: pass.manifest.list_clock_offsets(nodes),
-        },
-    }
-}
 
 /// The first round reads the lines that have `trace_id` itself, which are all unless some ID is linked.
 pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
@@ -464,7 +434,7 @@ impl Fetch<'_, '_> {
                 found: Some(found),
             })
         };
-        let result = run_blocking(&*session.agent.runtime, JobKind::Compute, find).await;
+        let result = run_blocking(&*session.resources.runtime, JobKind::Compute, find).await;
         result.ok().flatten().unwrap_or_default()
     }
 

@@ -3,11 +3,11 @@
 use super::aggregates::emit_rows;
 use super::estimates::add_estimate;
 use super::first_errors::group_by_timelines;
-use super::joins::{JoinPage, join_tuples};
+use super::joins::{JoinPage, build_matcher, join_tuples};
 use super::newest_range::join_counted;
 use super::resumption::skip_preceding_matches;
 use super::selections::{Selections, count_tuples};
-use super::timelines::{build_matcher, emit_winners};
+use super::timelines::emit_winners;
 use crate::engine::pass::Pass;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_protocol::timelines::Matcher;

@@ -11,11 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 const MAX_QUERIES_PER_USER: usize = 1 << 16;
 
 /// The expiry of a signed query, and its ID.
-pub(super) type QueryKey = (Micros, u64);
+pub(crate) type QueryKey = (Micros, u64);
 
 /// By user, because expiries are on the user's clock, and one user's load must not affect another.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct UsedQueries(BTreeMap<String, UserQueries>);
+pub(crate) struct UsedQueries(BTreeMap<String, UserQueries>);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct UserQueries {

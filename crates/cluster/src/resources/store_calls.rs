@@ -1,10 +1,8 @@
-//! Runs blocking calls to the log store, and measures how long they have made no progress.
+//! Measures how long blocking calls to the log store have made no progress.
 
-use super::Leaf;
 use crate::liveness::Observation;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
-use insitu_protocol::runtime::{JobKind, run_blocking};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,40 +22,19 @@ struct StoreCall {
     stall: Option<(u64, Duration)>,
 }
 
-struct Registration {
+pub(crate) struct Registration {
     calls: Arc<StoreCalls>,
     number: u64,
 }
 
 /// Follows the store calls of one query.
-pub(super) struct StoreWatch {
+pub(crate) struct StoreWatch {
     calls: Arc<StoreCalls>,
     work: Arc<Work>,
     /// Of the calls that ran before. Scans share threads, so a call that waits behind one that advances is not silent.
     earlier_works: Vec<Arc<Work>>,
     progress: u64,
     silence: Duration,
-}
-
-impl Leaf {
-    /// Runs `job` on a blocking thread. A panic in it becomes [`GapReason::Failed`].
-    pub async fn call_store<T: Send + 'static>(
-        self: &Arc<Self>,
-        job: impl FnOnce(&Leaf) -> Result<T, GapReason> + Send + 'static,
-    ) -> Result<T, GapReason> {
-        let registration = self.agent.store_calls.register(self.work.clone())?;
-        let leaf = self.clone();
-        let run_job = move || {
-            let _registration = registration;
-            job(&leaf)
-        };
-        run_blocking(
-            &*self.agent.runtime,
-            JobKind::Store(self.work.clone()),
-            run_job,
-        )
-        .await?
-    }
 }
 
 impl StoreCall {
@@ -69,7 +46,7 @@ impl StoreCall {
 }
 
 impl StoreCalls {
-    fn register(self: &Arc<Self>, work: Arc<Work>) -> Result<Registration, GapReason> {
+    pub fn register(self: &Arc<Self>, work: Arc<Work>) -> Result<Registration, GapReason> {
         let mut calls = self.0.lock();
         if calls
             .values()
@@ -87,7 +64,7 @@ impl StoreCalls {
         })
     }
 
-    pub(super) fn watch(self: &Arc<Self>, work: Arc<Work>) -> StoreWatch {
+    pub fn watch(self: &Arc<Self>, work: Arc<Work>) -> StoreWatch {
         let earlier_works = self
             .0
             .lock()

@@ -8,10 +8,9 @@
 //! The coordinator derives each node's token from the query's secret. A token travels in its node's [`Target`], so a
 //! relay learns only those of its own targets.
 
-use super::Agent;
-use super::session::{Refusal, Session};
+use super::{Refusal, Session};
 use crate::fanout::Route;
-use crate::leaf::is_pulled;
+use crate::resources::{Resources, find_node};
 use bytes::Bytes;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::{Call, Delegation, NodeIndex, Query, Target};
@@ -46,14 +45,14 @@ impl Access {
 ///
 /// The usual tree is that of this node's own inventory, since the user has not signed the query's. If the two differ,
 /// the refusal makes the root try another route, with a permit.
-pub(super) fn check_first_call(
-    agent: &Agent,
+pub(crate) fn check_first_call(
+    resources: &Resources,
     query: &Query,
     coordinator: NodeIndex,
     caller: Option<&str>,
     call: &Call,
 ) -> Result<(), Refusal> {
-    let inventory = agent.verifier.get_inventory();
+    let inventory = resources.verifier.get_inventory();
     let get_name = |node: NodeIndex| Some(inventory.nodes.get(node as usize)?.name.as_str());
     if get_name(coordinator) != Some(&query.coordinator) {
         let cause = "the coordinator differs from the signed one";
@@ -62,8 +61,8 @@ pub(super) fn check_first_call(
     if caller == Some(&query.coordinator) {
         return Ok(());
     }
-    let is_allowed = super::find_node(&inventory, &agent.config.node).is_some_and(|own_node| {
-        let topology = agent.get_topology(&inventory, inventory.nodes.len());
+    let is_allowed = find_node(&inventory, &resources.config.node).is_some_and(|own_node| {
+        let topology = resources.get_topology(&inventory, inventory.nodes.len());
         let is_flat = query.request.options.plan.flat_fan_out;
         let mut ancestors = topology
             .list_ancestors(coordinator, own_node, is_flat)
@@ -95,7 +94,7 @@ impl Session {
     /// Checks the token of `call` if this node is a target. A first call must have passed [`check_first_call`].
     ///
     /// Other targets check their own tokens, so a later call needs none in order to be relayed.
-    pub(super) fn check_token(&self, call: &Call) -> Result<(), GapReason> {
+    pub fn check_token(&self, call: &Call, is_pulled: bool) -> Result<(), GapReason> {
         let is_own = |target: &&Target| target.node == self.own_node;
         for target in call.targets.iter().filter(is_own) {
             if call.number == 0 {
@@ -109,7 +108,7 @@ impl Session {
                 if let Some(tokens) = pull_tokens.filter(|tokens| !tokens.is_empty()) {
                     self.access.pull_tokens.get_or_init(|| tokens.clone());
                 }
-            } else if !(is_pulled(&call.task) && are_equal(target.token, derive_own_pull_token())) {
+            } else if !(is_pulled && are_equal(target.token, derive_own_pull_token())) {
                 return Err(GapReason::Unauthorized);
             }
         }
@@ -117,7 +116,7 @@ impl Session {
     }
 
     /// What an owner needs in order to pull from every node.
-    pub(super) fn build_owner_delegation(&self) -> Option<Delegation> {
+    pub fn build_owner_delegation(&self) -> Option<Delegation> {
         let secret = self.access.secret.as_ref()?;
         let derive_token = |node| derive_pull_token(secret.derive_token(node), self.query.id, node);
         let nodes = 0..self.start.parameters.node_count;
@@ -130,7 +129,7 @@ impl Session {
 
     /// Gives `call` what the callee at the end of `route` and its targets will check, and nothing more. Only the root of
     /// a tree adds tokens: a relay passes on those of its caller.
-    pub(super) fn add_credentials(&self, route: Route, call: &mut Call, is_root: bool) {
+    pub fn add_credentials(&self, route: Route, call: &mut Call, is_root: bool) {
         let secret = self.access.secret.as_ref().filter(|_| is_root);
         if is_root {
             let pull_tokens = self.access.pull_tokens.get();

@@ -12,7 +12,7 @@ const CPU_SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 const MIN_CPU_SHARE: f64 = 0.1;
 /// For this long after a report, a user's next query on this coordinator waits until the previous one has ended or has
 /// run for this long.
-pub(super) const THROTTLE_DURATION: Duration = Duration::from_secs(3);
+pub(crate) const THROTTLE_DURATION: Duration = Duration::from_secs(3);
 
 /// The queries that wait for this node's processor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub(crate) enum Backlog {
 }
 
 #[derive(Default)]
-pub(super) struct Overload {
+pub(crate) struct Overload {
     /// The time of the last sample, and the process's CPU time then.
     cpu_sample: Option<(Instant, Duration)>,
     is_computing: bool,

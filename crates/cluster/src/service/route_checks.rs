@@ -1,12 +1,12 @@
 //! Both ends of a route check, which tells whether an agent answers on a route. It needs no session.
 
-use super::Agent;
 use crate::fanout::{Route, RouteChecker, Routes};
+use crate::resources::Resources;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use insitu_protocol::{Hello, NodeIndex, ToCaller, Wire};
 
-impl RouteChecker for Agent {
+impl RouteChecker for Resources {
     fn get_routes(&self) -> &Routes {
         &self.routes
     }
@@ -36,7 +36,7 @@ impl RouteChecker for Agent {
 }
 
 pub(super) async fn answer_route_check(
-    agent: &Agent,
+    resources: &Resources,
     forward_to: Option<NodeIndex>,
     mut wire: Wire,
 ) {
@@ -46,7 +46,7 @@ pub(super) async fn answer_route_check(
             biased;
             // The caller sends nothing more, so this is the end of its search.
             _ = wire.reader.receive_frame() => false,
-            works = agent.check_route(Route::new_direct(node)) => works,
+            works = resources.check_route(Route::new_direct(node)) => works,
         },
     };
     if works {

@@ -1,6 +1,6 @@
 //! The exchange of inventories with a client: whichever has the older one gets the other's.
 
-use crate::agent::Agent;
+use crate::resources::Resources;
 use insitu_protocol::{FromClient, InventoryVersion, ToClient, Wire, WireError};
 use insitu_transport::MAX_INVENTORY_BYTES;
 use std::time::Duration;
@@ -11,14 +11,14 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The coordinator's half of the exchange, before it starts the query of a client with `client_version`. Returns
 /// whether the client has interrupted the query meanwhile. On an error the query must not start.
 pub(crate) async fn synchronize_inventory(
-    agent: &Agent,
+    resources: &Resources,
     wire: &mut Wire,
     client_version: InventoryVersion,
 ) -> Result<bool, WireError> {
-    let serial = agent.verifier.get_inventory().serial;
+    let serial = resources.verifier.get_inventory().serial;
     let mut is_interrupted = false;
     if client_version.serial < serial {
-        let message = ToClient::Inventory(agent.verifier.export_inventory().into());
+        let message = ToClient::Inventory(resources.verifier.export_inventory().into());
         let send = timeout(TRANSFER_TIMEOUT, wire.writer.send(&message));
         send.await.map_err(|_| WireError::Closed)??;
     } else if client_version.serial > serial {
@@ -35,12 +35,12 @@ pub(crate) async fn synchronize_inventory(
             }
         };
         let signed_inventory = timeout(TRANSFER_TIMEOUT, receive).await;
-        agent
+        resources
             .membership
             .import_inventory(&signed_inventory.map_err(|_| WireError::Closed)??);
         wire.reader.max_message_bytes = usual_limit;
     }
-    if agent.membership.is_replaced() {
+    if resources.membership.is_replaced() {
         let cause = "the node has moved to another address; if this is its machine, install its new files and restart its agent";
         wire.writer.send(&ToClient::Error(cause.into())).await?;
         return Err(WireError::Closed);

@@ -98,7 +98,7 @@ impl AggregateMemory {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::agent::admission::Budgets;
+    use crate::resources::admission::Budgets;
     use futures::FutureExt;
 
     #[test]

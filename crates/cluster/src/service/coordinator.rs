@@ -1,12 +1,13 @@
 //! The coordinator's side of a client's channel: admission, heartbeats, records, and cancellation.
 
-use crate::agent::access::Access;
-use crate::agent::inventory_exchange::synchronize_inventory;
-use crate::agent::session::{Refusal, Session, VerifiedQuery};
-use crate::agent::sessions::Attachment;
-use crate::agent::{Agent, find_node};
+use super::agent::Agent;
 use crate::engine::{ResultWriter, build_refusal, run_query};
 use crate::liveness::Contact;
+use crate::resources::{Resources, find_node};
+use crate::service::inventory_exchange::synchronize_inventory;
+use crate::session::access::Access;
+use crate::session::table::Attachment;
+use crate::session::{Refusal, Session, VerifiedQuery};
 use bytes::Bytes;
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::GapReason;
@@ -32,8 +33,8 @@ use tokio_util::sync::CancellationToken;
 /// A client that reads nothing for its query's timeout, or at least this long, loses its coordinator.
 const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(crate) async fn serve_client(
-    agent: &Arc<Agent>,
+pub(super) async fn serve_client(
+    agent: &Agent,
     user: &str,
     signed_query: Bytes,
     hedge: ClientHedge,
@@ -41,12 +42,13 @@ pub(crate) async fn serve_client(
     secret: Bytes,
     mut wire: Wire,
 ) {
+    let resources = &agent.resources;
     let (output, receiver) = ResultWriter::create_queue();
     let interrupt = CancellationToken::new();
-    let (verified, secret) = match verify_query(agent, user, &signed_query, &secret) {
+    let (verified, secret) = match verify_query(resources, user, &signed_query, &secret) {
         Ok(verified) => verified,
         Err(Refusal { reason, cause }) => {
-            agent.record_refusal(user, &cause);
+            resources.record_refusal(user, &cause);
             let message = match reason {
                 GapReason::Version => ToClient::Outdated(cause),
                 _ => ToClient::Error(cause),
@@ -54,7 +56,7 @@ pub(crate) async fn serve_client(
             return wire.writer.send(&message).await.unwrap_or_default();
         }
     };
-    if hedge.may_decline && agent.peers.is_own_host_saturated() {
+    if hedge.may_decline && resources.peers.is_own_host_saturated() {
         return wire
             .writer
             .send(&ToClient::Saturated)
@@ -62,7 +64,7 @@ pub(crate) async fn serve_client(
             .unwrap_or_default();
     }
     if let Some(version) = client_inventory {
-        match synchronize_inventory(agent, &mut wire, version).await {
+        match synchronize_inventory(resources, &mut wire, version).await {
             Ok(true) => interrupt.cancel(),
             Ok(false) => {}
             Err(_) => return,
@@ -73,7 +75,7 @@ pub(crate) async fn serve_client(
         mut reader,
     } = wire;
     let (request, query_id) = (verified.query.request.clone(), verified.query.id);
-    let inventory = agent.verifier.get_inventory();
+    let inventory = resources.verifier.get_inventory();
     let find_coordinator = |name: &String| find_node(&inventory, name);
     let silent_nodes = Vec::from_iter(
         hedge
@@ -110,14 +112,14 @@ pub(crate) async fn serve_client(
                     .await;
                     drop(attachment);
                 };
-                return agent.runtime.run_on_engine_thread(Box::pin(run)).await;
+                return resources.runtime.run_on_engine_thread(Box::pin(run)).await;
             }
             Err(refusal) => refusal,
         };
-        agent.record_refusal(user, &refusal.cause);
+        resources.record_refusal(user, &refusal.cause);
         let message = match refusal.reason {
             GapReason::Overloaded | GapReason::Deadline => {
-                ToClient::Records(vec![build_refusal(agent, &request, refusal)])
+                ToClient::Records(vec![build_refusal(resources, &request, refusal)])
             }
             _ => ToClient::Error(refusal.cause),
         };
@@ -127,13 +129,19 @@ pub(crate) async fn serve_client(
     let wait_until_blocked = || {
         let wait_for_waiters = async {
             sleep(BLOCKED_WRITE_TIMEOUT).await;
-            agent.budgets.wait_until_blocking(query_id).await;
+            resources.budgets.wait_until_blocking(query_id).await;
         };
         timeout(write_timeout, wait_for_waiters)
     };
     let polled = Notify::new();
     let write = run_with(
-        write_messages(agent, &mut writer, receiver, &polled, wait_until_blocked),
+        write_messages(
+            resources,
+            &mut writer,
+            receiver,
+            &polled,
+            wait_until_blocked,
+        ),
         admit_and_run,
     );
     run_until(
@@ -144,12 +152,12 @@ pub(crate) async fn serve_client(
 }
 
 fn verify_query(
-    agent: &Agent,
+    resources: &Resources,
     user: &str,
     signed_query: &[u8],
     secret: &[u8],
 ) -> Result<(VerifiedQuery, QuerySecret), Refusal> {
-    let verified = VerifiedQuery::verify(agent, signed_query)?;
+    let verified = VerifiedQuery::verify(resources, signed_query)?;
     if verified.user != user {
         return Err(Refusal::new(
             GapReason::Unauthorized,
@@ -163,7 +171,7 @@ fn verify_query(
 }
 
 async fn start_session(
-    agent: &Arc<Agent>,
+    agent: &Agent,
     verified: VerifiedQuery,
     signed_query: Bytes,
     secret: QuerySecret,
@@ -171,21 +179,24 @@ async fn start_session(
     elapsed: Micros,
     interrupt: CancellationToken,
 ) -> Result<Attachment, Refusal> {
+    let Agent {
+        resources,
+        sessions,
+    } = agent;
     let request = &verified.query.request;
     if let Some(resume) = &verified.query.resume
-        && agent.cancelled_queries.contains(resume.lost.query_id)
+        && resources.cancelled_queries.contains(resume.lost.query_id)
     {
         let cause = "the query was cancelled";
         return Err(Refusal::new(GapReason::Deadline, cause));
     }
-    let limits = agent.config.limits.borrow().clone();
-    let is_stalled = |node| !agent.peers.is_responsive(node) || silent_nodes.contains(&node);
+    let limits = resources.config.limits.borrow().clone();
+    let is_stalled = |node| !resources.peers.is_responsive(node) || silent_nodes.contains(&node);
     // A resumed query was admitted by its first coordinator, and the user has a part of its result.
     let user_share = match is_administrative(&request.operation) || verified.query.resume.is_some()
     {
         true => 0,
-        false => agent
-            .sessions
+        false => sessions
             .admit(&verified.user, is_stalled)
             .await
             .ok_or_else(|| {
@@ -196,8 +207,8 @@ async fn start_session(
                 Refusal::new(GapReason::Overloaded, cause)
             })?,
     };
-    let (inventory, version) = agent.membership.get_inventory();
-    let started = agent.runtime.get_time();
+    let (inventory, version) = resources.membership.get_inventory();
+    let started = resources.runtime.get_time();
     let default_stall_timeout = Micros::try_from(limits.stall_timeout_ms).unwrap_or(Micros::MAX);
     let mut stall_timeout = request
         .options
@@ -210,7 +221,7 @@ async fn start_session(
             .min(stall_timeout / 3);
     }
     let parameters = Parameters {
-        coordinator: find_node(&inventory, &agent.config.node).unwrap_or(NodeIndex::MAX),
+        coordinator: find_node(&inventory, &resources.config.node).unwrap_or(NodeIndex::MAX),
         inventory: version,
         node_count: inventory.nodes.len() as u32,
         started,
@@ -227,13 +238,14 @@ async fn start_session(
             window,
         }],
     });
-    agent
+    resources
         .config
         .metrics
         .coordinated_query_count
         .fetch_add(1, Relaxed);
     Session::open(
-        agent,
+        resources,
+        sessions,
         verified,
         Start {
             signed_query,
@@ -284,7 +296,7 @@ async fn read_messages(
 /// Returns after the last message, when the client has gone, or when `wait_until_blocked` outruns a write. The client
 /// then resumes from its cursor.
 async fn write_messages<Blocked: Future>(
-    agent: &Agent,
+    resources: &Resources,
     writer: &mut WireWriter,
     mut messages: mpsc::Receiver<Outgoing>,
     polled: &Notify,
@@ -295,7 +307,7 @@ async fn write_messages<Blocked: Future>(
     loop {
         let byte_count = writer.byte_count - paced_bytes;
         if !writer.is_loopback() {
-            let mut pause = pin!(agent.wait_for_send_rate(paced_bytes, byte_count));
+            let mut pause = pin!(resources.wait_for_send_rate(paced_bytes, byte_count));
             while run_until(&mut pause, polled.notified()).await.is_none() {
                 is_sent(run_until(writer.send(&ToClient::Heartbeat), wait_until_blocked()).await)?;
             }

@@ -1,11 +1,13 @@
 //! One node's state for one query, which all of the node's roles in that query share.
 
-use super::access::Access;
-use super::admission::{Rank, Reservation};
-use super::sessions::Attachment;
-use super::{Agent, find_node};
+pub(crate) mod access;
+pub(crate) mod table;
+
 use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
+use crate::resources::admission::{Rank, Reservation};
+use crate::resources::{Resources, find_node};
+use access::Access;
 use insitu_model::coverage::GapReason;
 use insitu_model::request::Request;
 use insitu_protocol::runtime::{JobKind, to_duration};
@@ -21,10 +23,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
+use table::{Attachment, Sessions};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) struct Session {
-    pub agent: Arc<Agent>,
+    pub resources: Arc<Resources>,
+    pub sessions: Arc<Sessions>,
     pub user: String,
     pub query: Query,
     /// Of the user's signature.
@@ -45,7 +49,7 @@ pub(crate) struct Session {
     /// each other's sessions.
     relay_tree: Mutex<Weak<Tree>>,
     /// Of the replies that count towards the send rate.
-    pub(super) sent_bytes: AtomicU64,
+    pub sent_bytes: AtomicU64,
     /// See [`Session::wait_until_recorded`].
     record_number: OnceLock<u64>,
 }
@@ -73,14 +77,14 @@ pub(crate) struct VerifiedQuery {
 }
 
 impl VerifiedQuery {
-    pub fn verify(agent: &Agent, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
-        let verified = agent
+    pub fn verify(resources: &Resources, signed_query: &[u8]) -> Result<VerifiedQuery, Refusal> {
+        let verified = resources
             .verifier
-            .verify_request(signed_query, agent.runtime.get_time());
+            .verify_request(signed_query, resources.runtime.get_time());
         let verified = verified.map_err(|error| Refusal::new(GapReason::Unauthorized, error))?;
         let query: Query =
             decode(&verified.payload).map_err(|error| Refusal::new(GapReason::Version, error))?;
-        let level = agent.config.feature_level;
+        let level = resources.config.feature_level;
         if query.required_level > level {
             let cause = describe_outdated_agent(level, query.required_level);
             return Err(Refusal::new(GapReason::Version, cause));
@@ -103,7 +107,8 @@ impl VerifiedQuery {
 
 impl Session {
     pub fn open(
-        agent: &Arc<Agent>,
+        resources: &Arc<Resources>,
+        sessions: &Arc<Sessions>,
         VerifiedQuery {
             user,
             query,
@@ -116,12 +121,12 @@ impl Session {
     ) -> Result<Attachment, Refusal> {
         let parameters = start.parameters;
         let pin_own_node = |inventory: Arc<Inventory>| {
-            let own_node = find_node(&inventory, &agent.config.node)?;
+            let own_node = find_node(&inventory, &resources.config.node)?;
             let node_count = parameters.node_count;
             (own_node < node_count && node_count as usize <= inventory.nodes.len())
                 .then_some((inventory, own_node))
         };
-        let inventory = agent.membership.pin_inventory(parameters.inventory);
+        let inventory = resources.membership.pin_inventory(parameters.inventory);
         let (inventory, own_node) = inventory.and_then(pin_own_node).ok_or_else(|| {
             Refusal::new(
                 GapReason::Inventory,
@@ -129,9 +134,10 @@ impl Session {
             )
         })?;
         let session = Arc::new(Session {
-            agent: agent.clone(),
+            resources: resources.clone(),
+            sessions: sessions.clone(),
             leaf: Arc::new(Leaf::new(
-                agent,
+                resources,
                 own_node,
                 &query,
                 statement,
@@ -153,13 +159,13 @@ impl Session {
             interrupt,
             access,
         });
-        let attachment = agent.sessions.insert(&session);
+        let attachment = sessions.insert(&session);
         let attachment = attachment.map_err(|reason| {
             Refusal::new(reason, "too many queries, or this one has already ended")
         })?;
         if Arc::ptr_eq(&attachment.session, &session) {
             // It wakes the log's thread, which can wait until the first call is under way.
-            agent.spawn(async move { session.write_audit_event() });
+            resources.spawn(async move { session.write_audit_event() });
         }
         Ok(attachment)
     }
@@ -181,7 +187,7 @@ impl Session {
 
     /// Records the query as served, which must precede this node's first reply.
     pub async fn wait_until_recorded(&self) {
-        let served = &self.agent.served_queries;
+        let served = &self.resources.served_queries;
         let enqueue = || served.enqueue_query(&self.user, (self.expiry, self.query.id));
         served
             .wait_until_written(*self.record_number.get_or_init(enqueue))
@@ -198,7 +204,7 @@ impl Session {
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {
-        self.agent
+        self.resources
             .get_topology(&self.inventory, self.get_nodes().len())
     }
 
@@ -221,7 +227,7 @@ impl Session {
     }
 
     pub async fn reserve_memory(&self, byte_count: u64) -> Result<Reservation, GapReason> {
-        self.agent
+        self.resources
             .budgets
             .working_memory
             .reserve(self.get_rank(), byte_count)
@@ -246,10 +252,10 @@ impl Session {
             end
         });
         if is_first {
-            self.agent.peers.record_end(end, self.stall_timeout);
+            self.resources.peers.record_end(end, self.stall_timeout);
             self.leaf.work.is_cancelled.store(true, Relaxed);
-            self.agent.sessions.mark_used(self);
-            self.agent.sessions.remove(self.query.id, true);
+            self.sessions.mark_used(self);
+            self.sessions.remove(self.query.id, true);
             self.ended.cancel();
         }
     }
@@ -258,10 +264,10 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.leaf.work.is_cancelled.store(true, Relaxed);
-        self.agent.sessions.remove(self.query.id, false);
+        self.sessions.remove(self.query.id, false);
         // Closing the snapshot's files can block like any other access to the disk.
         let leaf = self.leaf.clone();
-        self.agent.runtime.spawn_blocking(
+        self.resources.runtime.spawn_blocking(
             JobKind::Store(leaf.work.clone()),
             Box::new(move || leaf.close_snapshot()),
         );

@@ -2,9 +2,9 @@
 //!
 //! The file is a sequence of values, each behind its length: a [`UsedQueries`], and then the later queries one by one.
 
-use super::Agent;
 use super::used_queries::{QueryKey, UsedQueries};
 use crate::state_file::{decode_state_file, encode_state_file};
+use insitu_protocol::runtime::Runtime;
 use insitu_query::Micros;
 use insitu_trust::{Visibility, write_atomically};
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 type Entry = (String, QueryKey);
 
 /// The queue of [`write_served_queries`].
-pub(super) struct ServedQueries {
+pub(crate) struct ServedQueries {
     /// `None` without a state directory.
     queue: Option<Mutex<Queue>>,
     queued: Notify,
@@ -46,7 +46,7 @@ struct Progress {
     is_overdue: bool,
 }
 
-pub(super) struct QueryFile {
+pub(crate) struct QueryFile {
     path: PathBuf,
     pub queries: UsedQueries,
     /// `None` if the file may end in a partial value.
@@ -84,9 +84,12 @@ impl ServedQueries {
     }
 }
 
-/// Writes the queued queries of `agent` to `file`, for as long as the agent runs.
-pub(super) async fn write_served_queries(agent: &Agent, file: Option<QueryFile>) {
-    let served = &agent.served_queries;
+/// Writes the queued queries of `served` to `file`, for as long as the agent runs.
+pub(crate) async fn write_served_queries(
+    served: &ServedQueries,
+    runtime: &dyn Runtime,
+    file: Option<QueryFile>,
+) {
     let (Some(file), Some(queue)) = (file, &served.queue) else {
         return;
     };
@@ -97,7 +100,7 @@ pub(super) async fn write_served_queries(agent: &Agent, file: Option<QueryFile>)
             let mut queue = queue.lock();
             (std::mem::take(&mut queue.entries), queue.total_count)
         };
-        let (file, now) = (file.clone(), agent.runtime.get_time());
+        let (file, now) = (file.clone(), runtime.get_time());
         // Every reply waits for it, so it must not queue in the scheduler behind long scans.
         tokio::task::spawn_blocking(move || file.lock().add_entries(&entries, now))
             .await

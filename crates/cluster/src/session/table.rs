@@ -4,11 +4,10 @@
 //! fleet's load. A coordinator admits queries by it, and refuses the excess before it costs any other node. A query
 //! that only waits for other nodes is no load.
 
-use super::Agent;
-use super::overload::{Backlog, Overload, THROTTLE_DURATION};
-use super::session::Session;
-use super::used_queries::UsedQueries;
+use super::Session;
 use crate::config::{Limits, Metrics};
+use crate::resources::overload::{Backlog, Overload, THROTTLE_DURATION};
+use crate::resources::used_queries::UsedQueries;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
 use insitu_protocol::NodeIndex;
@@ -64,7 +63,7 @@ struct Entry {
 
 /// Counts a query as load while it exists.
 pub(crate) struct Activity {
-    agent: Arc<Agent>,
+    sessions: Arc<Sessions>,
     query_id: u64,
 }
 
@@ -279,7 +278,7 @@ impl Sessions {
     pub fn mark_used(&self, session: &Session) {
         let (key, now) = (
             (session.expiry, session.query.id),
-            session.agent.runtime.get_time(),
+            session.resources.runtime.get_time(),
         );
         self.table
             .lock()
@@ -287,7 +286,7 @@ impl Sessions {
             .insert(&session.user, key, now);
     }
 
-    pub(super) fn restore_used_queries(&self, used_queries: UsedQueries) {
+    pub fn restore_used_queries(&self, used_queries: UsedQueries) {
         self.table.lock().used_queries = used_queries;
     }
 
@@ -322,9 +321,9 @@ impl Sessions {
 
 impl Activity {
     pub fn new(session: &Session) -> Activity {
-        session.agent.sessions.change_activity(session.query.id, 1);
+        session.sessions.change_activity(session.query.id, 1);
         Activity {
-            agent: session.agent.clone(),
+            sessions: session.sessions.clone(),
             query_id: session.query.id,
         }
     }
@@ -332,7 +331,7 @@ impl Activity {
 
 impl Drop for Activity {
     fn drop(&mut self) {
-        self.agent.sessions.change_activity(self.query_id, -1);
+        self.sessions.change_activity(self.query_id, -1);
     }
 }
 
@@ -358,7 +357,7 @@ impl Entry {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        let sessions = &self.session.agent.sessions;
+        let sessions = &self.session.sessions;
         if let Some(entry) = sessions
             .table
             .lock()

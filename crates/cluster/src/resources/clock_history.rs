@@ -30,7 +30,7 @@ const MAX_MERGE_WIDENING: Micros = 2_000;
 const FILE_NAME: &str = "clock-offsets-v1";
 
 /// The name of `peer` in the history of `own_node`. An offset holds between two machines, so it has both addresses.
-pub(super) fn build_peer_key(inventory: &Inventory, own_node: &str, peer: &str) -> String {
+pub(crate) fn build_peer_key(inventory: &Inventory, own_node: &str, peer: &str) -> String {
     let get_address = |name| inventory.find_node(name).map_or("", |node| &node.address);
     format!("{peer} {} {}", get_address(peer), get_address(own_node))
 }

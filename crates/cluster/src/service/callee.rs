@@ -1,14 +1,15 @@
 //! The receiving end of a link: runs each call of another agent, as a leaf, a relay or a forwarder.
 
-use super::access::{Access, check_first_call};
-use super::services::describe_incomplete_nodes;
-use super::session::{Refusal, Session, VerifiedQuery};
-use super::sessions::Attachment;
-use super::{Agent, find_node};
+use super::agent::Agent;
+use super::incomplete_nodes::describe_incomplete_nodes;
+use super::local_call::{LocalEvent, run_call_with_early_frames};
 use crate::fanout::{RelayKind, Tree, merge_updates};
-use crate::leaf::{LocalEvent, run_call_with_early_frames};
 use crate::liveness::Contact;
-use crate::operators::decode_task;
+use crate::operators::{decode_task, is_pulled};
+use crate::resources::{Resources, find_node};
+use crate::session::access::{Access, check_first_call};
+use crate::session::table::Attachment;
+use crate::session::{Refusal, Session, VerifiedQuery};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, Fuse};
@@ -32,23 +33,27 @@ const IDLE_MARGIN: Duration = Duration::from_secs(5);
 const MIN_OFFERED_BYTES: usize = 256 << 10;
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Open, mut wire: Wire) {
+pub(super) async fn serve_caller(agent: &Agent, caller: &str, mut open: Open, mut wire: Wire) {
+    let Agent {
+        resources,
+        sessions,
+    } = agent;
     if let Some(start) = &mut open.start {
-        start.clock_offset = agent.compose_offset(caller, start.clock_offset.take());
+        start.clock_offset = resources.compose_offset(caller, start.clock_offset.take());
     }
     if let Some(callee) = open.forward_to.take() {
         open.is_forwarded = true;
-        forward_link(agent, callee, open, wire).await.ok();
+        forward_link(resources, callee, open, wire).await.ok();
         return;
     }
-    let attachment = agent.sessions.attach(open.query_id);
+    let attachment = sessions.attach(open.query_id);
     let may_make_first_call = attachment.is_none();
     let attachment = match (attachment, open.start.take()) {
         (Some(attachment), _) => Ok(attachment),
         (None, Some(start)) => open_session(agent, caller, &open, start, &mut wire)
             .await
             .map_err(|refusal| {
-                agent.record_refusal(caller, &refusal.cause);
+                resources.record_refusal(caller, &refusal.cause);
                 refusal.reason
             }),
         // This agent has restarted since the first round, and the snapshot is gone.
@@ -65,13 +70,13 @@ pub(super) async fn serve_caller(agent: &Arc<Agent>, caller: &str, mut open: Ope
 }
 
 async fn forward_link(
-    agent: &Agent,
+    resources: &Resources,
     callee: NodeIndex,
     open: Open,
     mut inbound: Wire,
 ) -> Result<(), GapReason> {
-    let mut outbound = agent
-        .open_wire(&agent.verifier.get_inventory(), callee)
+    let mut outbound = resources
+        .open_wire(&resources.verifier.get_inventory(), callee)
         .await?;
     outbound.writer.send(&Hello::Open(Box::new(open))).await?;
     run_until(
@@ -83,30 +88,36 @@ async fn forward_link(
 }
 
 async fn open_session(
-    agent: &Arc<Agent>,
+    agent: &Agent,
     caller: &str,
     open: &Open,
     start: Start,
     wire: &mut Wire,
 ) -> Result<Attachment, Refusal> {
-    if start.parameters.inventory.serial > agent.verifier.get_inventory().serial
+    let Agent {
+        resources,
+        sessions,
+    } = agent;
+    if start.parameters.inventory.serial > resources.verifier.get_inventory().serial
         && let Ok(Ok(signed)) = timeout(INVENTORY_TIMEOUT, request_inventory(wire)).await
     {
-        agent.membership.import_inventory(&signed);
+        resources.membership.import_inventory(&signed);
     }
-    let verified = VerifiedQuery::verify(agent, &start.signed_query).map_err(|mut refusal| {
-        let started = start.parameters.started;
-        if refusal.reason == GapReason::Unauthorized
-            && agent
-                .verifier
-                .verify_request(&start.signed_query, started)
-                .is_ok()
-            && agent.runtime.get_time().saturating_sub(started) > agent.config.clock_skew
-        {
-            refusal.reason = GapReason::Clock;
-        }
-        refusal
-    })?;
+    let verified =
+        VerifiedQuery::verify(resources, &start.signed_query).map_err(|mut refusal| {
+            let started = start.parameters.started;
+            if refusal.reason == GapReason::Unauthorized
+                && resources
+                    .verifier
+                    .verify_request(&start.signed_query, started)
+                    .is_ok()
+                && resources.runtime.get_time().saturating_sub(started)
+                    > resources.config.clock_skew
+            {
+                refusal.reason = GapReason::Clock;
+            }
+            refusal
+        })?;
     if verified.query.id != open.query_id {
         return Err(Refusal::new(
             GapReason::Unauthorized,
@@ -115,13 +126,20 @@ async fn open_session(
     }
     let direct_caller = Some(caller).filter(|_| !open.is_forwarded);
     check_first_call(
-        agent,
+        resources,
         &verified.query,
         start.parameters.coordinator,
         direct_caller,
         &open.call,
     )?;
-    Session::open(agent, verified, start, None, Access::default())
+    Session::open(
+        resources,
+        sessions,
+        verified,
+        start,
+        None,
+        Access::default(),
+    )
 }
 
 async fn request_inventory(wire: &mut Wire) -> Result<Bytes, WireError> {
@@ -161,7 +179,7 @@ async fn serve_session(
     let has_replied = callee.has_replied;
     drop((callee, attachment));
     if has_replied && !session.ended.is_cancelled() {
-        session.agent.sessions.mark_used(&session);
+        session.sessions.mark_used(&session);
         run_until(session.ended.cancelled(), sleep(LINGER_DURATION)).await;
     }
 }
@@ -236,7 +254,7 @@ impl Callee<'_> {
 
     fn check_access(&mut self, call: &Call) -> Result<(), GapReason> {
         let Session {
-            agent,
+            resources,
             query,
             start,
             ..
@@ -244,24 +262,26 @@ impl Callee<'_> {
         if call.number == 0 && !self.may_make_first_call {
             let direct_caller = Some(self.caller).filter(|_| !self.is_forwarded);
             check_first_call(
-                agent,
+                resources,
                 query,
                 start.parameters.coordinator,
                 direct_caller,
                 call,
             )
-            .inspect_err(|refusal| agent.record_refusal(self.caller, &refusal.cause))
+            .inspect_err(|refusal| resources.record_refusal(self.caller, &refusal.cause))
             .map_err(|refusal| refusal.reason)?;
             self.may_make_first_call = true;
         }
-        self.session.check_token(call).inspect_err(|&reason| {
-            if reason == GapReason::Unauthorized {
-                agent.record_refusal(
-                    self.caller,
-                    "the call lacks this node's token for the query",
-                );
-            }
-        })
+        self.session
+            .check_token(call, is_pulled(&call.task))
+            .inspect_err(|&reason| {
+                if reason == GapReason::Unauthorized {
+                    resources.record_refusal(
+                        self.caller,
+                        "the call lacks this node's token for the query",
+                    );
+                }
+            })
     }
 
     /// `None` if the call is refused.
@@ -278,11 +298,11 @@ impl Callee<'_> {
             let mut events =
                 run_call_with_early_frames(session.clone(), call, self.contact.clone());
             if self.is_owner {
-                events = poll_on_engine_thread(&*session.agent.runtime, events);
+                events = poll_on_engine_thread(&*session.resources.runtime, events);
             }
             return Some(self.pace_events(events));
         }
-        let Ok(operator) = decode_task(&call.task, session.agent.config.feature_level) else {
+        let Ok(operator) = decode_task(&call.task, session.resources.config.feature_level) else {
             self.wire
                 .writer
                 .send(&ToCaller::Refusal(GapReason::Version))
@@ -303,7 +323,7 @@ impl Callee<'_> {
         let updates = merge_updates(updates, targets.clone(), merger, kind);
         let updates = describe_incomplete_nodes(session.clone(), updates, targets);
         let events = updates.map(|update| LocalEvent::Update(Box::new(update)));
-        let events = poll_on_engine_thread(&*session.agent.runtime, events.boxed());
+        let events = poll_on_engine_thread(&*session.resources.runtime, events.boxed());
         Some(self.pace_events(events))
     }
 
@@ -326,7 +346,7 @@ impl Callee<'_> {
             let session = session.clone();
             async move {
                 let sent_bytes = session.sent_bytes.fetch_add(byte_count as u64, Relaxed);
-                (session.agent)
+                (session.resources)
                     .wait_for_send_rate(sent_bytes, byte_count as u64)
                     .await;
                 event
@@ -369,7 +389,7 @@ async fn send_event(
 /// Returns once an owner whose caller is silent keeps another query waiting.
 async fn wait_until_blocking(session: &Session) {
     sleep(ABANDONED_OWNER_TIMEOUT).await;
-    (session.agent.budgets)
+    (session.resources.budgets)
         .wait_until_blocking(session.query.id)
         .await;
 }
@@ -382,7 +402,7 @@ async fn wait_for_idle_timeout(session: &Session, caller: &str) {
         sleep(to_duration(options.timeout) + IDLE_MARGIN).await;
         if options.limit.is_some()
             || find_node(&session.inventory, caller)
-                .is_none_or(|node| session.agent.peers.is_suspect(node))
+                .is_none_or(|node| session.resources.peers.is_suspect(node))
         {
             return;
         }

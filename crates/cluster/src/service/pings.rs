@@ -1,9 +1,9 @@
 //! Pings each grid peer, which keeps the connection warm, measures the clock offset, carries the gossip of
 //! `membership`, and finds and clears suspects.
 
-use super::clock_history::build_peer_key;
-use super::{Agent, find_node};
 use crate::membership::Exchange;
+use crate::resources::clock_history::build_peer_key;
+use crate::resources::{Resources, find_node};
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use insitu_model::coverage::GapReason;
@@ -52,59 +52,72 @@ struct PingChannel<'a> {
 }
 
 /// Pings the peers for as long as the agent runs, and reports when the fleet knows this node.
-pub(super) async fn join_fleet(agent: &Arc<Agent>) {
+pub(super) async fn join_fleet(resources: &Arc<Resources>) {
     let first_listing = Notify::new();
     let watch_streams = async {
         loop {
-            agent.update_own_services().await;
-            if agent.membership.update_streams(agent.store.clone()).await {
-                agent.peers.request_all_pings();
+            resources.update_own_services().await;
+            if resources
+                .membership
+                .update_streams(resources.store.clone())
+                .await
+            {
+                resources.peers.request_all_pings();
             }
             first_listing.notify_one();
             sleep(STREAM_CHECK_PERIOD).await;
         }
     };
     let announce = async {
-        if agent.verifier.is_alone_without_state() {
-            run_until(wait_for_other_node(agent), sleep(UNKNOWN_PEER_TIMEOUT)).await;
+        if resources.verifier.is_alone_without_state() {
+            run_until(wait_for_other_node(resources), sleep(UNKNOWN_PEER_TIMEOUT)).await;
         }
-        agent.membership.wait_until_spread().await;
-        if !agent.membership.has_reached_a_peer() {
-            run_until(inform_other_nodes(agent), sleep(PONG_TIMEOUT / 2)).await;
+        resources.membership.wait_until_spread().await;
+        if !resources.membership.has_reached_a_peer() {
+            run_until(inform_other_nodes(resources), sleep(PONG_TIMEOUT / 2)).await;
         }
-        agent.config.status.synchronized.cancel();
-        agent.config.status.joined.cancel();
-        while !agent.membership.has_reached_a_peer() || is_pending(agent) {
+        resources.config.status.synchronized.cancel();
+        resources.config.status.joined.cancel();
+        while !resources.membership.has_reached_a_peer() || is_pending(resources) {
             sleep(PONG_TIMEOUT).await;
-            run_until(inform_other_nodes(agent), sleep(PONG_TIMEOUT)).await;
+            run_until(inform_other_nodes(resources), sleep(PONG_TIMEOUT)).await;
         }
     };
     let ping = async {
         run_until(first_listing.notified(), sleep(FIRST_STREAM_TIMEOUT)).await;
-        join(ping_peers(agent), announce).await;
+        join(ping_peers(resources), announce).await;
     };
     join(watch_streams, ping).await;
 }
 
 /// Whether the running fleet may lack this node, even if it has reached a peer, which can be as new.
-fn is_pending(agent: &Agent) -> bool {
-    let inventory = agent.verifier.get_inventory();
-    !agent.verifier.is_inventory_confirmed()
-        && (inventory.find_node(&agent.config.node)).is_some_and(|node| node.is_pending)
+fn is_pending(resources: &Resources) -> bool {
+    let inventory = resources.verifier.get_inventory();
+    !resources.verifier.is_inventory_confirmed()
+        && (inventory.find_node(&resources.config.node)).is_some_and(|node| node.is_pending)
 }
 
-async fn wait_for_other_node(agent: &Agent) {
-    while agent.verifier.get_inventory().list_active_nodes().count() == 1 {
+async fn wait_for_other_node(resources: &Resources) {
+    while resources
+        .verifier
+        .get_inventory()
+        .list_active_nodes()
+        .count()
+        == 1
+    {
         sleep(CONFIRMATION_POLL_PERIOD).await;
     }
 }
 
 /// The active nodes but this one: its peers, and the others.
-fn partition_nodes(agent: &Agent, inventory: &Arc<Inventory>) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
-    let Some(own_node) = find_node(inventory, &agent.config.node) else {
+fn partition_nodes(
+    resources: &Resources,
+    inventory: &Arc<Inventory>,
+) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
+    let Some(own_node) = find_node(inventory, &resources.config.node) else {
         return Default::default();
     };
-    let topology = agent.get_topology(inventory, inventory.nodes.len());
+    let topology = resources.get_topology(inventory, inventory.nodes.len());
     (0..)
         .zip(&inventory.nodes)
         .filter(|(index, node)| *index != own_node && node.retired.is_none())
@@ -113,34 +126,36 @@ fn partition_nodes(agent: &Agent, inventory: &Arc<Inventory>) -> (Vec<NodeIndex>
 }
 
 /// When many nodes are added at once, all peers of the first to start can be new ones that do not run yet.
-async fn inform_other_nodes(agent: &Agent) {
-    let inventory = agent.verifier.get_inventory();
-    if inventory.serial <= 1 && agent.verifier.is_inventory_confirmed() {
+async fn inform_other_nodes(resources: &Resources) {
+    let inventory = resources.verifier.get_inventory();
+    if inventory.serial <= 1 && resources.verifier.is_inventory_confirmed() {
         return;
     }
     let inform = async |node| {
         let mut channel = None;
-        while let Ok(Some(_)) = ping_node(agent, node, &mut channel).await {}
+        while let Ok(Some(_)) = ping_node(resources, node, &mut channel).await {}
     };
-    let (_, others) = partition_nodes(agent, &inventory);
+    let (_, others) = partition_nodes(resources, &inventory);
     join_all(others.into_iter().take(MAX_FALLBACK_NODES).map(inform)).await;
 }
 
 /// Keeps one ping task running for each peer of the current inventory.
-async fn ping_peers(agent: &Arc<Agent>) {
+async fn ping_peers(resources: &Arc<Resources>) {
     let mut previous: Option<Arc<Inventory>> = None;
     loop {
-        let inventory = agent.verifier.get_inventory();
+        let inventory = resources.verifier.get_inventory();
         if previous
             .as_ref()
             .is_none_or(|previous| previous.serial != inventory.serial)
         {
-            let (peers, others) = partition_nodes(agent, &inventory);
+            let (peers, others) = partition_nodes(resources, &inventory);
             let get_node = |index: &NodeIndex| &inventory.nodes[*index as usize];
             let names = peers.iter().map(|peer| get_node(peer).name.clone());
-            agent
-                .membership
-                .start_spreading(inventory.serial, names.collect(), !others.is_empty());
+            resources.membership.start_spreading(
+                inventory.serial,
+                names.collect(),
+                !others.is_empty(),
+            );
             // A peer that has moved gets a new task, and is no suspect for its old machine's silence.
             let old_nodes = previous
                 .as_ref()
@@ -150,59 +165,60 @@ async fn ping_peers(agent: &Arc<Agent>) {
                     .get(*peer as usize)
                     .is_some_and(|old| old.address == get_node(peer).address)
             };
-            agent
+            resources
                 .peers
                 .retain_peers(|peer| peers.contains(peer) && has_same_address(peer));
-            agent.peers.request_all_pings();
-            for (peer, wakeup) in agent.peers.add_peers(peers) {
-                agent.spawn(ping_peer(agent.clone(), peer, wakeup));
+            resources.peers.request_all_pings();
+            for (peer, wakeup) in resources.peers.add_peers(peers) {
+                resources.spawn(ping_peer(resources.clone(), peer, wakeup));
             }
             previous = Some(inventory);
         }
         run_until(
-            agent.membership.inventory_changed.notified(),
+            resources.membership.inventory_changed.notified(),
             sleep(INVENTORY_CHECK_PERIOD),
         )
         .await;
     }
 }
 
-pub(super) async fn save_history_periodically(agent: &Agent) {
+pub(super) async fn save_history_periodically(resources: &Resources) {
     // The first saves follow each other quickly, so that an agent that keeps crashing still keeps a history.
     let mut period = FIRST_PING_PERIOD;
     loop {
         period = (period * 2).min(HISTORY_SAVE_PERIOD);
         sleep(period).await;
-        save_history(agent).await;
+        save_history(resources).await;
     }
 }
 
-pub(super) async fn save_history(agent: &Agent) {
-    let Some(directory) = agent.config.state_directory.clone() else {
+pub(super) async fn save_history(resources: &Resources) {
+    let Some(directory) = resources.config.state_directory.clone() else {
         return;
     };
-    let history = agent.clock_history.lock().clone();
-    if let Ok(Err(error)) =
-        run_blocking(&*agent.runtime, JobKind::Store(Arc::default()), move || {
-            history.save(&directory)
-        })
-        .await
+    let history = resources.clock_history.lock().clone();
+    if let Ok(Err(error)) = run_blocking(
+        &*resources.runtime,
+        JobKind::Store(Arc::default()),
+        move || history.save(&directory),
+    )
+    .await
     {
         tracing::warn!(%error, "cannot save the history of clock offsets");
     }
 }
 
-async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
+async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notify>) {
     let mut channel = None;
     let mut period = FIRST_PING_PERIOD;
     let (mut last_uncertainty, mut extra_ping_count) = (Micros::MAX, 0);
-    while agent.peers.is_current(peer, &wakeup) {
+    while resources.peers.is_current(peer, &wakeup) {
         let started = Instant::now();
-        let inventory = agent.verifier.get_inventory();
+        let inventory = resources.verifier.get_inventory();
         let had_channel = channel.is_some();
-        let exchange = timeout(CHANNEL_TIMEOUT, ping_node(&agent, peer, &mut channel));
-        let result = run_with(exchange, suspect_after_timeout(&agent, peer, &wakeup)).await;
-        if !agent.peers.is_current(peer, &wakeup) {
+        let exchange = timeout(CHANNEL_TIMEOUT, ping_node(&resources, peer, &mut channel));
+        let result = run_with(exchange, suspect_after_timeout(&resources, peer, &wakeup)).await;
+        if !resources.peers.is_current(peer, &wakeup) {
             break;
         }
         let result = result.unwrap_or(Err(GapReason::Stalled));
@@ -213,8 +229,8 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
         }
         // A peer that refuses at once costs a query no wait, and must get a full one after its restart.
         if result.is_ok() || started.elapsed() < PONG_TIMEOUT / 2 {
-            let was_suspect = agent.peers.is_suspect(peer);
-            agent.peers.clear_suspect(peer);
+            let was_suspect = resources.peers.is_suspect(peer);
+            resources.peers.clear_suspect(peer);
             // Suspicion asks for a ping, which this one has made unnecessary.
             if was_suspect {
                 wakeup.notified().now_or_never();
@@ -222,17 +238,18 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
         }
         let name = &inventory.nodes[peer as usize].name;
         if result.is_err() {
-            agent.membership.confirm_peer(name, inventory.serial, true);
+            resources
+                .membership
+                .confirm_peer(name, inventory.serial, true);
         }
         if let Ok(Some(delay)) = result {
             sleep(delay).await;
             continue;
         }
-        let uncertainty = agent.clock_history.lock().get_uncertainty(&build_peer_key(
-            &inventory,
-            &agent.config.node,
-            name,
-        ));
+        let uncertainty = resources
+            .clock_history
+            .lock()
+            .get_uncertainty(&build_peer_key(&inventory, &resources.config.node, name));
         if uncertainty > std::mem::replace(&mut last_uncertainty, uncertainty) {
             extra_ping_count = 0;
         }
@@ -249,14 +266,14 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
         if started.elapsed() >= FIRST_PING_PERIOD {
             period = FIRST_PING_PERIOD;
         }
-        let jitter = period.mul_f64((agent.runtime.get_random() % 256) as f64 / 1024.0);
+        let jitter = period.mul_f64((resources.runtime.get_random() % 256) as f64 / 1024.0);
         // Only the first active node can once have been alone. If it returns without state, it waits for this ping.
         let is_first_node = inventory
             .list_active_nodes()
             .next()
             .is_some_and(|node| node.name == *name);
         let is_awaited = is_first_node && result == Err(GapReason::Unreachable);
-        let delay = if is_awaited || agent.peers.is_suspect(peer) {
+        let delay = if is_awaited || resources.peers.is_suspect(peer) {
             FIRST_PING_PERIOD
         } else {
             period - jitter
@@ -281,63 +298,63 @@ async fn ping_peer(agent: Arc<Agent>, peer: NodeIndex, wakeup: Arc<Notify>) {
 }
 
 /// A peer becomes a suspect only if another one answers meanwhile, since this node may be the one that is cut off.
-async fn suspect_after_timeout(agent: &Agent, peer: NodeIndex, wakeup: &Arc<Notify>) {
+async fn suspect_after_timeout(resources: &Resources, peer: NodeIndex, wakeup: &Arc<Notify>) {
     let started = Instant::now();
-    let mut has_asked_others = agent.peers.is_suspect(peer);
+    let mut has_asked_others = resources.peers.is_suspect(peer);
     let (mut ticker, mut silence) = (Ticker::new(PONG_TIMEOUT / 20), Duration::ZERO);
     loop {
         silence += ticker.tick().await;
-        let is_connected = || agent.membership.has_pong_since(started);
+        let is_connected = || resources.membership.has_pong_since(started);
         if silence >= PONG_TIMEOUT / 2 && !has_asked_others && !is_connected() {
             has_asked_others = true;
-            agent.peers.request_all_pings();
+            resources.peers.request_all_pings();
         }
-        if silence >= PONG_TIMEOUT && is_connected() && agent.peers.is_current(peer, wakeup) {
-            agent.peers.add_silence(peer, silence);
+        if silence >= PONG_TIMEOUT && is_connected() && resources.peers.is_current(peer, wakeup) {
+            resources.peers.add_silence(peer, silence);
         }
     }
 }
 
 /// Like [`exchange_ping`]. A node that refuses this one may know of its retirement, so its inventory is fetched.
 async fn ping_node<'a>(
-    agent: &'a Agent,
+    resources: &'a Resources,
     peer: NodeIndex,
     channel: &mut Option<PingChannel<'a>>,
 ) -> Result<Option<Duration>, GapReason> {
-    let result = exchange_ping(agent, peer, channel).await;
-    let inventory = agent.verifier.get_inventory();
+    let result = exchange_ping(resources, peer, channel).await;
+    let inventory = resources.verifier.get_inventory();
     let node = &inventory.nodes[peer as usize];
     if result == Err(GapReason::Unauthorized)
-        && !agent.membership.is_retired()
-        && let Some(signed) = agent
+        && !resources.membership.is_retired()
+        && let Some(signed) = resources
             .network
             .fetch_inventory(&node.name, &node.address)
             .await
     {
-        agent.membership.import_inventory(&signed);
-        agent.verifier.confirm_inventory();
+        resources.membership.import_inventory(&signed);
+        resources.verifier.confirm_inventory();
     }
     // Only release 0.2.0 can have pinged that node. It has left this state directory, and would have stored any newer inventory there.
     if result == Err(GapReason::Version)
-        && agent.clock_history.lock().has_peer(&build_peer_key(
+        && resources.clock_history.lock().has_peer(&build_peer_key(
             &inventory,
-            &agent.config.node,
+            &resources.config.node,
             &node.name,
         ))
     {
-        agent.verifier.confirm_inventory();
+        resources.verifier.confirm_inventory();
     }
     result
 }
 
 /// Waits until this node can know of its own retirement and of revocations. The error says why it cannot coordinate.
 /// A call from another node needs no wait, because it brings its coordinator's inventory.
-pub(super) async fn wait_for_current_inventory(agent: &Agent) -> Result<(), &'static str> {
-    agent.config.status.synchronized.cancelled().await;
-    if !agent.verifier.is_inventory_confirmed() {
-        agent.peers.request_all_pings();
+pub(super) async fn wait_for_current_inventory(resources: &Resources) -> Result<(), &'static str> {
+    resources.config.status.synchronized.cancelled().await;
+    if !resources.verifier.is_inventory_confirmed() {
+        resources.peers.request_all_pings();
         let poll = async {
-            while !agent.verifier.is_inventory_confirmed() {
+            while !resources.verifier.is_inventory_confirmed() {
                 sleep(CONFIRMATION_POLL_PERIOD).await;
             }
         };
@@ -345,7 +362,7 @@ pub(super) async fn wait_for_current_inventory(agent: &Agent) -> Result<(), &'st
             .await
             .map_err(|_| UNCONFIRMED_INVENTORY_MESSAGE)?;
     }
-    match agent.membership.is_retired() {
+    match resources.membership.is_retired() {
         true => Err("the node is retired"),
         false => Ok(()),
     }
@@ -353,11 +370,11 @@ pub(super) async fn wait_for_current_inventory(agent: &Agent) -> Result<(), &'st
 
 /// Returns the delay until the next ping, if the gossip needs one soon.
 async fn exchange_ping<'a>(
-    agent: &'a Agent,
+    resources: &'a Resources,
     peer: NodeIndex,
     channel: &mut Option<PingChannel<'a>>,
 ) -> Result<Option<Duration>, GapReason> {
-    let inventory = agent.verifier.get_inventory();
+    let inventory = resources.verifier.get_inventory();
     let name = &inventory.nodes[peer as usize].name;
     let PingChannel {
         wire,
@@ -367,13 +384,13 @@ async fn exchange_ping<'a>(
     } = match channel {
         Some(channel) => channel,
         None => {
-            let mut wire = agent.open_wire(&inventory, peer).await?;
+            let mut wire = resources.open_wire(&inventory, peer).await?;
             wire.writer.send(&Hello::Pings).await?;
             channel.insert(PingChannel {
                 wire,
-                exchange: Exchange::new(&agent.membership, name),
+                exchange: Exchange::new(&resources.membership, name),
                 address: inventory.nodes[peer as usize].address.clone(),
-                clock_key: build_peer_key(&inventory, &agent.config.node, name),
+                clock_key: build_peer_key(&inventory, &resources.config.node, name),
             })
         }
     };
@@ -381,30 +398,30 @@ async fn exchange_ping<'a>(
         gossip: exchange.build_ping(),
     };
     let sent_instant = Instant::now();
-    let sent = agent.runtime.get_time();
+    let sent = resources.runtime.get_time();
     wire.writer.send(&ping).await?;
     let pong: Pong = wire.reader.receive().await?;
-    let received = agent.runtime.get_time();
-    agent.routes.record_answer(peer);
-    agent.services.set_services(peer, pong.services);
-    agent
+    let received = resources.runtime.get_time();
+    resources.routes.record_answer(peer);
+    resources.services.set_services(peer, pong.services);
+    resources
         .peers
         .add_pong(peer, sent_instant.elapsed(), pong.host_load);
-    agent
+    resources
         .clock_history
         .lock()
         .add_sample(clock_key, sent, pong.time, received);
     Ok(exchange.accept_pong(pong.gossip, address, sent_instant, pong.time))
 }
 
-pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
+pub(super) async fn answer_pings(resources: &Resources, peer: &str, mut wire: Wire) {
     let request_ping = || {
-        if let Some(node) = find_node(&agent.verifier.get_inventory(), peer) {
-            agent.routes.record_answer(node);
-            agent.peers.request_ping(node);
+        if let Some(node) = find_node(&resources.verifier.get_inventory(), peer) {
+            resources.routes.record_answer(node);
+            resources.peers.request_ping(node);
         }
     };
-    let mut exchange = Exchange::new(&agent.membership, peer);
+    let mut exchange = Exchange::new(&resources.membership, peer);
     // A peer that has restarted is pinged back at once.
     request_ping();
     while let Ok(ping) = wire.reader.receive::<Ping>().await {
@@ -412,15 +429,17 @@ pub(super) async fn answer_pings(agent: &Agent, peer: &str, mut wire: Wire) {
         if needs_ping {
             request_ping();
         }
-        let time = agent.runtime.get_time();
-        let services = agent.list_own_services();
+        let time = resources.runtime.get_time();
+        let services = resources.list_own_services();
         if wire
             .writer
             .send(&Pong {
                 time,
                 services,
                 gossip,
-                host_load: agent.peers.add_own_load(agent.runtime.get_host_load()),
+                host_load: resources
+                    .peers
+                    .add_own_load(resources.runtime.get_host_load()),
             })
             .await
             .is_err()

@@ -1,10 +1,10 @@
 //! A session as the host of relay trees: opens and closes their links, and runs their calls to this node.
 
-use super::admission::Reservation;
-use super::session::Session;
+use super::local_call::run_call;
 use crate::fanout::{Host, Route, RouteChecker, Routes, Topology, Updates};
-use crate::leaf::run_call;
 use crate::liveness::{Contact, Peers};
+use crate::resources::admission::Reservation;
+use crate::session::Session;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
@@ -52,19 +52,19 @@ impl Host for Session {
     }
 
     fn get_peers(&self) -> &Peers {
-        &self.agent.peers
+        &self.resources.peers
     }
 
     fn get_routes(&self) -> &Routes {
-        &self.agent.routes
+        &self.resources.routes
     }
 
     fn get_route_checker(&self) -> Arc<dyn RouteChecker> {
-        self.agent.clone()
+        self.resources.clone()
     }
 
     fn export_inventory(&self) -> Bytes {
-        self.agent.verifier.export_inventory().into()
+        self.resources.verifier.export_inventory().into()
     }
 
     fn authorize_call(&self, route: Route, call: &mut Call, is_root: bool) {
@@ -87,7 +87,7 @@ impl Host for Session {
         };
         let send_open = async move {
             let mut wire = self
-                .agent
+                .resources
                 .open_wire(&self.inventory, route.get_first_hop())
                 .await?;
             wire.writer.send(&Hello::Open(Box::new(open))).await?;
@@ -98,7 +98,7 @@ impl Host for Session {
 
     fn close_link(&self, mut wire: Wire) {
         if let Some(end) = self.end.get().cloned().map(ToCallee::End) {
-            self.agent.spawn(async move {
+            self.resources.spawn(async move {
                 tokio::time::timeout(END_TIMEOUT, wire.writer.send(&end))
                     .await
                     .ok();
@@ -117,7 +117,7 @@ impl Host for Session {
     }
 
     fn reserve_frame(&self, bytes: Bytes) -> Option<Bytes> {
-        let reservation = (self.agent.budgets.frame_memory).try_reserve(bytes.len() as u64)?;
+        let reservation = (self.resources.budgets.frame_memory).try_reserve(bytes.len() as u64)?;
         Some(Bytes::from_owner(ReservedBytes {
             bytes,
             _reservation: reservation,
@@ -125,11 +125,11 @@ impl Host for Session {
     }
 
     fn reserve_transfer(&self, byte_count: u64) -> Option<watch::Sender<()>> {
-        let budget = &self.agent.budgets.transfer_memory;
+        let budget = &self.resources.budgets.transfer_memory;
         let reservation = budget.try_reserve(byte_count.min(budget.get_capacity() / 2))?;
         let (sender, mut progress) = watch::channel(());
         // A task of its own frees it even if nothing polls the call, so two relays cannot wait for each other.
-        self.agent.spawn(async move {
+        self.resources.spawn(async move {
             while let Ok(Ok(())) =
                 tokio::time::timeout(IDLE_TRANSFER_TIMEOUT, progress.changed()).await
             {}
@@ -139,6 +139,10 @@ impl Host for Session {
     }
 
     fn count_hedge(&self) {
-        self.agent.config.metrics.hedge_count.fetch_add(1, Relaxed);
+        self.resources
+            .config
+            .metrics
+            .hedge_count
+            .fetch_add(1, Relaxed);
     }
 }

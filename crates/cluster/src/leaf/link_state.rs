@@ -1,0 +1,111 @@
+//! The IDs and links that a node keeps for one query, with their memory.
+
+use crate::resources::admission::Reservation;
+use bytes::Bytes;
+use insitu_join::links::KeylessTuples;
+use insitu_join::links::{LinkGraph, LinkGraphBuilder, SortedIds};
+use insitu_query::ids::Rank;
+use insitu_query::time::Window;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// With one link.
+pub(super) const BYTES_PER_ID: usize = SortedIds::BYTES_PER_ID + LinkGraph::MAX_BYTES_PER_LINK;
+/// This many are not charged, so that a broad query cannot make a narrow one fail.
+pub(super) const UNCHARGED_ID_COUNT: usize = 2_048;
+/// Up to this many IDs without the key, the coordinator links them all, and a later pass may rely on the node having
+/// those links. The links of more IDs are *large*: only the latest pass uses them.
+pub(crate) const MAX_COORDINATOR_IDS: u64 = 250_000;
+
+#[derive(Default)]
+pub(crate) struct LinkState {
+    /// Oldest first.
+    pub(super) sets: Mutex<Vec<LinkSet>>,
+    /// The owners' pulls wait here, and not on a thread each, while the first one packs the links.
+    pub packing: tokio::sync::Mutex<()>,
+    pub(super) packs: Mutex<Vec<LinkPacks>>,
+    /// For the next list of IDs.
+    pub(super) awaited_memory: Mutex<Option<Reservation>>,
+    /// How much of the budget this query holds, without `awaited_memory`.
+    pub(super) query_bytes: Arc<AtomicU64>,
+}
+
+/// This node's links of one rank.
+pub(super) struct LinkPacks {
+    pub(super) rank: Rank,
+    /// The window and the range that they were read for.
+    pub(super) windows: [Window; 2],
+    /// By partition.
+    pub(super) encoded: Vec<Bytes>,
+    pub(super) _memory: LinkMemory,
+}
+
+/// The links of one selection's IDs.
+pub(super) struct LinkSet {
+    pub(super) id: u64,
+    pub(super) range: Window,
+    pub(super) is_large: bool,
+    pub(super) missing_partitions: BTreeSet<u32>,
+    /// Until all partitions have arrived.
+    pub(super) builder: Option<(LinkGraphBuilder, LinkMemory)>,
+    pub(super) graph: Option<Arc<ReservedGraph>>,
+}
+
+pub(super) struct ReservedGraph {
+    pub(super) links: LinkGraph,
+    pub(super) is_large: bool,
+    pub(super) _memory: LinkMemory,
+}
+
+/// A part of the budget.
+pub(super) struct LinkMemory {
+    pub(super) reservation: Reservation,
+    pub(super) byte_count: usize,
+    /// The sum of all parts that this query has.
+    pub(super) query_bytes: Arc<AtomicU64>,
+}
+
+/// The tuples without the key of one selection.
+pub(crate) struct ReservedIds {
+    pub tuples: KeylessTuples,
+    /// The limit on their IDs, which is lower while other queries hold a part of the budget.
+    pub max_count: u64,
+    pub(super) _memory: LinkMemory,
+    /// For one link of each ID, until a link set takes it.
+    pub(super) link_memory: Mutex<Option<LinkMemory>>,
+}
+
+pub(super) fn get_charged_bytes(byte_count: usize) -> u64 {
+    byte_count.saturating_sub(UNCHARGED_ID_COUNT * BYTES_PER_ID) as u64
+}
+
+impl LinkMemory {
+    /// Returns false, and changes nothing, if the budget has no room for `byte_count`.
+    pub fn try_resize(&mut self, byte_count: usize) -> bool {
+        let is_resized = self.reservation.try_resize(get_charged_bytes(byte_count));
+        if is_resized {
+            self.set_size(byte_count);
+        }
+        is_resized
+    }
+
+    pub fn set_size(&mut self, byte_count: usize) {
+        let [old_bytes, new_bytes] = [self.byte_count, byte_count].map(get_charged_bytes);
+        self.query_bytes.fetch_add(new_bytes, Relaxed);
+        self.query_bytes.fetch_sub(old_bytes, Relaxed);
+        self.byte_count = byte_count;
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.byte_count
+    }
+}
+
+impl Drop for LinkMemory {
+    fn drop(&mut self) {
+        self.set_size(0);
+    }
+}

@@ -1,0 +1,199 @@
+//! What all queries on one node share: its memory budgets, store, clock, caches and peers.
+
+pub(crate) mod admission;
+pub(crate) mod aggregate_memory;
+pub(crate) mod cancelled_queries;
+pub(crate) mod clock_history;
+pub(crate) mod file_lists;
+pub(crate) mod followed_paths;
+pub(crate) mod overload;
+mod pacer;
+pub(crate) mod served_queries;
+mod services;
+pub(crate) mod store_calls;
+pub(crate) mod used_queries;
+
+use crate::config::AgentConfig;
+use crate::fanout::{Routes, Topology};
+use crate::liveness::Peers;
+use crate::membership::Membership;
+use admission::Budgets;
+use clock_history::{ClockHistory, build_peer_key};
+use file_lists::FileLists;
+use followed_paths::FollowedPaths;
+use insitu_join::ClockOffset;
+use insitu_model::coverage::GapReason;
+use insitu_model::store::LogStore;
+use insitu_protocol::runtime::{JobKind, run_blocking};
+use insitu_protocol::runtime::{Runtime, run_until};
+use insitu_protocol::{NodeIndex, Wire, WireError};
+use insitu_transport::Network;
+use insitu_trust::{Inventory, Verifier};
+use parking_lot::Mutex;
+use served_queries::ServedQueries;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use store_calls::StoreCalls;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+/// A query's first bytes count towards the rate but never wait, so a narrow query does not queue behind a broad one.
+const UNDELAYED_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Resources {
+    pub config: AgentConfig,
+    pub runtime: Arc<dyn Runtime>,
+    pub store: Arc<dyn LogStore>,
+    pub verifier: Arc<dyn Verifier>,
+    pub network: Arc<dyn Network>,
+    pub peers: Peers,
+    pub routes: Routes,
+    /// The one that was used last, with its inventory.
+    topology: Mutex<Option<(Arc<Inventory>, Arc<Topology>)>>,
+    pub membership: Membership,
+    pub services: services::Services,
+    pub budgets: Budgets,
+    pacer: pacer::Pacer,
+    pub store_calls: Arc<StoreCalls>,
+    pub file_lists: FileLists,
+    pub followed_paths: FollowedPaths,
+    pub cancelled_queries: cancelled_queries::CancelledQueries,
+    pub served_queries: ServedQueries,
+    pub clock_history: Mutex<ClockHistory>,
+    pub shutdown: CancellationToken,
+}
+
+pub(crate) fn find_node(inventory: &Inventory, name: &str) -> Option<NodeIndex> {
+    inventory
+        .nodes
+        .iter()
+        .position(|node| node.name == name)
+        .map(|index| index as NodeIndex)
+}
+
+impl Resources {
+    pub fn new(
+        runtime: Arc<dyn Runtime>,
+        config: AgentConfig,
+        store: Arc<dyn LogStore>,
+        verifier: Arc<dyn Verifier>,
+        network: Arc<dyn Network>,
+    ) -> Resources {
+        let metrics = &config.metrics;
+        let limits = config.limits.borrow().clone();
+        let mut clock_history = (config.state_directory.as_deref())
+            .map(ClockHistory::load)
+            .unwrap_or_default();
+        clock_history.upgrade_keys(&verifier.get_inventory(), &config.node);
+        Resources {
+            peers: Peers::new(metrics.clone()),
+            routes: Routes::new(),
+            topology: Mutex::default(),
+            membership: Membership::new(
+                config.node.clone(),
+                config.clock_skew,
+                runtime.clone(),
+                verifier.clone(),
+                config.status.clone(),
+            ),
+            services: services::Services::default(),
+            budgets: Budgets::new(&limits, metrics),
+            pacer: pacer::Pacer::default(),
+            store_calls: Arc::default(),
+            file_lists: FileLists::default(),
+            followed_paths: FollowedPaths::default(),
+            cancelled_queries: cancelled_queries::CancelledQueries::default(),
+            served_queries: ServedQueries::new(config.state_directory.is_some()),
+            clock_history: Mutex::new(clock_history),
+            shutdown: CancellationToken::new(),
+            config,
+            runtime,
+            store,
+            verifier,
+            network,
+        }
+    }
+
+    /// Runs `task` until it completes or the agent stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let shutdown = self.shutdown.clone().cancelled_owned();
+        self.runtime.spawn(Box::pin(async {
+            run_until(task, shutdown).await;
+        }));
+    }
+
+    /// The topology of the first `node_count` nodes of `inventory`.
+    pub fn get_topology(&self, inventory: &Arc<Inventory>, node_count: usize) -> Arc<Topology> {
+        let mut cached = self.topology.lock();
+        cached.take_if(|(known, topology)| {
+            !Arc::ptr_eq(known, inventory) || topology.get_node_count() != node_count
+        });
+        let build = || Arc::new(Topology::new(&inventory.nodes[..node_count]));
+        let (_, topology) = cached.get_or_insert_with(|| (inventory.clone(), build()));
+        topology.clone()
+    }
+
+    pub async fn open_wire(
+        &self,
+        inventory: &Inventory,
+        node: NodeIndex,
+    ) -> Result<Wire, GapReason> {
+        let node = inventory
+            .nodes
+            .get(node as usize)
+            .ok_or(GapReason::Unreachable)?;
+        Ok(Wire::new(
+            self.network
+                .open(&node.name, &node.address)
+                .await
+                .map_err(WireError::from)?,
+        ))
+    }
+
+    pub fn record_refusal(&self, peer: &str, cause: &str) {
+        self.config
+            .metrics
+            .refused_query_count
+            .fetch_add(1, Relaxed);
+        tracing::warn!(target: "audit", peer, reason = cause, "refused");
+    }
+
+    /// This node's clock minus the coordinator's, given the offset of `caller`.
+    pub fn compose_offset(&self, caller: &str, offset: Option<ClockOffset>) -> Option<ClockOffset> {
+        let key = build_peer_key(&self.verifier.get_inventory(), &self.config.node, caller);
+        self.clock_history.lock().compose(&key, &offset?)
+    }
+
+    /// Returns once a query that has sent `sent_bytes` to other machines may send `byte_count` more.
+    pub async fn wait_for_send_rate(&self, sent_bytes: u64, byte_count: u64) {
+        let Some(rate) = self.config.limits.borrow().send_bytes_per_second else {
+            return;
+        };
+        let now = Instant::now();
+        let time = self.pacer.schedule_bytes(byte_count, rate.get(), now);
+        if time > now && byte_count > 0 && sent_bytes >= UNDELAYED_BYTES {
+            sleep_until(time).await;
+        }
+    }
+
+    pub async fn update_own_services(&self) {
+        let store = self.store.clone();
+        let list = run_blocking(&*self.runtime, JobKind::Store(Arc::default()), move || {
+            store.list_services()
+        });
+        if let (Ok(services), Some(node)) = (list.await, self.find_own_node()) {
+            self.services
+                .set_services(node, services.into_iter().collect());
+        }
+    }
+
+    pub fn list_own_services(&self) -> Vec<String> {
+        self.find_own_node()
+            .map(|node| self.services.list_services(node))
+            .unwrap_or_default()
+    }
+
+    fn find_own_node(&self) -> Option<NodeIndex> {
+        find_node(&self.verifier.get_inventory(), &self.config.node)
+    }
+}

@@ -1,0 +1,230 @@
+//! Runs one call on this node's own logs, and reports meanwhile whether its disk makes progress.
+
+use crate::fanout::Updates;
+use crate::leaf::{NodeCall, Notification};
+use crate::liveness::{Contact, Detector};
+use crate::operators::decode_task;
+use crate::resources::admission::Reservation;
+use crate::resources::overload::Backlog;
+use crate::resources::store_calls::StoreWatch;
+use crate::session::Session;
+use crate::session::table::Activity;
+use futures::future::{BoxFuture, join, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use insitu_model::coverage::GapReason;
+use insitu_model::store::Priority;
+use insitu_protocol::statement::is_administrative;
+use insitu_protocol::timeouts::{MAX_LEAF_POLL_PERIOD, MIN_POLL_PERIOD, SLOW_DISK_WAIT};
+use insitu_protocol::watch::Ticker;
+use insitu_protocol::{Block, Call, CallMode, Frame, Liveness, Update};
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::time::Instant;
+
+pub(crate) enum LocalEvent {
+    /// It belongs to the block that follows, and counts only if one does.
+    Frame(Frame),
+    Update(Box<Update>),
+}
+
+struct RunningCall {
+    session: Arc<Session>,
+    /// `None` once it has completed.
+    result: Option<BoxFuture<'static, Result<Block, GapReason>>>,
+    notifications: UnboundedReceiver<Notification>,
+    /// The frames that do not leave before the block.
+    frames: Vec<Frame>,
+    has_early_frames: bool,
+    has_reported_slowness: bool,
+    reservations: Vec<Reservation>,
+    store_watch: StoreWatch,
+    started: Instant,
+    /// Of the query when the call started.
+    earlier_disk_wait: Duration,
+    ticker: Ticker,
+    detector: Detector,
+    _activity: Activity,
+}
+
+/// Runs `call`, whose only target is this node. `contact` follows the caller.
+pub(crate) fn run_call(session: Arc<Session>, call: Call, contact: Arc<Contact>) -> Updates {
+    let get_update = |event| match event {
+        LocalEvent::Update(update) => ready(Some(*update)),
+        LocalEvent::Frame(_) => ready(None),
+    };
+    start_call(session, call, contact, false)
+        .filter_map(get_update)
+        .boxed()
+}
+
+/// Like [`run_call`], but large frames come ahead of their block.
+pub(crate) fn run_call_with_early_frames(
+    session: Arc<Session>,
+    call: Call,
+    contact: Arc<Contact>,
+) -> BoxStream<'static, LocalEvent> {
+    start_call(session, call, contact, true)
+}
+
+fn start_call(
+    session: Arc<Session>,
+    mut call: Call,
+    contact: Arc<Contact>,
+    has_early_frames: bool,
+) -> BoxStream<'static, LocalEvent> {
+    let (sender, notifications) = unbounded_channel();
+    let call_session = session.clone();
+    let resources = &session.resources;
+    // An administrative request must reach a busy node, and a hedge joins a first round that runs already.
+    let is_new_scan = call.mode == CallMode::First
+        && !session.leaf.has_first_round()
+        && !is_administrative(&session.get_request().operation);
+    let backlog = match is_new_scan {
+        true => (session.sessions).measure_backlog(&session.user, resources.runtime.get_cpu_time()),
+        false => Backlog::Short,
+    };
+    if backlog != Backlog::Short {
+        sender.send(Notification::Overloaded).ok();
+    }
+    let result = async move {
+        if backlog == Backlog::Full {
+            return Err(GapReason::Overloaded);
+        }
+        let target = call.targets.pop().ok_or(GapReason::Failed)?;
+        let node_call = NodeCall {
+            session: call_session.clone(),
+            number: call.number,
+            feature_level: call.task.feature_level,
+            mode: call.mode,
+            range: Window {
+                since: target.frontier.unwrap_or(Micros::MIN),
+                until: Micros::MAX,
+            },
+            contact,
+            notifications: sender,
+        };
+        let operator = decode_task(&call.task, node_call.session.resources.config.feature_level)?;
+        let run = operator.start(node_call, target.argument);
+        join(run, call_session.wait_until_recorded()).await.0
+    };
+    let running = RunningCall {
+        result: Some(result.boxed()),
+        notifications,
+        frames: Vec::new(),
+        has_early_frames,
+        has_reported_slowness: false,
+        reservations: Vec::new(),
+        store_watch: session
+            .resources
+            .store_calls
+            .watch(session.leaf.work.clone()),
+        started: Instant::now(),
+        earlier_disk_wait: session.leaf.work.get_disk_wait(),
+        ticker: Ticker::new(MIN_POLL_PERIOD),
+        detector: Detector::new(session.stall_timeout, Duration::ZERO),
+        _activity: Activity::new(&session),
+        session,
+    };
+    stream::unfold(running, async |mut running| {
+        Some((running.receive_event().await?, running))
+    })
+    .boxed()
+}
+
+impl RunningCall {
+    async fn receive_event(&mut self) -> Option<LocalEvent> {
+        loop {
+            let is_slow = self.is_slow();
+            let result = self.result.as_mut()?;
+            if is_slow && !std::mem::replace(&mut self.has_reported_slowness, true) {
+                return Some(LocalEvent::Update(Box::new(Update::from_slow(
+                    self.session.own_node,
+                ))));
+            }
+            let update = tokio::select! {
+                biased;
+                Some(notification) = self.notifications.recv() => match notification {
+                    Notification::Frame(frame) if self.has_early_frames && frame.is_separate() => {
+                        return Some(LocalEvent::Frame(frame));
+                    }
+                    notification => self.accept_notification(notification),
+                },
+                result = result => Some(self.finish(result)),
+                elapsed = self.ticker.tick() => self.observe_store(elapsed),
+            };
+            if let Some(update) = update {
+                return Some(LocalEvent::Update(Box::new(update)));
+            }
+        }
+    }
+
+    /// At the low priority, a saturated host gives a query a fiftieth of a core.
+    fn is_slow(&self) -> bool {
+        let work = &self.session.leaf.work;
+        work.is_unindexed()
+            || work.get_disk_wait() >= self.earlier_disk_wait + SLOW_DISK_WAIT
+            || (work.get_priority() == Priority::Low
+                && self.session.resources.peers.is_own_host_saturated())
+    }
+
+    fn accept_notification(&mut self, notification: Notification) -> Option<Update> {
+        match notification {
+            Notification::Frame(frame) => self.frames.push(frame),
+            Notification::Reservation(reservation) => self.reservations.push(reservation),
+            Notification::Overloaded => {
+                return Some(Update {
+                    is_overloaded: true,
+                    ..Update::default()
+                });
+            }
+            Notification::Advanced => {
+                return Some(Update {
+                    advanced: vec![self.session.own_node],
+                    ..Update::default()
+                });
+            }
+        }
+        None
+    }
+
+    fn observe_store(&mut self, elapsed: Duration) -> Option<Update> {
+        let observation = self.store_watch.observe(elapsed);
+        match observation.silence.is_zero() {
+            true => self
+                .ticker
+                .adapt_to_age(self.started.elapsed() / 4, MAX_LEAF_POLL_PERIOD),
+            false => self.ticker.adapt_to_silence(observation.silence),
+        }
+        let liveness = self.detector.observe(observation)?;
+        if liveness == Liveness::Stalled {
+            self.store_watch.mark_hung(observation);
+            let silence_ms = observation
+                .silence
+                .max(observation.known_silence)
+                .as_millis();
+            tracing::warn!(silence_ms, "a query's read of the logs makes no progress");
+            let metrics = &self.session.resources.config.metrics;
+            metrics.stalled_store_call_count.fetch_add(1, Relaxed);
+        }
+        Some(Update::from_liveness(self.session.own_node, liveness))
+    }
+
+    fn finish(&mut self, result: Result<Block, GapReason>) -> Update {
+        self.result = None;
+        while let Ok(notification) = self.notifications.try_recv() {
+            self.accept_notification(notification);
+        }
+        let mut update = Update::default();
+        match result {
+            Ok(block) => update.block.insert(block).frames.append(&mut self.frames),
+            Err(reason) => update.lost.push((self.session.own_node, reason)),
+        }
+        update.usage = self.session.leaf.take_usage();
+        update
+    }
+}

@@ -1,0 +1,169 @@
+//! Accepts channels, and dispatches each to the coordinator, a callee, the pings or a route check.
+
+mod agent;
+mod callee;
+mod coordinator;
+mod host;
+mod incomplete_nodes;
+mod inventory_exchange;
+mod local_call;
+mod pings;
+mod route_checks;
+
+pub use pings::UNCONFIRMED_INVENTORY_MESSAGE;
+
+use crate::config::AgentConfig;
+use crate::resources::Resources;
+use crate::resources::admission::Budgets;
+use crate::resources::served_queries::{QueryFile, write_served_queries};
+use crate::session::table::Sessions;
+use agent::Agent;
+use coordinator::serve_client;
+use futures::future::join4;
+use insitu_model::coverage::GapReason;
+use insitu_model::store::{LogStore, Scheduler};
+use insitu_protocol::engine_threads::EngineThreads;
+use insitu_protocol::runtime::{Runtime, SystemRuntime, run_with};
+use insitu_protocol::{Hello, ToCaller, ToClient, Wire, WireError};
+use insitu_transport::{Incoming, MAX_USER_MESSAGE_BYTES, Network, Peer, TransportError};
+use insitu_trust::Verifier;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+/// How long a new channel may stay without its first message.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Serves `incoming` until it closes. `scheduler` runs all blocking work.
+pub async fn run_agent(
+    config: AgentConfig,
+    scheduler: Scheduler,
+    store: Arc<dyn LogStore>,
+    verifier: Arc<dyn Verifier>,
+    network: Arc<dyn Network>,
+    incoming: mpsc::Receiver<Incoming>,
+) {
+    let runtime = Arc::new(SystemRuntime {
+        clock_offset: config.simulated_clock_offset,
+        scheduler: Some(scheduler),
+        engine_threads: EngineThreads::start()
+            .inspect_err(|error| tracing::error!(%error, "cannot start the engine threads"))
+            .ok(),
+    });
+    run_agent_on(runtime, config, store, verifier, network, incoming).await;
+}
+
+/// [`run_agent`] with another clock, randomness and threads than the system's.
+pub async fn run_agent_on(
+    runtime: Arc<dyn Runtime>,
+    config: AgentConfig,
+    store: Arc<dyn LogStore>,
+    verifier: Arc<dyn Verifier>,
+    network: Arc<dyn Network>,
+    mut incoming: mpsc::Receiver<Incoming>,
+) {
+    let sessions = Arc::new(Sessions::new(config.limits.clone(), config.metrics.clone()));
+    let resources = Arc::new(Resources::new(runtime, config, store, verifier, network));
+    let agent = Agent {
+        resources: resources.clone(),
+        sessions: sessions.clone(),
+    };
+    let query_file = resources
+        .config
+        .state_directory
+        .as_deref()
+        .map(QueryFile::load);
+    if let Some(file) = &query_file {
+        sessions.restore_used_queries(file.queries.clone());
+    }
+    let _shutdown_guard = resources.shutdown.clone().drop_guard();
+    let accept_channels = async {
+        while let Some(incoming) = incoming.recv().await {
+            resources.spawn(serve_channel(agent.clone(), incoming));
+        }
+    };
+    run_with(
+        accept_channels,
+        join4(
+            apply_limit_changes(&resources),
+            pings::join_fleet(&resources),
+            pings::save_history_periodically(&resources),
+            write_served_queries(&resources.served_queries, &*resources.runtime, query_file),
+        ),
+    )
+    .await;
+    pings::save_history(&resources).await;
+}
+
+async fn apply_limit_changes(resources: &Resources) {
+    let mut limits = resources.config.limits.clone();
+    while limits.changed().await.is_ok() {
+        let budgets = Budgets::new(&limits.borrow_and_update(), &resources.config.metrics);
+        resources.budgets.resize_like(budgets);
+    }
+}
+
+async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
+    let resources = &agent.resources;
+    let mut wire = Wire::new(channel);
+    if let Peer::User(_) = peer {
+        wire.reader.max_message_bytes = MAX_USER_MESSAGE_BYTES;
+    }
+    let Ok(hello) = tokio::time::timeout(HELLO_TIMEOUT, wire.reader.receive()).await else {
+        return;
+    };
+    match (&peer, hello) {
+        (
+            Peer::User(user),
+            Ok(Hello::Query {
+                signed_query,
+                hedge,
+                inventory,
+                secret,
+            }),
+        ) => {
+            if let Err(cause) = pings::wait_for_current_inventory(resources).await {
+                resources.record_refusal(user, cause);
+                wire.writer.send(&ToClient::Error(cause.into())).await.ok();
+                return;
+            }
+            Box::pin(serve_client(
+                &agent,
+                user,
+                signed_query,
+                hedge,
+                inventory,
+                secret,
+                wire,
+            ))
+            .await;
+        }
+        (Peer::Node(name), Ok(Hello::Open(open))) => {
+            Box::pin(callee::serve_caller(&agent, name, *open, wire)).await;
+        }
+        (Peer::Node(name), Ok(Hello::Pings)) => pings::answer_pings(resources, name, wire).await,
+        (Peer::Node(_), Ok(Hello::RouteCheck { forward_to })) => {
+            route_checks::answer_route_check(resources, forward_to, wire).await;
+        }
+        (_, Err(WireError::Closed | WireError::Transport(TransportError::Unreachable(_)))) => {}
+        (Peer::Node(name), hello) => {
+            let (reason, cause) = match hello {
+                Ok(_) => (
+                    GapReason::Unauthorized,
+                    "a node's credential cannot start a query".into(),
+                ),
+                Err(error) => (GapReason::Version, error.to_string()),
+            };
+            resources.record_refusal(name, &cause);
+            wire.writer.send(&ToCaller::Refusal(reason)).await.ok();
+        }
+        (Peer::User(user), hello) => {
+            let cause = match hello {
+                Ok(_) => "a user's credential cannot act as a node".into(),
+                Err(error) => error.to_string(),
+            };
+            resources.record_refusal(user, &cause);
+            wire.writer.send(&ToClient::Error(cause)).await.ok();
+        }
+    }
+}
