@@ -17,3 +17,5 @@
 **Third attempt, kept.** The lookahead starts only if an exception's name directly follows the `)` or `]` of a header, so few lines are withheld, and those two tests pass. Test: `a_line_before_the_first_frame_does_not_split_a_stack_trace`.
 
 **What is left.** A gap of over 16 lines, or one before the first frame in another layout. Test: `known_issue_624_long_gap_in_a_stack_trace`.
+
+**Closed as ambiguous.** Any lookahead has a limit, so a frame with a header that still starts an event is now marked as a possible continuation, and no setting decides it. The test for a frame needs only the line itself, so nothing more is withheld. Test: `a_stack_frame_that_starts_an_event_is_undecided`, which replaces the one above.

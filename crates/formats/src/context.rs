@@ -6,6 +6,7 @@ use crate::fields::record::Record;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::decode_text;
 use crate::framing::prefixed;
+use crate::framing::time_prefix::TimePrefixes;
 use crate::id::carrier::unwrap_id;
 use crate::id::form::IdForm;
 use crate::structured::delimited::Columns;
@@ -58,6 +59,7 @@ pub(crate) struct FileLayout {
     pub has_rare_levels: bool,
     /// Under a tenth of the text lines have winston's header without its object, so they may be another program's.
     pub may_have_winston_objects: bool,
+    pub time_prefixes: TimePrefixes,
     pub prevalent_names: PrevalentNames,
     pub context_members: ContextMembers,
     /// The offset in seconds, if the zone of the timestamps is a number that could also start their messages.
@@ -191,6 +193,7 @@ impl FileLayout {
         };
         layout.ignored_abbreviation = find_ignored_abbreviation(&headers);
         layout.header_rules.application_hash = find_prevalent_application(&headers);
+        layout.time_prefixes = TimePrefixes::detect(&headers);
         layout.has_prefixed_records = headers.iter().any(|(line, header)| {
             header.syslog.is_some() || prefixed::split_severity(line).is_some()
         });

@@ -128,7 +128,7 @@ impl Format {
                     (
                         self.config_digest,
                         &context.layout,
-                        self.has_configured_service && context.layout.has_service_in_message
+                        self.has_configured_service
                     )
                 )
                 .as_bytes(),

@@ -9,3 +9,5 @@ pub mod line;
 pub mod prefixed;
 pub mod repeated_header;
 pub mod stack_trace;
+pub mod streams;
+pub mod time_prefix;

@@ -6,6 +6,7 @@ use crate::fields::rank::{Origin, priority};
 use crate::fields::record::Record;
 use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
+use crate::framing::{repeated_header, time_prefix};
 use crate::scan::find_any;
 use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
 use crate::tables::conventions::{LINE_NAMES, SHIPPER_LINE_NAMES, SHIPPER_MARKERS};
@@ -14,7 +15,7 @@ use crate::tables::records::POSTGRES_LEVEL_NAME;
 use crate::text::free_text::FreeText;
 use crate::text::inner_record::InnerRecord;
 use crate::text::{ids, layout, pairs, tokens};
-use crate::{Field, Format, LineFormat, Role, text};
+use crate::{Field, Format, LineFormat, Reading, Role, text};
 use regex::bytes::Regex;
 
 /// How many fields of a record are compared with those inside its message.
@@ -25,6 +26,7 @@ const MAX_COMPARED_FIELDS: usize = 64;
 pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
     let (syntax, file) = (&format.syntax, &format.context.layout);
     record.has_service_in_message = file.has_service_in_message && !format.has_configured_service;
+    record.has_configured_service = format.has_configured_service;
     record.is_undated = file.is_undated;
     record.id_style = file.id_style;
     record.request_id_form = file.request_id_form;
@@ -65,8 +67,10 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
             .alloc_slice_copy(&[spaced, &text[line_end..]].concat());
         text::add_fields(record, file, joined, spaced.len());
         add_logged_spellings(record, &joined[..spaced.len()], line);
+        mark_continuation(record, format, &joined[..spaced.len()]);
     } else {
         text::add_fields(record, file, text, line_end);
+        mark_continuation(record, format, line);
     }
     if matches!(text, [b'{', b' ' | b'\n', ..]) {
         quoted_object::add_inspected_record(record, text);
@@ -79,6 +83,23 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
         } else {
             layout::TIME_ROWS.add_fields(record, line, 0);
         }
+    }
+}
+
+/// Marks the event that starts with the text `line`, if that may also be the rest of an earlier event.
+#[inline]
+fn mark_continuation(record: &mut Record<'_>, format: &Format, line: &[u8]) {
+    let file = &format.context.layout;
+    if record.format == LineFormat::Access {
+        return;
+    }
+    if repeated_header::is_frame_with_header(line, file.header_rules) {
+        record.mark_undecided(Reading::Continuation, None);
+    } else if record.envelope.is_none()
+        && !matches!(format.syntax, Syntax::Regex(_))
+        && time_prefix::may_be_continuation(record, file, line)
+    {
+        record.mark_undecided(Reading::Continuation, Some("pattern"));
     }
 }
 

@@ -34,7 +34,7 @@ use crate::tables::names::WINSTON_TIME_MEMBER;
 use crate::tables::records::CSV_MESSAGE_PREFIX;
 use crate::time::suffix::is_civil_offset;
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Zone};
-use crate::{LineFormat, Micros, Role};
+use crate::{LineFormat, Micros, Reading, Role};
 use free_text::FreeText;
 use header::{Header, HeaderRules};
 use inner_record::{InnerRecord, MAX_DELAY, ZONE_STEP};
@@ -492,6 +492,12 @@ fn add_header_values<'a>(record: &mut Record<'a>, header: &Header<'a>, header_pr
             true,
             Meaning::new(Role::Service, header_priority),
         );
+    }
+    if let Some(service) = header.doubtful_service
+        && !record.has(Role::Service)
+        && !record.has_configured_service
+    {
+        record.mark_undecided(Reading::Service(Some(service)), Some("service"));
     }
     if let Some(syslog) = &header.syslog {
         for (name, value) in [

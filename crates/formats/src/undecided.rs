@@ -39,7 +39,6 @@ impl<'a> Record<'a> {
     /// Call it once for each other reading. A marked record gets no skeleton. If the same text with other digits would
     /// be marked and this one is not, set [`Record::depends_on_digits`].
     #[cold]
-    #[allow(dead_code)]
     pub fn mark_undecided(&mut self, reading: Reading<'a>, setting: Option<&'static str>) {
         self.depends_on_digits = true;
         self.alternatives.push(Alternative { reading, setting });

@@ -66,6 +66,8 @@ pub struct Record<'a> {
     pub origin: Origin,
     /// A pair in the message may supply the service, because the file's logger writes it there.
     pub has_service_in_message: bool,
+    /// The source states the service, so a column that may be one leaves no doubt.
+    pub has_configured_service: bool,
     /// The file's logger writes no time, so one in the message is not the event's.
     pub is_undated: bool,
     /// The file's logger writes no JSON object after its header.
@@ -97,6 +99,7 @@ impl<'a> Record<'a> {
             suppliers: Suppliers::default(),
             origin: Origin::Record,
             has_service_in_message: false,
+            has_configured_service: false,
             is_undated: false,
             has_plain_messages: false,
             id_style: IdStyle::Unknown,

@@ -17,6 +17,7 @@ use crate::framing::line::{Line, decode_text};
 use crate::framing::prefixed;
 use crate::framing::repeated_header::{self, RepeatedHeader};
 use crate::framing::stack_trace::{self, PrefixedTraceback};
+use crate::framing::time_prefix::{self, PrefixedLine};
 use crate::scan::{find_any, is_blank, skip_while};
 use crate::structured::json_scanner::Scalar;
 use crate::structured::{journal, json, logfmt};
@@ -136,6 +137,17 @@ pub struct MultilineState {
     has_timestamp: bool,
     /// Where the timestamp of the first line starts.
     time_start: Option<usize>,
+    /// That timestamp, unless other text precedes it that may be part of a message.
+    header_time: Option<Timestamp>,
+    /// That timestamp has the form of a value in a message.
+    has_value_time: bool,
+    /// The first line matches the source's pattern.
+    is_pattern_match: bool,
+    /// The first line ends in a colon, and no line has followed yet. `has_list` stays set until a stack frame.
+    announces_body: bool,
+    has_list: bool,
+    /// The previous line is a record without a level. It is a logged body only if a stack trace follows.
+    awaits_stack_trace: bool,
     level: Option<Level>,
     /// The previous line starts a Python traceback, whose first frame shows whether it is a crash.
     awaits_first_frame: bool,
@@ -288,6 +300,17 @@ impl Classifier {
         }
     }
 
+    /// Whether the container output `head`, whose later lines have led to `state`, is a warning, an error or a stack trace.
+    pub fn is_failure_output(&mut self, state: Option<&MultilineState>, head: &Envelope) -> bool {
+        if let Some(state) = state {
+            return state.is_failure || state.is_in_trace;
+        }
+        let mut trial = self.start_trial();
+        let text = decode_output(head.content, trial.arena);
+        trial.find_level(text) >= Some(Level::Warn)
+            || crash::find_message_level(text, trial.arena).is_some()
+    }
+
     /// Whether the container output `piece` plainly starts a new event, though the line that starts with
     /// `head` is unfinished.
     pub fn restarts_output(&mut self, head: Scalar, piece: Scalar) -> bool {
@@ -310,6 +333,12 @@ impl Classifier {
     }
 }
 
+/// Whether a program may have written both container records for one call to its logger.
+pub fn is_written_together(earlier: &Envelope, later: &Envelope) -> bool {
+    let [earlier, later] = [earlier, later].map(|line| Timestamp::parse_value(line.time));
+    is_written_within(earlier, later, MAX_WRITE_DURATION)
+}
+
 /// Whether `earlier` and `later` are at most `limit` apart, or one is unknown.
 fn is_written_within(earlier: Option<Timestamp>, later: Option<Timestamp>, limit: Micros) -> bool {
     earlier
@@ -330,6 +359,23 @@ fn is_access_line(line: &[u8]) -> bool {
     words.any(|word| equals_any(word, &HTTP_METHODS))
         && words.next().is_some_and(|path| path[0] == b'/')
         && (words.take(2)).any(|word| matches!(word, [b'1'..=b'5', b'0'..=b'9', b'0'..=b'9']))
+}
+
+/// Whether `line` is an access line without a timestamp, with no word before its method other than an address.
+fn is_request_line(line: &[u8]) -> bool {
+    let words = line
+        .strip_prefix(b" ")
+        .unwrap_or(line)
+        .split(|&byte| byte == b' ');
+    let mut words = words.skip_while(|word| {
+        !word.is_empty()
+            && (word.contains(&b':') || !word.iter().any(u8::is_ascii_alphabetic))
+            && !word.ends_with(b":")
+    });
+    words
+        .next()
+        .is_some_and(|word| equals_any(word, &HTTP_METHODS))
+        && is_access_line(line)
 }
 
 /// Whether `line` has the form of `future: <Task …>`, which asyncio logs before a traceback.
@@ -384,10 +430,12 @@ impl<'a> Trial<'a> {
     }
 
     fn begin_event(&mut self, head: &[u8]) -> MultilineState {
-        let mut time_start = None;
+        let (mut time_start, mut header_time, mut has_value_time) = (None, None, false);
+        let spaced_head = replace_unicode_spaces(head, self.arena).unwrap_or(head);
+        let is_pattern_match = self.matches_pattern(head);
         let mut awaits_second_line = head.starts_with(BLOCK_STARTS[0].as_bytes());
         let kind = match head.trim_ascii() {
-            _ if self.matches_pattern(head) => HeadKind::Timestamped {
+            _ if is_pattern_match => HeadKind::Timestamped {
                 is_time_leading: true,
             },
             b"{" => HeadKind::OpenObject,
@@ -408,7 +456,7 @@ impl<'a> Trial<'a> {
             _ if self.is_listed_start(head) => HeadKind::Timestamped {
                 is_time_leading: true,
             },
-            _ => match self.parse_header(head) {
+            _ => match Header::parse(spaced_head, self.file.header_rules) {
                 // A banner's date says nothing about the timestamps of the lines below it.
                 Header { time: Some(_), .. } if matches!(head[0], b'#' | b'=' | b'-' | b'*') => {
                     HeadKind::Timestamped {
@@ -421,13 +469,15 @@ impl<'a> Trial<'a> {
                     ..
                 } => {
                     time_start = header.time.as_ref().map(|(_, range)| range.start);
+                    header_time = time_prefix::find_header_time(spaced_head, &header);
+                    has_value_time =
+                        PrefixedLine::new(spaced_head, &header).is_some_and(|line| line.is_value());
                     // A name such as `web-1` is no word, but the next line's name may be one.
                     let follows_name = !header.is_level_leading
                         && head[0].is_ascii_alphabetic()
                         && time_start == Some(find_any(head, 0, [b' ']) + 1);
                     let is_time_leading = is_time_leading && !follows_name;
-                    awaits_second_line = header
-                        .awaits_level(replace_unicode_spaces(head, self.arena).unwrap_or(head));
+                    awaits_second_line = header.awaits_level(spaced_head);
                     HeadKind::Timestamped { is_time_leading }
                 }
                 _ => HeadKind::Other,
@@ -436,8 +486,16 @@ impl<'a> Trial<'a> {
         let is_crash = kind == HeadKind::Other && self.is_crash_head(head);
         let is_in_trace = is_crash || stack_trace::is_trace_start(head);
         let level = self.find_level(head);
+        let announces_body =
+            matches!(kind, HeadKind::Timestamped { .. }) && head.trim_ascii_end().ends_with(b":");
         MultilineState {
             time_start,
+            header_time,
+            has_value_time,
+            is_pattern_match,
+            announces_body,
+            has_list: announces_body,
+            awaits_stack_trace: false,
             level,
             awaits_first_frame: false,
             awaits_detail: false,
@@ -478,6 +536,17 @@ impl<'a> Trial<'a> {
         record.canonical.level
     }
 
+    /// Whether `line` is a JSON object with a time and without a level, as the body of an error response is.
+    fn is_dated_data(&mut self, line: &[u8]) -> bool {
+        if !line.starts_with(b"{") || self.matches_pattern(line) {
+            return false;
+        }
+        let mut record = Record::new(self.arena, self.names);
+        json::add_object(&mut record, line, false);
+        record.apply_conventions();
+        record.is_log_record() && record.canonical.level.is_none()
+    }
+
     /// Whether `line` names a trace or a request, as another request's line does.
     fn has_id(&mut self, line: &[u8]) -> bool {
         let mut record = Record::new(self.arena, self.names);
@@ -513,6 +582,25 @@ impl<'a> Trial<'a> {
         if std::mem::take(&mut state.awaits_detail) {
             return (starts_with_any(line, &DRIVER_DETAILS) || prefixed::is_bare_detail(line))
                 .into();
+        }
+        if std::mem::take(&mut state.awaits_stack_trace) {
+            let starts_trace =
+                stack_trace::is_trace_start(line) || stack_trace::has_exception_name(line);
+            state.is_in_trace |= starts_trace;
+            if !starts_trace || state.kind != HeadKind::Other && self.starts_event(line, true) {
+                return Membership::Unrelated;
+            }
+        }
+        let is_announced = std::mem::take(&mut state.announces_body);
+        state.has_list = state.has_list && !stack_trace::is_any_frame(line);
+        let may_have_body = state.has_timestamp && state.is_failure && !state.has_frame;
+        if (is_announced || may_have_body) && self.is_dated_data(line) {
+            state.awaits_stack_trace = !is_announced;
+            return if is_announced {
+                Membership::Member
+            } else {
+                Membership::Tentative
+            };
         }
         if state.kind != HeadKind::Other {
             let is_member = self.continues_event(state, line);
@@ -645,19 +733,6 @@ impl<'a> Trial<'a> {
             && header.ids.is_some_and(|ids| is_in_head(ids.trace_id))
     }
 
-    /// Whether `line` has no level, and its timestamp is in single quotes or is the value of an HTTP header.
-    fn has_payload_time(&self, line: &[u8]) -> bool {
-        let header = Header::parse(line, self.file.header_rules);
-        header.level.is_none()
-            && header.time.is_some_and(|(_, range)| {
-                let (before, rest) = line.split_at(range.start);
-                memchr::memchr_iter(b'\'', before).count() % 2 == 1
-                    || before.ends_with(b": ")
-                        && rest.get(3) == Some(&b',')
-                        && rest.ends_with(b" GMT")
-            })
-    }
-
     /// Whether the time in the header of `line` allows it to be part of the record that starts with `head`.
     fn has_time_of_record(&self, head: &[u8], line: &[u8]) -> bool {
         let [earlier, later] =
@@ -744,12 +819,10 @@ impl<'a> Trial<'a> {
                     && starts_with_any(line, &RESPONSE_REPORTS)
                     && is_access_line(&state.head);
                 !is_next_request
-                    && (!self.starts_event(line, is_time_leading)
-                        || !self.matches_pattern(line)
-                            && (self.repeats_error_id(state, line)
-                                || self.has_payload_time(line)
-                                    && !self.has_payload_time(&state.head)))
+                    && (!self.starts_next_event(state, line, is_time_leading)
+                        || !self.matches_pattern(line) && self.repeats_error_id(state, line))
                     && !self.is_crash_head(line)
+                    && (state.has_list || !is_request_line(line))
             }
             HeadKind::Other => {
                 let is_message = state.message_line_budget > 0 && !text.starts_with(b"{");
@@ -790,8 +863,40 @@ impl<'a> Trial<'a> {
     /// Whether `line` looks like the first line of an event. If `needs_leading_time`, a timestamp after a
     /// word does not count, as in the HTTP header `Date: Wed, 27 Jun 2018 04:45:28 GMT`.
     fn starts_event(&mut self, line: &[u8], needs_leading_time: bool) -> bool {
+        self.decide_without_header(line)
+            .unwrap_or_else(|| is_event_header(line, &self.parse_header(line), needs_leading_time))
+    }
+
+    /// Like [`Trial::starts_event`] after the timestamped event of `state`, whose message may mention times.
+    fn starts_next_event(
+        &mut self,
+        state: &MultilineState,
+        line: &[u8],
+        needs_leading_time: bool,
+    ) -> bool {
+        if let Some(is_start) = self.decide_without_header(line) {
+            return is_start;
+        }
+        let line = replace_unicode_spaces(line, self.arena).unwrap_or(line);
+        let header = Header::parse(line, self.file.header_rules);
+        match PrefixedLine::new(line, &header).filter(|_| !header.is_time_trailing) {
+            Some(prefixed) if prefixed.is_value() && !state.has_value_time => false,
+            Some(prefixed) if state.header_time.is_some() || state.is_pattern_match => {
+                state
+                    .header_time
+                    .is_some_and(|time| !prefixed.is_before(time))
+                    && matches!(self.syntax, Syntax::Auto | Syntax::Text)
+                    || prefixed.has_logger_header(&self.file.time_prefixes)
+                    || time_prefix::has_known_layout(line, self.file, self.names, self.arena)
+            }
+            _ => is_event_header(line, &header, needs_leading_time),
+        }
+    }
+
+    /// Whether `line` starts an event, unless that depends on the header of a text line.
+    fn decide_without_header(&mut self, line: &[u8]) -> Option<bool> {
         if self.matches_pattern(line) {
-            return true;
+            return Some(true);
         }
         if self
             .file
@@ -799,31 +904,36 @@ impl<'a> Trial<'a> {
             .iter()
             .any(|columns| columns.is_row(line, self.arena))
         {
-            return true;
+            return Some(true);
         }
         let text = line.trim_ascii();
         let indent = measure_indent(line);
         if indent > 2 || line[..indent].contains(&b'\t') {
-            return false;
+            return Some(false);
         }
         if text.starts_with(b"{") || logfmt::find_first_key(text).is_some() {
             let mut record = Record::new(self.arena, self.names);
             match json::add_object(&mut record, text, false) {
                 // More closing brackets make it the end of a larger value.
                 Some(length) if matches!(text[length..], [b'}' | b']', ..] | [b',', _, ..]) => {
-                    return false;
+                    return Some(false);
                 }
                 Some(_) => {}
                 None => drop(logfmt::add_pairs(&mut record, text, false)),
             }
-            return record.is_log_record();
+            return Some(record.is_log_record());
         }
-        let header = self.parse_header(line);
-        match header.time {
-            Some(_) => header.is_time_leading || header.is_level_leading || !needs_leading_time,
-            None => {
-                indent == 0 && (header.is_level_leading || header.ids.is_some() && line[0] == b'[')
-            }
+        None
+    }
+}
+
+/// See [`Trial::starts_event`].
+fn is_event_header(line: &[u8], header: &Header<'_>, needs_leading_time: bool) -> bool {
+    match header.time {
+        Some(_) => header.is_time_leading || header.is_level_leading || !needs_leading_time,
+        None => {
+            measure_indent(line) == 0
+                && (header.is_level_leading || header.ids.is_some() && line[0] == b'[')
         }
     }
 }

@@ -5,34 +5,17 @@ use crate::framing::envelope::Envelope;
 use crate::framing::interleaved::{Interleaving, MAX_GAP_LINES, Run};
 use crate::framing::line::{Ending, Line, trim_line};
 use crate::framing::repeated_header;
+pub use crate::framing::streams::Piece;
+use crate::framing::streams::Streams;
 use crate::limits::MAX_FRAME_BYTES;
 use crate::scan::skip_while;
 use std::ops::Range;
-
-/// How many events of one stream share a frame with a line of the other stream that is never finished.
-const MAX_INTERLEAVED_EVENTS: usize = 256;
 
 pub struct Frame {
     pub range: Range<usize>,
     /// Where the last line ends, before its newline.
     pub text_end: usize,
     pub has_color: bool,
-}
-
-/// One line of a frame of container records.
-#[derive(Clone, Copy)]
-pub struct Piece<'a> {
-    pub line: Line<'a>,
-    pub envelope: Envelope<'a>,
-    /// The event of the frame that the line belongs to.
-    pub event_index: usize,
-}
-
-/// The last event of one container stream in the frame.
-struct OpenEvent<'a> {
-    first: Piece<'a>,
-    last: Envelope<'a>,
-    multiline: Option<MultilineState>,
 }
 
 pub struct Framer<'a> {
@@ -242,130 +225,14 @@ impl<'a> Framer<'a> {
     fn collect_pieces(&mut self, head: Piece<'a>, classifier: &mut Classifier) -> Option<Frame> {
         let mut pieces = std::mem::take(&mut self.pieces);
         pieces.push(head);
-        let open_event = |first: Piece<'a>| {
-            Some(OpenEvent {
-                first,
-                last: first.envelope,
-                multiline: None,
-            })
-        };
-        let mut open_events = [None, None];
-        open_events[head.envelope.get_stream_index()] = open_event(head);
-        let mut event_count = 1;
-        let mut is_tentative = false;
-        // The stream whose lines are members only if the other stream's line goes on after them.
-        let mut interleaved_stream = None;
-        let (bytes, mut needs_more_bytes) = (self.bytes, false);
-        let is_end = self.is_end || bytes.len() - head.line.start > MAX_FRAME_BYTES;
-        let frame = self.extend_frame(head.line, |&line, envelope| {
-            let Some(envelope) = *envelope else {
-                return Membership::Unrelated;
-            };
-            let stream_index = envelope.get_stream_index();
-            let is_other_unfinished = open_events[1 - stream_index]
-                .as_ref()
-                .is_some_and(|open| open.last.is_partial);
-            if let Some(open) = &mut open_events[stream_index] {
-                let membership = match open.classify_piece(&envelope, classifier) {
-                    Membership::Member if is_tentative && open.last.is_partial => {
-                        Membership::Tentative
-                    }
-                    Membership::Tentative if is_other_unfinished => {
-                        let resolved =
-                            open.resolve_tentative(&line, envelope, (bytes, is_end), classifier);
-                        needs_more_bytes |= resolved.is_none();
-                        resolved.unwrap_or(Membership::Unrelated)
-                    }
-                    membership => membership,
-                };
-                if membership != Membership::Unrelated {
-                    is_tentative = membership == Membership::Tentative;
-                    interleaved_stream.take_if(|index| *index != stream_index);
-                    open.last = envelope;
-                    pieces.push(Piece {
-                        line,
-                        envelope,
-                        event_index: open.first.event_index,
-                    });
-                    return interleaved_stream.map_or(membership, |_| Membership::Tentative);
-                }
-            }
-            if is_tentative || !is_other_unfinished {
-                return Membership::Unrelated;
-            }
-            let piece = Piece {
-                line,
-                envelope,
-                event_index: event_count,
-            };
-            event_count += 1;
-            open_events[stream_index] = open_event(piece);
-            pieces.push(piece);
-            if event_count <= MAX_INTERLEAVED_EVENTS {
-                return Membership::Member;
-            }
-            interleaved_stream = Some(stream_index);
-            Membership::Tentative
+        let mut streams = Streams::new(head, self.bytes, self.is_end);
+        let frame = self.extend_frame(head.line, |&line, envelope| match *envelope {
+            Some(envelope) => streams.add_line(line, envelope, &mut pieces, classifier),
+            None => Membership::Unrelated,
         });
         let end = frame.as_ref().map_or(0, |frame| frame.range.end);
         pieces.truncate(pieces.partition_point(|piece| piece.line.start < end));
         self.pieces = pieces;
-        frame.filter(|_| !needs_more_bytes)
-    }
-}
-
-impl<'a> OpenEvent<'a> {
-    /// Whether the lines of its stream that directly follow the tentative `line` in `bytes` make it a member. `None` if
-    /// that takes more bytes.
-    fn resolve_tentative(
-        &self,
-        line: &Line<'a>,
-        last: Envelope<'a>,
-        (bytes, is_end): (&'a [u8], bool),
-        classifier: &mut Classifier,
-    ) -> Option<Membership> {
-        let mut trial = OpenEvent {
-            first: self.first,
-            last,
-            multiline: self.multiline.clone(),
-        };
-        let mut position = line.get_next_start();
-        while let Some(line) = Line::find(bytes, position, is_end) {
-            position = line.get_next_start();
-            let envelope = Envelope::parse(trim_line(line.bytes));
-            let Some(next) = envelope.filter(|next| {
-                next.get_stream_index() == last.get_stream_index() && !trial.last.is_partial
-            }) else {
-                return Some(Membership::Unrelated);
-            };
-            match trial.classify_piece(&next, classifier) {
-                Membership::Tentative => trial.last = next,
-                membership => return Some(membership),
-            }
-        }
-        is_end.then_some(Membership::Unrelated)
-    }
-
-    fn classify_piece(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> Membership {
-        let head = self.first.envelope.content;
-        if self.last.is_partial {
-            // Docker gives all pieces of a line one time. Otherwise the rest of the line may have been lost.
-            return (next.time == self.last.time
-                || !classifier.restarts_output(head, next.content))
-            .into();
-        }
-        if self.multiline.is_none()
-            && is_obvious_boundary(
-                &classifier.format.context.layout,
-                head.text,
-                next.content.text,
-            )
-        {
-            return Membership::Unrelated;
-        }
-        classifier.continues_output(
-            &mut self.multiline,
-            [&self.first.envelope, &self.last, next],
-        )
+        frame.filter(|_| !streams.needs_more_bytes)
     }
 }

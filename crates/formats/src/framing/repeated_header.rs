@@ -10,6 +10,7 @@ use crate::tables::records::{
 };
 use crate::tables::starts_with_any;
 use crate::text::header::{Header, HeaderRules};
+use crate::text::tokens::Column;
 
 /// A cheap test of whether `line` ends as the first line of such a stack trace does. In a Docker record, `line` still
 /// has its escapes.
@@ -50,6 +51,40 @@ pub fn has_exception_after_header(line: &[u8]) -> bool {
             }
             _ => false,
         })
+}
+
+/// Whether the message of `line` is a stack frame, which has a header of its own.
+#[inline]
+pub fn is_frame_with_header(line: &[u8], rules: HeaderRules) -> bool {
+    let start = match may_open(line) {
+        true => {
+            find_sequence(line, *b"at ").filter(|&start| is_call(line[start..].trim_ascii_end()))
+        }
+        false => None,
+    };
+    let start = start.or_else(|| {
+        find_sequence(line, *b"File \"")
+            .filter(|&start| find_sequence(&line[start..], *b"\", line ").is_some())
+    });
+    start.is_some_and(|start| is_indented_header(&line[..start], rules))
+}
+
+/// Whether `text` is a header without a word of a message, and then the indentation of a stack frame.
+#[inline(never)]
+fn is_indented_header(text: &[u8], rules: HeaderRules) -> bool {
+    let [tab, line_feed, _] = CONTROL_ESCAPES.map(str::as_bytes);
+    let unindented = text.strip_suffix(tab).unwrap_or(text).trim_ascii_end();
+    let header = Header::parse(unindented, rules);
+    let is_indented = text.len() > unindented.len() + 2 || text.ends_with(b"\t");
+    let mut columns = &unindented[header.message_start..];
+    while let [_, ..] = columns {
+        let column = Column::parse(columns, 0);
+        if column.is_prose() || has_exception_name(columns) {
+            return false;
+        }
+        columns = columns[column.end..].trim_ascii_start();
+    }
+    is_indented && header.time.is_some() && memchr::memmem::find(text, line_feed).is_none()
 }
 
 /// The header that the lines of one stack trace share.

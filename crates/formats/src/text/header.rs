@@ -57,6 +57,8 @@ pub struct Header<'a> {
     pub priority_level: Option<Level>,
     pub syslog: Option<SyslogHeader<'a>>,
     pub service: Option<&'a [u8]>,
+    /// The first of two groups before the thread, which may be an application and its group, or a tenant and a user.
+    pub doubtful_service: Option<&'a [u8]>,
     /// The service of a column such as `[service,trace,span]` whose IDs are empty.
     pub untraced_service: Option<&'a [u8]>,
     pub ids: Option<IdColumn<'a>>,
@@ -326,10 +328,8 @@ impl<'a> Header<'a> {
                         return self.take_leading_ids(line, index, false);
                     }
                 }
-                marker if marker == SERVICE_MARKER.as_bytes() => {
-                    self.service = self
-                        .service
-                        .or_else(|| find_application(line, index, self.rules))
+                marker if marker == SERVICE_MARKER.as_bytes() && self.service.is_none() => {
+                    self.take_application(line, index)
                 }
                 _ if column.is_prose() => {
                     word_count += 1;
@@ -355,6 +355,30 @@ impl<'a> Header<'a> {
             if !matches!(column.text, b"-" | b":" | b"--") {
                 previous = Some(column);
             }
+        }
+    }
+
+    /// Takes the application of `--- [application] [thread]`. A single group is the thread, which IDs may follow.
+    fn take_application(&mut self, line: &'a [u8], index: usize) {
+        let parse_group = |index: usize| {
+            let column = line[index..]
+                .starts_with(b" [")
+                .then(|| Column::parse(line, index + 1));
+            column.filter(|column| column.is_bracketed)
+        };
+        let Some(first) = parse_group(index) else {
+            return;
+        };
+        let Some(second) = parse_group(first.end) else {
+            return;
+        };
+        if is_application(first, second, self.rules) {
+            self.service = Some(first.text);
+        } else if is_plain_name(first)
+            && !is_numbered_name(first.text, usize::MAX)
+            && parse_group(second.end).is_some_and(|third| is_application(first, third, self.rules))
+        {
+            self.doubtful_service = Some(first.text);
         }
     }
 
@@ -578,21 +602,19 @@ fn skip_punctuation(line: &[u8], start: usize) -> usize {
     }
 }
 
-/// The application in `--- [application] [thread]`. A single group is the thread, which IDs may follow.
-fn find_application(line: &[u8], index: usize, rules: HeaderRules) -> Option<&[u8]> {
-    let parse_group = |index: usize| {
-        line[index..]
-            .starts_with(b" [")
-            .then(|| Column::parse(line, index + 1))
-    };
-    let application = parse_group(index)?;
-    let thread = parse_group(application.end)?;
+/// Whether `group` is neither padded nor the name of a usual thread.
+fn is_plain_name(group: Column<'_>) -> bool {
+    !is_standard_thread(group.text)
+        && strip_thread_number(group.text) != TASK_THREAD_PREFIX.as_bytes()
+        && group.whole.len() == group.text.len() + 2
+}
+
+/// Whether the two groups are an application and a thread.
+fn is_application(application: Column<'_>, thread: Column<'_>, rules: HeaderRules) -> bool {
     // Only the console's layout pads the thread's name, or cuts it to that width.
     let has_thread_width = |column: Column<'_>| column.whole.len() == SERVICE_THREAD_WIDTH + 2;
     let is_lowercase = !application.text.iter().any(u8::is_ascii_uppercase);
-    let is_plain_name = !is_standard_thread(application.text)
-        && strip_thread_number(application.text) != TASK_THREAD_PREFIX.as_bytes()
-        && application.whole.len() == application.text.len() + 2;
+    let is_plain_name = is_plain_name(application);
     let is_octet = |text: &[u8]| text.len() == 3 && text.iter().all(u8::is_ascii_digit);
     // A tenant or a client's address may have that width by chance.
     let is_console_thread = has_thread_width(thread)
@@ -609,11 +631,7 @@ fn find_application(line: &[u8], index: usize, rules: HeaderRules) -> Option<&[u
             && !is_numbered_name(application.text, usize::MAX)
             && thread.find_ids().is_none()
             && (is_numbered_name(thread.text, MAX_THREAD_DIGITS) || is_lowercase && is_java_name);
-    (application.is_bracketed
-        && thread.is_bracketed
-        && is_thread
-        && application.find_ids().is_none())
-    .then_some(application.text)
+    is_thread && application.find_ids().is_none()
 }
 
 /// Ignores digits, since a skeleton does not compare them.

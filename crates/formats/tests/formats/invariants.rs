@@ -1,7 +1,7 @@
 //! What must hold for any input. The fuzz target includes this file too.
 
 use insitu_formats::{
-    Columns, Event, EventReader, Format, Level, ReadState, Resolution, Role, TimeSource,
+    Columns, Event, EventReader, Format, Level, ReadState, Reading, Resolution, Role, TimeSource,
 };
 use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
@@ -35,6 +35,8 @@ pub struct OwnedEvent {
     pub parent_span_id: Option<String>,
     pub fields: Vec<OwnedField>,
     pub columns: Option<Arc<Columns>>,
+    /// The setting that decides each other reading as a continuation or of the service.
+    pub doubts: Vec<Option<&'static str>>,
 }
 
 pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
@@ -64,6 +66,10 @@ pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
         parent_span_id: event.parent_span_id.map(copy),
         fields: fields.collect(),
         columns: event.columns.cloned(),
+        doubts: (event.alternatives.iter())
+            .filter(|other| matches!(other.reading, Reading::Continuation | Reading::Service(_)))
+            .map(|other| other.setting)
+            .collect(),
     }
 }
 

@@ -13,6 +13,7 @@ mod limits;
 mod precedence;
 mod properties;
 mod quoted_ids;
+mod second_loggers;
 mod skeletons;
 mod support;
 mod times;

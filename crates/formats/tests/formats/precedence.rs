@@ -1,7 +1,10 @@
 //! What the logger wrote outranks what its message carries.
 
-use crate::support::{MODIFIED, TRACE, list_values, read};
+use crate::invariants::check_invariants;
+use crate::support::{MODIFIED, TRACE, list_values, make_format, read};
+use insitu_formats::Format;
 use insitu_formats::Resolution;
+use std::sync::Arc;
 
 const OTHER_TRACE: &str = "91d0c4e7a2b84f65b3a7e8f1c05d6294";
 
@@ -298,14 +301,26 @@ fn a_group_or_a_property_hides_no_field_of_the_logger() {
 }
 
 #[test]
-#[should_panic(expected = "the group hides the application")]
-fn known_issue_1256_application_group_of_spring_boot() {
-    let log = "2024-03-05T10:00:00Z  INFO 7 --- [pay] [billing] [           main] c.e.A : a";
-    assert_eq!(
-        list_values(log, "service"),
-        ["pay"],
-        "the group hides the application"
-    );
+fn an_application_before_its_group_is_undecided_without_a_configured_service() {
+    let format = make_format();
+    let configured = Arc::new(Format::clone(&format).with_configured_service());
+    for (groups, is_undecided) in [
+        ("[pay] [billing] [           main]", true),
+        ("[pay] [billing] [nio-8080-exec-1]", true),
+        ("[pay] [           main] [acme]", false),
+        ("[nio-8080-exec-1] [acme] [user-7]", false),
+        ("[worker-1] [acme] [user-7]", false),
+    ] {
+        let log = format!("2024-03-05T10:00:00Z  INFO 7 --- {groups} c.e.A : a");
+        let list_doubts = |format| {
+            check_invariants(format, 0, log.as_bytes(), 7)
+                .remove(0)
+                .doubts
+        };
+        let expected = Vec::from_iter(is_undecided.then_some(Some("service")));
+        assert_eq!(list_doubts(&format), expected, "{log}");
+        assert_eq!(list_doubts(&configured), [], "{log}");
+    }
 }
 
 #[test]

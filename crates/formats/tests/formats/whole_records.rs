@@ -233,12 +233,34 @@ fn the_stacks_of_a_wrapped_go_error_are_one_event_in_a_container() {
 }
 
 #[test]
-#[should_panic(expected = "the exception has lost its frames")]
-fn known_issue_624_long_gap_in_a_stack_trace() {
-    let log = "2024-03-05 10:00:01 ERROR (task-1) a.LockException: held\n".to_owned()
-        + &"2024-03-05 10:00:01 INFO  (task-2) healthy\n".repeat(17)
-        + "2024-03-05 10:00:01 ERROR (task-1) \tat a.B.c(B.java:7)\n";
-    assert_eq!(count_lines(&log)[0], 2, "the exception has lost its frames");
+fn a_stack_frame_that_starts_an_event_is_undecided() {
+    for (header, frame) in [
+        (
+            "2024-03-05 10:00:01 ERROR [stderr] (task-1) ",
+            "\tat a.B.c(B.java:7)",
+        ),
+        ("Mar  5 10:00:01 web1 shop[7]: ", "#011at a.B.c(B.java:7)"),
+        ("2024-03-05T10:00:01: ", "    at run (/app/a.js:1:2)"),
+        (
+            "Mar  5 10:00:01 web1 shop[7]: ",
+            "  File \"a.py\", line 9, in run",
+        ),
+    ] {
+        let log = format!("{header}a.LockException: held\n")
+            + &"2024-03-05 10:00:01 INFO  (task-2) healthy\n".repeat(17)
+            + &format!("{header}{frame}\n");
+        let doubts = Vec::from_iter(read(&log).into_iter().map(|event| event.doubts));
+        assert_eq!(doubts[18], [None], "{log}");
+        assert_eq!(doubts.concat().len(), 1, "{log}");
+    }
+    for line in [
+        "2024-03-05 10:00:01 WARN  Failed   at a.B.c(B.java:7)",
+        "2024-03-05 10:00:01 INFO  at a.B.c(B.java:7)",
+        "2024-03-05 10:00:01 ERROR a.LockException: 7 \tat a.B.c(B.java:7)",
+        "Mar  5 10:00:01 web1 shop[7]: a.Fault#012#011at a.B.c(B.java:7)",
+    ] {
+        assert_eq!(read(line)[0].doubts, [], "{line}");
+    }
 }
 
 #[test]
@@ -262,10 +284,80 @@ fn a_quoted_time_or_the_date_of_an_http_header_starts_no_event() {
 }
 
 #[test]
-#[should_panic(expected = "the row is an event")]
-fn known_issue_1371_dated_row_of_a_table_starts_an_event() {
-    let log = "2024-03-05 10:00:01 ERROR invalid rows:\n0 2020-03-01 10:00:00 declined\n";
-    assert_eq!(count_lines(log), [2], "the row is an event");
+fn a_row_with_a_past_time_continues_its_record() {
+    for row in [
+        "0 2020-03-01 10:00:00 declined",
+        "| 7 | 2024-03-05 09:59:58 | declined |",
+        "| 2020-03-01 10:00:00 | declined |",
+        "7,2024-03-05T10:00:00+01:00,declined",
+    ] {
+        let log = format!("2024-03-05T10:00:01Z ERROR invalid rows\n{row}\n{row}\n");
+        assert_eq!(count_lines(&log), [3], "{row}");
+    }
+}
+
+#[test]
+fn a_logged_body_stays_between_an_error_and_its_stack_trace() {
+    let body = r#"{"timestamp":"2024-03-05T12:00:01.050","status":500,"message":"failed"}"#;
+    let record = r#"{"time":"2024-03-05T10:00:01Z","level":"info","msg":"served"}"#;
+    let java = "java.lang.IllegalStateException: bad response\n\tat a.B.c(B.java:7)";
+    let python = "Traceback (most recent call last):\n  File \"a.py\", line 9, in run\nKeyError: 1";
+    let node = "Error: bad response\n    at run (/a.js:1:2)";
+    for (output, expected) in [
+        (
+            format!("ERROR answered 500 with the body:\n{body}\n{java}"),
+            &[4][..],
+        ),
+        (format!("ERROR answered 500\n{body}\n{java}"), &[4]),
+        (format!("WARN answered 500\n{body}\n{python}"), &[5]),
+        (format!("ERROR answered 500\n{body}\n{node}"), &[4]),
+        (format!("INFO the response was: \n{body}\n{body}"), &[2, 1]),
+        (format!("ERROR upstream closed\n{body}\n{body}"), &[1, 1, 1]),
+        (format!("ERROR failed:\n{record}\n{java}"), &[1, 3]),
+    ] {
+        let output = format!("2024-03-05 10:00:01,100 {output}\n");
+        assert_eq!(count_lines(&output), expected, "{output}");
+        assert_eq!(count_container_lines(&output), expected, "{output}");
+    }
+}
+
+#[test]
+fn lines_of_the_other_stream_do_not_split_a_stack_trace_in_a_container() {
+    let records = [
+        "2024-03-05 10:00:01,100 ERROR failed\nTraceback (most recent call last):\n  File \"a.py\", line 4, in total\nKeyError: 'GBP'",
+        "{\"level\":\"error\",\"msg\":\"failed\"}\nError: refused\nby the peer\n    at run (/a.js:1:2)",
+        "panic: closed\ngoroutine 1 [running]:\nmain.main()\n\t/app/main.go:7 +0x1d",
+        "Exception in thread \"main\" a.Fault\n\tat a.B.c(B.java:7)\nCaused by: a.Fault",
+    ];
+    let wrappers: [fn(&str, &str) -> String; 2] = [
+        |stream, line| format!("2024-03-05T10:00:01.1Z {stream} F {line}\n"),
+        |stream, line| {
+            let log = serde_json::json!(format!("{line}\n"));
+            format!(
+                "{{\"log\":{log},\"stream\":\"{stream}\",\"time\":\"2024-03-05T10:00:01.1Z\"}}\n"
+            )
+        },
+    ];
+    for wrap in wrappers {
+        for record in records {
+            for other in ["health check passed\nready"].iter().chain(&records) {
+                let line_count = record.lines().count() + other.lines().count();
+                // Each bit selects the stream of one line.
+                for mask in (0..1u32 << line_count)
+                    .filter(|mask| mask.count_ones() as usize == record.lines().count())
+                {
+                    let mut streams = [("stdout", other.lines()), ("stderr", record.lines())];
+                    let log = String::from_iter((0..line_count).map(|index| {
+                        let (stream, lines) = &mut streams[(mask >> index & 1) as usize];
+                        wrap(stream, lines.next().unwrap())
+                    }));
+                    let events = read(&log);
+                    let expected_count = if records.contains(other) { 2 } else { 3 };
+                    assert_eq!(events.len(), expected_count, "{log}");
+                }
+            }
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,223 @@
+//! Assigns the records of a container runtime to events. The lines of stdout and stderr may interleave.
+
+use crate::framing::continuation::{
+    Classifier, Membership, MultilineState, is_obvious_boundary, is_written_together,
+};
+use crate::framing::envelope::Envelope;
+use crate::framing::interleaved::MAX_GAP_LINES;
+use crate::framing::line::{Ending, Line, trim_line};
+use crate::limits::MAX_FRAME_BYTES;
+
+/// How many events of one stream share a frame with a line of the other stream that is never finished.
+const MAX_INTERLEAVED_EVENTS: usize = 256;
+
+/// One line of a frame of container records.
+#[derive(Clone, Copy)]
+pub struct Piece<'a> {
+    pub line: Line<'a>,
+    pub envelope: Envelope<'a>,
+    /// The event of the frame that the line belongs to.
+    pub event_index: usize,
+}
+
+/// The last event of one stream in the frame.
+#[derive(Clone)]
+struct OpenEvent<'a> {
+    first: Piece<'a>,
+    last: Envelope<'a>,
+    multiline: Option<MultilineState>,
+    /// The end of a line that is known to be a member, and with it the stream's lines before it.
+    known_end: usize,
+    /// Its last lines are members only if a later one is.
+    is_tentative: bool,
+}
+
+/// The events of one frame.
+pub struct Streams<'a> {
+    bytes: &'a [u8],
+    /// The offset at which the size limit ends the frame.
+    limit: usize,
+    /// No later bytes can be part of the frame.
+    is_end: bool,
+    open_events: [Option<OpenEvent<'a>>; 2],
+    event_count: usize,
+    /// The stream whose lines are members only if the other stream's line goes on after them.
+    interleaved_stream: Option<usize>,
+    /// A line's membership depends on bytes after the input.
+    pub needs_more_bytes: bool,
+}
+
+impl<'a> Streams<'a> {
+    /// Starts the frame of `head`, which is a line of `bytes`.
+    #[inline]
+    pub fn new(head: Piece<'a>, bytes: &'a [u8], is_end: bool) -> Streams<'a> {
+        let limit = head.line.start + MAX_FRAME_BYTES;
+        let mut open_events = [None, None];
+        open_events[head.envelope.get_stream_index()] = Some(OpenEvent::new(head));
+        Streams {
+            bytes,
+            limit,
+            is_end: is_end || bytes.len() > limit,
+            open_events,
+            event_count: 1,
+            interleaved_stream: None,
+            needs_more_bytes: false,
+        }
+    }
+
+    /// Adds `line` to `pieces`, unless it is unrelated to the frame.
+    #[inline]
+    pub fn add_line(
+        &mut self,
+        line: Line<'a>,
+        envelope: Envelope<'a>,
+        pieces: &mut Vec<Piece<'a>>,
+        classifier: &mut Classifier,
+    ) -> Membership {
+        let index = envelope.get_stream_index();
+        let mut piece = Piece {
+            line,
+            envelope,
+            event_index: self.event_count,
+        };
+        if let Some(open) = &mut self.open_events[index] {
+            piece.event_index = open.first.event_index;
+            let was_tentative = open.is_tentative;
+            let mut membership = open.add_piece(&envelope, classifier);
+            if line.start < open.known_end {
+                membership = Membership::Member;
+            } else if membership == Membership::Tentative
+                && self.is_unfinished(1 - index, &line, classifier)
+            {
+                membership = self
+                    .find_later_member(index, line.get_next_start(), classifier)
+                    .into();
+            }
+            if membership != Membership::Unrelated {
+                if let Some(open) = &mut self.open_events[index] {
+                    open.is_tentative = membership == Membership::Tentative;
+                }
+                self.interleaved_stream.take_if(|other| *other != index);
+                pieces.push(piece);
+                return (self.interleaved_stream).map_or(membership, |_| Membership::Tentative);
+            }
+            if was_tentative {
+                return Membership::Unrelated;
+            }
+        }
+        if !self.is_unfinished(1 - index, &line, classifier) {
+            return Membership::Unrelated;
+        }
+        piece.event_index = self.event_count;
+        self.event_count += 1;
+        self.open_events[index] = Some(OpenEvent::new(piece));
+        pieces.push(piece);
+        if self.event_count <= MAX_INTERLEAVED_EVENTS {
+            return Membership::Member;
+        }
+        self.interleaved_stream = Some(index);
+        Membership::Tentative
+    }
+
+    /// Whether the event of the stream `index` goes on after `line`, which is of the other stream: its last line is
+    /// split, or it is a failure with a later line of its stack trace.
+    #[inline]
+    fn is_unfinished(
+        &mut self,
+        index: usize,
+        line: &Line<'a>,
+        classifier: &mut Classifier,
+    ) -> bool {
+        let Some(open) = &mut self.open_events[index] else {
+            return false;
+        };
+        open.last.is_partial && !open.is_tentative
+            || line.start < open.known_end
+            || !open.last.is_partial
+                && classifier.is_failure_output(open.multiline.as_ref(), &open.first.envelope)
+                && self.find_later_member(index, line.start, classifier)
+    }
+
+    /// Whether a line from `start` on is a member of the event of the stream `index`, after tentative ones and a few of
+    /// the other stream.
+    #[inline(never)]
+    fn find_later_member(
+        &mut self,
+        index: usize,
+        mut start: usize,
+        classifier: &mut Classifier,
+    ) -> bool {
+        let Some(open) = &mut self.open_events[index] else {
+            return false;
+        };
+        let (mut trial, mut gap_line_count) = (open.clone(), 0);
+        while let Some(line) = Line::find(self.bytes, start, self.is_end) {
+            start = line.get_next_start();
+            let next = Envelope::parse(trim_line(line.bytes));
+            let Some(next) = next.filter(|_| line.ending != Ending::Cut && start <= self.limit)
+            else {
+                return false;
+            };
+            if next.get_stream_index() != index {
+                gap_line_count += 1;
+                if gap_line_count > MAX_GAP_LINES || !is_written_together(&trial.last, &next) {
+                    return false;
+                }
+                continue;
+            }
+            match trial.add_piece(&next, classifier) {
+                Membership::Tentative => trial.is_tentative = true,
+                Membership::Unrelated => return false,
+                Membership::Member => {
+                    open.known_end = start;
+                    return true;
+                }
+            }
+        }
+        self.needs_more_bytes |= !self.is_end;
+        false
+    }
+}
+
+impl<'a> OpenEvent<'a> {
+    #[inline]
+    fn new(first: Piece<'a>) -> OpenEvent<'a> {
+        OpenEvent {
+            first,
+            last: first.envelope,
+            multiline: None,
+            known_end: 0,
+            is_tentative: false,
+        }
+    }
+
+    /// Makes `next` the last piece, unless it is unrelated.
+    #[inline]
+    fn add_piece(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> Membership {
+        let head = self.first.envelope.content;
+        let membership = if self.last.is_partial {
+            // Docker gives all pieces of a line one time. Otherwise the rest of the line may have been lost.
+            match next.time == self.last.time || !classifier.restarts_output(head, next.content) {
+                true if self.is_tentative => Membership::Tentative,
+                is_member => is_member.into(),
+            }
+        } else if self.multiline.is_none()
+            && is_obvious_boundary(
+                &classifier.format.context.layout,
+                head.text,
+                next.content.text,
+            )
+        {
+            Membership::Unrelated
+        } else {
+            classifier.continues_output(
+                &mut self.multiline,
+                [&self.first.envelope, &self.last, next],
+            )
+        };
+        if membership != Membership::Unrelated {
+            self.last = *next;
+        }
+        membership
+    }
+}
