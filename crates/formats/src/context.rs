@@ -7,8 +7,7 @@ use crate::framing::envelope::Envelope;
 use crate::framing::line::decode_text;
 use crate::framing::prefixed;
 use crate::framing::time_prefix::TimePrefixes;
-use crate::id::carrier::unwrap_id;
-use crate::id::form::IdForm;
+use crate::profile::{Profile, SAMPLE_BYTES, Sample};
 use crate::structured::delimited::Columns;
 use crate::structured::{json, logfmt};
 use crate::tables::layouts::SERVICE_MARKER;
@@ -19,23 +18,29 @@ use crate::time::suffix::{
     Evidence, SuffixRules, find_ambiguous_abbreviation, find_next_word, is_civil_offset,
 };
 use crate::time::timestamp::{Timestamp, Zone};
-use crate::{Role, text};
+use crate::{Format, Role, text};
 use bumpalo::Bump;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
 
-/// How many bytes at the start of a file decide its [`FileContext`].
+/// How many bytes at the start of a file decide its [`FileContext`], apart from the profile of its IDs.
 pub const CONTEXT_BYTES: usize = 8 << 10;
 
 /// How many lines may precede a row of column names.
 const MAX_BANNER_LINES: usize = 3;
 
 /// The properties of one file that a frame does not show. A frame parses from its bytes and this.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FileContext {
     /// The number of bytes that `layout` is derived from.
     head_length: usize,
+    /// The number of bytes that its profile is derived from, or [`SAMPLE_BYTES`] once no later byte can change that.
+    sampled_length: usize,
+    /// The counts that the profile of a growing file continues from. Without them, it starts again.
+    #[serde(skip)]
+    sample: Option<Arc<Sample>>,
     pub(crate) layout: FileLayout,
 }
 
@@ -66,35 +71,56 @@ pub(crate) struct FileLayout {
     pub offset_before_message: Option<i32>,
     /// The one of [`crate::tables::times::AMBIGUOUS_ABBREVIATIONS`] that follows every timestamp without being read as its zone, by index.
     pub ignored_abbreviation: Option<usize>,
-    pub id_style: IdStyle,
-    pub request_id_form: Option<IdForm>,
-    pub has_wrapped_ids: bool,
-}
-
-/// How the logger of a file's text lines writes trace and request IDs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IdStyle {
-    #[default]
-    Unknown,
-    /// Most lines have a labelled ID.
-    Labelled,
-    /// More messages start with an ID than lines have a labelled one.
-    MessagePrefix,
+    pub profile: Profile,
 }
 
 impl FileContext {
     /// The context of the file that starts with `head`, of which the first [`CONTEXT_BYTES`] count.
-    pub fn detect(head: &[u8]) -> FileContext {
+    pub(crate) fn detect(head: &[u8]) -> FileContext {
         let head = &head[..head.len().min(CONTEXT_BYTES)];
         FileContext {
             head_length: head.len(),
             layout: FileLayout::detect(head),
+            ..FileContext::default()
         }
+    }
+
+    /// The context of `format` after its sample has read `bytes`.
+    pub(crate) fn extend_sample(format: &Format, bytes: &[u8]) -> FileContext {
+        let mut format = format.clone();
+        let mut sample = Arc::unwrap_or_clone(format.context.sample.take().unwrap_or_default());
+        let length = SAMPLE_BYTES.min(sample.get_offset() + bytes.len());
+        // No earlier profile may affect how the sample is parsed.
+        format.context.layout.profile = Profile::default();
+        let profile = sample.extend(&format, &bytes[..length - sample.get_offset()]);
+        let is_final = sample.is_full() || length == SAMPLE_BYTES;
+        FileContext {
+            head_length: format.context.head_length,
+            sampled_length: if is_final { SAMPLE_BYTES } else { length },
+            sample: (!is_final).then(|| Arc::new(sample)),
+            layout: FileLayout {
+                profile,
+                ..format.context.layout
+            },
+        }
+    }
+
+    /// Whether only the profile can change as the file grows.
+    pub fn has_whole_head(&self) -> bool {
+        self.head_length == CONTEXT_BYTES
+    }
+
+    /// The bytes of the file to pass to [`Format::extend_sample`] next, as far as it has them.
+    pub fn get_next_sample_range(&self) -> Option<Range<usize>> {
+        let start = self.sample.as_ref().map_or(0, |sample| sample.get_offset());
+        (self.has_whole_head() && self.sampled_length < SAMPLE_BYTES)
+            .then(|| start..SAMPLE_BYTES.min(8 * self.sampled_length))
     }
 
     /// Whether this is still the file's context now that its content has `length` bytes.
     pub fn is_current(&self, length: u64) -> bool {
         self.head_length as u64 >= length.min(CONTEXT_BYTES as u64)
+            && self.sampled_length as u64 >= length.min(SAMPLE_BYTES as u64)
     }
 }
 
@@ -226,8 +252,6 @@ impl FileLayout {
 
         let mut names = NameTable::new(Vec::new());
         let mut name_counts = NameCounts::default();
-        let mut has_wrapped_ids = false;
-        let mut request_ids = BTreeSet::new();
         for line in other_lines {
             let mut record = Record::new(arena, &mut names);
             let is_whole = json::add_object(&mut record, line, false).is_some() && line[0] == b'{'
@@ -237,8 +261,6 @@ impl FileLayout {
                     || headers.iter().all(|(_, header)| header.time.is_none()))
             {
                 name_counts.add_record(&record);
-                has_wrapped_ids |= has_wrapped_id(&record);
-                request_ids.extend(record.canonical.request_id.map(<[u8]>::to_vec));
             }
         }
         let is_event = |header: &Header<'_>| header.time.is_some() || header.is_level_leading;
@@ -250,26 +272,22 @@ impl FileLayout {
         self.context_members =
             ContextMembers::detect(event_lines.map(|(line, _)| *line), &mut names, arena);
         let (mut line_count, mut service_count, mut undated_count) = (0, 0, 0);
-        let mut labelled_count = 0;
         let (mut banner_count, mut has_dated_object) = (0, false);
         for (line, header) in headers
             .iter()
             .filter(|(_, header)| event_count == 0 || is_event(header))
         {
             let mut has_time = header.time.is_some();
-            if memchr::memchr2(b'=', b'{', line).is_some() || header.doubtful_id_start.is_some() {
+            if memchr::memchr2(b'=', b'{', line).is_some() {
                 let mut record = Record::new(arena, &mut names);
                 record.has_service_in_message = is_event(header);
                 text::add_fields(&mut record, self, line, line.len());
                 name_counts.add_record(&record);
-                has_wrapped_ids |= has_wrapped_id(&record);
-                request_ids.extend(record.canonical.request_id.map(<[u8]>::to_vec));
                 service_count += usize::from(
                     record
                         .get_field(Role::Service)
                         .is_some_and(|field| field.is_mention),
                 );
-                labelled_count += usize::from(record.has_labelled_id());
                 has_time |= record.has(Role::Time);
             }
             line_count += 1;
@@ -280,14 +298,6 @@ impl FileLayout {
                 && line.get(header.message_start..).is_some_and(is_object);
         }
         self.has_service_in_message = service_count >= 2 && 2 * service_count > event_count;
-        let prefix_count = (headers.iter())
-            .filter(|(_, header)| header.doubtful_id_start.is_some())
-            .count();
-        if 2 * labelled_count > line_count {
-            self.id_style = IdStyle::Labelled;
-        } else if prefix_count > labelled_count {
-            self.id_style = IdStyle::MessagePrefix;
-        }
         let dated_count = line_count - undated_count;
         if dated_count > 1 {
             undated_count -= banner_count;
@@ -295,8 +305,6 @@ impl FileLayout {
         // One or two timestamps among many more lines are those of payloads, wherever they stand.
         let has_rare_times = dated_count < 3 && 10 * dated_count < line_count;
         self.is_undated = has_rare_times || (undated_count > dated_count && !has_dated_object);
-        self.has_wrapped_ids = has_wrapped_ids;
-        self.request_id_form = IdForm::find_common(&request_ids);
         self.prevalent_names = name_counts.find_prevalent_names();
     }
 }
@@ -308,16 +316,6 @@ fn is_object(message: &[u8]) -> bool {
         .next()
         .unwrap_or_default();
     matches!(name, [] | [.., b':']) && !name.contains(&b' ') && message.ends_with(b"}")
-}
-
-/// The braces of a GUID do not count.
-fn has_wrapped_id(record: &Record<'_>) -> bool {
-    let fields = [Role::TraceId, Role::RequestId].map(|role| record.get_field(role));
-    let mut values = fields
-        .iter()
-        .flatten()
-        .map(|field| field.value.trim_ascii());
-    values.any(|value| unwrap_id(value) != value && !value.starts_with(b"{"))
 }
 
 /// The hash of a header's service that is the first group after the [`SERVICE_MARKER`] on most lines with that marker.

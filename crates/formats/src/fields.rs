@@ -2,10 +2,10 @@
 
 pub mod canonical;
 pub mod conventions;
-mod foreign_ids;
+mod id_choice;
+pub mod id_slot;
 pub mod meaning;
 pub mod name_table;
-mod own_ids;
 pub mod predicted;
 pub mod prevalent;
 pub mod rank;

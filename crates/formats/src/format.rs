@@ -63,6 +63,8 @@ pub(crate) enum Syntax {
 pub struct Format {
     pub(crate) syntax: Syntax,
     pub(crate) configured_names: Vec<(Vec<u8>, Role)>,
+    /// The source's `fields` say that it has none of these.
+    pub(crate) absent_roles: Vec<Role>,
     pub(crate) zone: TimeZone,
     pub(crate) date_order: Option<DateOrder>,
     pub(crate) has_configured_service: bool,
@@ -76,11 +78,20 @@ pub struct Format {
 impl Format {
     pub fn new(config: &FormatConfig) -> Result<Format, FormatError> {
         let syntax = compile_syntax(config)?;
-        let configured_names = config
-            .fields
-            .iter()
-            .map(|(canonical, logged)| Ok((logged.clone().into_bytes(), parse_role(canonical)?)))
-            .collect::<Result<_, _>>()?;
+        let (mut configured_names, mut absent_roles) = (Vec::new(), Vec::new());
+        for (canonical, logged) in &config.fields {
+            match (parse_role(canonical)?, logged.as_str()) {
+                (Role::Time | Role::Message, "") => {
+                    let cause = format!("the name of \"{canonical}\" cannot be empty");
+                    return Err(FormatError {
+                        key: "fields",
+                        cause,
+                    });
+                }
+                (role, "") => absent_roles.push(role),
+                (role, name) => configured_names.push((name.as_bytes().to_vec(), role)),
+            }
+        }
         let zone = config
             .timezone
             .as_deref()
@@ -101,6 +112,7 @@ impl Format {
         Ok(Format {
             syntax,
             configured_names,
+            absent_roles,
             zone,
             date_order,
             has_configured_service: false,
@@ -138,9 +150,27 @@ impl Format {
         })
     }
 
-    /// The format of the file that starts with `head`. See [`FileContext::detect`].
+    /// The format of the file that starts with `head`, of which the first [`crate::SAMPLE_BYTES`] count.
     pub fn for_file(&self, head: &[u8]) -> Arc<Format> {
         self.with_context(FileContext::detect(head))
+            .extend_sample(head)
+    }
+
+    /// The format after more of the file is read. `bytes` start at [`FileContext::get_next_sample_range`].
+    pub fn extend_sample(&self, bytes: &[u8]) -> Arc<Format> {
+        self.with_context(FileContext::extend_sample(self, bytes))
+    }
+
+    /// The `fields` of a source that say in which slots the file usually has its IDs.
+    pub fn list_profile_fields(&self) -> Vec<(&'static str, String)> {
+        self.context.layout.profile.list_fields()
+    }
+
+    /// Whether the source's `fields` have a name for `role`.
+    pub(crate) fn names_role(&self, role: Role) -> bool {
+        self.configured_names
+            .iter()
+            .any(|&(_, other)| other == role)
     }
 
     /// Whether a line that starts with `{` is read as JSON.
@@ -206,11 +236,6 @@ impl Format {
         let (name, minutes) = *crate::tables::times::AMBIGUOUS_ABBREVIATIONS.get(index)?;
         (Micros::from(minutes) * 60 * MICROS_PER_SECOND != self.get_zone_offset(time))
             .then_some(name)
-    }
-
-    /// Whether one of the file's first lines has an ID in brackets or quotes.
-    pub fn has_wrapped_ids(&self) -> bool {
-        self.context.layout.has_wrapped_ids
     }
 
     /// How far east of UTC the zone of timestamps that state none is at `time`.

@@ -29,3 +29,30 @@ pub fn is_hex_id(text: &[u8]) -> bool {
 pub fn is_unpadded_id(text: &[u8]) -> bool {
     matches!(text.len(), 13..=16 | 28..=32) && text.iter().all(u8::is_ascii_hexdigit)
 }
+
+/// An index inside the first run of 32 or more hex digits and dashes, as a trace ID or a UUID is.
+pub fn find_hex_run(text: &[u8]) -> Option<usize> {
+    const MIN_BYTES: usize = 32;
+    let is_part = |&byte: &u8| {
+        (byte.wrapping_sub(b'0') < 10) | ((byte | 0x20).wrapping_sub(b'a') < 6) | (byte == b'-')
+    };
+    // Such a run covers a whole chunk. The fold has no branch, so that it is vectorized.
+    let chunks = text.as_chunks::<16>().0.iter().enumerate();
+    let covered =
+        chunks.filter(|(_, chunk)| chunk.iter().fold(true, |all, byte| all & is_part(byte)));
+    covered.map(|(index, _)| 16 * index).find(|&index| {
+        let (before, after) = text.split_at(index);
+        let before = before
+            .iter()
+            .rev()
+            .take(MIN_BYTES)
+            .take_while(|byte| is_part(byte));
+        before.count()
+            + after
+                .iter()
+                .take(MIN_BYTES)
+                .take_while(|byte| is_part(byte))
+                .count()
+            >= MIN_BYTES
+    })
+}

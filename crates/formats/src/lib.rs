@@ -10,7 +10,8 @@
 //! 1. `framing` finds its lines: a line, its continuation lines, and the pieces that Docker or CRI cut it into.
 //! 2. `parse` picks a parser by the look of the text: one of `structured`, or `text`.
 //! 3. The parser adds the values that it finds to a `fields::record::Record`, each with who wrote it.
-//!    `fields::resolve` ranks them, and chooses the ones that supply the time, level, message, service and IDs.
+//!    `fields::resolve` ranks them, and chooses the ones that supply the time, level, message and service.
+//!    `fields::id_choice` chooses the IDs by the file's `profile`.
 //!    Most lines skip these two steps, because they match the `skeleton` of an earlier line.
 //! 4. `time::clock` supplies what the timestamp leaves out, and converts it to UTC.
 //!
@@ -43,6 +44,7 @@ mod level;
 pub mod limits;
 mod parse;
 mod path;
+mod profile;
 mod reader;
 mod record_summary;
 pub mod scan;
@@ -64,6 +66,7 @@ pub use framing::stack_trace::{has_exception_name, is_exception_head};
 pub use id::key::{fingerprint_trace_id, list_id_literals, normalize_trace_id};
 pub use level::Level;
 pub use path::find_path_fields;
+pub use profile::SAMPLE_BYTES;
 pub use reader::EventReader;
 pub use record_summary::RecordSummary;
 pub use skeleton::{Skeleton, Variability};

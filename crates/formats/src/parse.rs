@@ -28,8 +28,7 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
     record.has_service_in_message = file.has_service_in_message && !format.has_configured_service;
     record.has_configured_service = format.has_configured_service;
     record.is_undated = file.is_undated;
-    record.id_style = file.id_style;
-    record.request_id_form = file.request_id_form;
+    record.has_id_in_message = file.profile.has_message_slot();
     if matches!(syntax, Syntax::Auto) && add_json(record, text).is_some() {
         return;
     }

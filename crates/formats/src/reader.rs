@@ -187,7 +187,7 @@ impl EventReader {
                 self.arena.reset();
                 let mut record = Record::new(&self.arena, &mut self.classifier.names);
                 batch_record.add_fields(&mut record, raw);
-                record.resolve_ids();
+                record.resolve_ids(&self.classifier.format);
                 let part =
                     part.start + batch_record.range.start..part.start + batch_record.range.end;
                 let parts = std::slice::from_ref(&part);
@@ -385,7 +385,7 @@ impl TextParser<'_> {
                 .layout
                 .prevalent_names
                 .apply(&mut record);
-            record.resolve_ids();
+            record.resolve_ids(&self.classifier.format);
             if let Some(key) = key.filter(|&key| admission.count_miss(key, table)) {
                 created = table
                     .create_skeleton(key, &record, text)

@@ -19,8 +19,9 @@ pub mod syslog;
 pub mod template;
 pub mod tokens;
 
-use crate::context::{FileLayout, IdStyle};
+use crate::context::FileLayout;
 use crate::escape::strip_escaped_color;
+use crate::fields::id_slot::{Cue, Position};
 use crate::fields::meaning::Meaning;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
@@ -329,18 +330,20 @@ fn add_derived_fields<'a>(
     }
     let Some(start) = find_trailing_object(line).filter(|&start| start >= time.end) else {
         pairs::add_pairs_and_ids(record, &text[time.end..], free_text);
-        context_objects::add_monolog_request_id(record, &file.prevalent_names, header, line);
         return inner_objects::add_members(record, &line[header.message_start..]);
     };
     pairs::add_pairs_and_ids(record, &text[time.end..start], free_text);
+    let follows_word = matches!(line[..start], [.., last, b' '] if last.is_ascii_alphabetic());
     let origin = match &line[..start] {
         [.., b'\t'] => record.origin,
+        before if client_text::ends_with_client_label(before) && !follows_word => Origin::Client,
         before
             if client_text::ends_with_client_label(before)
-                && !file
-                    .context_members
-                    .matches_object(record, header, line, start) =>
+                && !(file.context_members).matches_object(record, header, line, start) =>
         {
+            if !file.context_members.excludes_object(record, line, start) {
+                record.cue = Cue::NameAfterClientWord;
+            }
             Origin::Client
         }
         _ if header.time.is_none()
@@ -354,6 +357,7 @@ fn add_derived_fields<'a>(
     record.with_origin(origin, |record| {
         json::add_object(record, &line[start..], true)
     });
+    record.cue = Cue::Name;
     pairs::add_pairs_and_ids(record, &text[line_length..], FreeText::ALL);
 }
 
@@ -509,11 +513,15 @@ fn add_header_values<'a>(record: &mut Record<'a>, header: &Header<'a>, header_pr
         }
     }
     if let (Some(ids), None) = (header.ids, header.doubtful_id_start) {
-        add_id_column(record, ids);
+        let cue = match ids.span_id {
+            Some(_) => Cue::Name,
+            None => Cue::Column(Position::Column, header.id_column_index),
+        };
+        add_id_column(record, ids, cue);
     }
 }
 
-fn add_id_column<'a>(record: &mut Record<'a>, ids: IdColumn<'a>) {
+fn add_id_column<'a>(record: &mut Record<'a>, ids: IdColumn<'a>, cue: Cue) {
     let role = if is_uuid(ids.trace_id) {
         Role::RequestId
     } else {
@@ -523,26 +531,19 @@ fn add_id_column<'a>(record: &mut Record<'a>, ids: IdColumn<'a>) {
         .span_id
         .filter(|_| record.origin > Origin::Message)
         .map_or(priority::LAST_RESORT, |_| priority::NESTED);
+    record.cue = cue;
     record.add(b"", ids.trace_id, true, Meaning::new(role, id_priority));
+    record.cue = Cue::Name;
     if let Some(span_id) = ids.span_id {
         record.add(b"", span_id, true, Meaning::new(Role::SpanId, id_priority));
     }
 }
 
-/// Adds the ID at the start of the message of `line`, unless the logger labels its IDs. Call it after the last field.
+/// Adds the ID at the start of the message of `line`, which the file's profile may rule out. Call it after the last field.
 #[inline]
 fn add_doubtful_id<'a>(record: &mut Record<'a>, header: &Header<'a>, line: &[u8]) {
     let (Some(ids), Some(start)) = (header.ids, header.doubtful_id_start) else {
         return;
-    };
-    // A UUID there is as often a tenant, a session or a device.
-    if is_uuid(ids.trace_id) {
-        return;
-    }
-    let is_labelled = match record.id_style {
-        IdStyle::Labelled => true,
-        IdStyle::MessagePrefix => false,
-        IdStyle::Unknown => record.has_labelled_id(),
     };
     // IDs of 128 and 64 bits are no list of entities, unless they follow a word and a space follows their separator.
     let starts_message = matches!(line[..start].trim_ascii_end(), [.., b' ', b'-' | b':']);
@@ -556,11 +557,18 @@ fn add_doubtful_id<'a>(record: &mut Record<'a>, header: &Header<'a>, line: &[u8]
             Some(id) => id.len() == 16 && (starts_message || is_adjacent(id)),
             None => starts_message && has_span_column(),
         };
-    if is_trace_context && !record.has(Role::TraceId)
-        || !is_labelled && !ids::has_id_label(record, &line[..start])
-    {
-        record.with_origin(Origin::Message, |record| add_id_column(record, ids));
+    if is_trace_context && !record.has(Role::TraceId) {
+        return add_id_column(record, ids, Cue::Name);
     }
+    let position = match header.word_before_id {
+        None => Position::Prefix,
+        Some([b'A'..=b'Z', rest @ ..]) if !rest.iter().any(u8::is_ascii_uppercase) => {
+            Position::AfterVerb
+        }
+        Some(_) => Position::AfterName,
+    };
+    let cue = Cue::Column(position, header.id_column_index);
+    record.with_origin(Origin::Message, |record| add_id_column(record, ids, cue));
 }
 
 /// `text` without surrounding white space, or nothing if it has no word.

@@ -251,10 +251,6 @@ impl LinkSnapshot for NodeSnapshot {
         self.find_id_presence(window)
     }
 
-    fn has_wrapped_ids(&self) -> bool {
-        (self.files.iter()).any(|file| file.content.format.has_wrapped_ids())
-    }
-
     fn read_fact_tuples(
         &self,
         steps: &[StepScan],

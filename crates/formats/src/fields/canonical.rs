@@ -102,8 +102,18 @@ impl<'a> Canonical<'a> {
         Some(())
     }
 
-    pub(super) fn clear_trace_id(&mut self) {
-        (self.trace_id, self.carried_span_ids) = (None, [None; 2]);
+    pub(super) fn clear(&mut self, role: Role) {
+        match role {
+            Role::Time => self.timestamp = None,
+            Role::Level => self.level = None,
+            Role::Message => self.message = None,
+            Role::Service => self.service = None,
+            Role::TraceId => (self.trace_id, self.carried_span_ids) = (None, [None; 2]),
+            Role::RequestId => self.request_id = None,
+            Role::SpanId => (self.span_id, self.carried_span_ids[0]) = (None, None),
+            Role::ParentSpanId => (self.parent_span_id, self.carried_span_ids[1]) = (None, None),
+            Role::Other => {}
+        }
     }
 
     /// Whether [`Canonical::finish`] has nothing to combine.

@@ -69,6 +69,14 @@ impl Meaning {
         Meaning { name_id, ..self }
     }
 
+    /// In a field that the source names, counters and words are IDs too.
+    pub const fn as_configured(self) -> Meaning {
+        Meaning {
+            priority: priority::CONFIGURED,
+            ..self
+        }
+    }
+
     pub const fn with_encoding(self, encoding: Encoding) -> Meaning {
         Meaning { encoding, ..self }
     }

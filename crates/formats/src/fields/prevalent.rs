@@ -1,8 +1,7 @@
-//! The fields in which most records of a file have their time, level and IDs. A logger writes its own fields on every line,
+//! The fields in which most records of a file have their time and level. A logger writes its own fields on every line,
 //! so another name for the same role on a few of its lines belongs to their payload.
 
 use crate::Role;
-use crate::fields::own_ids::hash_id_name;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::structured::otlp;
@@ -12,25 +11,15 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const ROLES: [Role; 2] = [Role::Time, Role::Level];
 
-const ID_ROLES: [Role; 2] = [Role::TraceId, Role::RequestId];
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrevalentNames {
     /// For each of [`ROLES`]: the field's [`Record::hash_position`].
     position_hashes: [Option<u64>; ROLES.len()],
     /// The [`Record::hash_position`] of a second logger's time, if both loggers start their records with their time.
     second_time_hash: Option<u64>,
-    /// For each of [`ID_ROLES`]: the field's [`Record::hash_id_field`].
-    id_hashes: [Option<u64>; ID_ROLES.len()],
 }
 
 impl PrevalentNames {
-    /// Whether most request IDs are a member or follow a label with `name`.
-    pub fn is_request_id_name(&self, name: &[u8]) -> bool {
-        let [_, request_hash] = self.id_hashes;
-        request_hash == Some(hash_id_name(name, false))
-    }
-
     /// Makes the prevalent fields of `record` supply their roles. Call it after the last field.
     #[inline]
     pub fn apply(&self, record: &mut Record<'_>) {
@@ -43,13 +32,6 @@ impl PrevalentNames {
             {
                 record.prefer_field(role, hash);
             }
-        }
-        let [trace_hash, request_hash] = self.id_hashes;
-        if (record.passed_over.iter()).any(|candidate| candidate.role == Role::RequestId) {
-            record.prefer_own_request_id(request_hash);
-        }
-        if let Some(hash) = trace_hash.filter(|_| !record.more_trace_ids.is_empty()) {
-            record.remove_payload_trace_ids(hash);
         }
     }
 }
@@ -105,8 +87,6 @@ pub struct NameCounts {
     supplier_counts: [BTreeMap<u64, usize>; ROLES.len()],
     /// By hash of a time's supplier: the field hashes of each record that it starts.
     leading_time_records: BTreeMap<u64, Vec<Vec<u64>>>,
-    /// For each of [`ID_ROLES`], by hash: the records of at most one trace in which the field supplies the role.
-    id_counts: [BTreeMap<u64, usize>; ID_ROLES.len()],
 }
 
 impl NameCounts {
@@ -117,14 +97,6 @@ impl NameCounts {
             .is_some_and(|field| otlp::is_time_name(field.name))
         {
             return;
-        }
-        for (role, counts) in ID_ROLES.into_iter().zip(&mut self.id_counts) {
-            if record.get_rank(role).get_priority() > priority::FOREIGN
-                && record.list_more_trace_ids().is_empty()
-                && let Some(field) = record.get_field(role)
-            {
-                *counts.entry(record.hash_id_field(field)).or_default() += 1;
-            }
         }
         let mut hashes =
             Vec::from_iter((0..record.fields.len()).map(|index| record.hash_position(index)));
@@ -171,10 +143,6 @@ impl NameCounts {
                     records.iter().any(|hashes| !hashes.contains(&prevalent))
                 })?;
                 Some(hash)
-            }),
-            id_hashes: self.id_counts.each_ref().map(|counts| {
-                let (&hash, &count) = counts.iter().max_by_key(|(_, count)| **count)?;
-                (count >= 2 && 2 * count > counts.values().sum()).then_some(hash)
             }),
         }
     }

@@ -1,11 +1,10 @@
 //! Collects an event's fields. `resolve` chooses the ones that supply the canonical fields.
 
-use crate::context::IdStyle;
 use crate::fields::canonical::Canonical;
+use crate::fields::id_slot::{Cue, Offer};
 use crate::fields::meaning::Meaning;
 use crate::fields::name_table::NameTable;
 use crate::fields::rank::{Origin, Rank, priority};
-use crate::id::form::IdForm;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::time::timestamp::Timestamp;
 use crate::{Alternative, EnvelopeFormat, Field, Level, LineFormat, Nesting, Role, SparseArray};
@@ -72,8 +71,12 @@ pub struct Record<'a> {
     pub is_undated: bool,
     /// The file's logger writes no JSON object after its header.
     pub has_plain_messages: bool,
-    pub id_style: IdStyle,
-    pub request_id_form: Option<IdForm>,
+    /// The file's logger writes an ID in its messages, so a field outside them does not outrank it.
+    pub has_id_in_message: bool,
+    /// What says that the values that are added next are IDs.
+    pub cue: Cue,
+    /// The fields that have the name or the form of a trace or request ID.
+    pub offers: ArenaVec<'a, Offer>,
     /// The text goes on after its JSON object, or after a syntax error in it.
     pub has_text_after_object: bool,
     pub format: LineFormat,
@@ -102,8 +105,9 @@ impl<'a> Record<'a> {
             has_configured_service: false,
             is_undated: false,
             has_plain_messages: false,
-            id_style: IdStyle::Unknown,
-            request_id_form: None,
+            has_id_in_message: false,
+            cue: Cue::Name,
+            offers: ArenaVec::new_in(arena),
             has_text_after_object: false,
             format: LineFormat::Json,
             envelope: None,
@@ -182,6 +186,7 @@ impl<'a> Record<'a> {
         self.fields.truncate(checkpoint.field_count);
         (self.sparse_arrays).retain(|array| array.first_field_index < checkpoint.field_count);
         self.more_trace_ids.truncate(checkpoint.trace_id_count);
+        (self.offers).retain(|offer| offer.field_index < checkpoint.field_count);
         (self.canonical, self.suppliers) = (checkpoint.canonical, checkpoint.suppliers);
         // A removed field may have taken the role of an earlier one.
         for role in CANONICAL_ROLES {

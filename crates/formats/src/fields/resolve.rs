@@ -1,24 +1,23 @@
 //! Chooses the value of each canonical field: the first valid one of the highest [`Rank`].
 
-use crate::Role;
 use crate::fields::canonical::Canonical;
+use crate::fields::id_slot::{Cue, Offer};
 use crate::fields::meaning::{Encoding, Meaning};
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
 use crate::id::carrier::Carrier;
+use crate::id::is_unpadded_id;
 use crate::id::key::{fingerprint_trace_id, spell_id};
-use crate::id::{is_unpadded_id, is_uuid};
 use crate::limits::MAX_FIELD_COUNT;
 use crate::scan::parse_decimal;
 use crate::tables::equals_any;
 use crate::tables::names::RECEIVED_TRACEPARENT_NAMES;
+use crate::{Format, Role};
+use bumpalo::collections::Vec as ArenaVec;
 use foldhash::HashSet;
 
 /// The rank of a trace ID that counts beside any other.
 const LISTED_RANK: Rank = Rank::new(Origin::Protocol, priority::CONFIGURED);
-
-/// The rank of a header column that is an ID only by its form.
-const COLUMN_ID_RANK: Rank = Rank::new(Origin::Record, priority::LAST_RESORT);
 
 impl<'a> Record<'a> {
     /// Takes `value`, which is that of the next field, as the canonical value if it is valid and outranks the
@@ -30,6 +29,9 @@ impl<'a> Record<'a> {
         is_derived: bool,
         meaning: Meaning,
     ) -> bool {
+        if matches!(meaning.role, Role::TraceId | Role::RequestId) {
+            self.add_offer(meaning);
+        }
         let is_usual = meaning.encoding == Encoding::Plain
             && !self.has(meaning.role)
             && match meaning.role {
@@ -42,6 +44,22 @@ impl<'a> Record<'a> {
             return true;
         }
         self.choose_among_candidates(value, is_derived, meaning)
+    }
+
+    #[inline(never)]
+    fn add_offer(&mut self, meaning: Meaning) {
+        if (self.origin > Origin::Client || self.cue == Cue::NameAfterClientWord) && !self.is_full()
+        {
+            if self.offers.capacity() == 0 {
+                self.offers = ArenaVec::with_capacity_in(4, self.arena);
+            }
+            self.offers.push(Offer {
+                field_index: self.fields.len(),
+                origin: self.origin,
+                meaning,
+                cue: self.cue,
+            });
+        }
     }
 
     /// The rank of `value`, or `None` if who wrote it may not supply its role.
@@ -86,25 +104,8 @@ impl<'a> Record<'a> {
         }
         let is_chosen = match role {
             Role::TraceId => self.offer_trace_ids(value, meaning, rank),
-            // `own_ids` may still prefer it.
-            Role::RequestId
-                if rank <= self.get_rank(role)
-                    && self.get_rank(role).get_priority() == priority::FALLBACK =>
-            {
-                false
-            }
             _ if rank <= self.get_rank(role) => return false,
             _ => {
-                let has_usual_form = role == Role::RequestId
-                    && (self.request_id_form).is_some_and(|form| form.matches_letters(value));
-                // As in a configured field, such a value is no placeholder.
-                let meaning = match has_usual_form {
-                    true => Meaning {
-                        priority: priority::CONFIGURED,
-                        ..meaning
-                    },
-                    false => meaning,
-                };
                 self.canonical.decode(value, meaning, self.arena).is_some()
                     && self.claim_role(role, rank)
             }
@@ -216,19 +217,26 @@ impl<'a> Record<'a> {
         true
     }
 
-    /// Takes another request ID, if the record has one beside that of an SDK's error whose members it has at the top level.
+    /// Leaves the record without a value for `role`.
+    pub(super) fn remove_role(&mut self, role: Role) {
+        if self.has(role) {
+            self.release_role(role);
+        }
+        self.canonical.clear(role);
+    }
+
+    /// Removes the values of `roles`, which the source has none of.
     #[cold]
-    fn replace_foreign_request_id(&mut self) {
-        let current = self.get_supplier_index(Role::RequestId);
-        for index in (0..self.fields.len()).filter(|&index| Some(index) != current) {
-            let field = self.fields[index];
-            let meaning = self.names.look_up(field.name).meaning;
-            if meaning.role == Role::RequestId
-                && meaning.priority > priority::PAYLOAD
-                && !field.is_mention
-                && self.replace_supplier(index, meaning)
-            {
-                return;
+    fn remove_roles(&mut self, roles: &[Role]) {
+        for &role in roles {
+            self.remove_role(role);
+            for field in self.fields.iter_mut().filter(|field| field.role == role) {
+                field.role = Role::Other;
+            }
+            self.passed_over.retain(|candidate| candidate.role != role);
+            self.offers.retain(|offer| offer.meaning.role != role);
+            if role == Role::TraceId {
+                self.more_trace_ids.clear();
             }
         }
     }
@@ -283,22 +291,15 @@ impl<'a> Record<'a> {
 
     /// Settles what depends on both the trace IDs and the request ID. Call it after the last field.
     #[inline]
-    pub fn resolve_ids(&mut self) {
-        if self.has_sdk_request_id() {
-            self.replace_foreign_request_id();
+    pub fn resolve_ids(&mut self, format: &Format) {
+        if !format.absent_roles.is_empty() {
+            self.remove_roles(&format.absent_roles);
         }
-        // If a header has the event's own UUID, another UUID that the message calls a trace is another request.
-        if self.get_rank(Role::RequestId) == COLUMN_ID_RANK
-            && self.get_rank(Role::TraceId) < COLUMN_ID_RANK
-            && self.canonical.request_id.is_some_and(is_uuid)
-            && self.canonical.trace_id.is_some_and(is_uuid)
-            || self.has_response_trace_id()
+        self.choose_ids(format);
+        if !self.passed_over.is_empty()
+            && self.has(Role::SpanId)
+            && !format.absent_roles.contains(&Role::ParentSpanId)
         {
-            self.release_role(Role::TraceId);
-            self.canonical.clear_trace_id();
-            self.more_trace_ids.clear();
-        }
-        if !self.passed_over.is_empty() && self.has(Role::SpanId) {
             self.find_missing_parent();
         }
         if !self.has(Role::TraceId) && self.has(Role::RequestId) {

@@ -68,14 +68,7 @@ pub(super) fn is_words(id: &[u8]) -> bool {
     if id.iter().any(u8::is_ascii_digit) || is_hex_with_dashes(id) {
         return false;
     }
-    let is_in_word = |left: &u8, right: &u8| {
-        left.is_ascii_alphabetic()
-            && right.is_ascii_alphabetic()
-            && !(left.is_ascii_lowercase() && right.is_ascii_uppercase())
-    };
-    let words = id
-        .chunk_by(is_in_word)
-        .filter(|word| word[0].is_ascii_alphabetic());
+    let words = split_words(id);
     let is_mask = |word: &[u8]| word.iter().all(|byte| matches!(byte, b'x' | b'X'));
     if words.clone().any(is_mask)
         && (words.clone()).all(|word| is_mask(word) || COUNTER_PREFIXES.contains(word))
@@ -86,11 +79,49 @@ pub(super) fn is_words(id: &[u8]) -> bool {
     let has_separator = !id.iter().all(u8::is_ascii_alphabetic) && !has_random_letters(id);
     id.is_ascii()
         && words.into_iter().all(|word| {
-            PLACEHOLDER_WORDS.contains(word)
-                || NULL_VALUES.contains(word)
-                || is_compound(word)
+            is_listed_word(word)
                 || (has_word_ending(word) || has_separator) && is_pronounceable(word)
         })
+}
+
+/// The runs of letters of `id`, which also end before a capital.
+fn split_words(id: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> + Clone {
+    let is_in_word = |left: &u8, right: &u8| {
+        left.is_ascii_alphabetic()
+            && right.is_ascii_alphabetic()
+            && !(left.is_ascii_lowercase() && right.is_ascii_uppercase())
+    };
+    id.chunk_by(is_in_word)
+        .filter(|word| word[0].is_ascii_alphabetic())
+}
+
+fn is_listed_word(word: &[u8]) -> bool {
+    PLACEHOLDER_WORDS.contains(word) || NULL_VALUES.contains(word) || is_compound(word)
+}
+
+/// Whether `value` consists of words, of which one is no known placeholder.
+pub fn has_unlisted_word(value: &[u8]) -> bool {
+    (MIN_UNLISTED_WORD_BYTES..=MAX_ID_BYTES).contains(&value.len())
+        && value
+            .iter()
+            .all(|byte| byte.is_ascii_alphabetic() || b"-_.:".contains(byte))
+        && is_words(value)
+        && !split_words(value).all(is_listed_word)
+}
+
+/// Whether the words of `id` could have been drawn at random, as those of `api_hatumeke` and `brave-purple-otter`.
+/// The name of a part of a program ends in a known word, as `checkout-worker` does, and that of an absence starts with one.
+pub fn may_be_random_words(id: &[u8]) -> bool {
+    let mut words = split_words(id);
+    let unlisted_count = words.clone().filter(|word| !is_listed_word(word)).count();
+    let (Some(first), Some(last)) = (words.next(), words.next_back()) else {
+        return false;
+    };
+    !WORD_PREFIXES.contains(first)
+        && (unlisted_count > 1 || last.len() >= MIN_UNLISTED_WORD_BYTES && !is_listed_word(last))
+        && !id
+            .iter()
+            .all(|byte| !byte.is_ascii_alphabetic() || byte.eq_ignore_ascii_case(&b'x'))
 }
 
 /// Whether `word` is one or two of [`PLACEHOLDER_STEMS`], with an optional prefix and suffix.

@@ -22,13 +22,8 @@ impl IdForm {
             .then(|| IdForm(xxh3_64_with_seed(prefix, id.len() as u64)))
     }
 
-    /// Whether `id` has this form and no digit, so that only its letters could make it a placeholder.
-    pub fn matches_letters(self, id: &[u8]) -> bool {
-        !id.iter().any(u8::is_ascii_digit) && IdForm::from_id(id) == Some(self)
-    }
-
-    /// The form of all `ids`, if they are enough and have letters other than hex digits.
-    pub fn find_common(ids: &BTreeSet<Vec<u8>>) -> Option<IdForm> {
+    /// The form of all `ids`, and whether enough of them have letters other than hex digits.
+    pub fn find_common(ids: &BTreeSet<Vec<u8>>) -> Option<(IdForm, bool)> {
         let form = IdForm::from_id(ids.first()?)?;
         let has_letter = |id: &&Vec<u8>| {
             !id[id.len() - MIN_RANDOM_BYTES..]
@@ -36,6 +31,6 @@ impl IdForm {
                 .all(u8::is_ascii_hexdigit)
         };
         let is_common = ids.iter().all(|id| IdForm::from_id(id) == Some(form));
-        (is_common && ids.iter().filter(has_letter).count() >= MIN_ID_COUNT).then_some(form)
+        is_common.then(|| (form, ids.iter().filter(has_letter).count() >= MIN_ID_COUNT))
     }
 }

@@ -83,3 +83,6 @@ pub const PARENT_MEMBER: &str = "Parent=";
 
 /// What starts Google Cloud's resource name of a trace, whose last segment is the ID.
 pub const RESOURCE_PREFIX: &str = "projects/";
+
+/// Matches the labels of [`super::names::ID_NAMES`] whose values need not be hex, and little else.
+pub const LABEL_PATTERN: &str = r#"(?-u)(?:[Tt]race|TRACE|[Rr]eq|REQ|orrelation|ORRELATION)[-_.A-Za-z]{0,12}(?: [Ii][Dd])?[\\"']* ?[:=]"#;

@@ -92,30 +92,9 @@ pub static FOREIGN_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
     "err error errors exception exc cause $metadata responsemetadata upstream link original previous related referenced",
 )]);
 
-/// The request ID in the errors of AWS's and Stripe's SDKs, and further members that identify those errors.
-pub const SDK_REQUEST_NAME: &str = "requestId";
-pub const SDK_ERROR_NAMES: [&str; 5] = [
-    "retryable",
-    "retryDelay",
-    "extendedRequestId",
-    "$fault",
-    "rawType",
-];
-
-/// The request ID in the errors of OpenAI's and Anthropic's SDKs, and the start of its value.
-pub const API_REQUEST_NAME: &str = "requestID";
-pub const API_REQUEST_PREFIX: &str = "req_";
-
-/// The members of RFC 9457's problem details, in which ASP.NET Core adds its server's trace.
-pub const PROBLEM_MEMBERS: [&str; 2] = ["title", "status"];
-pub const PROBLEM_TRACE_NAME: &str = "traceId";
-
-/// Top-level objects that hold the context of some loggers, such as Elixir's LoggerJSON, and a payload in others.
-pub static GENERAL_OBJECTS: super::WordTable<()> = super::WordTable::new(&[((), "data metadata")]);
-
-/// Objects whose headers are those of a response, which may be another server's.
-pub static RESPONSE_HEADER_OBJECTS: super::WordTable<()> =
-    super::WordTable::new(&[((), "res resp response responseheaders response_headers")]);
+/// The objects of [`CONTEXT_OBJECTS`] that are the request that the server has received.
+pub static RECEIVED_REQUEST_OBJECTS: super::WordTable<()> =
+    super::WordTable::new(&[((), "req request httprequest request_headers")]);
 
 /// The `traceparent` that a server has received, as pino-http and nginx log it.
 pub const RECEIVED_TRACEPARENT_NAMES: [&str; 2] = ["req.headers.traceparent", "http_traceparent"];

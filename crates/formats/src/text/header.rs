@@ -64,6 +64,10 @@ pub struct Header<'a> {
     pub ids: Option<IdColumn<'a>>,
     /// The offset of `ids`, if they are at the start of the message, where they could also name orders or files.
     pub doubtful_id_start: Option<usize>,
+    /// The index of the column of `ids` among those after the timestamp. It is below 16.
+    pub id_column_index: u8,
+    /// The word before a single ID, which may be the logger's name or a verb whose object the ID is.
+    pub word_before_id: Option<&'a [u8]>,
     pub message_start: usize,
     /// The level depends on whether a timestamp other than `time` is valid.
     pub has_second_timestamp: bool,
@@ -294,7 +298,7 @@ impl<'a> Header<'a> {
         }
         let (mut word_count, mut is_first_word) = (0, true);
         let mut previous = None;
-        for _ in 0..MAX_COLUMN_COUNT {
+        for column_index in 0..MAX_COLUMN_COUNT as u8 {
             index = skip_separators(line, index);
             if matches!(line[index..], [] | [b'"', ..] | [b'{', b'"', ..]) {
                 return;
@@ -325,7 +329,7 @@ impl<'a> Header<'a> {
                         self.message_start = index;
                     }
                     if previous.is_some_and(|last| !last.is_bracketed) {
-                        return self.take_leading_ids(line, index, false);
+                        return self.take_leading_ids(line, index, None);
                     }
                 }
                 marker if marker == SERVICE_MARKER.as_bytes() && self.service.is_none() => {
@@ -335,7 +339,11 @@ impl<'a> Header<'a> {
                     word_count += 1;
                     if self.level.is_some() {
                         if word_count == 1 {
-                            self.take_leading_ids(line, index, !column.text.ends_with(b":"));
+                            let word = Some(column.text).filter(|word| !word.ends_with(b":"));
+                            if self.ids.is_none() {
+                                self.id_column_index = column_index + 1;
+                            }
+                            self.take_leading_ids(line, index, word);
                         }
                         return;
                     }
@@ -345,7 +353,9 @@ impl<'a> Header<'a> {
                 }
                 _ if column.has_quoted_value() || column.text.starts_with(b"level=") => return,
                 _ if word_count == 0 => {
-                    self.ids = self.ids.or_else(|| column.find_ids());
+                    if self.ids.is_none() {
+                        (self.ids, self.id_column_index) = (column.find_ids(), column_index);
+                    }
                     if previous.is_none() {
                         self.untraced_service = column.find_untraced_service();
                     }
@@ -382,9 +392,9 @@ impl<'a> Header<'a> {
         }
     }
 
-    /// Takes the IDs among the columns at `index`, which follow the logger's name and precede the message. If that
-    /// name may be a verb, `needs_span_id` excludes a single ID, which would be its object.
-    fn take_leading_ids(&mut self, line: &'a [u8], mut index: usize, needs_span_id: bool) {
+    /// Takes the IDs among the columns at `index`, which follow the logger's name and precede the message.
+    /// `word` is that name, if it may be a verb.
+    fn take_leading_ids(&mut self, line: &'a [u8], mut index: usize, word: Option<&'a [u8]>) {
         while self.ids.is_none()
             && let start = skip_while(line, index, is_blank)
             && line
@@ -396,7 +406,9 @@ impl<'a> Header<'a> {
                 let precedes_message = !line[column.end..].trim_ascii().is_empty();
                 self.ids = column
                     .find_ids()
-                    .filter(|ids| ids.span_id.is_some() || precedes_message && !needs_span_id);
+                    .filter(|ids| ids.span_id.is_some() || precedes_message);
+                self.word_before_id =
+                    word.filter(|_| self.ids.is_some_and(|ids| ids.span_id.is_none()));
             }
             self.doubtful_id_start = self.ids.map(|_| start);
             if !column.is_bracketed {

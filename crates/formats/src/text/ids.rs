@@ -21,10 +21,12 @@ const MAX_HEX_WORD_BYTES: usize = 7;
 /// The most IDs without a label that are checked in one text.
 const MAX_UNLABELLED_IDS: usize = 8;
 
-/// Adds the labelled IDs of the message, such as `TraceID: 4bf9…`, unless a field has the trace ID.
+/// Adds the labelled IDs of the message, such as `TraceID: 4bf9…`, unless a field has the event's own trace ID.
 #[inline]
 pub fn add_message_ids(record: &mut Record<'_>) {
-    if !record.has(Role::TraceId)
+    if (!record.has(Role::TraceId)
+        || record.has_id_in_message
+            && record.get_rank(Role::TraceId) <= Rank::new(Origin::Record, priority::NESTED))
         && let Some(message) = record.canonical.message
     {
         record.with_origin(Origin::Message, |record| add_ids(record, message));
@@ -78,10 +80,24 @@ pub(super) fn add_id_after_label<'a>(
     let key = &text[key_start..key_end];
     let mut meaning = record.names.look_up(key).meaning;
     // The errors of SDKs quote their server's request ID in this form, and a logger appends its own as a pair.
-    if meaning.role == Role::RequestId && record.origin == Origin::Message {
+    if meaning.role == Role::RequestId
+        && record.origin == Origin::Message
+        && meaning.priority != priority::CONFIGURED
+    {
         meaning.priority = meaning.priority.min(priority::FALLBACK);
     }
     let is_outranked = match meaning.role {
+        // The file's profile may prefer it.
+        Role::TraceId | Role::RequestId
+            if record.has_id_in_message
+                || record.get_field(meaning.role).is_some_and(|field| {
+                    field.is_mention
+                        || field.name.is_empty()
+                            && record.get_rank(meaning.role).get_priority() == priority::LAST_RESORT
+                }) =>
+        {
+            false
+        }
         Role::TraceId => {
             meaning.encoding != Encoding::IdList
                 && Rank::new(record.origin, meaning.priority) < record.get_rank(Role::TraceId)

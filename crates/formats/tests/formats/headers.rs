@@ -250,13 +250,6 @@ fn pronounceable_letters_are_an_id_if_the_other_ids_of_the_file_have_their_form(
 }
 
 #[test]
-#[should_panic(expected = "the ID counts as words")]
-fn known_issue_625_pronounceable_id() {
-    let event = read_one("request_id=api_hatumekel msg=a");
-    assert!(event.request_id.is_some(), "the ID counts as words");
-}
-
-#[test]
 fn an_abbreviation_that_is_also_a_name_is_a_zone_where_no_name_can_be() {
     for line in [
         "2024-03-05 10:00:00 NPT [12] LOG:  checkpoint",
@@ -410,27 +403,6 @@ fn a_trace_and_span_after_the_logger_count_beside_a_labelled_request_id() {
 }
 
 #[test]
-#[should_panic(expected = "the trace ID counts as a checksum")]
-fn known_issue_1082_single_id_beside_a_labelled_request_id() {
-    let event = read_one("2024-03-05 10:00:01 INFO c.e.A - [TRACE_ID] a request_id=k7Qm2x");
-    assert_eq!(
-        get_field(&event, "trace_id"),
-        TRACE,
-        "the trace ID counts as a checksum"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the UUID counts as a tenant")]
-fn known_issue_1082_uuid_after_the_name_of_the_logger() {
-    let uuid = "0af76519-16cd-43dd-8448-eb211c80319c";
-    let line = format!("2024-03-05 10:00:01.100 INFO c.e.Pay - [{uuid}] charging");
-    let id = get_field(&read_one(&line), "trace_id");
-    assert!(id == uuid || id == "-", "the line has the ID {id}");
-    assert_eq!(id, uuid, "the UUID counts as a tenant");
-}
-
-#[test]
 fn a_counter_in_the_form_of_the_other_ids_is_none() {
     for last in ["00000000", "00000017"] {
         let lines = ["k7Qm2xAb", "7hq2mz0c", "pzzkwqrd", last]
@@ -496,18 +468,6 @@ fn a_masked_id_is_none() {
             check_values("trace_id", &[(&format!(r#"{{"{name}":"{id}"}}"#), id)]);
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "a mixed fleet is not told of the brackets")]
-fn known_issue_1140_late_id_in_brackets_is_reported() {
-    let log =
-        "{\"msg\":\"started\"}\n".repeat(1_000) + &format!("{{\"trace_id\":\"[{TRACE}]\"}}\n");
-    let format = crate::support::make_format().for_file(log.as_bytes());
-    assert!(
-        format.has_wrapped_ids(),
-        "a mixed fleet is not told of the brackets"
-    );
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod contexts;
 mod crashes;
 mod framing;
 mod headers;
+mod id_profiles;
 mod invariants;
 mod layouts;
 mod limits;

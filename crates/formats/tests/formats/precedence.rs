@@ -202,11 +202,6 @@ fn the_names_of_one_logger_decide_nothing_for_another() {
             "2024-03-05T10:00:00Z",
         );
     }
-    let lines = [
-        r#"{"req":{"id":"TRACE_ID"}}"#,
-        r#"{"req":{"id":"OTHER_ID"},"requestId":"TRACE_ID"}"#,
-    ];
-    check_values(&[lines[0], lines[0], lines[1]], "request", TRACE);
 }
 
 #[test]

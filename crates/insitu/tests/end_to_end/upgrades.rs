@@ -39,18 +39,17 @@ fn fleet_with_two_feature_levels_answers_whole_and_names_outdated_nodes() {
 }
 
 #[test]
-fn result_is_partial_if_the_base_level_has_other_ids_groups_or_negations() {
+fn result_is_partial_if_the_base_level_has_other_groups_or_negations() {
     let _machine = share_machine();
     let nodes = list_nodes(2);
     let count_by = |option| {
         Query::new(Operation::Stats { filter: "*".into() }, ALL_TIME).with_arguments(&[option])
     };
-    for (level, is_wrapped) in [(1, true), (1, false), (FEATURE_LEVEL, true)] {
+    for level in [1, FEATURE_LEVEL] {
         let logs = ScriptedLogs::new(&nodes).unwrap();
         let setting = format!("simulated_feature_level = {level}");
         logs.write_settings("host-0", &setting).unwrap();
         let id = ScriptedLogs::format_trace_id(1);
-        let id = if is_wrapped { format!("[{id}]") } else { id };
         for node in &nodes {
             let event =
                 serde_json::json!({"msg": "work", "trace_id": id, "stack": "frame ".repeat(300)});
@@ -58,10 +57,10 @@ fn result_is_partial_if_the_base_level_has_other_ids_groups_or_negations() {
         }
         let cluster = start_cluster(logs.get_directory());
         for (query, differs) in [
-            (Query::traces("{work} and not {end}", ALL_TIME), is_wrapped),
-            (Query::trace(&id, ALL_TIME), is_wrapped),
-            (count_by("--by=trace_id"), is_wrapped),
-            (count_by("--distinct=trace_id"), is_wrapped),
+            (Query::traces("{work} and not {end}", ALL_TIME), false),
+            (Query::trace(&id, ALL_TIME), false),
+            (count_by("--by=trace_id"), false),
+            (count_by("--distinct=trace_id"), false),
             (count_by("--by=stack"), true),
             (count_by("--distinct=stack"), true),
             (count_by("--by=msg"), false),

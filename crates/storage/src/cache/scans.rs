@@ -109,6 +109,29 @@ struct Entry {
     chunks: BTreeMap<u64, Chunk>,
 }
 
+/// Reads what decides the format of `content`, as far as `previous`, its format when it was shorter, has not.
+fn read_format(
+    content: &Content,
+    previous: Option<Arc<Format>>,
+    work: &Arc<Work>,
+) -> Option<Arc<Format>> {
+    let (mut reader, start) = (content.open_reader(work), content.generation.start);
+    let mut format = match previous.filter(|format| format.get_context().has_whole_head()) {
+        Some(format) => format,
+        None => (content.source.format).for_file(&reader.read_prefix(start, CONTEXT_BYTES).ok()?),
+    };
+    // The readable start of a damaged file keeps its format.
+    while let Some(range) = format.get_context().get_next_sample_range()
+        && let Ok(bytes) = reader.read_prefix(start + range.start as u64, range.len())
+    {
+        format = format.extend_sample(&bytes);
+        if bytes.len() < range.len() {
+            break;
+        }
+    }
+    Some(format)
+}
+
 /// No lock is held during a read.
 #[derive(Default)]
 pub struct ScanCache(Mutex<HashMap<u64, Entry>>);
@@ -181,10 +204,8 @@ impl ScanCache {
             .length
             .map_or(0, |length| length.saturating_sub(generation.start));
         let is_current = |format: &Arc<Format>| format.get_context().is_current(length);
-        if let Some(format) = self
-            .access(generation, |entry| entry.format.clone())
-            .filter(is_current)
-        {
+        let cached = self.access(generation, |entry| entry.format.clone());
+        if let Some(format) = cached.clone().filter(is_current) {
             return format;
         }
         let report_progress = || work.report_progress();
@@ -198,13 +219,7 @@ impl ScanCache {
                     && generation.has_mark_with_progress(&extent.chunk.mark, &report_progress);
                 is_valid.then_some(format)
             });
-        let read_format = || {
-            let head = content
-                .open_reader(work)
-                .read_prefix(generation.start, CONTEXT_BYTES);
-            Some(content.source.format.for_file(&head.ok()?))
-        };
-        let Some(format) = indexed_format.or_else(read_format) else {
+        let Some(format) = indexed_format.or_else(|| read_format(content, cached, work)) else {
             return content.source.format.for_file(b"");
         };
         let format = format.with_path(&generation.path);

@@ -4,7 +4,7 @@
 
 use crate::time::Micros;
 use anyhow::{Context, Result};
-use insitu_formats::{CONTEXT_BYTES, Event, EventReader, Format, FormatConfig, ReadState};
+use insitu_formats::{Event, EventReader, Format, FormatConfig, ReadState, SAMPLE_BYTES};
 use regex::Regex;
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -222,7 +222,7 @@ impl LogFile {
         let mut content = self.open_content().with_context(describe_error)?;
         let mut buffer = Vec::new();
         (&mut content)
-            .take(CONTEXT_BYTES as u64)
+            .take(SAMPLE_BYTES as u64)
             .read_to_end(&mut buffer)
             .with_context(describe_error)?;
         let mut reader = self.create_reader(&buffer);
