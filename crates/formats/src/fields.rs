@@ -4,6 +4,7 @@ pub mod canonical;
 pub mod conventions;
 mod id_choice;
 pub mod id_slot;
+mod level_choice;
 pub mod meaning;
 pub mod name_table;
 pub mod predicted;

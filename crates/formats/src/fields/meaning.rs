@@ -3,8 +3,8 @@
 use crate::Role;
 use crate::fields::rank::priority;
 use crate::tables::names::{
-    CLIENT_OBJECTS, CONTEXT_OBJECTS, EXACT_NAMES, FOREIGN_OBJECTS, ID_NAMES, NameRow, OTHER_NAMES,
-    OTHER_TIME_WORDS, PROPAGATED_REQUEST_SUFFIX, WRAPPERS,
+    CLIENT_OBJECTS, CONTEXT_OBJECTS, EXACT_NAMES, FOREIGN_OBJECTS, HEADER_PREFIXES, ID_NAMES,
+    NameRow, OTHER_NAMES, OTHER_TIME_WORDS, PROPAGATED_REQUEST_SUFFIX, WRAPPERS,
 };
 use crate::tables::starts_with_any;
 use foldhash::HashMap;
@@ -178,6 +178,17 @@ pub fn find_default_meaning(name: &[u8]) -> Meaning {
             priority: meaning
                 .priority
                 .min(find_nested_priority(name, meaning.role)),
+            ..meaning
+        };
+    }
+    let find_header = |prefix: &&str| {
+        let header = folded.strip_prefix(prefix.as_bytes())?;
+        let meaning = *ID_INDEX.get(header.strip_suffix(b")").unwrap_or(header))?;
+        (!matches!(meaning.encoding, Encoding::LongId | Encoding::WideId)).then_some(meaning)
+    };
+    if let Some(meaning) = HEADER_PREFIXES.iter().find_map(find_header) {
+        return Meaning {
+            priority: meaning.priority.min(priority::FALLBACK),
             ..meaning
         };
     }

@@ -33,6 +33,9 @@ impl PrevalentNames {
                 record.prefer_field(role, hash);
             }
         }
+        if (record.passed_over.iter()).any(|candidate| candidate.role == Role::Level) {
+            record.compare_level_number();
+        }
     }
 }
 
@@ -68,12 +71,17 @@ impl Record<'_> {
         };
         let field = self.fields[index];
         let meaning = self.names.look_up(field.name).meaning;
-        // A name that is usual in payloads does not outrank a logger's, and a level's name outranks a number.
+        // A name that is usual in payloads does not outrank a logger's, and a level's name outranks a digit, which a
+        // transport may set.
         let is_weak = meaning.priority < priority::ALTERNATIVE
             && self.get_rank(role) >= Rank::new(Origin::Record, priority::ALTERNATIVE)
-            || role == Role::Level && field.value.first().is_some_and(u8::is_ascii_digit);
-        if !is_weak && meaning.role == role {
-            self.replace_supplier(index, meaning);
+            || role == Role::Level && matches!(field.value, [b'0'..=b'9']);
+        if !is_weak
+            && meaning.role == role
+            && self.replace_supplier(index, meaning)
+            && role == Role::Level
+        {
+            self.apply_numeric_level();
         }
     }
 }

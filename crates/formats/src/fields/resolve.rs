@@ -104,6 +104,10 @@ impl<'a> Record<'a> {
         }
         let is_chosen = match role {
             Role::TraceId => self.offer_trace_ids(value, meaning, rank),
+            // `level_choice` compares the number with the name.
+            Role::Level if rank <= self.get_rank(role) && matches!(value, [b'1'..=b'9', _, ..]) => {
+                false
+            }
             _ if rank <= self.get_rank(role) => return false,
             _ => {
                 self.canonical.decode(value, meaning, self.arena).is_some()

@@ -127,6 +127,11 @@ impl<'a> Carrier<'a> {
             .then_some(first)
     }
 
+    /// Whether `value` has the form of a header with a trace and a span, which no other value has.
+    pub fn has_header_form(value: &[u8]) -> bool {
+        Carrier::parse_header(value).is_some_and(|ids| ids.span_id.or(ids.parent_span_id).is_some())
+    }
+
     /// Returns `None` if `value` has the form of no header.
     fn parse_header(value: &'a [u8]) -> Option<Carrier<'a>> {
         if value.len() < 32 || value.len() > 4 * MAX_ID_BYTES || is_uuid(value) {

@@ -69,6 +69,9 @@ pub const NUMBER_SCALES: [(Marker, &Scale); 2] = [
     (Marker::Name("funcName"), TENS_SCALE),
 ];
 
+/// The fields of pino and bunyan, whose numbers are never on Python's scale.
+pub const USUAL_SCALE_MARKER: Marker = Marker::All(&["pid", "hostname"]);
+
 /// The field that is the service of a record with a numeric level. bunyan has a format version `v`.
 pub const NUMERIC_LEVEL_SERVICE: (Marker, &str) = (Marker::Name("v"), "name");
 

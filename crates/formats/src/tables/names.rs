@@ -30,6 +30,19 @@ pub const ID_NAMES: &[NameRow] = &[
     (ParentSpanId, FALLBACK, LongId, "parentid"),
 ];
 
+/// What proxies put before the name of a request's header, as in Traefik's `request_Uber-Trace-Id`, nginx's
+/// `http_x_correlation_id` and W3C's `cs(X-Request-ID)`.
+pub const HEADER_PREFIXES: [&str; 8] = [
+    "request",
+    "requestheader",
+    "req",
+    "reqheader",
+    "http",
+    "httprequestheader",
+    "header",
+    "cs(",
+];
+
 /// These names count at the top level, and the usual ones also inside [`WRAPPERS`].
 #[rustfmt::skip]
 pub const OTHER_NAMES: &[NameRow] = &[

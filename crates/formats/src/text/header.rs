@@ -20,6 +20,8 @@ use std::ops::Range;
 const MAX_HEADER_BYTES: usize = 1024;
 /// How many columns are searched for the timestamp, and how many after it for the rest.
 const MAX_COLUMN_COUNT: usize = 10;
+/// The most bytes between the first word of a timestamp and its first colon.
+const MAX_DATE_BYTES: usize = 18;
 /// After an unknown name, a longer number is more likely that of an order or a user than of a thread.
 const MAX_THREAD_DIGITS: usize = 4;
 
@@ -336,6 +338,14 @@ impl<'a> Header<'a> {
                     self.take_application(line, index)
                 }
                 _ if column.is_prose() => {
+                    if self.level.is_none()
+                        && word_count == 0
+                        && self.time.is_some()
+                        && let Some(end) = self.skip_second_header(line, &column)
+                    {
+                        index = end;
+                        continue;
+                    }
                     word_count += 1;
                     if self.level.is_some() {
                         if word_count == 1 {
@@ -365,6 +375,26 @@ impl<'a> Header<'a> {
             if !matches!(column.text, b"-" | b":" | b"--") {
                 previous = Some(column);
             }
+        }
+    }
+
+    /// The end of the words of a second header that `column` starts: a level's letter before its timestamp, as in
+    /// `I, [2024-…`, or a timestamp that starts with the name of a day or a month.
+    fn skip_second_header(&mut self, line: &[u8], column: &Column<'_>) -> Option<usize> {
+        match (column.text, &line[column.end..]) {
+            ([b'A'..=b'Z', b','], [b' ', b'[', b'0'..=b'9', ..]) => Some(column.end),
+            ([b'A'..=b'Z', _, _] | [b'A'..=b'Z', _, _, b','], rest) => {
+                let start = &rest[..rest.len().min(MAX_DATE_BYTES)];
+                start
+                    .windows(2)
+                    .any(|pair| matches!(pair, [b'0'..=b'9', b':']))
+                    .then_some(())?;
+                self.has_second_timestamp = true;
+                let (_, length) =
+                    Timestamp::parse_prefix(&line[column.start..], SuffixRules::default())?;
+                Some(column.start + length)
+            }
+            _ => None,
         }
     }
 

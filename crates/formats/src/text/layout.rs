@@ -1,8 +1,9 @@
 //! Adds the fields of the lines that match a row of [`crate::tables::layouts`]. All are derived fields.
 
-use crate::fields::meaning::Meaning;
+use crate::fields::meaning::{Encoding, Meaning};
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
+use crate::id::carrier::Carrier;
 use crate::id::classify::is_unique_column;
 use crate::scan::{find_any, find_closing_quote, skip_alphanumeric, skip_while};
 use crate::tables::crashes;
@@ -244,10 +245,12 @@ fn find_path(url: &[u8]) -> &[u8] {
     }
 }
 
-/// Adds the first of `columns` that is an ID by its form as the request ID. Of a quoted column, only the whole counts.
+/// Adds the first of `columns` that is an ID by its form as the request ID, and a propagation header as the trace ID.
+/// Of a quoted column, only the whole counts.
 #[inline]
 pub fn add_unique_column<'a>(record: &mut Record<'a>, columns: &'a [u8]) {
-    let mut index = 0;
+    const MIN_HEADER_BYTES: usize = 32;
+    let (mut index, mut has_request_id) = (0, false);
     while let start = skip_while(columns, index, |byte| b" \t{}[]|".contains(&byte))
         && start < columns.len()
     {
@@ -262,8 +265,26 @@ pub fn add_unique_column<'a>(record: &mut Record<'a>, columns: &'a [u8]) {
                 (&columns[start..end], end)
             }
         };
-        if is_unique_column(column) {
-            return record.add_column_value("request_id", column);
+        // The digit of `%3A` decides whether it separates the parts of a header.
+        record.depends_on_digits |= column.len() >= MIN_HEADER_BYTES
+            && column.contains(&b'%')
+            && column[0].is_ascii_hexdigit();
+        if column.len() >= MIN_HEADER_BYTES && Carrier::has_header_form(column) {
+            let is_traceparent = column[2] == b'-';
+            let encoding = if is_traceparent {
+                Encoding::Traceparent
+            } else {
+                Encoding::Carrier
+            };
+            record.add(
+                b"",
+                column,
+                true,
+                Meaning::new(Role::TraceId, priority::CARRIER).with_encoding(encoding),
+            );
+        } else if !has_request_id && is_unique_column(column) {
+            record.add_column_value("request_id", column);
+            has_request_id = true;
         }
     }
 }

@@ -10,6 +10,7 @@ mod headers;
 mod id_profiles;
 mod invariants;
 mod layouts;
+mod level_numbers;
 mod limits;
 mod precedence;
 mod properties;

@@ -47,7 +47,7 @@ fn the_level_field_of_the_other_records_outranks_a_payload() {
             r#"{"level":"error"}"#,
             r#"{"severity":"info","level":"error"}"#,
         ],
-        [r#"{"level":50}"#, r#"{"level":30,"severity":"ERROR"}"#],
+        [r#"{"level":50}"#, r#"{"level":50,"severity":"critical"}"#],
         [
             r#"{"severity":"ERROR"}"#,
             r#"{"level":"info","severity":"ERROR"}"#,

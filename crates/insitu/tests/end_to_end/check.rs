@@ -157,3 +157,21 @@ fn lines_that_end_in_a_lone_carriage_return_are_counted() {
         &["3 events: timestamp 100%"],
     );
 }
+
+#[test]
+fn the_profile_is_config_that_decides_the_undecided_events() {
+    let usual = r#"{"time":"2024-03-05T10:00:00Z","msg":"paid","req":{"id":"3f2b8c1e7a4d4e9b"}}"#;
+    let error = usual.replace("paid", "bank answered TraceID: 9d1c5e0a7b3f4862");
+    let log = format!("{usual}\n{usual}\n{error}\n");
+    let fields = r#"fields = { trace_id = "", request_id = "req.id" }"#;
+    let warning = "warning: 1 event with several readings; set `fields.trace_id`";
+    let result = run_check(&[("app.log", &log)], &["app.log"]);
+    assert_output(result, 0, &[&format!("profile  {fields}\n"), warning]);
+    let config = format!("[[source]]\npaths = ['app.log']\n{fields}\n");
+    let result = run_check(
+        &[("app.log", log), ("agent.toml", config)],
+        &["--config", "agent.toml"],
+    );
+    assert!(!result.1.contains("warning"), "{}", result.1);
+    assert_output(result, 0, &["trace ID 100%"]);
+}

@@ -122,6 +122,29 @@ impl SourceReport {
             format_share(sample.service_count),
             format_share(sample.trace_id_count),
         )?;
+        if !sample.profile_fields.is_empty() {
+            let pairs = (sample.profile_fields.iter())
+                .map(|(key, name)| format!("{key} = {}", toml::Value::from(&name[..])));
+            let table = Vec::from_iter(pairs).join(", ");
+            writeln!(
+                output,
+                "    profile  fields = {{ {} }}",
+                escape_text(&table)
+            )?;
+        }
+        if sample.undecided_count > 0 {
+            let settings = sample
+                .deciding_settings
+                .iter()
+                .map(|key| format!("`{key}`"));
+            let advice = settings.reduce(|list, key| format!("{list} or {key}"));
+            writeln!(
+                output,
+                "    warning: {} with several readings{}",
+                format_quantity(sample.undecided_count, "event"),
+                advice.map_or(String::new(), |keys| format!("; set {keys}"))
+            )?;
+        }
         for example in &sample.examples {
             writeln!(output, "    event    {}", example.join("\n             "))?;
         }

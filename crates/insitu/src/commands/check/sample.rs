@@ -5,7 +5,7 @@ use insitu_formats::{
     EnvelopeFormat, Event, EventReader, Format, LineFormat, ReadState, Role, TimeSource,
 };
 use insitu_logfiles::{Generation, Problem, ReadError, Stream};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -24,6 +24,11 @@ pub struct StreamSample {
     pub service_count: u64,
     pub trace_id_count: u64,
     pub format_counts: BTreeMap<(Option<EnvelopeFormat>, LineFormat), u64>,
+    pub undecided_count: u64,
+    /// The settings that decide the undecided events.
+    pub deciding_settings: BTreeSet<&'static str>,
+    /// The source's `fields` that state the profile of the newest file that has one.
+    pub profile_fields: Vec<(&'static str, String)>,
     /// The lines that describe each of the first events.
     pub examples: Vec<Vec<String>>,
     pub problems: Vec<Problem>,
@@ -42,6 +47,9 @@ impl StreamSample {
             service_count: 0,
             trace_id_count: 0,
             format_counts: BTreeMap::new(),
+            undecided_count: 0,
+            deciding_settings: BTreeSet::new(),
+            profile_fields: Vec::new(),
             examples: Vec::new(),
             problems: Vec::new(),
         };
@@ -65,11 +73,11 @@ impl StreamSample {
                 .filter(|_| !is_end)
                 .unwrap_or(bytes.len());
             let state = ReadState::assume_last_day(generation.modified);
-            let mut reader = EventReader::new(
-                format.with_path(&generation.path).for_file(&bytes),
-                generation.modified,
-                state,
-            );
+            let format = format.with_path(&generation.path).for_file(&bytes);
+            if sample.profile_fields.is_empty() {
+                sample.profile_fields = format.list_profile_fields();
+            }
+            let mut reader = EventReader::new(format, generation.modified, state);
             reader.read(&bytes[..length], true, |event| {
                 sample.add_event(event, example_count);
                 ControlFlow::Continue(())
@@ -85,6 +93,9 @@ impl StreamSample {
         self.level_count += u64::from(event.level.is_some());
         self.service_count += u64::from(event.service.is_some());
         self.trace_id_count += u64::from(event.trace_id.is_some());
+        self.undecided_count += u64::from(event.is_undecided());
+        (self.deciding_settings)
+            .extend(event.alternatives.iter().filter_map(|other| other.setting));
         *self
             .format_counts
             .entry((event.envelope, event.format))
