@@ -208,6 +208,7 @@ impl From<WireError> for GapReason {
             WireError::Closed | WireError::Transport(TransportError::Unreachable(_)) => {
                 GapReason::Unreachable
             }
+            WireError::Transport(TransportError::TimedOut(_)) => GapReason::Stalled,
             WireError::Malformed | WireError::Transport(TransportError::Version) => {
                 GapReason::Version
             }

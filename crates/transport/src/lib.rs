@@ -101,6 +101,9 @@ pub trait Receiver: Send {
 pub enum TransportError {
     #[error("unreachable: {0}")]
     Unreachable(String),
+    /// Nothing has come from the peer's host, not even a refusal. A new connection may still reach it.
+    #[error("unreachable: {0}")]
+    TimedOut(String),
     #[error("the peer speaks another protocol version")]
     Version,
     #[error("unauthorized: {0}")]

@@ -171,7 +171,10 @@ impl Listener {
 
     fn log_end(&self, address: SocketAddr, peer: Option<&Identity>, cause: &TransportError) {
         let peer = peer.map(Identity::to_string);
-        if matches!(cause, TransportError::Unreachable(_)) {
+        if matches!(
+            cause,
+            TransportError::Unreachable(_) | TransportError::TimedOut(_)
+        ) {
             tracing::debug!(%address, peer, %cause, "an incoming connection ended");
         } else {
             tracing::warn!(target: "audit", %address, peer, %cause, "refused a connection");

@@ -207,7 +207,7 @@ pub(crate) async fn run_with_timeout<T, E: Into<TransportError>>(
 ) -> Result<T, TransportError> {
     match timeout(limit, future).await {
         Ok(result) => result.map_err(Into::into),
-        Err(_) => Err(TransportError::Unreachable(format!(
+        Err(_) => Err(TransportError::TimedOut(format!(
             "{operation} timed out after {limit:?}"
         ))),
     }
@@ -242,6 +242,9 @@ impl From<io::Error> for TransportError {
             Ok(tls_error) => tls_error.into(),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 TransportError::Unreachable("the peer closed the connection".into())
+            }
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                TransportError::TimedOut(error.to_string())
             }
             Err(error) => TransportError::Unreachable(error.to_string()),
         }

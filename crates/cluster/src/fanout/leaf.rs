@@ -133,6 +133,7 @@ impl Leaf {
     fn accept_signal(&mut self, signal: Signal<Result<Update, GapReason>>) -> Option<Update> {
         match signal {
             Signal::Message(Err(GapReason::Unreachable)) => self.accept_refusal(),
+            Signal::Message(Err(GapReason::Stalled)) => self.accept_connection_timeout(),
             Signal::Message(Err(reason)) => Some(Update::from_lost([self.node], reason)),
             Signal::Message(Ok(mut update)) => {
                 if let Some((_, liveness)) = std::mem::take(&mut update.liveness).pop() {
@@ -207,13 +208,27 @@ impl Leaf {
         if self.detour_count >= MAX_DETOUR_COUNT {
             return Some(Update::from_lost([self.node], GapReason::Unreachable));
         }
-        self.tree.host.get_routes().remove_detour(self.node);
         self.has_refusal = true;
+        self.abandon_route();
+        None
+    }
+
+    /// The route's packets are lost. That is a silence, so the node has the rest of its stall timeout on a new connection.
+    fn accept_connection_timeout(&mut self) -> Option<Update> {
+        if !self.tree.is_root() {
+            let failure = RouteFailure::Silent(to_micros(self.detector.get_silence()));
+            return Some(Update::from_returned(self.node, failure));
+        }
+        self.abandon_route();
+        None
+    }
+
+    fn abandon_route(&mut self) {
+        self.tree.host.get_routes().remove_detour(self.node);
         self.route = None;
         self.signals = create_silence();
         self.earlier_silence = self.detector.get_silence();
         self.start_search();
-        None
     }
 
     fn accept_search_result(&mut self, result: SearchResult) -> Option<Update> {

@@ -145,7 +145,13 @@ async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
         (Peer::Node(_), Ok(Hello::RouteCheck { forward_to })) => {
             route_checks::answer_route_check(resources, forward_to, wire).await;
         }
-        (_, Err(WireError::Closed | WireError::Transport(TransportError::Unreachable(_)))) => {}
+        (
+            _,
+            Err(
+                WireError::Closed
+                | WireError::Transport(TransportError::Unreachable(_) | TransportError::TimedOut(_)),
+            ),
+        ) => {}
         (Peer::Node(name), hello) => {
             let (reason, cause) = match hello {
                 Ok(_) => (

@@ -4,6 +4,7 @@ use crate::fanout::{Route, RouteChecker, Routes};
 use crate::resources::Resources;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use insitu_model::coverage::GapReason;
 use insitu_protocol::{Hello, NodeIndex, ToCaller, Wire};
 
 impl RouteChecker for Resources {
@@ -17,22 +18,31 @@ impl RouteChecker for Resources {
 
     fn check_route(&self, route: Route) -> BoxFuture<'_, bool> {
         let check = async move {
-            let inventory = self.verifier.get_inventory();
-            let first_hop = route.get_first_hop();
-            let mut wire = self.open_wire(&inventory, first_hop).await.ok()?;
-            let forward_to = route.forwarder.map(|_| route.node);
-            let hello = Hello::RouteCheck { forward_to };
-            wire.writer.send(&hello).await.ok()?;
-            wire.reader.receive::<ToCaller>().await.ok()?;
-            self.peers.record_answer(first_hop, route.node);
-            Some(())
+            loop {
+                match send_route_check(self, route).await {
+                    Err(GapReason::Stalled) => {}
+                    result => return result.is_ok(),
+                }
+            }
         };
-        check.map(|answer| answer.is_some()).boxed()
+        check.boxed()
     }
 
     fn spawn_search(&self, search: BoxFuture<'static, ()>) {
         self.spawn(search);
     }
+}
+
+/// Fails with [`GapReason::Stalled`] if the connection times out.
+async fn send_route_check(resources: &Resources, route: Route) -> Result<(), GapReason> {
+    let inventory = resources.verifier.get_inventory();
+    let first_hop = route.get_first_hop();
+    let mut wire = resources.open_wire(&inventory, first_hop).await?;
+    let forward_to = route.forwarder.map(|_| route.node);
+    wire.writer.send(&Hello::RouteCheck { forward_to }).await?;
+    wire.reader.receive::<ToCaller>().await?;
+    resources.peers.record_answer(first_hop, route.node);
+    Ok(())
 }
 
 pub(super) async fn answer_route_check(

@@ -39,6 +39,8 @@ pub struct SwitchState {
     pub client_messages: Option<Vec<Bytes>>,
     /// The rate of each channel between agents, if it is limited.
     pub bytes_per_ms: Option<u64>,
+    /// If present, an agent's channel to a node that is cut off fails after this long, as a TCP connection does.
+    pub connection_timeout: Option<Duration>,
     /// Of the messages between agents.
     pub message_count: u64,
     pub received_bytes: BTreeMap<usize, u64>,
@@ -100,6 +102,7 @@ impl Switch {
             link_faults: BTreeMap::new(),
             client_messages: None,
             bytes_per_ms: None,
+            connection_timeout: None,
             message_count: 0,
             received_bytes: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -281,24 +284,49 @@ impl Receiver for PipeReceiver {
 
     async fn receive(&mut self) -> Result<Option<Bytes>, TransportError> {
         let pipe = &self.0;
+        tokio::select! {
+            biased;
+            message = pipe.receive_message() => Ok(message),
+            () = pipe.wait_for_timeout() => Err(TransportError::TimedOut("no acknowledgement".into())),
+        }
+    }
+}
+
+impl Pipe {
+    /// Returns once the pipe has been cut for [`SwitchState::connection_timeout`].
+    async fn wait_for_timeout(&self) {
+        let timeout = self.switch.state.lock().connection_timeout;
+        let Some(timeout) = timeout.filter(|_| self.route.1 != CLIENT) else {
+            return std::future::pending().await;
+        };
         loop {
-            let changed = pipe.changed.notified();
-            let arrival = pipe.state.lock().queue.front().map(|entry| entry.0);
+            let was_cut = self.is_cut();
+            sleep_until(Instant::now() + timeout).await;
+            if was_cut && self.is_cut() {
+                return;
+            }
+        }
+    }
+
+    async fn receive_message(&self) -> Option<Bytes> {
+        loop {
+            let changed = self.changed.notified();
+            let arrival = self.state.lock().queue.front().map(|entry| entry.0);
             match arrival {
                 None => changed.await,
                 Some(arrival) if arrival > Instant::now() => sleep_until(arrival).await,
-                Some(_) if pipe.is_cut() => pipe.switch.healed.notified().await,
+                Some(_) if self.is_cut() => self.switch.healed.notified().await,
                 Some(_) => break,
             }
         }
-        let mut state = pipe.state.lock();
+        let mut state = self.state.lock();
         let message = state
             .queue
             .pop_front_if(|entry| entry.1.is_some())
             .and_then(|entry| entry.1);
         state.queued_bytes -= message.as_ref().map_or(0, Bytes::len);
-        pipe.changed.notify_waiters();
-        Ok(message)
+        self.changed.notify_waiters();
+        message
     }
 }
 

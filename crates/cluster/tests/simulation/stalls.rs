@@ -320,6 +320,33 @@ fn long_stall_timeout_outlasts_the_verdict_of_a_shorter_one() {
 }
 
 #[test]
+fn node_whose_connections_time_out_has_its_whole_stall_timeout() {
+    for node_count in [4, 100] {
+        for (outage_seconds, expected_losses) in [(20, vec![]), (40, vec![(3, GapReason::Stalled)])]
+        {
+            simulate(async {
+                let fleet = Fleet::start(1, node_count, 100).await;
+                fleet.switch.state.lock().connection_timeout = Some(Duration::from_secs(5));
+                let mut request = build_traces_request(FLAGSHIP);
+                request.options.stall_timeout = Some(30 * insitu_query::time::SECOND);
+                let set_outage = |is_active| {
+                    for fault in [Fault::CutInbound, Fault::CutOutbound] {
+                        fleet.set_fault(3, fault, is_active);
+                    }
+                };
+                set_outage(true);
+                let end_outage = async {
+                    sleep(Duration::from_secs(outage_seconds)).await;
+                    set_outage(false);
+                };
+                let (answer, ()) = tokio::join!(fleet.run_query(0, &request), end_outage);
+                assert_eq!(answer.list_losses(), expected_losses, "{node_count} nodes");
+            });
+        }
+    }
+}
+
+#[test]
 fn long_join_on_the_coordinator_is_progress_of_an_export() {
     simulate(async {
         let (fleet, mut request) = (Fleet::start(5, 4, 50).await, build_traces_request(FLAGSHIP));
