@@ -14,4 +14,5 @@
 
 **Follow-up.** A named value is also kept as logged, as a second field that aggregates leave out. So the index needs no rule. Test: `a_regex_sees_the_unicode_spaces_of_only_its_own_field`.
 
-**What is left.** An event has only one message, so a regex on `message` sees an ASCII space in such a text line. Widening it only if the line has the Unicode space was tried, and undone because it caused bug 1205. Keeping that space in the fields would lose the lines that a phrase with an ASCII space finds today. Test: `known_issue_1062_regex_with_a_unicode_space`.
+**The message.** An event has only one message, in which the parser has replaced those spaces. Widening the regex if the line has the Unicode space anywhere caused bug 1205, and keeping that space in the message would lose the lines that a phrase with an ASCII space finds. A second message field would show in `fields` and need a rule in the index.
+So a `message` regex that names a Unicode space also tests the message as the line spells it, which it finds by aligning the two. Only lines with such a space are parsed for that, and other regexes cost nothing more. Test: `a_regex_sees_the_unicode_spaces_of_only_the_message`.

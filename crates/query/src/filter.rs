@@ -5,6 +5,7 @@ mod elements;
 mod line;
 mod listed_records;
 mod literals;
+mod logged_message;
 mod pairing;
 mod range;
 mod target;
@@ -50,6 +51,8 @@ pub enum Test {
     Compare(Compare),
     Subnet(Subnet),
     Regex(regex::bytes::Regex),
+    /// A regex on the message with the Unicode spaces of its line. Its target is [`Target::Raw`].
+    LoggedMessage(regex::bytes::Regex),
     /// Any spelling of one ID. Its target is [`Target::TraceId`] or [`Target::RequestId`].
     SameTraceId(SameTraceId),
 }
@@ -94,7 +97,7 @@ impl Test {
             Test::Equals(equals) => equals.matches(value),
             Test::Compare(compare) => compare.matches(value),
             Test::Subnet(subnet) => subnet.matches(value),
-            Test::Regex(regex) => regex.is_match(value),
+            Test::Regex(regex) | Test::LoggedMessage(regex) => regex.is_match(value),
             Test::SameTraceId(id) => id.matches(value),
         }
     }
@@ -137,6 +140,7 @@ impl Predicate {
             value.is_some()
         };
         match (&self.target, &self.test) {
+            (_, Test::LoggedMessage(regex)) => logged_message::test_logged_message(event, regex),
             (Target::Raw, test) => line::test_line(event, |line| test.matches(line)),
             (Target::Named(name), Test::Present) => {
                 event.fields().any(|field| is_within_name(field.name, name))

@@ -216,7 +216,10 @@ fn parse_regex(cursor: &mut Cursor<'_>, target: Target) -> Parsed<Filter> {
     let (text, end) = cursor.read_quoted(cursor.position)?;
     let regex = compile_regex(&text).map_err(|message| cursor.fail(message))?;
     cursor.advance(end - cursor.position);
-    Ok(build_filter(target, Test::Regex(regex)))
+    Ok(match target {
+        Target::Message => Filter::from_message_regex(regex),
+        _ => build_filter(target, Test::Regex(regex)),
+    })
 }
 
 /// The error names the fault in `text`.

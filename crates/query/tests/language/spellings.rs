@@ -433,10 +433,32 @@ fn a_regex_sees_the_unicode_spaces_of_only_its_own_field() {
 }
 
 #[test]
-#[should_panic(expected = "message~")]
-fn known_issue_1062_regex_with_a_unicode_space() {
+fn a_regex_sees_the_unicode_spaces_of_only_the_message() {
     let line = "2027-01-07T10:00:00Z INFO name=\"Ann\u{a0}Lee\" booked";
-    check_line(line, &["message~\"\u{a0}\""], &[]);
+    let in_container = serde_json::json!({"log": format!("{line}\n"), "stream": "stdout", "time": "2027-01-07T10:00:00Z"});
+    for line in [
+        line.into(),
+        format!("{line}\n\tat a.B.c(B.java:1)"),
+        in_container.to_string(),
+    ] {
+        let matching = [
+            "message~\"\u{a0}\"",
+            r#"message~"^name=.Ann\xa0Lee. booked""#,
+            r#"message~"[^\x00-\x7f]""#,
+            r#"message~"Ann\sLee""#,
+        ];
+        check_line(
+            line,
+            &matching,
+            &["message~\"\u{a0}booked\"", "message!~\"\u{a0}\""],
+        );
+    }
+    for line in [
+        "2027-01-07\u{a0}10:00:00Z INFO Ann Lee booked",
+        "{\"msg\":\"Ann Lee\",\"input\":\"Ann\u{a0}Lee\"}",
+    ] {
+        check_line(line, &[], &["message~\"\u{a0}\""]);
+    }
 }
 
 #[test]
