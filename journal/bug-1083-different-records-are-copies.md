@@ -16,4 +16,4 @@
 
 **Second follow-up.** Taking a record and a text line without a common word for different ones caused bug 1321, and was undone.
 
-**What is left.** `{"state":"retrying"}` and `retrying the upload` are the same bytes as one record and as two. f0cb4ee called both `certain`, which is a wrong answer for one record, whereas `possible` is true of either. The first follow-up's rule for text lines caused bug 1198, since a formatter may print the values in any way, and was undone. Test: `known_issue_1083_record_without_a_message_is_no_copy_of_a_text_line`.
+**Closed.** `{"state":"retrying"}` and `retrying the upload` are the same bytes as one record and as two, so `possible` is the right answer. See [Copies of one record](copies-of-one-record.md).

@@ -1,6 +1,6 @@
 # Bug 1085: a copy with further columns or IDs was a `certain` repetition
 
-**Found by** the independent test of parsing, run by a model. **It is partly open.**
+**Found by** the independent test of parsing, run by a model.
 
 **Symptom.** One record matched `times 2` if one handler wrote `shop retrying` and the other `shop 812 140213 retrying`, or if only one added the trace ID to the request ID.
 So did one with `1.5s` and `1500000000`.
@@ -13,8 +13,7 @@ So did one with `1.5s` and `1500000000`.
 
 **Cost.** `attempt failed` and `attempt 2 failed`, in two files and at one time, are only a `possible` repetition.
 
-**What is left.** `shop retrying` and `views retrying` may be one record with the logger's and the module's name, or the records of two services. The bytes are the same, and taking them for copies is bug 986.
-Other spellings of a value are as ambiguous. Test: `known_issue_1085_copy_with_another_column_is_a_repetition`.
+**Later.** `shop retrying` and `views retrying` may be one record or two, with the same bytes. [Copies of one record](copies-of-one-record.md) replaced the comparison of words.
 
 **The copy without the trace ID.** Comparing all simultaneous events of different ID fields caused bugs 1192 and 1202, and was undone. A node now compares the newest 4,096 of them, only if they share an ID and both have a message,
 and assumes no copy past that limit. Test: `copy_without_the_trace_id_is_no_certain_repetition`. It costs the count round a read of those events.

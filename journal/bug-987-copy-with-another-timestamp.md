@@ -1,6 +1,6 @@
 # Bug 987: one record with two timestamp precisions was a `certain` repetition
 
-**Found by** an independent test of the fix of bug 803, run by a model. **It is partly open.**
+**Found by** an independent test of the fix of bug 803, run by a model.
 
 **Symptom.** A record that two handlers wrote as `.123456` and `.123` was a `certain` match of `times 2`.
 
@@ -12,6 +12,4 @@
 
 **Attempts.** The first rule asked only that no common field differ. The random tests rejected it: two services' events with one message, and otherwise unrelated fields, became `possible`.
 
-**What is left.** If each handler reads the clock itself, the times need not overlap. Such lines equal those of two workers that fail a millisecond apart, and nothing bounds the delay between two handlers. Test: `known_issue_987_copy_with_a_later_timestamp_is_a_repetition`.
-
-**Cost.** On a node with a copy, or with too many events to compare, a whole-second timestamp makes the other files' repetitions in that second `possible`.
+**Later.** Handlers that each read the clock gave times that do not overlap. [Copies of one record](copies-of-one-record.md) replaced this rule.

@@ -27,6 +27,7 @@ struct Fixture {
 fn open(directory: &tempfile::TempDir) -> Arc<dyn LogStore> {
     let paths = SourcePaths::Directory(directory.path().join("logs"));
     let source = SourceConfig {
+        has_copies: true,
         group: None,
         paths,
         service: None,

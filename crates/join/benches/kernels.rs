@@ -94,7 +94,7 @@ fn measure_join(
         settled_until: Micros::MAX,
         deleted_times: &[],
         has_gaps: false,
-        copy_free_nodes: &[],
+        copies: Default::default(),
         clocks: &clocks,
     };
     let histogram = AggregateSpec {

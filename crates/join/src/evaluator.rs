@@ -2,7 +2,7 @@
 
 use crate::chains::{Chain, find_chain, is_chain};
 use crate::clocks::{Clocks, TraceEvent};
-use crate::copies::{list_repeating_streams, remove_copies};
+use crate::copies::{CopyEvidence, list_repeating_streams, may_have_copies, remove_copies};
 use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
@@ -49,8 +49,7 @@ pub struct MatchContext<'a> {
     /// Ascending and disjoint. A deleted log may have refuted an absence in a trace whose steps overlap one of them.
     pub deleted_times: &'a [Window],
     pub clocks: &'a Clocks,
-    /// The nodes that have found no record of a repeated step in two files, in increasing order.
-    pub copy_free_nodes: &'a [u32],
+    pub copies: CopyEvidence<'a>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -133,7 +132,7 @@ pub(crate) enum Outcome {
     UnsettledAbsence,
     DeletedLogAbsence,
     PossibleNegatedMatch,
-    /// A `times` needs events that may be one record in several files.
+    /// A sequence needs events that may be one record in several files.
     PossibleCopies,
     /// The events, by index, on which a test passes only under the best error.
     UncertainPair(u32, u32),
@@ -169,7 +168,7 @@ impl Outcome {
             }
             Outcome::PossibleNegatedMatch => "the negated pattern has a possible match".into(),
             Outcome::PossibleCopies => {
-                "events with the same time in two files may be one record".into()
+                "events within 500 ms in two files may be one record; if no file repeats another, set `has_copies = false`".into()
             }
             Outcome::Undecided => "too many combinations of events to test them all".into(),
             Outcome::UncertainPair(first, second) => {
@@ -344,17 +343,15 @@ impl<'a> Evaluator<'a> {
     fn evaluate_sequence(&mut self, sequence: &Sequence, events: &[TraceEvent]) -> Option<Outcome> {
         let start = self.witness.len();
         let outcome = self.search_sequence(sequence, events)?;
-        let copy_free_nodes = self.context.copy_free_nodes;
+        let copies = self.context.copies;
         if outcome == Outcome::Certain
-            && sequence.groups.iter().any(|group| group.count > 1)
-            && let Some(distinct) = remove_copies(sequence, events, copy_free_nodes, None)
+            && may_have_copies(sequence, events, copies)
+            && let Some(distinct) = remove_copies(sequence, events, copies, None)
         {
             let middle = self.witness.len();
             // Any file's copies may stand for the records, and the order of one file may prove the match.
-            let alternatives =
-                (list_repeating_streams(sequence, events).into_iter()).filter_map(|stream| {
-                    remove_copies(sequence, events, copy_free_nodes, Some(stream))
-                });
+            let alternatives = (list_repeating_streams(sequence, events).into_iter())
+                .filter_map(|stream| remove_copies(sequence, events, copies, Some(stream)));
             let is_certain = std::iter::once(distinct)
                 .chain(alternatives)
                 .any(|distinct| {

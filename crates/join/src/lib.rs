@@ -37,7 +37,7 @@ mod trace_table;
 pub use batch_writer::{BatchWriter, MAX_PARTITIONS, filter_run, measure_groups};
 pub use clocks::{ClockOffset, Clocks, OffsetPeriod, TraceEvent};
 pub use collector::{JoinResult, Winner};
-pub use copies::split_overlapping;
+pub use copies::{CopyEvidence, ReusableSteps, get_copy_window, split_overlapping};
 pub use evaluator::{
     Match, MatchContext, UNPAIRED_REASON, Verdict, find_match, find_match_with_any_duration,
     find_match_with_duration,
@@ -45,8 +45,8 @@ pub use evaluator::{
 pub use id_filter::IdFilter;
 pub use owner::{JoinRequest, count_useful_threads, join_batches, join_passes, read_fingerprints};
 pub use steps::{
-    choose_source_steps, could_match, get_counted_steps, get_existence_steps, get_negated_window,
-    get_positive_steps, get_step_scans, is_union, list_source_steps,
+    choose_source_steps, could_match, get_existence_steps, get_negated_window, get_positive_steps,
+    get_step_scans, is_union, list_source_steps,
 };
 pub use trace_facts::{measure_duration, retain_candidate_groups};
 

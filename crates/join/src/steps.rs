@@ -97,16 +97,6 @@ pub(crate) fn get_required_steps(expression: &Expression) -> StepMask {
         .sum()
 }
 
-/// The steps that have a `times`, also under `or` and `not`.
-pub fn get_counted_steps(expression: &Expression) -> StepMask {
-    match expression {
-        Expression::And(left, right)
-        | Expression::AndNot(left, right)
-        | Expression::Or(left, right) => get_counted_steps(left) | get_counted_steps(right),
-        _ => get_repeated_steps(expression),
-    }
-}
-
 /// Steps of which every match has several events.
 pub(crate) fn get_repeated_steps(expression: &Expression) -> StepMask {
     match expression {

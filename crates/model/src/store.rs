@@ -216,6 +216,12 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
+    /// By [log ID](get_log_id): two logs may hold the same record only if both have a class, and the classes differ.
+    /// Empty if any two may.
+    fn list_copy_classes(&self) -> Vec<Option<u64>> {
+        Vec::new()
+    }
+
     /// Of all access groups, so no result may name them.
     fn list_empty_files(&self) -> EmptyFiles {
         EmptyFiles::new()

@@ -50,6 +50,7 @@ fn get_background_cpu_time() -> Result<Duration, Box<dyn Error>> {
 
 fn create_config(log_directory: &Path, index_directory: &Path) -> StoreConfig {
     let source = SourceConfig {
+        has_copies: true,
         group: None,
         paths: SourcePaths::Directory(log_directory.into()),
         service: None,

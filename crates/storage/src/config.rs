@@ -24,6 +24,8 @@ pub struct SourceConfig {
     pub service: Option<String>,
     pub path_pattern: Option<String>,
     pub format: FormatConfig,
+    /// False if no record of its files is also in another file of the node.
+    pub has_copies: bool,
     /// `None` is the default access group.
     pub group: Option<String>,
 }

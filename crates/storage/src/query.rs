@@ -200,6 +200,17 @@ impl Snapshot for NodeSnapshot {
         )
     }
 
+    fn list_copy_classes(&self) -> Vec<Option<u64>> {
+        let streams = (self.files).chunk_by(|left, right| left.stream_index == right.stream_index);
+        let list_classes = |files: &[LogFile]| {
+            std::iter::repeat_n(
+                report::snapshot_files::get_copy_class(&files[0]),
+                files.len(),
+            )
+        };
+        streams.flat_map(list_classes).collect()
+    }
+
     fn list_empty_files(&self) -> EmptyFiles {
         let files = self.listing.empty_files.iter();
         files

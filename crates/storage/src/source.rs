@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 pub struct Source {
     pub format: Arc<Format>,
+    /// See [`SourceConfig::has_copies`].
+    pub has_copies: bool,
     /// The node's name and labels.
     node_fields: SourceFields,
     service: Option<String>,
@@ -33,6 +35,7 @@ impl Source {
         }
         Ok(Source {
             format: Arc::new(format),
+            has_copies: source.has_copies,
             node_fields: SourceFields {
                 node: store.node.clone(),
                 labels: store.labels.clone(),

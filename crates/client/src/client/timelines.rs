@@ -312,6 +312,7 @@ mod tests {
                     offsets: Default::default(),
                 },
                 copy_free_nodes: Vec::new(),
+                logs_with_copies: Vec::new(),
             },
             is_whole: false,
             sample: None,

@@ -63,8 +63,9 @@ pub(super) struct Pass<'a> {
     pub manifest: Manifest,
     pub summary: SummaryDraft,
     pub has_first_round: bool,
-    /// See [`insitu_join::MatchContext::copy_free_nodes`].
+    /// See [`insitu_join::CopyEvidence`].
     pub copy_free_nodes: Vec<NodeIndex>,
+    pub logs_with_copies: Vec<(NodeIndex, u32)>,
     /// The link set of the join if owners have made it, and the nodes that hold it, in increasing order.
     pub held_links: Option<(u64, Vec<NodeIndex>)>,
     /// Each node that leaves a shared file out, with that file's owner.
@@ -208,6 +209,7 @@ impl<'a> Pass<'a> {
             summary: SummaryDraft::default(),
             has_first_round: false,
             copy_free_nodes: Vec::new(),
+            logs_with_copies: Vec::new(),
             held_links: None,
             excluded_readers: Vec::new(),
             aggregate_memory: AggregateMemory::new(

@@ -1,9 +1,11 @@
-//! Finds out whether two files of a node hold one record of a step that a pattern counts.
+//! Finds the logs of a node that may hold the same record, if a pattern could use two copies of it.
 
 use super::Leaf;
 use super::selection::Selection;
-use insitu_join::{get_counted_steps, split_overlapping};
+use insitu_join::{ReusableSteps, get_copy_window, split_overlapping};
 use insitu_model::facts::FactSpec;
+use insitu_model::links::FoundEvent;
+use insitu_model::store::get_log_id;
 use insitu_query::ids::Id;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -13,157 +15,220 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 const MAX_COMPARED_TUPLES: u64 = 1 << 18;
-const MAX_COMPARED_TIES: usize = 1 << 12;
+const MAX_COMPARED_TIES: usize = 1 << 14;
 /// Of the sum of the squares of the ties' event counts.
-const MAX_COMPARED_PAIRS: usize = 1 << 20;
+const MAX_COMPARED_PAIRS: usize = 1 << 22;
+const MAX_LINKED_EVENTS: usize = 1 << 12;
 
-/// The primary ID, the timestamp and the stream of an event.
+/// The primary ID, the timestamp and the log of an event.
 type EventKey = (Id, Micros, Resolution, u32);
 
-/// Events of one ID in several streams, whose times overlap.
-struct Tie {
+/// Events of one ID in several logs, whose copy windows overlap.
+struct Tie<'a> {
     id: Id,
     window: Window,
-    event_count: usize,
+    keys: &'a [EventKey],
+}
+
+struct ComparedEvent {
+    log: u32,
+    copy_window: Window,
+    summary: RecordSummary,
+}
+
+struct CopySearch<'a> {
+    leaf: &'a Leaf,
+    selection: &'a Selection,
+    reusable_steps: Vec<ReusableSteps>,
+    /// See [`insitu_model::store::Snapshot::list_copy_classes`].
+    classes: Vec<Option<u64>>,
 }
 
 impl Leaf {
-    /// Whether the pattern has a `times`, and no two files hold the same record of its step. `selection` has no filter
-    /// and no links. False if its tuples or their overlapping times are too many to compare.
-    pub fn is_copy_free(&self, selection: &Selection) -> bool {
-        let steps =
-            (self.statement.get_pattern()).map_or(0, |pattern| get_counted_steps(&pattern.root));
-        let counts = (0..)
-            .zip(&selection.step_counts)
-            .filter(|(step, _)| steps >> step & 1 == 1);
-        if steps == 0 || counts.map(|(_, count)| count).sum::<u64>() > MAX_COMPARED_TUPLES {
-            return false;
+    /// The IDs of the logs that may hold copies, in increasing order. `selection` has no filter and no links. `None` if
+    /// the pattern could use none, or if its tuples are too many to compare.
+    pub fn find_logs_with_copies(&self, selection: &Selection) -> Option<Vec<u32>> {
+        let reusable_steps = ReusableSteps::list_in_expression(&self.statement.get_pattern()?.root);
+        if reusable_steps.is_empty() {
+            return None;
         }
-        let keys = self.list_event_keys(selection, steps);
-        let ties = Self::list_ties(&keys);
-        ties.len() <= MAX_COMPARED_TIES
-            && ties.iter().map(|tie| tie.event_count.pow(2)).sum::<usize>() <= MAX_COMPARED_PAIRS
-            && !self.has_copy(selection, steps, &ties)
-            && !self.has_linked_copy(selection, steps, keys)
+        let search = CopySearch {
+            leaf: self,
+            selection,
+            reusable_steps,
+            classes: self.get_snapshot().list_copy_classes(),
+        };
+        let classes = BTreeSet::from_iter(search.classes.iter().flatten());
+        if classes.len() < 2 && !search.classes.is_empty() {
+            return Some(Vec::new());
+        }
+        let keys = search.list_event_keys()?;
+        let mut logs = search.compare_ties(&search.list_ties(&keys));
+        logs.extend(search.compare_linked_events(keys));
+        Some(Vec::from_iter(logs))
+    }
+}
+
+impl CopySearch<'_> {
+    fn is_reusable(&self, steps: StepMask) -> bool {
+        (self.reusable_steps.iter()).any(|reusable| reusable.selects(steps))
     }
 
-    /// Sorted by ID and time.
-    fn list_event_keys(&self, selection: &Selection, steps: StepMask) -> Vec<EventKey> {
+    fn get_class(&self, log: u32) -> Option<u64> {
+        (self.classes.get(log as usize)).map_or(Some(log.into()), |class| *class)
+    }
+
+    fn has_several_classes(&self, keys: &[EventKey]) -> bool {
+        (keys.iter()).any(|key| self.get_class(key.3) != self.get_class(keys[0].3))
+    }
+
+    /// Sorted by ID and time. Only a step with `times` is worth a further read of a selection that is not held.
+    fn list_event_keys(&self) -> Option<Vec<EventKey>> {
+        let selection = self.selection;
+        let repeated_counts = ((0..).zip(&selection.step_counts))
+            .filter(|(step, _)| self.is_reusable(1 << step))
+            .map(|(_, count)| count);
+        match repeated_counts.sum::<u64>() {
+            0 if !selection.is_held() => return None,
+            count if count > MAX_COMPARED_TUPLES => return None,
+            _ => {}
+        }
+        let steps = (self.reusable_steps.iter()).fold(0, |steps, reusable| steps | reusable.steps);
         let keys = Mutex::new(Vec::new());
-        self.visit_runs(selection, steps, &|_| true, &FactSpec::default(), &|run| {
-            let tuples = run.tuples.iter().filter(|tuple| tuple.steps & steps != 0);
-            (keys.lock()).extend(
-                tuples.map(|tuple| (tuple.get_id(), tuple.time, tuple.resolution, run.stream)),
-            );
+        let is_over_limit = |keys: &[EventKey]| keys.len() as u64 > MAX_COMPARED_TUPLES;
+        (self.leaf).visit_runs(selection, steps, &|_| true, &FactSpec::default(), &|run| {
+            let (log, mut keys) = (get_log_id(run.stream), keys.lock());
+            if self.get_class(log).is_some() && !is_over_limit(&keys) {
+                let tuples = (run.tuples.iter()).filter(|tuple| self.is_reusable(tuple.steps));
+                keys.extend(
+                    tuples.map(|tuple| (tuple.get_id(), tuple.time, tuple.resolution, log)),
+                );
+            }
         });
         let mut keys = keys.into_inner();
+        if is_over_limit(&keys) {
+            return None;
+        }
+        if !self.has_several_classes(&keys) {
+            keys.clear();
+        }
         keys.sort_unstable();
-        keys
+        Some(keys)
     }
 
-    fn list_ties(keys: &[EventKey]) -> Vec<Tie> {
+    fn list_ties<'k>(&self, keys: &'k [EventKey]) -> Vec<Tie<'k>> {
         split_overlapping(keys, |&(id, time, resolution, _)| (id, time, resolution))
-            .filter(|run| run.iter().any(|key| key.3 != run[0].3))
-            .map(|run| Tie {
-                id: run[0].0,
-                window: Window::at(run[0].1).unite(Window::at(run[run.len() - 1].1)),
-                event_count: run.len(),
+            .filter(|keys| self.has_several_classes(keys))
+            .map(|keys| Tie {
+                id: keys[0].0,
+                window: Window::at(keys[0].1).unite(Window::at(keys[keys.len() - 1].1)),
+                keys,
             })
             .collect()
     }
 
-    /// Whether an event with only a linked ID, such as a request ID, may be a copy of one that also has the key.
-    ///
-    /// Most simultaneous events with different primary IDs are unrelated, so only the newest are compared, and only
-    /// agreeing messages count. A handler that writes such copies does so all the time.
-    fn has_linked_copy(
-        &self,
-        selection: &Selection,
-        steps: StepMask,
-        mut keys: Vec<EventKey>,
-    ) -> bool {
-        keys.sort_unstable_by_key(|key| (key.1, key.0));
-        let is_mixed = |run: &&[EventKey]| {
-            run.iter().any(|key| key.0.rank != run[0].0.rank)
-                && run.iter().any(|key| key.3 != run[0].3)
-        };
-        let runs = split_overlapping(&keys, |&(_, time, resolution, _)| ((), time, resolution));
-        let mixed_keys = Vec::from_iter(runs.filter(is_mixed).flatten());
-        let compared = BTreeSet::from_iter(
-            (mixed_keys.iter().rev().take(MAX_COMPARED_TIES)).map(|key| (key.0, key.1)),
-        );
-        let Some(window) = compared
-            .iter()
-            .map(|key| Window::at(key.1))
-            .reduce(Window::unite)
-        else {
-            return false;
-        };
-        let mut ids = Vec::from_iter(compared.iter().map(|key| key.0));
-        ids.dedup();
-        // By ID, the events that have it beside their primary ID, and those that have it as that.
-        let records = Mutex::new(BTreeMap::<Id, [Vec<_>; 2]>::new());
-        (self.get_snapshot()).visit_events(&ids, window, &selection.scans, &|event| {
-            if (event.ids.iter()).any(|logged| compared.contains(&(logged.id, event.time)))
-                && let Some(parsed) = event.parsed
-                && let line = (event.create_line)()
-                && line.steps & steps != 0
-                && let summary = RecordSummary::from_event(parsed.event)
-                && summary.has_words()
-            {
-                let times = Window::at(event.time).widen(0, line.resolution.as_micros() - 1);
-                for logged in event.ids {
-                    records.lock().entry(logged.id).or_default()[usize::from(logged.is_primary)]
-                        .push((line.stream, times, summary.clone()));
-                }
-            }
-            ControlFlow::Continue(())
-        });
-        records.into_inner().values().any(|[keyed, keyless]| {
-            keyed.iter().any(|(stream, times, summary)| {
-                keyless.iter().any(|other| {
-                    *stream != other.0
-                        && times.overlaps(other.1)
-                        && summary.may_be_copy_of(&other.2)
-                })
-            })
+    /// `None` if the pattern cannot use two copies of `event`, or its log has none.
+    fn summarize_event(&self, event: &FoundEvent<'_>) -> Option<ComparedEvent> {
+        let line = (event.create_line)();
+        let log = get_log_id(line.stream);
+        (self.is_reusable(line.steps) && self.get_class(log).is_some()).then(|| ComparedEvent {
+            log,
+            copy_window: get_copy_window(event.time, line.resolution),
+            summary: match event.parsed {
+                Some(parsed) => RecordSummary::from_event(parsed.event),
+                None => RecordSummary::from_message(line.content.get_text()),
+            },
         })
     }
 
-    /// Whether two events of one of `ties` may be the same record.
-    fn has_copy(&self, selection: &Selection, steps: StepMask, ties: &[Tie]) -> bool {
-        let Some(window) = ties.iter().map(|tie| tie.window).reduce(Window::unite) else {
-            return false;
+    /// Adds to `logs` those of each pair of one of `events` and one of `others` that may be the same record.
+    fn add_copies(
+        &self,
+        events: &[ComparedEvent],
+        others: &[ComparedEvent],
+        logs: &mut BTreeSet<u32>,
+    ) {
+        for event in events {
+            for other in others {
+                if self.get_class(event.log) != self.get_class(other.log)
+                    && event.copy_window.overlaps(other.copy_window)
+                    && event.summary.may_be_copy_of(&other.summary)
+                {
+                    logs.extend([event.log, other.log]);
+                }
+            }
+        }
+    }
+
+    /// The logs in which two events of one of `ties` may be the same record.
+    fn compare_ties(&self, ties: &[Tie<'_>]) -> BTreeSet<u32> {
+        let pair_count: usize = ties.iter().map(|tie| tie.keys.len().pow(2)).sum();
+        let window = ties.iter().map(|tie| tie.window).reduce(Window::unite);
+        let Some(window) =
+            window.filter(|_| ties.len() <= MAX_COMPARED_TIES && pair_count <= MAX_COMPARED_PAIRS)
+        else {
+            return BTreeSet::from_iter(ties.iter().flat_map(|tie| tie.keys).map(|key| key.3));
         };
         let mut ids = Vec::from_iter(ties.iter().map(|tie| tie.id));
         ids.dedup();
-        // By tie, the stream, times and content of each event.
-        let records = Mutex::new(vec![Vec::new(); ties.len()]);
-        (self.get_snapshot()).visit_events(&ids, window, &selection.scans, &|event| {
-            for logged in event.ids {
+        let events_by_tie = Mutex::new(Vec::from_iter(ties.iter().map(|_| Vec::new())));
+        (self.leaf.get_snapshot()).visit_events(&ids, window, &self.selection.scans, &|event| {
+            for logged in event.ids.iter().filter(|logged| logged.is_primary) {
                 let index = ties
                     .partition_point(|tie| (tie.id, tie.window.until) <= (logged.id, event.time));
                 if (ties.get(index))
                     .is_some_and(|tie| tie.id == logged.id && tie.window.contains(event.time))
-                    && let line = (event.create_line)()
-                    && line.steps & steps != 0
+                    && let Some(compared) = self.summarize_event(event)
                 {
-                    let summary = match event.parsed {
-                        Some(parsed) => RecordSummary::from_event(parsed.event),
-                        None => RecordSummary::from_text(line.content.get_text()),
-                    };
-                    let times = Window::at(event.time).widen(0, line.resolution.as_micros() - 1);
-                    records.lock()[index].push((line.stream, times, summary));
+                    events_by_tie.lock()[index].push(compared);
                 }
             }
             ControlFlow::Continue(())
         });
-        records.into_inner().iter().any(|records| {
-            records.iter().any(|(stream, times, summary)| {
-                records.iter().any(|other| {
-                    *stream < other.0 && times.overlaps(other.1) && summary.may_be_copy_of(&other.2)
-                })
-            })
-        })
+        let mut logs = BTreeSet::new();
+        for events in events_by_tie.into_inner() {
+            self.add_copies(&events, &events, &mut logs);
+        }
+        logs
+    }
+
+    /// The logs in which an event with only a linked ID, such as a request ID, may be a copy of one that also has the key.
+    ///
+    /// Most simultaneous events with different primary IDs are unrelated, so only the newest are compared. A handler
+    /// that writes such copies does so all the time.
+    fn compare_linked_events(&self, mut keys: Vec<EventKey>) -> BTreeSet<u32> {
+        let mut logs = BTreeSet::new();
+        keys.sort_unstable_by_key(|key| (key.1, key.0));
+        let is_mixed = |run: &&[EventKey]| {
+            run.iter().any(|key| key.0.rank != run[0].0.rank) && self.has_several_classes(run)
+        };
+        let runs = split_overlapping(&keys, |&(_, time, resolution, _)| ((), time, resolution));
+        let mixed_keys = Vec::from_iter(runs.filter(is_mixed).flatten());
+        let compared = BTreeSet::from_iter(
+            (mixed_keys.iter().rev().take(MAX_LINKED_EVENTS)).map(|key| (key.0, key.1)),
+        );
+        let instants = compared.iter().map(|key| Window::at(key.1));
+        let Some(window) = instants.reduce(Window::unite) else {
+            return logs;
+        };
+        let mut ids = Vec::from_iter(compared.iter().map(|key| key.0));
+        ids.dedup();
+        // By ID, the events that have it beside their primary ID, and those that have it as that.
+        let events_by_id = Mutex::new(BTreeMap::<Id, [Vec<_>; 2]>::new());
+        (self.leaf.get_snapshot()).visit_events(&ids, window, &self.selection.scans, &|event| {
+            if (event.ids.iter()).any(|logged| compared.contains(&(logged.id, event.time))) {
+                for logged in event.ids {
+                    let compared = self.summarize_event(event);
+                    events_by_id.lock().entry(logged.id).or_default()
+                        [usize::from(logged.is_primary)]
+                    .extend(compared);
+                }
+            }
+            ControlFlow::Continue(())
+        });
+        for [keyed, keyless] in events_by_id.into_inner().values() {
+            self.add_copies(keyed, keyless, &mut logs);
+        }
+        logs
     }
 }

@@ -61,8 +61,10 @@ pub(crate) struct NodeTuples {
     pub extent: Option<Window>,
     /// The estimated size of their distinct group values.
     pub group_bytes: u64,
-    /// See [`Leaf::is_copy_free`].
+    /// The pattern could use two copies of a record, and [`Leaf::find_logs_with_copies`] has found none.
     pub is_copy_free: bool,
+    /// What that has found otherwise. If it is empty, any log may have copies.
+    pub logs_with_copies: Vec<u32>,
 }
 tag_struct!(NodeTuples {
     1: node,
@@ -76,6 +78,7 @@ tag_struct!(NodeTuples {
     9: extent,
     10: group_bytes,
     11: is_copy_free,
+    12: logs_with_copies,
 });
 
 impl NodeTuples {
@@ -216,6 +219,7 @@ pub(super) fn select_tuples(
         extent: None,
         group_bytes: selection.group_bytes,
         is_copy_free: false,
+        logs_with_copies: Vec::new(),
     };
     let is_inline = tuples.get_weight() <= operator.max_inline_tuples && selection.is_held();
     if is_inline {
@@ -223,7 +227,9 @@ pub(super) fn select_tuples(
         reply.frames = leaf.encode_steps(&selection, StepMask::MAX);
     }
     if operator.key.link_set.is_none() && operator.filter.is_none() && key.sample.is_none() {
-        tuples.is_copy_free = leaf.is_copy_free(&selection);
+        if let Some(logs) = leaf.find_logs_with_copies(&selection) {
+            (tuples.is_copy_free, tuples.logs_with_copies) = (logs.is_empty(), logs);
+        }
         let has_few_tuples = is_inline && range == Window::ALL;
         tuples.extent = (!has_few_tuples).then(|| leaf.find_log_extent());
         tuples.keyless_ranks = leaf.find_keyless_ranks(&selection);

@@ -271,6 +271,7 @@ mod tests {
     fn only_a_source_that_names_the_state_directory_may_read_the_audit_log() {
         let is_allowed = |paths| {
             let source = SourceConfig {
+                has_copies: true,
                 group: None,
                 paths,
                 service: None,

@@ -152,6 +152,7 @@ fn create_path_sources(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
         text
     }]);
     Ok(vec![SourceConfig {
+        has_copies: true,
         group: None,
         paths,
         service: None,

@@ -20,6 +20,7 @@ struct SourceKeys {
     fields: BTreeMap<String, String>,
     timezone: Option<String>,
     date_order: Option<String>,
+    has_copies: Option<bool>,
     group: Option<Name>,
 }
 
@@ -32,6 +33,7 @@ pub struct SourceTable {
     service: Option<String>,
     path_pattern: Option<String>,
     format: FormatConfig,
+    has_copies: Option<bool>,
     group: Option<String>,
 }
 
@@ -48,6 +50,7 @@ impl TryFrom<SourceKeys> for SourceTable {
             fields,
             timezone,
             date_order,
+            has_copies,
             group,
         } = keys;
         if paths
@@ -89,6 +92,7 @@ impl TryFrom<SourceKeys> for SourceTable {
             service,
             path_pattern,
             format,
+            has_copies,
             group: group.map(|name| name.0).filter(|name| name != "default"),
         })
     }
@@ -137,6 +141,7 @@ impl SourceTable {
             ..
         } = self.clone();
         Ok(SourceConfig {
+            has_copies: self.has_copies.unwrap_or(true),
             group,
             paths,
             service,

@@ -6,6 +6,7 @@ mod causes;
 mod certainty;
 mod check;
 mod context_lines;
+mod copies;
 mod coverage;
 mod errors;
 mod exports;

@@ -109,7 +109,8 @@ fn has_match(
     })
 }
 
-/// Of the events of a repeated step with one node and overlapping times, only those of one stream certainly differ.
+/// Of the events of one node that follow each other within 500 ms, and that have one repeated step or else several steps,
+/// only those of one stream certainly differ.
 fn remove_copies(
     sequence: &Sequence,
     events: &[TraceEvent],
@@ -117,20 +118,31 @@ fn remove_copies(
 ) -> Vec<TraceEvent> {
     let is_tied = |left: &TraceEvent, right: &TraceEvent| {
         left.node == right.node
-            && left.time < right.time + right.resolution.as_micros()
-            && right.time < left.time + left.resolution.as_micros()
+            && left.time < right.time + right.resolution.as_micros() + 500 * MILLISECOND
+            && right.time < left.time + left.resolution.as_micros() + 500 * MILLISECOND
     };
+    let all_steps: u16 = sequence.groups.iter().map(|group| 1 << group.step).sum();
+    let repeated = sequence.groups.iter().filter(|group| group.count > 1);
     let mut distinct = events.to_vec();
-    for group in sequence.groups.iter().filter(|group| group.count > 1) {
+    for (steps, min_count) in repeated
+        .map(|group| (1 << group.step, 1))
+        .chain([(all_steps, 2)])
+    {
+        let is_selected = |event: &TraceEvent| (event.steps & steps).count_ones() >= min_count;
         for (event, result) in events.iter().zip(&mut distinct) {
             let mut tied = vec![event];
             while let Some(next) = events.iter().find(|other| {
-                other.steps >> group.step & 1 == 1
+                is_selected(other)
                     && !tied.contains(other)
                     && tied.iter().any(|member| is_tied(member, other))
             }) {
                 tied.push(next);
             }
+            let other_steps = if min_count == 1 {
+                all_steps & !steps
+            } else {
+                all_steps
+            };
             let rank_stream = |stream| {
                 let own = tied.iter().filter(|other| other.stream == stream);
                 let resolutions = own.map(|other| other.resolution);
@@ -139,15 +151,13 @@ fn remove_copies(
                     resolutions.clone().count(),
                     events.iter().any(|other| {
                         (other.node, other.stream) == (event.node, stream)
-                            && (sequence.groups.iter()).any(|own| {
-                                own.step != group.step && other.steps >> own.step & 1 == 1
-                            })
+                            && other.steps & other_steps != 0
                     }),
                     std::cmp::Reverse(resolutions.min()),
                 )
             };
-            if event.stream != u32::from(rank_stream(1) > rank_stream(0)) {
-                result.steps &= !(1 << group.step);
+            if is_selected(event) && event.stream != u32::from(rank_stream(1) > rank_stream(0)) {
+                result.steps &= !steps;
             }
         }
     }
@@ -451,17 +461,21 @@ fn a_copy_with_a_coarser_timestamp_is_no_certain_repetition() {
 }
 
 #[test]
-#[should_panic(expected = "a copy is a certain repetition")]
-fn known_issue_987_copy_with_a_later_timestamp_is_a_repetition() {
-    let copy = TraceEvent {
-        stream: 1,
-        ..create_event(0, 0, 124_000, 1)
-    };
-    let found = evaluate("{a} times 2", &[create_event(0, 0, 123_000, 1), copy]);
-    assert!(
-        found.is_none_or(|found| found.verdict != Verdict::Certain),
-        "a copy is a certain repetition"
-    );
+fn a_copy_with_a_later_timestamp_is_no_certain_repetition() {
+    for (pattern, steps) in [("{a} times 2", 1), ("{a} then {b}", 3)] {
+        for (delay, expected) in [
+            (1, Verdict::Possible),
+            (500, Verdict::Possible),
+            (501, Verdict::Certain),
+        ] {
+            let copy = TraceEvent {
+                stream: 1,
+                ..create_event(0, 0, delay * MILLISECOND, steps)
+            };
+            let found = evaluate(pattern, &[create_event(0, 0, 0, steps), copy]).unwrap();
+            assert_eq!(found.verdict, expected, "{pattern} after {delay} ms");
+        }
+    }
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn create_context<'a>(pattern: &'a Pattern, clocks: &'a Clocks) -> MatchContext<
         settled_until: Micros::MAX,
         deleted_times: &[],
         has_gaps: false,
-        copy_free_nodes: &[],
+        copies: Default::default(),
         clocks,
     }
 }

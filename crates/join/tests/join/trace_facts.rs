@@ -69,7 +69,7 @@ fn join_events(question: &Question, events: &[Event]) -> (JoinResult, Option<Agg
     let request = JoinRequest {
         context: MatchContext {
             has_gaps: question.has_gaps,
-            copy_free_nodes: &[],
+            copies: Default::default(),
             ..create_context(&pattern, &clocks)
         },
         limit: 1,

@@ -1,7 +1,7 @@
 //! The parts of a [`MatchContext`] that the owners, the coordinator and the client must agree on.
 
 use crate::tag_struct;
-use insitu_join::{Clocks, MatchContext};
+use insitu_join::{Clocks, CopyEvidence, MatchContext};
 use insitu_query::Micros;
 use insitu_query::pattern::Pattern;
 use insitu_query::time::Window;
@@ -14,6 +14,7 @@ pub struct Matcher {
     pub has_gaps: bool,
     pub clocks: Clocks,
     pub copy_free_nodes: Vec<u32>,
+    pub logs_with_copies: Vec<(u32, u32)>,
     pub deleted_times: Vec<Window>,
 }
 tag_struct!(Matcher {
@@ -22,7 +23,8 @@ tag_struct!(Matcher {
     3: has_gaps,
     4: clocks,
     5: copy_free_nodes,
-    6: deleted_times
+    6: deleted_times,
+    7: logs_with_copies
 });
 
 impl Matcher {
@@ -34,7 +36,10 @@ impl Matcher {
             has_gaps: self.has_gaps,
             deleted_times: &self.deleted_times,
             clocks: &self.clocks,
-            copy_free_nodes: &self.copy_free_nodes,
+            copies: CopyEvidence {
+                copy_free_nodes: &self.copy_free_nodes,
+                logs_with_copies: &self.logs_with_copies,
+            },
         }
     }
 }

@@ -106,6 +106,7 @@ impl Node {
             node: "node".to_owned(),
             labels: Default::default(),
             sources: vec![SourceConfig {
+                has_copies: true,
                 group: None,
                 paths,
                 service: None,

@@ -47,6 +47,7 @@ pub fn create_config(logs: &Path, index: Option<IndexConfig>) -> StoreConfig {
         ]
         .into(),
         sources: vec![SourceConfig {
+            has_copies: true,
             group: None,
             paths,
             service: None,

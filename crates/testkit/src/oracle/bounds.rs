@@ -113,7 +113,7 @@ impl Evaluator {
                     && operands
                         .required
                         .iter()
-                        .any(|event| event.is_on_node_with_copies)
+                        .any(|event| event.is_in_file_with_copies)
                 {
                     let is_certain = |distinct: &Vec<Occurrence>| {
                         let operands = Operands {
@@ -124,7 +124,7 @@ impl Evaluator {
                         self.evaluate_sequence(expression, &operands).min == Some(Certain)
                     };
                     let choices =
-                        list_distinct_choices(operands.required, expression.get_repeated_steps());
+                        list_distinct_choices(operands.required, &expression.list_reusable_steps());
                     bounds.min = get_certainty(choices.iter().all(is_certain));
                 }
                 bounds

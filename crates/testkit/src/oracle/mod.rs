@@ -109,8 +109,8 @@ pub struct KnownEvent {
     pub groups: Vec<Group>,
     /// The numbers in the field of `--value`.
     pub values: Vec<f64>,
-    /// Hashes of its words and fields, if it matches a step with `times`.
-    pub content: std::collections::BTreeSet<u64>,
+    /// Hashes of the values that tell records apart, if a sequence could also use a copy of it.
+    pub content: std::collections::BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Debug)]

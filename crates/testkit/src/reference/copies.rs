@@ -2,58 +2,92 @@
 
 use super::pattern::Occurrence;
 use crate::oracle::KnownEvent;
-use insitu_formats::{Event, Role};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use insitu_formats::{Event, LineFormat, Role};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Hashes of the level, the plain words of the message's first line, and the first value of each field. Those of
-/// a record in one format are a subset of those in another.
-pub(super) fn hash_content(event: &Event<'_>) -> BTreeSet<u64> {
-    let message = String::from_utf8_lossy(event.message);
-    let words = message.lines().take(1).flat_map(str::split_whitespace);
-    let words = words.filter(|word| word.chars().all(char::is_alphanumeric));
-    let mut names = HashSet::<&[u8]>::from([&b""[..], b"stream", b"host", b"pid"]);
-    let fields =
-        (event.fields()).filter(|field| field.role == Role::Other && names.insert(field.name));
-    (words.map(|word| xxh3_64(word.as_bytes())))
-        .chain(fields.map(|field| xxh3_64(&[field.name, b"=", field.value].concat())))
-        .chain(event.level.map(|level| level as u64))
-        .collect()
+/// By the hash of a name, that of its value: the level, service, span ID, message and integers. Two records differ if one name has two values.
+pub(super) fn hash_content(event: &Event<'_>) -> BTreeMap<u64, u64> {
+    let is_transported = [LineFormat::Syslog, LineFormat::Journal].contains(&event.format);
+    let to_text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    let mut values = vec![("is selected".to_owned(), String::new())];
+    values.extend(
+        event
+            .level
+            .map(|level| ("the level".into(), format!("{level:?}"))),
+    );
+    values.extend(event.service.map(|service| {
+        (
+            format!("the service {is_transported}"),
+            to_text(service).to_lowercase(),
+        )
+    }));
+    values.extend(event.span_id.map(|id| {
+        (
+            "the span".into(),
+            to_text(id).trim_start_matches('0').into(),
+        )
+    }));
+    for field in event.fields().filter(|field| !field.name.is_empty()) {
+        let (name, value) = (to_text(field.name), to_text(field.value));
+        if field.role == Role::Message {
+            values.push((name, value.lines().next().unwrap_or_default().trim().into()));
+        } else if let (Role::Other, Ok(integer)) = (field.role, value.parse::<i128>())
+            && !(is_transported && name == "pid")
+        {
+            values.push((name, integer.to_string()));
+        }
+    }
+    let hash =
+        |(name, value): &(String, String)| (xxh3_64(name.as_bytes()), xxh3_64(value.as_bytes()));
+    values.iter().rev().map(hash).collect()
+}
+
+/// A copy of `event` has an earlier time than this.
+fn get_copy_limit(event: &Occurrence) -> Micros {
+    event.time + event.resolution.min(SECOND) + 500 * MILLISECOND
 }
 
 fn overlap_in_two_files(left: &Occurrence, right: &Occurrence) -> bool {
     left.node == right.node
-        && left.stream != right.stream
-        && left.time < right.time + right.resolution.min(crate::time::SECOND)
-        && right.time < left.time + left.resolution.min(crate::time::SECOND)
+        && left.log != right.log
+        && left.time < get_copy_limit(right)
+        && right.time < get_copy_limit(left)
 }
 
-/// Sets [`Occurrence::is_on_node_with_copies`].
-pub(super) fn mark_nodes_with_copies(events: &mut [KnownEvent]) {
+/// Sets [`Occurrence::is_in_file_with_copies`].
+pub(super) fn mark_files_with_copies(events: &mut [KnownEvent]) {
     let mut events_by_id = HashMap::<_, Vec<&KnownEvent>>::new();
-    let mut nodes = HashSet::new();
+    let mut logs = HashSet::new();
     for event in events.iter().filter(|event| !event.content.is_empty()) {
-        let is_copy = |other: &&KnownEvent| {
-            overlap_in_two_files(&event.occurrence, &other.occurrence)
-                && (event.content.is_subset(&other.content)
-                    || other.content.is_subset(&event.content))
-        };
-        for id in event.split_ids().0 {
+        for id in &event.ids {
+            let is_copy = |other: &&&KnownEvent| {
+                let agrees = |(name, value)| other.content.get(name).is_none_or(|own| own == value);
+                overlap_in_two_files(&event.occurrence, &other.occurrence)
+                    && (event.split_ids().0.contains(id) || other.split_ids().0.contains(id))
+                    && event.content.iter().all(agrees)
+            };
             let others = events_by_id.entry((event.occurrence.node, id)).or_default();
-            nodes.extend(others.iter().any(is_copy).then_some(event.occurrence.node));
+            for other in others.iter().filter(is_copy) {
+                logs.extend([event.occurrence.log, other.occurrence.log]);
+            }
             others.push(event);
         }
     }
     for KnownEvent { occurrence, .. } in events {
-        occurrence.is_on_node_with_copies = nodes.contains(&occurrence.node);
+        occurrence.is_in_file_with_copies = logs.contains(&occurrence.log);
     }
 }
 
-/// `events` of one trace, in each way to leave the `repeated_steps` of an overlap on such a node to one of its files
-/// with the most events. Fewer choices only make the oracle stricter, so there are at most 256.
-pub fn list_distinct_choices(events: &[Occurrence], repeated_steps: u32) -> Vec<Vec<Occurrence>> {
+/// `events` of one trace, in each way to leave the `reusable_steps` of an overlap in such files to one of those with the
+/// most events. Fewer choices only make the oracle stricter, so there are at most 256.
+pub fn list_distinct_choices(
+    events: &[Occurrence],
+    reusable_steps: &[u32],
+) -> Vec<Vec<Occurrence>> {
     let mut choices = vec![events.to_vec()];
-    for step in (0..u32::BITS).map(|index| 1 << index & repeated_steps) {
+    for &step in reusable_steps {
         for overlap in list_overlaps(events, step) {
             let list_streams = || overlap.iter().map(|&index| events[index].stream);
             let count_events = |stream| list_streams().filter(|&other| other == stream).count();
@@ -80,19 +114,22 @@ pub fn list_distinct_choices(events: &[Occurrence], repeated_steps: u32) -> Vec<
     choices
 }
 
-/// The indexes of each group of `events` with `step` whose times overlap on such a node, directly or through others.
+/// Whether an event with `steps` has the one step of `reusable_steps`, or two of several.
+pub(super) fn is_reusable(steps: u32, reusable_steps: u32) -> bool {
+    (steps & reusable_steps).count_ones() >= reusable_steps.count_ones().min(2)
+}
+
+/// The indexes of each group of `events` that are reusable in `step`, and whose times overlap in such files, directly or through others.
 fn list_overlaps(events: &[Occurrence], step: u32) -> Vec<Vec<usize>> {
-    let is_selected =
-        |&index: &usize| events[index].is_on_node_with_copies && events[index].steps & step != 0;
+    let is_selected = |&index: &usize| {
+        events[index].is_in_file_with_copies && is_reusable(events[index].steps, step)
+    };
     let mut indexes = Vec::from_iter((0..events.len()).filter(is_selected));
     indexes.sort_by_key(|&index| (events[index].node, events[index].time));
     let mut end = None;
     let overlaps = indexes.chunk_by(|&left, &right| {
         let (left, right) = (&events[left], &events[right]);
-        end = end.max(Some((
-            left.node,
-            left.time + left.resolution.min(crate::time::SECOND),
-        )));
+        end = end.max(Some((left.node, get_copy_limit(left))));
         Some((right.node, right.time)) < end
     });
     overlaps.map(Vec::from).collect()

@@ -57,6 +57,8 @@ pub struct Occurrence {
     pub node: u32,
     /// Unique in the cluster.
     pub stream: u32,
+    /// Unique in the cluster, and equal for all rotations of one log.
+    pub log: u32,
     /// Increases in file order within the stream.
     pub position: u64,
     pub time: Micros,
@@ -65,8 +67,8 @@ pub struct Occurrence {
     pub logged_duration: Micros,
     /// Bit `i` is set if the event matches step `i` within that step's window.
     pub steps: u32,
-    /// Two files of its node may hold one record of a step with `times`.
-    pub is_on_node_with_copies: bool,
+    /// Its file and another may hold one record that a sequence can use twice.
+    pub is_in_file_with_copies: bool,
 }
 
 /// The assumptions under which a trace is evaluated.
@@ -128,16 +130,22 @@ pub fn measure_duration(events: &[Occurrence]) -> Micros {
 }
 
 impl Expression {
-    /// The mask of the steps with `times`.
-    pub fn get_repeated_steps(&self) -> u32 {
+    /// The mask of each step with `times`, and that of all steps of each `then`.
+    pub fn list_reusable_steps(&self) -> Vec<u32> {
         match self {
-            Expression::Sequence(sequence) => (sequence.groups.iter()).fold(0, |steps, group| {
-                steps | u32::from(group.count > 1) << group.step
-            }),
-            Expression::MinDuration(_) => 0,
+            Expression::Sequence(Sequence { groups, .. }) => {
+                let repeated = groups.iter().filter(|group| group.count > 1);
+                let chained = groups.iter().map(|group| 1 << group.step).sum();
+                (repeated.map(|group| 1 << group.step))
+                    .chain((groups.len() > 1).then_some(chained))
+                    .collect()
+            }
+            Expression::MinDuration(_) => Vec::new(),
             Expression::And(left, right)
             | Expression::AndNot(left, right)
-            | Expression::Or(left, right) => left.get_repeated_steps() | right.get_repeated_steps(),
+            | Expression::Or(left, right) => {
+                [left.list_reusable_steps(), right.list_reusable_steps()].concat()
+            }
         }
     }
 

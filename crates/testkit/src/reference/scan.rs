@@ -42,13 +42,15 @@ impl Reference {
     ) -> Result<Vec<Item>> {
         let extractor = query.extract.as_deref().map(Regex::new).transpose()?;
         let mut files = Vec::new();
-        let mut run_count = 0;
+        let (mut log_count, mut run_count) = (0, 0);
         for (streams, node) in self.nodes.values().zip(0..) {
             for (file, generation) in streams.iter().flat_map(|files| files.iter().zip(0u64..)) {
+                log_count += u32::from(generation == 0);
                 run_count += u32::from(generation == 0 || file.starts_run);
                 let occurrence = Occurrence {
                     node,
                     stream: run_count,
+                    log: log_count,
                     position: generation << 40,
                     ..Occurrence::default()
                 };

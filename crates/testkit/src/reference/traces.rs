@@ -1,6 +1,6 @@
 //! Collects the events that a trace query depends on, in batches of bounded size.
 
-use super::copies::{hash_content, mark_nodes_with_copies};
+use super::copies::{hash_content, is_reusable, mark_files_with_copies};
 use super::pattern::{DURATION_BIT, Step};
 use super::scan::ScannedEvent;
 use super::{Reference, syntax};
@@ -23,7 +23,7 @@ struct Selection<'a> {
     query: &'a Query,
     steps: Vec<(Range<Micros>, Step)>,
     tests_duration: bool,
-    repeated_steps: u32,
+    reusable_steps: Vec<u32>,
     /// The low halves of the keys whose whole timelines are needed.
     timeline_keys: HashSet<&'a str>,
     /// The IDs by which some event needs a parent, and the 64-bit keys.
@@ -50,7 +50,7 @@ impl Reference {
             query,
             steps: Vec::new(),
             tests_duration: false,
-            repeated_steps: 0,
+            reusable_steps: Vec::new(),
             timeline_keys: timeline_keys.iter().map(|key| get_low_half(key)).collect(),
             unresolved_ids: unresolved_ids.into_iter().collect(),
         };
@@ -58,7 +58,7 @@ impl Reference {
         if let Operation::Traces { pattern } = &query.operation {
             let pattern = syntax::parse_pattern(pattern)?;
             selection.tests_duration = pattern.root.tests_duration();
-            selection.repeated_steps = pattern.root.get_repeated_steps();
+            selection.reusable_steps = pattern.root.list_reusable_steps();
             selection.steps = pattern
                 .list_step_windows(query)
                 .into_iter()
@@ -91,7 +91,7 @@ impl Reference {
                 events.extend(is_kept.then_some(event));
             })?;
             if keyed_count.into_inner() <= MAX_EVENTS_PER_PASS {
-                mark_nodes_with_copies(&mut events);
+                mark_files_with_copies(&mut events);
                 visit(Batch { events, has_trace })?;
             } else {
                 partitions.extend([(remainder, 2 * modulus), (remainder + modulus, 2 * modulus)]);
@@ -135,7 +135,7 @@ impl Selection<'_> {
             let mut event = scanned.to_known_event();
             event.occurrence.steps = steps;
             event.ids = ids;
-            if steps & self.repeated_steps != 0 {
+            if (self.reusable_steps.iter()).any(|&reusable| is_reusable(steps, reusable)) {
                 event.content = hash_content(scanned.event);
             }
             event.groups = scanned.list_groups(query);

@@ -352,6 +352,7 @@ pub(super) fn build_matcher(
         has_gaps: pass.manifest.has_tuple_gaps(),
         deleted_times: pass.manifest.list_deleted_times(),
         copy_free_nodes: pass.copy_free_nodes.clone(),
+        logs_with_copies: pass.logs_with_copies.clone(),
         clocks: Clocks {
             skew: options
                 .clock_skew

@@ -255,6 +255,14 @@ pub(super) async fn prepare_join(
     }
     let copy_free = (selections.by_node.values()).filter(|tuples| tuples.is_copy_free);
     pass.copy_free_nodes = copy_free.map(|tuples| tuples.node).collect();
+    pass.logs_with_copies = (selections.by_node.values())
+        .flat_map(|tuples| {
+            tuples
+                .logs_with_copies
+                .iter()
+                .map(|&log| (tuples.node, log))
+        })
+        .collect();
     if selections.key.has_other_values || pass.session.leaf.statement.facts.is_encoded() {
         pass.manifest.require_all_nodes();
     }

@@ -1,0 +1,34 @@
+# Copies of one record: evidence instead of a comparison of words
+
+**Problem.** A logger with two handlers writes one record to two files, and `times 2` must not be certain of it. Nine fixes (bugs 803, 986, 987, 1054, 1083, 1085, 1187, 1198
+and 1321) compared the words, operands and layouts of two lines to guess whether they were one record. Each made the opposite input wrong, since a text line does not show where its
+columns end. Handlers that read the clock themselves (987) and different columns (1085) were still false `certain` matches.
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| More rules for words | Tried nine times. `shop retrying` and `views retrying` are the same bytes as one record and as two |
+| Never certain across two files of a node | Right, but two services of one node could never repeat a step (bug 986) |
+| Certain only with evidence that no formatter changes | Chosen |
+
+**Rule.** Two events within 500 ms are distinct if one name has different values in both: the level, service, span ID, a message field or an integer. So are those of two containers, of paths that
+differ only in numbers, and of a source with `has_copies = false`. Two winston transports differed by up to 96 ms in 200,000 records, and the bound is that of clock skew.
+With only levels, services and span IDs as evidence, none of the 1,270 matches of `{level>=warn} times 2` and 25,235 of `{*} times 2` in five fleets of real logs became `possible` in a simulation on parsed events.
+
+**Per file, not per node.** A node used to report one bit. With 500 ms in place of equal timestamps, one `error.log` would have cost the certainty of every other pair of files on its node. It now names the
+logs that have a pair without evidence. A list of traces would be finer still, but its size has no bound, and links rename traces after the count round.
+
+**`then` had the same fault.** An error that matches both steps of `{timeout} then {level:error}` precedes its own copy by 1 ms. Events with several steps of one sequence are now treated as one more
+repeated step. They are compared only if the node reads its tuples anyway, so a broad `then` makes no further scan.
+
+**Cost.** A node whose logs are all instances of one name, or all have `has_copies = false`, now skips the sort of its tuples. Other nodes read more events in the count round, since more of them are within 500 ms than had equal times.
+
+**Wrong guesses.**
+
+- Testing only the events of the match that was found seemed a cheap shortcut. Which match is found depends on the order of the events, so an owner and the client could disagree.
+- The first oracle marked runs of rotations instead of logs, and rejected a right answer in a log whose rotations overlap.
+
+**Left as it was.** A node of release 0.3.0 still applies its own rule to its files. A copy that has only the request ID is looked for in the newest 4,096 overlapping events.
+
+**Tests.** `copies` end to end, `a_copy_with_a_later_timestamp_is_no_certain_repetition`, and the exhaustive search and the oracle, which have the rule too.
