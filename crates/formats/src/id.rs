@@ -5,6 +5,9 @@ pub mod classify;
 pub mod form;
 pub mod key;
 
+use crate::scan::{mask_any, match_range};
+use wide::u8x16;
+
 /// Longer values are not IDs.
 pub const MAX_ID_BYTES: usize = 256;
 
@@ -33,13 +36,16 @@ pub fn is_unpadded_id(text: &[u8]) -> bool {
 /// An index inside the first run of 32 or more hex digits and dashes, as a trace ID or a UUID is.
 pub fn find_hex_run(text: &[u8]) -> Option<usize> {
     const MIN_BYTES: usize = 32;
-    let is_part = |&byte: &u8| {
-        (byte.wrapping_sub(b'0') < 10) | ((byte | 0x20).wrapping_sub(b'a') < 6) | (byte == b'-')
+    let is_part = |&byte: &u8| byte.is_ascii_hexdigit() || byte == b'-';
+    let is_covered = |chunk: &[u8; 16]| {
+        let block = u8x16::from_array(*chunk);
+        let digits =
+            match_range(block, b'0', b'9') | match_range(block | u8x16::splat(0x20), b'a', b'f');
+        digits.to_bitmask() | mask_any(block, [b'-']) == 0xffff
     };
-    // Such a run covers a whole chunk. The fold has no branch, so that it is vectorized.
+    // Such a run covers a whole chunk.
     let chunks = text.as_chunks::<16>().0.iter().enumerate();
-    let covered =
-        chunks.filter(|(_, chunk)| chunk.iter().fold(true, |all, byte| all & is_part(byte)));
+    let covered = chunks.filter(|(_, chunk)| is_covered(chunk));
     covered.map(|(index, _)| 16 * index).find(|&index| {
         let (before, after) = text.split_at(index);
         let before = before

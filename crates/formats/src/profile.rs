@@ -5,6 +5,7 @@ mod sample;
 
 pub use sample::{SAMPLE_BYTES, Sample};
 
+use crate::Level;
 use crate::fields::id_slot::{Cue, IdCandidate, Position, Slot};
 use crate::fields::rank::priority;
 use crate::fields::record::Record;
@@ -33,8 +34,7 @@ pub enum Verdict {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
-    /// The usual slots, the most frequent first.
-    slots: Vec<(Slot<Vec<u8>>, Verdict)>,
+    slots: Vec<UsualSlot>,
     /// One bit for the index of each column in which the logger writes an ID without a label.
     column_mask: u16,
     /// Of request IDs, and of trace IDs.
@@ -42,6 +42,14 @@ pub struct Profile {
     has_message_slot: bool,
     /// A sampled event has a trace ID in a standard slot.
     has_standard_trace: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct UsualSlot {
+    slot: Slot<Vec<u8>>,
+    verdict: Verdict,
+    /// No other slot of its role has clearly more events.
+    is_leading: bool,
 }
 
 /// What the sampled IDs of one role look like.
@@ -62,9 +70,18 @@ impl Profile {
         {
             return Verdict::Own;
         }
-        let found =
-            (self.slots.iter()).find(|(slot, _)| slot.map_name(Vec::as_slice) == candidate.slot);
-        found.map_or(Verdict::Other, |(_, verdict)| *verdict)
+        self.find_slot(candidate)
+            .map_or(Verdict::Other, |usual| usual.verdict)
+    }
+
+    fn find_slot(&self, candidate: &IdCandidate<'_>) -> Option<&UsualSlot> {
+        (self.slots.iter()).find(|usual| usual.slot.map_name(Vec::as_slice) == candidate.slot)
+    }
+
+    /// Whether no slot of the role of `candidate` has clearly more events than its own.
+    pub(crate) fn is_leading(&self, candidate: &IdCandidate<'_>) -> bool {
+        self.find_slot(candidate)
+            .is_some_and(|usual| usual.is_leading)
     }
 
     /// For a value that is an ID only in a usual slot. Without a usual slot, the sample shows nothing.
@@ -95,14 +112,11 @@ impl Profile {
     /// The `fields` of a source that state this profile, as far as its slots have names.
     pub fn list_fields(&self) -> Vec<(&'static str, String)> {
         let find_name = |is_trace| {
-            let slots = self
-                .slots
-                .iter()
-                .filter(|(slot, verdict)| slot.is_trace == is_trace && *verdict == Verdict::Own);
-            let (slot, _) = slots
-                .rev()
-                .max_by_key(|(slot, _)| slot.position.get_height())?;
-            Some(String::from_utf8_lossy(&slot.name).into_owned())
+            let slots = (self.slots.iter())
+                .filter(|usual| usual.slot.is_trace == is_trace && usual.verdict == Verdict::Own);
+            let best =
+                slots.max_by_key(|usual| (usual.is_leading, usual.slot.position.get_height()))?;
+            Some(String::from_utf8_lossy(&best.slot.name).into_owned())
         };
         let (trace_name, request_name) = (find_name(true), find_name(false));
         let has_no_trace =
@@ -128,6 +142,8 @@ impl Profile {
 #[derive(Clone, Debug, Default)]
 struct SlotCounts {
     event_count: usize,
+    /// The events that are warnings or worse.
+    error_count: usize,
     value_hashes: BTreeSet<u64>,
     /// The indexes of the first and the last line that have the slot.
     lines: [usize; 2],
@@ -181,6 +197,7 @@ impl Census {
                 .entry(candidate.slot.map_name(|name| name.to_vec()))
                 .or_default();
             counts.event_count += 1;
+            counts.error_count += usize::from(record.canonical.level >= Some(Level::Warn));
             if let Cue::Column(_, index) = candidate.offer.cue {
                 counts.column_mask |= 1 << index;
             }
@@ -198,8 +215,9 @@ impl Census {
     fn is_usual(&self, slot: &Slot<Vec<u8>>, counts: &SlotCounts) -> bool {
         let most_frequent = self.slots.values().max_by_key(|counts| counts.event_count);
         let request_count = most_frequent.map_or(0, |counts| counts.value_hashes.len());
-        // During an outage, each request may log the body of an error.
-        let may_be_once_per_request = !slot.is_member && slot.position != Position::Inside;
+        // During an outage, each request may log another system's answer.
+        let may_be_once_per_request =
+            !slot.is_member && 2 * counts.error_count <= counts.event_count;
         let is_frequent = 2 * counts.event_count > self.event_count
             || may_be_once_per_request && 2 * counts.value_hashes.len() > request_count;
         // The only line of a file shows its layout, unless it has a rival.
@@ -209,12 +227,11 @@ impl Census {
     }
 
     fn build_profile(&self) -> Profile {
-        let mut usual = Vec::from_iter(
+        let usual = Vec::from_iter(
             self.slots
                 .iter()
                 .filter(|(slot, counts)| self.is_usual(slot, counts)),
         );
-        usual.sort_by_key(|(_, counts)| std::cmp::Reverse(counts.event_count));
         let has_label = |is_trace| {
             usual
                 .iter()
@@ -236,9 +253,14 @@ impl Census {
                 _ => Verdict::Own,
             }
         };
-        let slots = usual
-            .iter()
-            .map(|&(slot, counts)| (slot.clone(), judge(slot, counts)));
+        let slots = usual.iter().map(|&(slot, counts)| UsualSlot {
+            slot: slot.clone(),
+            verdict: judge(slot, counts),
+            is_leading: (usual.iter()).all(|(other, other_counts)| {
+                other.is_trace != slot.is_trace
+                    || 4 * counts.event_count > 3 * other_counts.event_count
+            }),
+        });
         let id_columns = self
             .slots
             .iter()
@@ -251,7 +273,7 @@ impl Census {
         Profile {
             has_message_slot: usual.iter().any(|(slot, _)| slot.position.is_in_message()),
             slots: slots
-                .filter(|(_, verdict)| *verdict != Verdict::Other)
+                .filter(|usual| usual.verdict != Verdict::Other)
                 .collect(),
             column_mask: id_columns.fold(0, |mask, (_, counts)| mask | counts.column_mask),
             forms: self.values.each_ref().map(|values| self.find_form(values)),

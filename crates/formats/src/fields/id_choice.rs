@@ -22,6 +22,8 @@ const LOW_HALF_BYTES: usize = 16;
 struct Contender<'a> {
     candidate: IdCandidate<'a>,
     is_usual: bool,
+    /// See [`crate::profile::Profile::is_leading`].
+    is_leading: bool,
     /// It may be no ID of the event even if it is the only one.
     is_doubtful: bool,
 }
@@ -52,6 +54,7 @@ impl Contender<'_> {
         let is_top = self.get_height() == Position::Field.get_height();
         self.is_standard && !other.is_standard
             || self.is_usual && (other.is_doubtful || !other.is_usual && !is_higher)
+            || self.is_leading && !other.is_leading && !is_higher
             || is_lower && (self.is_configured() || other.slot.position == Position::Foreign)
             || is_lower && self.is_usual && (is_top || other.slot.position == Position::Inside)
             || other.is_carrier()
@@ -70,6 +73,8 @@ impl Contender<'_> {
         } else {
             self.is_usual
                 && other.is_usual
+                && self.is_leading == other.is_leading
+                && !(is_request_id_name(self.slot.name) && is_request_id_name(other.slot.name))
                 && (self.is_beside(other, message)
                     || !self.slot.is_trace && is_context(self) && is_context(other))
         }
@@ -109,6 +114,15 @@ impl Contender<'_> {
             false => "fields.request_id",
         }
     }
+}
+
+/// A logger writes no two values under spellings of this name, so the second is an SDK's.
+fn is_request_id_name(name: &[u8]) -> bool {
+    let folded = name
+        .iter()
+        .filter(|byte| !b"_- ".contains(byte))
+        .map(u8::to_ascii_lowercase);
+    folded.clone().eq(*b"requestid") || folded.eq(*b"reqid")
 }
 
 /// Whether the two are spellings of one ID, or one is the low half of the other.
@@ -296,6 +310,7 @@ impl<'a> Record<'a> {
             (verdict != Verdict::Other).then_some(Contender {
                 candidate,
                 is_usual: slot_verdict == Verdict::Own,
+                is_leading: slot_verdict == Verdict::Own && profile.is_leading(&candidate),
                 is_doubtful: verdict == Verdict::Undecided,
             })
         };
@@ -318,8 +333,15 @@ impl<'a> Record<'a> {
             .map(get_tier)
             .max();
         let contenders = contenders.filter(|it| Some(get_tier(it)) >= top_tier);
-        let get_order =
-            |it: &&Contender<'_>| (it.is_standard, it.is_usual, it.get_height(), it.get_rank());
+        let get_order = |it: &&Contender<'_>| {
+            (
+                it.is_standard,
+                it.is_usual,
+                it.is_leading,
+                it.get_height(),
+                it.get_rank(),
+            )
+        };
         let best = contenders
             .clone()
             .filter(|it| !it.is_doubtful)

@@ -5,6 +5,7 @@ use crate::fields::meaning::{Encoding, Meaning, fold_name};
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::id::classify::has_unlisted_word;
+use crate::scan::{find_any, find_digit, skip_alphanumeric};
 use crate::tables::names::{
     CONTEXT_OBJECTS, PROPAGATED_REQUEST_SUFFIX, RECEIVED_REQUEST_OBJECTS, WRAPPERS,
 };
@@ -196,22 +197,30 @@ fn is_propagated_request_id(name: &[u8]) -> bool {
 }
 
 /// From the first word of `line` to the end of its last. Pairs, labelled IDs, groups and tokens with a digit are no words.
-fn find_prose(line: &[u8]) -> Option<Range<usize>> {
+/// The search ends at the first word after `last_offset`.
+fn find_prose(line: &[u8], last_offset: usize) -> Option<Range<usize>> {
     let (mut prose, mut index) = (None::<Range<usize>>, 0);
     // The prose before the previous token, which `ID:` shows to be the first word of a label.
-    let mut earlier_prose = None;
-    while index < line.len() {
+    let mut earlier_prose = None::<Range<usize>>;
+    while index < line.len()
+        && earlier_prose
+            .as_ref()
+            .is_none_or(|prose| prose.end <= last_offset)
+    {
         let (start, mut depth, mut is_quoted, mut is_word) = (index, 0, false, true);
-        while let Some(&byte) = line
-            .get(index)
-            .filter(|&&byte| byte > b' ' || depth > 0 || is_quoted)
-        {
+        loop {
+            index = skip_alphanumeric(line, index.min(line.len()), *b"-_:");
+            let Some(&byte) =
+                (line.get(index)).filter(|&&byte| byte > b' ' || depth > 0 || is_quoted)
+            else {
+                break;
+            };
             match byte {
                 b'\\' => index += 1,
                 b'"' => is_quoted = !is_quoted,
                 b'{' | b'[' if !is_quoted => depth += 1,
                 b'}' | b']' if !is_quoted => depth -= 1,
-                b'=' | b'0'..=b'9' => is_word = false,
+                b'=' => is_word = false,
                 _ => {}
             }
             index += 1;
@@ -223,6 +232,7 @@ fn find_prose(line: &[u8]) -> Option<Range<usize>> {
         } else if is_word
             && matches!(token, [b'A'..=b'Z' | b'a'..=b'z' | 0x80.., ..])
             && !token.ends_with(b":")
+            && find_digit(token, 0) == token.len()
         {
             prose = Some(prose.map_or(start, |prose| prose.start)..index);
         }
@@ -234,6 +244,8 @@ fn find_prose(line: &[u8]) -> Option<Range<usize>> {
 /// Finds positions in a message, and keeps the prose of the last line that it searched.
 struct MessageScanner<'a> {
     message: &'a [u8],
+    /// No offset after this one is asked for.
+    last_offset: usize,
     line: Range<usize>,
     prose: Option<Range<usize>>,
 }
@@ -243,8 +255,8 @@ impl MessageScanner<'_> {
         if !self.line.contains(&offset) {
             let start =
                 memchr::memrchr(b'\n', &self.message[..offset]).map_or(0, |index| index + 1);
-            self.line = start..crate::scan::find_any(self.message, offset, [b'\n']);
-            self.prose = find_prose(&self.message[self.line.clone()]);
+            self.line = start..find_any(self.message, offset, [b'\n']);
+            self.prose = find_prose(&self.message[self.line.clone()], self.last_offset - start);
         }
         match (&self.prose, offset - self.line.start) {
             (Some(prose), offset) if offset < prose.start => Position::Start,
@@ -257,6 +269,11 @@ impl MessageScanner<'_> {
 impl<'a> Record<'a> {
     /// The ID in the value of `offer`, and whether it consists of words.
     fn decode_offer(&self, offer: &Offer) -> Option<(&'a [u8], bool)> {
+        match offer.meaning.role {
+            role if self.get_supplier_index(role) != Some(offer.field_index) => {}
+            Role::TraceId => return Some((self.canonical.trace_id?, false)),
+            _ => return Some((self.canonical.request_id?, false)),
+        }
         let (value, mut canonical) = (self.fields[offer.field_index].value, Canonical::default());
         let is_words = canonical.decode(value, offer.meaning, self.arena).is_none();
         if is_words {
@@ -269,8 +286,19 @@ impl<'a> Record<'a> {
     /// In the order of the fields.
     pub fn list_id_candidates(&self) -> ArenaVec<'a, IdCandidate<'a>> {
         let message = self.canonical.message.unwrap_or_default();
+        let find_offset = |offer: &Offer| {
+            let start = self.fields[offer.field_index].value.as_ptr().addr();
+            Some(start.wrapping_sub(message.as_ptr().addr()))
+                .filter(|&offset| offset < message.len())
+        };
         let mut scanner = MessageScanner {
             message,
+            last_offset: self
+                .offers
+                .iter()
+                .filter_map(find_offset)
+                .max()
+                .unwrap_or(0),
             line: 0..0,
             prose: None,
         };
@@ -286,14 +314,7 @@ impl<'a> Record<'a> {
                 continue;
             };
             let (field, meaning) = (&self.fields[offer.field_index], offer.meaning);
-            let offset = Some(
-                field
-                    .value
-                    .as_ptr()
-                    .addr()
-                    .wrapping_sub(message.as_ptr().addr()),
-            )
-            .filter(|&offset| offset < message.len());
+            let offset = find_offset(&offer);
             let is_member = offset.is_some_and(|offset| {
                 matches!(
                     message[..offset],

@@ -19,7 +19,7 @@ pub const SAMPLE_BYTES: usize = 1 << 20;
 /// The sample ends after this many events with an ID,
 const MAX_EVENT_COUNT: usize = 64;
 /// or after this many that may have one.
-const MAX_PARSED_COUNT: usize = 1024;
+const MAX_PARSED_COUNT: usize = 256;
 
 static LABEL_REGEX: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(LABEL_PATTERN).expect("the pattern is valid"));

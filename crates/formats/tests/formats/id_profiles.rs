@@ -210,6 +210,44 @@ fn the_usual_request_id_dismisses_that_of_an_sdk_or_a_response() {
     ]);
 }
 
+#[test]
+#[rustfmt::skip]
+fn the_first_inputs_of_bugs_1246_and_1247_are_right_after_usual_lines_and_undecided_alone() {
+    for [head, line, expected] in [
+        [r#"[TIME] app.INFO: paid {"request_id":"OWN"} []"#, r#"[TIME] app.ERROR: failed (Request ID: 7QX2M4K9ZB1T6W3E) {"request_id":"OWN"} []"#, "OWN"],
+        [r#"[TIME] app.INFO: paid [] {"request_id":"OWN"}"#, r#"[TIME] app.ERROR: failed (Request ID: 7QX2M4K9ZB1T6W3E) {"key":"a"} {"request_id":"OWN"}"#, "OWN"],
+        ["TIME INFO paid req_id=OWN", "TIME ERROR failed: StatusCode: 403, RequestID: 7QX2M4K9ZB1T6W3E, HostID: a req_id=OWN", "OWN"],
+        [r#"{"contextMap":{"traceId":"TRACE"}}"#, r#"{"message":{"traceId":"OTHER"},"contextMap":{"traceId":"TRACE"}}"#, "TRACE"],
+        [r#"{"span":{"trace_id":"TRACE"}}"#, r#"{"fields":{"job.traceId":"OTHER"},"span":{"trace_id":"TRACE"}}"#, "TRACE"],
+        ["TIME INFO paid trace_id=TRACE", r#"TIME WARN retrying {"traceId":"OTHER"} trace_id=TRACE"#, "TRACE"],
+    ] {
+        check(&[[head, line, expected]]);
+        let alone = describe_last_event(&create_config(&[]), line);
+        assert!(alone.contains(" or ") && alone.contains(expected), "{line}: {alone}");
+    }
+}
+
+#[test]
+fn a_slot_of_every_line_outranks_one_of_every_request() {
+    let usual = r#"{"level":"info","reqId":"OWN"}"#;
+    let with_sdk = |level| format!(r#"{{"level":"{level}","reqId":"OWN","requestId":"OTHER"}}"#);
+    let describe = |log: String| describe_last_event(&create_config(&[]), &log.repeat(3));
+    for level in ["info", "error"] {
+        assert_eq!(describe(format!("{usual}\n{}\n", with_sdk(level))), "OWN");
+    }
+    assert_eq!(
+        describe(with_sdk("error") + "\n"),
+        "OTHER or OWN (fields.request_id)"
+    );
+    let start = "TIME INFO [OWN] joined trace_id=TRACE for a user\n";
+    let log = format!("{}{start}", "TIME INFO [OWN] paid\n".repeat(3));
+    assert_eq!(describe(log.clone()), "TRACE+OWN");
+    assert_eq!(
+        describe(log.replace("INFO", "ERROR")),
+        "OWN or TRACE+OWN (fields.trace_id)"
+    );
+}
+
 /// Bug 1246 without a profile, and with a rival that ranks higher than the usual slot.
 #[test]
 #[rustfmt::skip]
