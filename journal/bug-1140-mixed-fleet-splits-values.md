@@ -14,4 +14,6 @@
 
 **Cost.** Such results are `partial` until the last agent is upgraded.
 
-**What is left.** Only a new node can report the evidence. There is none for an ID in brackets that first occurs later in its file, or for a long value in `traces --by`. Test: `known_issue_1140_late_id_in_brackets_is_reported`.
+**What is left.** Only a new node can report the evidence. There is none for an ID in brackets that first occurs later in its file, or for a long value in `traces --by`.
+
+**Closed.** Agents before 0.3.0 are no longer supported in a fleet, so the evidence of IDs in brackets is removed.

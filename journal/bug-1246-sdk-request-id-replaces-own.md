@@ -12,4 +12,6 @@
 
 **Second fix.** The file's first records decide, and no rank changes: the name that supplies most of their request IDs outranks a response's header and, if it is a pair, a `Request ID:` label. After Monolog's header, the request ID in the last two objects outranks a label before them if it has that name (bug 1384), and they supply nothing else. Tests: `the_prevalent_request_id_outranks_that_of_a_response_or_an_sdk` and `the_prevalent_request_id_decides_between_a_label_and_the_objects_of_monolog`.
 
-**What is left.** If the first 8 KiB lack that name, the line equals one whose logger writes the label and whose message has the pair. Test: `known_issue_1246_request_id_of_an_sdk_replaces_one_that_the_first_lines_lack`.
+**What is left.** If the first 8 KiB lack that name, the line equals one whose logger writes the label and whose message has the pair.
+
+**Closed** by [the profile](id-profile.md), which replaces those rules. The usual slot wins, and without one the event is undecided. Tests: `the_usual_request_id_dismisses_that_of_an_sdk_or_a_response` and the two after it.

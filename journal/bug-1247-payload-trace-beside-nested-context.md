@@ -12,4 +12,6 @@
 
 **Fix.** The same two rules apply, but only if that field also supplies the ID in most of the file's first records that name one trace. IDs in arrays stay, since they are a batch's. Tests: `the_prevalent_trace_id_outranks_that_of_a_payload`, and the controls in `a_prevalent_payload_does_not_remove_the_trace_id_of_the_logger`.
 
-**What is left.** Without such records, or if both objects are usual for a context, the line stays in both traces. Test: `known_issue_1247_trace_of_a_payload_counts_beside_the_loggers`.
+**What is left.** Without such records, or if both objects are usual for a context, the line stays in both traces.
+
+**Closed** by [the profile](id-profile.md). The line is no longer in both traces: the usual slot wins, or it is undecided. Test: `a_trace_of_a_payload_is_dismissed_or_undecided`.

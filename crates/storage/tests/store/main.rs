@@ -6,6 +6,7 @@ mod equivalence;
 mod far_future;
 mod file_state;
 mod host;
+mod id_profiles;
 mod index_files;
 mod indexer;
 mod layouts;
