@@ -131,17 +131,14 @@ impl Coverage {
         nodes
     }
 
-    /// The window's upper bound or, without one, the latest snapshot time of any node.
+    /// The window's upper bound or, without one, the time up to which every covered node has searched.
     pub fn get_end(&self) -> Option<Micros> {
         let is_bounded = |until: &Micros| *until != Micros::MAX;
-        let range_ends = self
-            .nodes
-            .iter()
-            .flat_map(|node| &node.ranges)
-            .map(|range| range.until);
+        let get_node_end = |node: &NodeCoverage| node.ranges.iter().map(|range| range.until).max();
+        let node_ends = self.nodes.iter().filter_map(get_node_end);
         Some(self.window.until)
             .filter(is_bounded)
-            .or_else(|| range_ends.filter(is_bounded).max())
+            .or_else(|| node_ends.filter(is_bounded).min())
     }
 
     /// The union of the gaps that make a node partial or missing, as disjoint windows in ascending order.

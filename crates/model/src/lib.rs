@@ -12,6 +12,7 @@ pub mod causes;
 pub mod coverage;
 pub mod display;
 pub mod facts;
+pub mod late_lines;
 pub mod links;
 pub mod ndjson;
 pub mod problems;

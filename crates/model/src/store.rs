@@ -4,6 +4,7 @@
 use crate::aggregate::{Aggregate, AggregateSpec};
 use crate::causes::templates::Templates;
 use crate::coverage::Gap;
+use crate::late_lines::LateLines;
 use crate::links::{FoundEvent, LinkSnapshot, TupleOrigin};
 use crate::record::{EventId, Line, LineKey};
 use insitu_formats::Event;
@@ -242,6 +243,12 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     fn count_events(&self, _file_index: usize, max_count: usize) -> usize {
         max_count
     }
+
+    /// The [`LateLines::listed_lengths`] of a query that started `query_age` ago.
+    fn list_earlier_lengths(&self, query_age: Micros) -> BTreeMap<u64, u64>;
+
+    /// Leaves `late_lines` out of this snapshot and of those that replace it. It must precede all reads.
+    fn exclude_late_lines(&self, late_lines: &LateLines);
 
     /// The argument of [`LogStore::reopen_snapshot`].
     fn get_bounds(&self) -> SnapshotBounds {

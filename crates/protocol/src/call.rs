@@ -168,6 +168,8 @@ pub struct LeafReport {
     pub frontier: Option<Micros>,
     /// The node's clock minus the coordinator's. Only the first round has it.
     pub clock_offset: Option<ClockOffset>,
+    /// Only the first round has it, under [`crate::Parameters::excludes_late_lines`].
+    pub query_age: Option<QueryAge>,
     /// Only the first round of a query for traces has it.
     pub ids: IdPresence,
     /// The node's own. Only the first round has it.
@@ -197,6 +199,20 @@ tag_struct!(LeafReport {
     9: lacks_file_list,
     10: deleted_times,
     11: deleted_step_times,
+    12: query_age,
+});
+
+/// How a node knows the time since the query's start.
+#[derive(Clone, Copy, Debug)]
+pub enum QueryAge {
+    /// From [`crate::Start::start_uptime`].
+    Measured,
+    /// The node has assumed that its clock agrees with the coordinator's, which gives this age at the time of its report.
+    Assumed(Micros),
+}
+tag_enum!(QueryAge {
+    1: Measured,
+    2: Assumed(age)
 });
 
 /// Identifies the files of one node's snapshot that a result depends on.

@@ -31,8 +31,8 @@ pub mod watch;
 mod wire;
 
 pub use call::{
-    Block, Call, CallMode, Delegation, FileDigest, FileLength, LeafReport, Liveness, RouteFailure,
-    Target, Task, Update, Usage,
+    Block, Call, CallMode, Delegation, FileDigest, FileLength, LeafReport, Liveness, QueryAge,
+    RouteFailure, Target, Task, Update, Usage,
 };
 pub use codec::{Value, decode, encode};
 pub use features::RESUMPTION_LEVEL;

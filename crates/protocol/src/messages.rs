@@ -288,11 +288,26 @@ pub struct Start {
     pub parameters: Parameters,
     /// The sender's clock minus the coordinator's.
     pub clock_offset: Option<ClockOffset>,
+    /// When the query started, on the sender's monotonic clock. `None` if some node on the route has not measured its caller's.
+    pub start_uptime: Option<Uptime>,
 }
 tag_struct!(Start {
     1: signed_query,
     2: parameters,
-    3: clock_offset
+    3: clock_offset,
+    4: start_uptime
+});
+
+/// A time on the monotonic clock of one process, which no step of its system clock moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Uptime {
+    /// See [`Gossip::instance_id`].
+    pub instance_id: u64,
+    pub time: Micros,
+}
+tag_struct!(Uptime {
+    1: instance_id,
+    2: time
 });
 
 /// What the coordinator fixes for all nodes.
@@ -309,6 +324,8 @@ pub struct Parameters {
     pub client_elapsed: Micros,
     /// Set if the query is resumed and judges absences as of this time, so that nodes may read their first snapshots.
     pub first_started: Option<Micros>,
+    /// A node leaves out its [`insitu_model::late_lines::LateLines`], and reports its [`crate::QueryAge`].
+    pub excludes_late_lines: bool,
 }
 tag_struct!(Parameters {
     1: coordinator,
@@ -319,6 +336,7 @@ tag_struct!(Parameters {
     6: stall_timeout,
     7: client_elapsed,
     8: first_started,
+    9: excludes_late_lines,
 });
 
 impl Parameters {
@@ -392,10 +410,12 @@ pub struct Pong {
     pub gossip: Gossip,
     /// The average of the sender's [`crate::runtime::Runtime::get_host_load`] at its last pongs.
     pub host_load: u32,
+    pub uptime: Option<Uptime>,
 }
 tag_struct!(Pong {
     1: time,
     2: services,
     3: gossip,
-    4: host_load
+    4: host_load,
+    5: uptime
 });

@@ -17,7 +17,7 @@ import { createLink, formatUrl, NO_SELECTION, navigate, readUrl, updateUrl } fro
 /** @import { Parameters } from "./url.js" */
 
 const PAGE_SIZE = 100;
-/** A log that ends later than this after a snapshot is dated ahead. */
+/** A line whose time is later than this after the present is dated ahead. */
 const MAX_CLOCK_LEAD_MILLISECONDS = 60_000;
 
 /** One query's part of the page. `signal` ends it. */
@@ -33,8 +33,11 @@ export class ResultPage {
   #charts = new AbortController();
   /** The time of the oldest event, if the window has no lower bound and every node has told it. @type {string | undefined} */
   #logStart;
-  /** Some events are dated ahead, so that an end would take them out of their traces. */
-  #needsOpenEnd = false;
+  /**
+   * The `until` of all queries of a search that has none, so that they agree while the logs grow. It is `now` until the
+   * server has resolved that, and empty if an end would leave out events that are dated ahead.
+   */
+  #end;
 
   /**
    * @param {Parameters} parameters
@@ -44,6 +47,7 @@ export class ResultPage {
     const detected = command ? { command, query } : detectCommand(query);
     this.#command = detected.command;
     this.#query = { query: detected.query, since, until, limit, margin, lookback };
+    this.#end = until || this.#command === "trace" || Date.parse(since) > Date.now() ? "" : "now";
     this.#signal = signal;
     const highlighter = createHighlighter(query);
     this.#view =
@@ -53,15 +57,23 @@ export class ResultPage {
     getElement("main").className = this.#command;
   }
 
+  /** @returns {Promise<void>} */
   async run() {
     this.#running.abort();
     this.#running = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#running.signal]);
-    const parameters = { ...this.#query, revisions: "true" };
+    const parameters = { ...this.#query, ...(this.#end && { until: this.#end }), revisions: "true" };
+    const isEndNew = this.#end === "now";
     getElement("progress").textContent = "Searching";
     getElement("actions").replaceChildren(createButton("Cancel", () => this.#cancel()));
     try {
       for await (const result of streamRevisions(this.#command, parameters, signal, showProgress)) {
+        const { summary } = result;
+        if (isEndNew) this.#end = summary.query.until ?? "";
+        if (isEndNew && summary.final && (await this.#hasEventsAhead(summary, signal))) {
+          this.#end = this.#chartedState = "";
+          return await this.run();
+        }
         await this.#showRevision(result);
       }
     } catch (error) {
@@ -76,6 +88,21 @@ export class ResultPage {
   follow() {
     if (!(this.#view instanceof LineView) || this.#query.until) return this.run();
     return followLines(this.#view.list, this.#query, this.#signal);
+  }
+
+  /**
+   * Whether events that the query may depend on are dated ahead, as far as the nodes that answer at once know.
+   * @param {Summary} summary
+   * @param {AbortSignal} signal
+   */
+  async #hasEventsAhead({ status, stats }, signal) {
+    if (status === "refused") return false;
+    const since = addMilliseconds(this.#end, Math.ceil(stats.elapsed_ms) + MAX_CLOCK_LEAD_MILLISECONDS);
+    const query = this.#command === "search" ? this.#query.query : "*";
+    const parameters = { query, since, limit: "0", revisions: "true" };
+    for await (const { summary } of streamRevisions("search", parameters, signal))
+      return summary.count.total > 0;
+    return false;
   }
 
   #cancel() {
@@ -110,7 +137,9 @@ export class ResultPage {
 
   /** @param {TimeWindow} window The result of `fixWindow`. */
   #getQueryWindow(window) {
-    return this.#needsOpenEnd ? { ...window, until: "" } : window;
+    // An end would take the events that are dated ahead out of their traces.
+    const isOpen = this.#command === "traces" && !this.#end && !this.#query.until;
+    return isOpen ? { ...window, until: "" } : window;
   }
 
   #getNoun() {
@@ -138,13 +167,9 @@ export class ResultPage {
     this.#charts = new AbortController();
     const signal = AbortSignal.any([this.#signal, this.#charts.signal]);
     let { since } = window;
-    const isOpenPattern = this.#command === "traces" && !summary.query.until;
-    const range =
-      since === "all" || isOpenPattern ? await findLogRange(signal, status === "complete") : undefined;
-    signal.throwIfAborted();
-    if (isOpenPattern && range)
-      this.#needsOpenEnd = range.until > addMilliseconds(window.until, MAX_CLOCK_LEAD_MILLISECONDS);
     if (since === "all") {
+      const range = await findLogRange(signal, status === "complete");
+      signal.throwIfAborted();
       // The status lags behind the lines that are not indexed yet.
       const gaps = coverage.nodes.flatMap((node) => node.gaps);
       const logStarts = gaps.flatMap(({ reason, to }) => (reason === "before_oldest_log" ? to : []));

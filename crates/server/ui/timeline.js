@@ -85,7 +85,7 @@ function describeTrace(trace) {
   const warnings = [
     trace.reason && `possible: ${trace.reason}`,
     trace.truncated && "truncated",
-    trace.whole === false && "may lack the events of nodes that are not covered",
+    trace.whole === false && "may lack the events of nodes or times that are not covered",
   ];
   return [
     createElement("strong", "", trace.trace_id),

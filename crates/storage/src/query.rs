@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod blocks;
+mod late_lines;
 mod lines;
 mod links;
 pub mod node_snapshot;
@@ -17,6 +18,7 @@ use crate::snapshot::log_file::{LogFile, hash_path};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::templates::Templates;
 use insitu_model::facts::FactSpec;
+use insitu_model::late_lines::LateLines;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::{
@@ -235,6 +237,14 @@ impl Snapshot for NodeSnapshot {
         lines::locate::LocatorFinder::new(self).count_events(file_index, max_count)
     }
 
+    fn list_earlier_lengths(&self, query_age: Micros) -> BTreeMap<u64, u64> {
+        self.list_grown_files(query_age)
+    }
+
+    fn exclude_late_lines(&self, late_lines: &LateLines) {
+        self.set_late_ranges(late_lines);
+    }
+
     fn get_bounds(&self) -> SnapshotBounds {
         SnapshotBounds::from_iter(self.files.iter().map(|file| {
             let content = &file.content;
@@ -249,6 +259,7 @@ impl Snapshot for NodeSnapshot {
     }
 
     fn get_report(&self, window: Window) -> SnapshotReport {
+        self.report_undated_late_lines();
         self.create_report(window)
     }
 }

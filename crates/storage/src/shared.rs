@@ -8,6 +8,7 @@ use crate::indexer::control::Control;
 use crate::indexer::recheck::CheckedFiles;
 use crate::pool::Pool;
 use crate::snapshot::deleted_logs::DeletedLogs;
+use crate::snapshot::listed_lengths::ListedLengths;
 use crate::source::Source;
 use insitu_index::Index;
 use insitu_logfiles::{Catalog, Listing};
@@ -26,6 +27,7 @@ pub struct Shared {
     pub checked_files: CheckedFiles,
     pub deleted_logs: DeletedLogs,
     pub pool: Pool,
+    pub listed_lengths: ListedLengths,
     /// `None` without an index.
     pub indexer: Option<Arc<Control>>,
 }
@@ -34,6 +36,7 @@ impl Shared {
     /// All files, or those of `groups`.
     pub fn list_files(&self, groups: Option<&[String]>) -> Listing {
         let mut listing = self.catalog.list();
+        self.listed_lengths.record_listing(&listing);
         if self.indexer.is_none() {
             self.catalog.save_state();
         }

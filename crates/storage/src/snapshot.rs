@@ -2,5 +2,6 @@
 
 pub mod deleted_logs;
 pub mod layout;
+pub mod listed_lengths;
 pub mod log_file;
 pub mod stream;

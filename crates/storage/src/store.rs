@@ -110,6 +110,7 @@ impl Store {
             tuple_cache: TupleCache::new(TUPLE_CACHE_BYTES),
             id_row_cache: IdRowCache::default(),
             index: Index::default(),
+            listed_lengths: Default::default(),
             checked_files: CheckedFiles::default(),
             deleted_logs: DeletedLogs::open(directories.file_state.as_deref(), &config.sources),
             indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),

@@ -250,6 +250,8 @@ pub struct Estimate {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Coverage {
+    #[serde(default, with = "rfc3339::optional")]
+    pub until: Option<Micros>,
     pub nodes: Vec<NodeCoverage>,
 }
 

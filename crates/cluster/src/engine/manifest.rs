@@ -345,6 +345,7 @@ impl Manifest {
                 self.nodes[node as usize].add_reported_gaps(vec![gap], None);
             }
         }
+        self.check_query_age(node, &mut report);
         self.add_report(node, report, None);
     }
 
@@ -593,7 +594,7 @@ impl Manifest {
     /// `end` is from [`Manifest::find_snapshot_end`].
     fn build_node_coverage(&self, index: NodeIndex, node: &Node, end: Micros) -> NodeCoverage {
         let state = &self.nodes[index as usize];
-        let range = self.get_range(state, end);
+        let range = self.get_range(state);
         let gaps = self.list_gaps(node, state, range, end);
         let reason = gaps
             .iter()
@@ -625,7 +626,7 @@ impl Manifest {
     }
 
     /// The part of the window that the count includes.
-    fn get_range(&self, state: &NodeState, end: Micros) -> Option<Window> {
+    fn get_range(&self, state: &NodeState) -> Option<Window> {
         let window = Window {
             since: self
                 .covered_since
@@ -638,8 +639,8 @@ impl Manifest {
         let snapshot_time = state.snapshot_time?.min(first_start);
         let mut range = bound_window(window, snapshot_time);
         // A range that starts after the end still stands for its lookback, and for lines that are dated ahead.
-        if self.is_window_open() && snapshot_time.min(end) > range.since {
-            range.until = range.until.min(snapshot_time).min(end);
+        if self.is_window_open() && snapshot_time > range.since {
+            range.until = range.until.min(snapshot_time);
         }
         Some(range)
     }

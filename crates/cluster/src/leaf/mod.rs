@@ -8,6 +8,7 @@
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
 //! | `file_lists` | What a resumed query has lost of its first snapshot |
 //! | `snapshot_bounds` | Where that snapshot ended |
+//! | `late_lines` | What a node that the query reaches late leaves out |
 //! | `sharing` | The files that other nodes read too |
 //! | `pull` | An owner's call to the senders of its partition |
 //! | `scan_state`, `selection`, `link_state`, `partition_scan` | The state that the calls of one query share |
@@ -17,6 +18,7 @@ mod copies;
 mod encoding;
 mod file_lists;
 mod first_round;
+mod late_lines;
 mod link_memory;
 mod link_state;
 mod links;
@@ -50,6 +52,7 @@ use crate::resources::Resources;
 use insitu_join::get_step_scans;
 use insitu_model::aggregate::ValueKinds;
 use insitu_model::coverage::GapReason;
+use insitu_model::late_lines::LateLines;
 use insitu_model::record::LogReadCause;
 use insitu_model::request::Request;
 use insitu_model::store::{LogStore, Snapshot, SnapshotReport, StepScan, Work};
@@ -80,6 +83,8 @@ pub(crate) struct Leaf {
     pub work: Arc<Work>,
     /// Only store calls lock it, since opening the snapshot may hang.
     snapshot: Mutex<Option<Arc<dyn Snapshot>>>,
+    /// Set when the snapshot is opened.
+    late_lines: OnceLock<Option<LateLines>>,
     /// The result of [`Leaf::save_bounds`].
     bounds_hash: OnceLock<Option<u64>>,
     /// The paths of a limited user's streams. It is set only if another node reads one of this node's streams too.
@@ -133,6 +138,7 @@ impl Leaf {
             work: Arc::new(work),
             snapshot: Mutex::default(),
             bounds_hash: OnceLock::new(),
+            late_lines: OnceLock::new(),
             readable_paths: OnceLock::new(),
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
@@ -185,10 +191,12 @@ impl Leaf {
     /// Blocks, so only a store call may use it.
     pub fn get_snapshot(&self) -> Arc<dyn Snapshot> {
         let open_snapshot = || {
-            let snapshot = match self.load_bounds() {
-                Some(bounds) => self.get_store().reopen_snapshot(self.work.clone(), &bounds),
+            let bounds = self.load_bounds();
+            let snapshot = match &bounds {
+                Some((_, bounds)) => self.get_store().reopen_snapshot(self.work.clone(), bounds),
                 None => self.get_store().open_snapshot(self.work.clone()),
             };
+            self.exclude_late_lines(&*snapshot, bounds.map(|(hash, _)| hash));
             let snapshot = self.exclude_shared_files(self.apply_followed_paths(snapshot));
             snapshot.bind_fields(self.statement.fields.clone());
             if self.statement.groups.is_some() && self.resources.membership.has_shared_streams() {
@@ -306,6 +314,10 @@ impl Leaf {
                 .gaps
                 .retain(|gap| gap.reason != GapReason::BeforeOldestLog);
         } else {
+            if let Some(late_lines) = self.get_late_lines() {
+                store.snapshot_time = store.snapshot_time.min(late_lines.window.since);
+            }
+            report.query_age = self.report_query_age();
             let parameters = self.start.parameters;
             let window = self.get_searched_window();
             self.resources.membership.amend_report(

@@ -54,6 +54,9 @@ impl Leaf {
         };
         let bytes = is_needed.then(|| encode_state_file(&self.get_snapshot().get_bounds()))?;
         let hash = xxh3_64(&bytes);
+        if let Some(late_lines) = self.get_late_lines() {
+            self.save_snapshot_state(self.get_late_lines_key(hash), encode_state_file(late_lines))?;
+        }
         self.save_snapshot_state(hash, bytes).map(|()| hash)
     }
 
@@ -76,11 +79,12 @@ impl Leaf {
         decode_state_file(&fs::read(self.get_bounds_path(hash)?).ok()?)
     }
 
-    /// Those of the first snapshot, if the query is resumed and the node still has them.
-    pub(super) fn load_bounds(&self) -> Option<SnapshotBounds> {
+    /// Those of the first snapshot with their hash, if the query is resumed and the node still has them.
+    pub(super) fn load_bounds(&self) -> Option<(u64, SnapshotBounds)> {
         self.start.parameters.first_started?;
         let digest = self.resume.as_ref()?.lost.file_digests.get(&self.node)?;
-        self.load_snapshot_state(digest.bounds_hash?)
+        let hash = digest.bounds_hash?;
+        Some((hash, self.load_snapshot_state(hash)?))
     }
 }
 

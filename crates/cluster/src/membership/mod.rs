@@ -45,7 +45,7 @@ pub(crate) struct Membership {
     /// This node's address in the inventory that is installed on this machine.
     installed_address: Option<String>,
     /// Random for each process.
-    instance_id: u64,
+    pub instance_id: u64,
     /// The configured bound on the difference between two clocks.
     clock_skew: Micros,
     runtime: Arc<dyn Runtime>,

@@ -11,6 +11,7 @@ mod pacer;
 pub(crate) mod served_queries;
 mod services;
 pub(crate) mod store_calls;
+mod uptimes;
 pub(crate) mod used_queries;
 
 use crate::config::AgentConfig;
@@ -52,6 +53,7 @@ pub(crate) struct Resources {
     topology: Mutex<Option<(Arc<Inventory>, Arc<Topology>)>>,
     pub membership: Membership,
     pub services: services::Services,
+    pub uptimes: uptimes::Uptimes,
     pub budgets: Budgets,
     pacer: pacer::Pacer,
     pub store_calls: Arc<StoreCalls>,
@@ -85,17 +87,19 @@ impl Resources {
             .map(ClockHistory::load)
             .unwrap_or_default();
         clock_history.upgrade_keys(&verifier.get_inventory(), &config.node);
+        let membership = Membership::new(
+            config.node.clone(),
+            config.clock_skew,
+            runtime.clone(),
+            verifier.clone(),
+            config.status.clone(),
+        );
         Resources {
             peers: Peers::new(metrics.clone()),
             routes: Routes::new(),
             topology: Mutex::default(),
-            membership: Membership::new(
-                config.node.clone(),
-                config.clock_skew,
-                runtime.clone(),
-                verifier.clone(),
-                config.status.clone(),
-            ),
+            uptimes: uptimes::Uptimes::new(membership.instance_id),
+            membership,
             services: services::Services::default(),
             budgets: Budgets::new(&limits, metrics),
             pacer: pacer::Pacer::default(),

@@ -40,6 +40,8 @@ pub(super) async fn serve_caller(agent: &Agent, caller: &str, mut open: Open, mu
     } = agent;
     if let Some(start) = &mut open.start {
         start.clock_offset = resources.compose_offset(caller, start.clock_offset.take());
+        let convert_uptime = |uptime| resources.uptimes.convert_uptime(caller, uptime);
+        start.start_uptime = start.start_uptime.and_then(convert_uptime);
     }
     if let Some(callee) = open.forward_to.take() {
         open.is_forwarded = true;

@@ -220,6 +220,12 @@ async fn start_session(
             .clamp(0, to_micros(MAX_STALL_CREDIT))
             .min(stall_timeout / 3);
     }
+    // A follower's cursors would pass the lines that a node leaves out.
+    let excludes_late_lines = request.window.until
+        > started.saturating_add(resources.config.clock_skew)
+        && request.options.follower_id.is_none()
+        && !is_administrative(&request.operation);
+    let start_uptime = excludes_late_lines.then(|| resources.uptimes.get_uptime());
     let parameters = Parameters {
         coordinator: find_node(&inventory, &resources.config.node).unwrap_or(NodeIndex::MAX),
         inventory: version,
@@ -228,6 +234,7 @@ async fn start_session(
         user_share,
         stall_timeout,
         client_elapsed: elapsed,
+        excludes_late_lines,
         first_started: (verified.query.resume.as_ref())
             .and_then(|resume| resume.lost.first_started),
     };
@@ -251,6 +258,7 @@ async fn start_session(
             signed_query,
             parameters,
             clock_offset,
+            start_uptime,
         },
         Some(interrupt),
         Access::new_coordinator(secret, parameters.coordinator),

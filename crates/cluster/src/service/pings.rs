@@ -402,6 +402,9 @@ async fn exchange_ping<'a>(
     wire.writer.send(&ping).await?;
     let pong: Pong = wire.reader.receive().await?;
     let received = resources.runtime.get_time();
+    if let Some(uptime) = pong.uptime {
+        resources.uptimes.add_sample(name, uptime);
+    }
     resources.routes.record_answer(peer);
     resources.services.set_services(peer, pong.services);
     resources
@@ -437,6 +440,7 @@ pub(super) async fn answer_pings(resources: &Resources, peer: &str, mut wire: Wi
                 time,
                 services,
                 gossip,
+                uptime: Some(resources.uptimes.get_uptime()),
                 host_load: resources
                     .peers
                     .add_own_load(resources.runtime.get_host_load()),

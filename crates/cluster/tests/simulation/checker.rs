@@ -8,6 +8,7 @@ use crate::store::{Event, Logs};
 use insitu_model::ndjson::{format_line_id, write_record};
 use insitu_model::record::Record;
 use insitu_model::request::{Operation, Request};
+use insitu_query::Micros;
 use insitu_query::time::HOUR;
 use insitu_testkit::oracle::Timing;
 use insitu_testkit::reference::{WrittenEvent, WrittenFile, WrittenNode};
@@ -30,7 +31,9 @@ pub fn check_answer_on_nodes(nodes: &[SimulatedNode], request: &Request, answer:
 fn create_reference(nodes: &[SimulatedNode]) -> Reference {
     let mut nodes = Vec::from_iter(nodes);
     nodes.sort_by_key(|node| &node.logs.node);
-    let written = nodes.iter().map(|node| describe_logs(&node.logs));
+    let written = nodes
+        .iter()
+        .map(|node| describe_logs(&node.logs, node.clock_offset));
     Reference::from_written(written.collect())
         .unwrap()
         .with_timing(Timing {
@@ -40,7 +43,7 @@ fn create_reference(nodes: &[SimulatedNode]) -> Reference {
         })
 }
 
-fn describe_logs(logs: &Logs) -> WrittenNode {
+fn describe_logs(logs: &Logs, clock_offset: Micros) -> WrittenNode {
     let describe_event = |(index, event): (usize, &Event)| WrittenEvent {
         bytes: format!("{}\n", event.word).into(),
         offset: index as u64,
@@ -49,6 +52,7 @@ fn describe_logs(logs: &Logs) -> WrittenNode {
         trace_ids: Vec::from_iter(event.format_trace_id()),
         request_id: event.format_request_id(),
         line_id: format_line_id(&logs.node, logs.get_key(index).id).to_string(),
+        is_concurrent: logs.writer_clock.get().is_some() && event.time - clock_offset > START_TIME,
         ..WrittenEvent::default()
     };
     WrittenNode {

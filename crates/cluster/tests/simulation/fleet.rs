@@ -183,6 +183,14 @@ impl Fleet {
         .await
     }
 
+    /// Makes each node write its events when its clock shows their times.
+    pub fn with_growing_logs(self) -> Fleet {
+        for node in &self.nodes {
+            (node.logs.writer_clock).get_or_init(|| Process::new(0, self.epoch, node.clock_offset));
+        }
+        self
+    }
+
     pub async fn start_agents(self) -> Fleet {
         (0..self.nodes.len()).for_each(|index| self.start_agent(index));
         sleep(Duration::from_millis(20)).await;

@@ -9,6 +9,7 @@ mod blocked_queries;
 mod broad;
 mod checker;
 mod fleet;
+mod late_nodes;
 mod limits;
 mod linked_ids;
 mod membership;

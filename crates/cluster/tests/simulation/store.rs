@@ -3,21 +3,24 @@
 use crate::runtime::START_TIME;
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::causes::templates::Templates;
+use insitu_model::late_lines::LateLines;
 use insitu_model::links::*;
 use insitu_model::record::{ContentFields, EventId, Line, LineKey};
 use insitu_model::store::ParsedEvent;
 use insitu_model::store::*;
+use insitu_protocol::runtime::Runtime;
 use insitu_query::filter::{Filter, Predicate, Target};
 use insitu_query::ids::{Id, IdFields, KEY_RANK, LoggedId, Rank};
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution, fingerprint_trace_id};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 pub const FINGERPRINT_SEED: u64 = 7;
+const GENERATION: u64 = 0x0123_4567_89ab_cdef;
 const RUN_LENGTH: usize = 4_096;
 /// In the default ID fields, which are the only ones that the store supports.
 const SHORT_RANK: Rank = 1;
@@ -39,6 +42,8 @@ pub struct Logs {
     pub stream_identity: std::sync::OnceLock<u64>,
     /// In file order.
     pub events: Vec<Event>,
+    /// If set, each event is written when this clock shows its time.
+    pub writer_clock: std::sync::OnceLock<Arc<dyn Runtime>>,
     /// The bytes that each line has after its word.
     pub padding: AtomicUsize,
     /// The unindexed bytes that the events stand for, which decide the slices of a scan.
@@ -146,7 +151,7 @@ impl Logs {
 
     pub fn get_key(&self, index: usize) -> LineKey {
         let id = EventId {
-            generation: 0x0123_4567_89ab_cdef,
+            generation: GENERATION,
             offset: index as u64,
         };
         LineKey {
@@ -198,8 +203,15 @@ impl Logs {
 impl LogStore for Store {
     fn open_snapshot(&self, _: Arc<Work>) -> Arc<dyn Snapshot> {
         assert!(!self.0.panics.load(Relaxed), "planted panic in the store");
+        let time = self.0.writer_clock.get().map(|clock| clock.get_time());
+        let written_count = time.map_or(usize::MAX, |time| {
+            self.0.events.partition_point(|event| event.time <= time)
+        });
         Arc::new(StoreSnapshot {
             logs: self.0.clone(),
+            time,
+            written_count,
+            late_lines: std::sync::OnceLock::new(),
         })
     }
 
@@ -224,15 +236,36 @@ impl LogStore for Store {
 /// The reference count of `logs` tells how many snapshots are open.
 struct StoreSnapshot {
     logs: Arc<Logs>,
+    /// `None` if the logs do not grow.
+    time: Option<Micros>,
+    written_count: usize,
+    late_lines: std::sync::OnceLock<LateLines>,
+}
+
+impl StoreSnapshot {
+    fn is_visible(&self, index: usize) -> bool {
+        let is_late = |late: &LateLines| {
+            (late.listed_lengths.get(&GENERATION)).is_some_and(|&length| index as u64 >= length)
+                && late.window.contains(self.logs.events[index].time)
+        };
+        index < self.written_count && !self.late_lines.get().is_some_and(is_late)
+    }
+
+    /// Each with its index.
+    fn list_events(&self) -> impl Iterator<Item = (usize, &Event)> {
+        (self.logs.events.iter().enumerate()).filter(|(index, _)| self.is_visible(*index))
+    }
+
+    fn list_keys(&self, filter: &Filter, window: Window) -> impl Iterator<Item = LineKey> {
+        (self.logs.list_keys(filter, window)).filter(|key| self.is_visible(key.id.offset as usize))
+    }
 }
 
 impl Snapshot for StoreSnapshot {
     fn count_steps(&self, steps: &[StepScan], max_tuple_count: u64) -> StepCounts {
         let count = |step: &StepScan| {
-            self.logs
-                .events
-                .iter()
-                .filter(|event| self.logs.matches(event, &step.filter, step.window))
+            self.list_events()
+                .filter(|(_, event)| self.logs.matches(event, &step.filter, step.window))
                 .count()
         };
         let counts: Vec<u64> = steps.iter().map(|step| count(step) as u64).collect();
@@ -258,9 +291,10 @@ impl Snapshot for StoreSnapshot {
                 index > 0 || !self.logs.panics_in_last_run.load(Relaxed),
                 "planted panic in a scan"
             );
-            let matching = events
-                .iter()
-                .map(|event| (event, self.logs.get_steps(event, steps)))
+            let matching = (index * RUN_LENGTH..)
+                .zip(events)
+                .filter(|(index, _)| self.is_visible(*index))
+                .map(|(_, event)| (event, self.logs.get_steps(event, steps)))
                 .filter(|entry| entry.1 != 0);
             let resolution = Resolution::Microsecond;
             let tuples = matching.map(|(event, steps)| Tuple {
@@ -285,7 +319,7 @@ impl Snapshot for StoreSnapshot {
     }
 
     fn find_lines(&self, search: &LineSearch<'_>) -> FoundLines {
-        let mut keys: Vec<_> = self.logs.list_keys(search.filter, search.window).collect();
+        let mut keys: Vec<_> = self.list_keys(search.filter, search.window).collect();
         let count = if search.needs_count {
             keys.len() as u64
         } else {
@@ -331,7 +365,7 @@ impl Snapshot for StoreSnapshot {
 
     fn aggregate(&self, filter: &Filter, window: Window, spec: &AggregateSpec) -> Aggregate {
         let mut aggregate = Aggregate::default();
-        for key in self.logs.list_keys(filter, window) {
+        for key in self.list_keys(filter, window) {
             // Any field has the event's offset as a long value.
             let value = (spec.by != GroupBy::Nothing).then(|| format!("{:01000}", key.id.offset));
             let group = Vec::from_iter(value.iter().map(|value| Some(value.as_bytes())));
@@ -359,10 +393,18 @@ impl Snapshot for StoreSnapshot {
         None
     }
 
+    fn list_earlier_lengths(&self, _: Micros) -> BTreeMap<u64, u64> {
+        BTreeMap::from_iter(self.time.map(|_| (GENERATION, 0)))
+    }
+
+    fn exclude_late_lines(&self, late_lines: &LateLines) {
+        self.late_lines.get_or_init(|| late_lines.clone());
+    }
+
     fn get_report(&self, _: Window) -> SnapshotReport {
         SnapshotReport {
             assumed: Vec::new(),
-            snapshot_time: START_TIME,
+            snapshot_time: self.time.unwrap_or(START_TIME),
             ..SnapshotReport::default()
         }
     }
@@ -406,7 +448,10 @@ impl LinkSnapshot for StoreSnapshot {
             child.rank == rank
                 && children.is_none_or(|children| children.contains(&child.fingerprint))
         };
-        for event in (self.logs.events.iter()).filter(|event| window.contains(event.time)) {
+        for (_, event) in self
+            .list_events()
+            .filter(|(_, event)| window.contains(event.time))
+        {
             event.visit_ids(|ids| {
                 let pairs = Pair::list_from_ids(&fields, FINGERPRINT_SEED, ids, event.time);
                 visit(&Vec::from_iter(pairs.filter(is_requested)));
@@ -422,7 +467,7 @@ impl LinkSnapshot for StoreSnapshot {
         visit: &(dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     ) {
         let ids: std::collections::HashSet<Id> = ids.iter().copied().collect();
-        for (index, event) in self.logs.events.iter().enumerate() {
+        for (index, event) in self.list_events() {
             if window.contains(event.time) && ids.contains(&event.get_primary_id()) {
                 event.visit_ids(|ids| {
                     _ = visit(&FoundEvent {

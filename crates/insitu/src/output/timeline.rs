@@ -254,6 +254,10 @@ fn write_heading(
             "{}",
             terminal.paint(WARNING, "TRUNCATED: the trace has more events")
         )?;
+    } else if !trace.is_whole {
+        let text =
+            "NOT WHOLE: the trace may have more events on nodes or at times that are not covered";
+        writeln!(output, "{}", terminal.paint(WARNING, text))?;
     }
     let has_correction =
         |correction| (trace.spans.iter()).any(|span| span.correction == Some(correction));

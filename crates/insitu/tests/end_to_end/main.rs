@@ -21,6 +21,7 @@ mod isolation;
 mod join_limits;
 mod language;
 mod last_lines;
+mod late_nodes;
 mod links;
 mod logrotate;
 mod notices;

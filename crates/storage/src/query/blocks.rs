@@ -210,9 +210,9 @@ impl BlockView<'_> {
         columns
     }
 
-    /// Whether the block starts with the continuation of the previous file's last frame.
+    /// Whether the block may have late events, or the continuation of the previous file's last frame.
     fn is_clipped(&self) -> bool {
-        self.block.start.offset < self.task.file.visible_start
+        (self.task.file).may_hide_events(self.block.start.offset, self.block.times)
     }
 
     /// The steps whose windows contain `row`.
@@ -220,7 +220,10 @@ impl BlockView<'_> {
     pub fn get_steps_in_window(&self, row: usize) -> StepMask {
         let rows = self.get_rows();
         if self.is_clipped()
-            && self.block.start.offset + u64::from(rows.starts[row]) < self.task.file.visible_start
+            && (self.task.file).is_hidden(
+                self.block.start.offset + u64::from(rows.starts[row]),
+                rows.times[row],
+            )
         {
             return 0;
         }

@@ -249,7 +249,10 @@ impl NodeSnapshot {
                 if task.times.is_none() {
                     times.add_event(located.event);
                 }
-                visit(event)
+                match file.is_hidden(located.locator.offset, located.locator.time) {
+                    true => ControlFlow::Continue(()),
+                    false => visit(event),
+                }
             }
         };
         let mut stream = EventStream::new(&file.content, &self.work, task.start.clone(), task.end);

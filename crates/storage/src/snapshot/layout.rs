@@ -93,6 +93,7 @@ impl Layout {
                 files.push(LogFile {
                     head,
                     visible_start: generation.start,
+                    late_range: OnceLock::new(),
                     parts,
                     content,
                     stream_index: stream_index as u32,

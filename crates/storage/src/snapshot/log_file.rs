@@ -5,10 +5,11 @@ use crate::content::Content;
 use crate::snapshot::stream::order::StreamPosition;
 use foldhash::HashMap;
 use insitu_index::chunk::Head;
-use insitu_index::events::FrameCursor;
+use insitu_index::events::{FrameCursor, TimeRange};
 use insitu_index::{ExtentRef, SegmentSet, SegmentUse};
 use insitu_logfiles::{Listing, Stream};
 use insitu_model::store::Work;
+use insitu_query::Micros;
 use insitu_query::filter::SourceFields;
 use insitu_query::time::Window;
 use std::borrow::Cow;
@@ -26,6 +27,8 @@ pub struct LogFile {
     pub head: Head,
     /// Events before this offset are part of the previous generation's last frame.
     pub visible_start: u64,
+    /// See [`insitu_model::store::Snapshot::exclude_late_lines`].
+    pub late_range: OnceLock<LateRange>,
     /// In file order.
     pub parts: Vec<Part>,
     /// The oldest time that scans of this layout have seen.
@@ -39,6 +42,13 @@ pub struct LogFile {
     /// Replaces the default service. It is set like `filter_path`.
     pub followed_service: Option<String>,
     pub(super) fields: OnceLock<SourceFields>,
+}
+
+/// The events from `offset` on whose time is in `window`.
+#[derive(Clone, Copy, Debug)]
+pub struct LateRange {
+    pub offset: u64,
+    pub window: Window,
 }
 
 #[derive(Clone)]
@@ -76,6 +86,29 @@ impl LogFile {
             Some(_) => self.content.generation.path.to_string_lossy(),
             None => Cow::from(&self.get_fields().path),
         }
+    }
+
+    /// The late events that the query leaves out. In a file without timestamps, an event's time says only when a listing
+    /// first saw it, so all of them stay.
+    #[inline]
+    pub fn get_excluded_range(&self) -> Option<&LateRange> {
+        self.late_range
+            .get()
+            .filter(|_| self.head.first_time.is_some())
+    }
+
+    /// Whether the event at `offset` with `time` is no part of the snapshot.
+    #[inline]
+    pub fn is_hidden(&self, offset: u64, time: Micros) -> bool {
+        let is_late = |late: &LateRange| offset >= late.offset && late.window.contains(time);
+        offset < self.visible_start || self.get_excluded_range().is_some_and(is_late)
+    }
+
+    /// False if [`Self::is_hidden`] holds for no event of a block or chunk that starts at `offset` and has `times`.
+    #[inline]
+    pub fn may_hide_events(&self, offset: u64, times: TimeRange) -> bool {
+        let overlaps = |late: &LateRange| late.window.overlaps(times.to_window());
+        offset < self.visible_start || self.get_excluded_range().is_some_and(overlaps)
     }
 
     pub fn get_stream_path(&self) -> String {
@@ -162,6 +195,7 @@ impl LogFile {
             position: StreamPosition::default(),
             head: self.head,
             visible_start: self.visible_start,
+            late_range: self.late_range.clone(),
             oldest_scanned_time: self.oldest_scanned_time.load(Ordering::Relaxed).into(),
             has_matches: self.has_matches.load(Ordering::Relaxed).into(),
             has_waited: self.has_waited.load(Ordering::Relaxed).into(),

@@ -9,6 +9,7 @@ mod host;
 mod id_profiles;
 mod index_files;
 mod indexer;
+mod late_lines;
 mod layouts;
 mod links;
 mod live_tail;

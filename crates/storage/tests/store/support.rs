@@ -254,7 +254,10 @@ fn normalize_paths(line: &mut Line) {
 }
 
 pub fn run_query(store: &dyn LogStore, query: &Query) -> Answer {
-    let snapshot = store.open_snapshot(Arc::default());
+    query_snapshot(store.open_snapshot(Arc::default()), query)
+}
+
+pub fn query_snapshot(snapshot: Arc<dyn Snapshot>, query: &Query) -> Answer {
     let steps = query.filters.iter().zip(&query.windows);
     let steps: Vec<_> = steps
         .map(|(filter, &window)| StepScan {

@@ -11,6 +11,9 @@ use std::ops::Range;
 /// query has left out.
 const CONTENT_REASONS: [&str; 5] = ["unreadable", "damaged", "gone", "ambiguous", "inventory"];
 
+/// The agents' default `clock_skew`, and 100 ms for the measurement of a query's start.
+const MAX_DEFAULT_LATENESS: Micros = SECOND * 6 / 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Inclusion {
     Forbidden,
@@ -35,6 +38,8 @@ pub struct Claims {
     /// By node index.
     nodes: Vec<NodeCoverage>,
     is_count_exact: bool,
+    /// Set if the window has not ended: how far past its node's range an event may be dated that was written after the start.
+    max_lateness: Option<Micros>,
     /// The query's window, or its newer part if a tuple budget has moved `since` for the whole fleet.
     pub window: Range<Micros>,
     /// Some node is not `complete` or `excluded`.
@@ -63,6 +68,7 @@ impl Claims {
         Claims {
             nodes,
             is_count_exact: !has_gaps,
+            max_lateness: None,
             window: query.window.clone(),
             has_gaps,
             has_unlinked_tuples: false,
@@ -99,10 +105,26 @@ impl Claims {
             Coverage,
             "a partial result names no node"
         );
+        let list_ends = |node: &NodeCoverage| node.ranges.iter().filter_map(|range| range.to).max();
+        let common_end = nodes.iter().filter_map(list_ends).min();
+        require!(
+            query.window.end != Micros::MAX
+                || common_end.is_none_or(|end| summary.coverage.until <= Some(end)),
+            Coverage,
+            "the coverage ends at {:?}, after a node's range at {common_end:?}",
+            summary.coverage.until
+        );
+        let timing = source.get_timing();
+        let max_offset = timing.clock_offsets.iter().map(|offset| offset.abs()).max();
+        let max_lateness = (query.window.end > timing.period.end).then(|| {
+            let skew = query.clock_skew.unwrap_or(0).max(MAX_DEFAULT_LATENESS);
+            skew + timing.clock_tolerance + max_offset.unwrap_or(0)
+        });
         let since = remove_budget_gaps(&mut nodes).unwrap_or(query.window.start);
         Ok(Claims {
             nodes,
             is_count_exact: summary.count.exact,
+            max_lateness,
             window: since..query.window.end,
             has_gaps,
             has_unlinked_tuples: !has_gaps && summary.reports_constant() && !summary.count.exact,
@@ -121,6 +143,7 @@ impl Claims {
             NodeStatus::Partial | NodeStatus::Pending => read_partial_claim(node, event),
         };
         let complete = match event.is_concurrent {
+            true if self.is_late(node, event) => Inclusion::Forbidden,
             true => Inclusion::Allowed,
             false => Inclusion::Required,
         };
@@ -135,6 +158,18 @@ impl Claims {
             complete,
             is_lost_after_count: fetch == Inclusion::Allowed,
         }
+    }
+
+    /// Whether `event`, which was written after the query's start, lies past all that the coverage of `node` states.
+    fn is_late(&self, node: &NodeCoverage, event: &KnownEvent) -> bool {
+        let end = node
+            .ranges
+            .iter()
+            .chain(node.list_losses())
+            .map(|range| range.get_bounds().end)
+            .max();
+        (end.zip(self.max_lateness))
+            .is_some_and(|(end, lateness)| event.occurrence.time > end.saturating_add(lateness))
     }
 
     /// The gaps of all nodes that overlap `window`, without `before_oldest_log`.

@@ -69,7 +69,7 @@ impl Logger {
             request_id: get_id("request_id"),
             span_id: get_id("span_id"),
             parent_span_id: get_id("parent_span_id"),
-            line_id: String::new(),
+            ..WrittenEvent::default()
         }
     }
 

@@ -65,13 +65,16 @@ impl ReferenceFile {
     }
 
     /// Visits each event with its offset and, if the writer knows it, its line ID.
-    fn visit_events(&self, mut visit: impl FnMut(&Event<'_>, u64, &str)) -> Result<()> {
+    fn visit_events(
+        &self,
+        mut visit: impl FnMut(&Event<'_>, u64, Option<&WrittenEvent>),
+    ) -> Result<()> {
         match &self.written_events {
             Some(events) => written::visit_written_events(&self.file, events, |event, written| {
-                visit(event, written.offset, &written.line_id)
+                visit(event, written.offset, Some(written))
             }),
             None => self.file.visit_events(|event, offset| {
-                visit(event, offset, "");
+                visit(event, offset, None);
                 ControlFlow::Continue(())
             }),
         }

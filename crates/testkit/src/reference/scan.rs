@@ -29,7 +29,7 @@ pub(super) struct ScannedEvent<'a> {
     pub occurrence: Occurrence,
     path: &'a Arc<str>,
     offset: u64,
-    line_id: &'a str,
+    written: Option<&'a super::WrittenEvent>,
 }
 
 impl Reference {
@@ -61,7 +61,7 @@ impl Reference {
             let mut items = Vec::new();
             let file = &source.file;
             let path = &Arc::from(file.path.to_string_lossy());
-            source.visit_events(|event, offset, line_id| {
+            source.visit_events(|event, offset, written| {
                 occurrence.position += 1;
                 occurrence.time = event.time;
                 occurrence.resolution = match event.resolution {
@@ -83,7 +83,7 @@ impl Reference {
                             occurrence,
                             path,
                             offset,
-                            line_id,
+                            written,
                         },
                     );
                 }
@@ -279,7 +279,11 @@ impl ScannedEvent<'_> {
             error: (self.event.level >= Some(Level::Error)).then(|| get_spans().into()),
             path: self.path.clone(),
             offset: self.offset,
-            line_id: self.line_id.into(),
+            line_id: self
+                .written
+                .map(|written| written.line_id.clone())
+                .unwrap_or_default(),
+            is_concurrent: self.written.is_some_and(|written| written.is_concurrent),
             ..KnownEvent::default()
         }
     }

@@ -46,6 +46,8 @@ pub struct WrittenEvent {
     pub parent_span_id: Option<String>,
     /// The `id` of its line record, or empty if the writer cannot tell.
     pub line_id: String,
+    /// See [`crate::oracle::KnownEvent::is_concurrent`].
+    pub is_concurrent: bool,
 }
 
 impl Reference {

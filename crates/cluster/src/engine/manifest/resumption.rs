@@ -104,12 +104,7 @@ impl Manifest {
         }
         let node = &self.session.get_nodes()[node as usize];
         // Only the gap of the loss depends on the end.
-        let gaps = self.list_gaps(
-            node,
-            state,
-            self.get_range(state, Window::ALL.until),
-            Window::ALL.until,
-        );
+        let gaps = self.list_gaps(node, state, self.get_range(state), Window::ALL.until);
         let gaps = gaps.into_iter().skip(usize::from(state.loss.is_some()));
         gaps.filter(|gap| !is_retention_gap(gap)).collect()
     }

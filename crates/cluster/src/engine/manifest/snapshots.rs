@@ -1,59 +1,90 @@
 //! How far the nodes' snapshots reach in a window that has not ended yet.
 //!
-//! A node that the query reaches late has lines from a time that the others have not searched. Those lines stay in the
-//! result, but extend no coverage.
+//! A node that the query reaches late leaves out the lines from a time that the others have not searched, and reports
+//! the start of that time as that of its snapshot. If it cannot do so, it has a gap.
 
-use super::{Manifest, NodeState};
+use super::{Manifest, NodeState, build_gap};
 use insitu_join::OffsetPeriod;
+use insitu_model::coverage::{Gap, GapReason};
+use insitu_protocol::{LeafReport, NodeIndex, QueryAge};
 use insitu_query::Micros;
-use insitu_query::time::{MILLISECOND, Window};
+use insitu_query::time::Window;
 
-/// A snapshot is *late* if it follows the first by more.
-const MAX_SNAPSHOT_DELAY: Micros = 500 * MILLISECOND;
+const IMPLAUSIBLE_CLOCK_DETAIL: &str = "the node's clock is not measured and differs from the coordinator's by more than \
+    `clock_skew`, so the query's start is unknown there; `--until now` decides it";
+const OUTDATED_AGENT_DETAIL: &str = "the query reached the node late, and an agent of 0.3.0 on its route includes the \
+    lines that were written meanwhile; upgrade all agents, or use `--until now`";
 
 impl Manifest {
-    /// The time of each counted node's snapshot on its own clock, and on the coordinator's.
-    fn list_snapshot_times(&self) -> impl Iterator<Item = (Micros, Micros)> {
+    /// The time of the snapshot of a counted node, on the coordinator's clock.
+    fn find_snapshot_time(&self, state: &NodeState) -> Option<Micros> {
         let started = self.session.start.parameters.started;
-        self.nodes.iter().filter_map(move |state: &NodeState| {
-            let time = state.snapshot_time?;
-            let period =
-                (state.clock_offset.as_ref()).and_then(|offset| offset.find_nearest_period(time));
-            let corrected = time.saturating_sub(period.map_or(0, OffsetPeriod::get_least_offset));
-            // A time after its reply shows only that the two clocks differ.
-            let is_plausible = corrected
-                <= state
-                    .report_time
-                    .saturating_add(self.session.resources.config.clock_skew);
-            let corrected = if is_plausible {
-                corrected.min(state.report_time)
-            } else {
-                started
-            };
-            Some((time, corrected.max(started)))
+        let time = state.snapshot_time?;
+        let period =
+            (state.clock_offset.as_ref()).and_then(|offset| offset.find_nearest_period(time));
+        let corrected = time.saturating_sub(period.map_or(0, OffsetPeriod::get_least_offset));
+        // A time after its reply shows only that the two clocks differ.
+        let skew = self.session.resources.config.clock_skew;
+        let is_plausible = corrected <= state.report_time.saturating_add(skew);
+        Some(match is_plausible {
+            true => corrected.min(state.report_time).max(started),
+            false => started,
         })
     }
 
-    /// The times that only late snapshots reach, on the coordinator's clock.
+    /// Adds a gap to the first `report` of `node` if that may have left out too many lines, or too few.
+    pub(super) fn check_query_age(&self, node: NodeIndex, report: &mut LeafReport) {
+        let leaf = &self.session.leaf;
+        let parameters = self.session.start.parameters;
+        let skew = leaf.get_max_clock_skew();
+        let late_time = parameters.started.saturating_add(skew);
+        let state = &self.nodes[node as usize];
+        let (reason, detail, window) = match report.query_age {
+            Some(QueryAge::Assumed(age))
+                if age < -skew || age > leaf.measure_query_age().saturating_add(skew) =>
+            {
+                report.store.notices.push(IMPLAUSIBLE_CLOCK_DETAIL.into());
+                let node_time = parameters.started.saturating_add(age);
+                let window = Window::at(node_time).unite(Window::at(parameters.started));
+                (GapReason::Ambiguous, IMPLAUSIBLE_CLOCK_DETAIL, window)
+            }
+            None if parameters.excludes_late_lines
+                && self.find_snapshot_time(state) > Some(late_time) =>
+            {
+                let window = Window {
+                    since: late_time,
+                    until: report.store.snapshot_time,
+                };
+                (GapReason::Version, OUTDATED_AGENT_DETAIL, window)
+            }
+            _ => return,
+        };
+        report.store.gaps.push(Gap {
+            detail: Some(detail.into()),
+            ..build_gap(window, reason)
+        });
+    }
+
+    /// The times that only some of the snapshots reach, on the coordinator's clock.
     pub fn find_late_window(&self) -> Option<Window> {
-        let list_times = || self.list_snapshot_times().map(|times| times.1);
-        let since = list_times().min()?.saturating_add(MAX_SNAPSHOT_DELAY);
-        let last_time = list_times().max()?;
-        (last_time > since).then(|| Window {
-            since,
-            until: last_time.saturating_add(self.session.resources.config.clock_skew),
-        })
+        let list_times = || {
+            self.nodes
+                .iter()
+                .filter_map(|state| self.find_snapshot_time(state))
+        };
+        let window = Window {
+            since: list_times().min()?,
+            until: list_times().max()?,
+        };
+        (window.since < window.until).then_some(window)
     }
 
-    /// The time of the last snapshot. A late one counts as if its node had taken it with the first.
+    /// The time of the last snapshot, on its node's clock.
     pub fn find_snapshot_end(&self) -> Option<Micros> {
-        let first_time = self.list_snapshot_times().map(|times| times.1).min()?;
-        let remove_delay =
-            |(time, corrected): (Micros, Micros)| match corrected.saturating_sub(first_time) {
-                ..=MAX_SNAPSHOT_DELAY => time,
-                delay => time.saturating_sub(delay),
-            };
-        self.list_snapshot_times().map(remove_delay).max()
+        self.nodes
+            .iter()
+            .filter_map(|state| state.snapshot_time)
+            .max()
     }
 
     /// Whether the window has no end, or one that no clock within the bound had reached when the query started.

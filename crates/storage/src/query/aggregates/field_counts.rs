@@ -37,7 +37,7 @@ impl NodeSnapshot {
             && window.unite(used.window) == *window
             && used.extents.len() == used.segment.header.extents.len()
             && files().all(|(file, extent)| {
-                extent.chunk.start.offset >= file.visible_start
+                !file.may_hide_events(extent.chunk.start.offset, extent.chunk.times)
                     && (file.get_fields().labels.keys()).eq(source.labels.keys())
             });
         if !is_whole {

@@ -257,7 +257,8 @@ impl<'a> LocatorFinder<'a> {
         while events.len() < count
             && let Some(unit) = next_unit
         {
-            let mut range = self.snapshot.files[unit.0].visible_start..u64::MAX;
+            let file = &self.snapshot.files[unit.0];
+            let mut range = file.visible_start..u64::MAX;
             if unit == first_unit {
                 *(if is_after {
                     &mut range.start
@@ -275,6 +276,7 @@ impl<'a> LocatorFinder<'a> {
             };
             events.extend(
                 std::iter::from_fn(next)
+                    .filter(|locator| !file.is_hidden(locator.offset, locator.time))
                     .take(count - events.len())
                     .map(|locator| (unit.0, locator)),
             );

@@ -157,9 +157,9 @@ impl PairSearch<'_> {
         let mut reader = BlockReader::default();
         for block in &group.blocks {
             self.snapshot.report_progress()?;
-            // The column has only the first trace ID of each row, and a scan knows which rows continue the previous file.
+            // The column has only the first trace ID of each row, and a scan knows which rows are hidden.
             let is_read = !block.times.ids.has_any(IdKinds::SEVERAL_TRACES)
-                && block.start.offset >= group.file.visible_start
+                && !group.file.may_hide_events(block.start.offset, block.times)
                 && (self.read_columns(group, block, &mut reader))
                     .inspect_err(|error| group.segment.mark_damaged(error))
                     .is_ok();

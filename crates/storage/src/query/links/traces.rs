@@ -107,7 +107,8 @@ impl EventSearch<'_> {
             match (self.snapshot.load_id_rows(group, block)).and_then(find_events) {
                 Ok(mut locators) => {
                     locators.retain(|locator| {
-                        locator.offset >= file.visible_start && self.window.contains(locator.time)
+                        !file.is_hidden(locator.offset, locator.time)
+                            && self.window.contains(locator.time)
                     });
                     self.snapshot
                         .read_events(file, &mut reader, &locators, |located| {

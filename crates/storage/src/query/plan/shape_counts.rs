@@ -176,6 +176,10 @@ impl SegmentPlan<'_> {
         let task = self.tasks.get_mut(index)?;
         let steps = task.add_rows(&self.tables[task.table], shape, row_count)?;
         task.needs_columns |= self.decider.get_shapes()[shape].stored_list.is_none();
+        let block = &self.blocks[task.block];
+        // The counts are a lower bound.
+        let is_clipped = task.file.may_hide_events(block.start.offset, block.times);
+        let row_count = if is_clipped { 0 } else { row_count };
         let selection = self.decider.predicates.selection;
         let step_count = selection.steps.len();
         let counts = &mut self.counts[index * step_count..][..step_count];

@@ -209,7 +209,7 @@ impl SegmentPlan<'_> {
         !selection.needs_locators
             && selection.projection.is_empty()
             && selection.has_only_indexed_ids(block.times.ids)
-            && block.start.offset >= task.file.visible_start
+            && !task.file.may_hide_events(block.start.offset, block.times)
     }
 
     /// Adds the matches of a task that [`Self::has_tuple_keys`] to `batch`, or nothing if it returns an error.

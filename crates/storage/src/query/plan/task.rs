@@ -123,7 +123,7 @@ impl<'a> BlockTask<'a> {
     /// Whether each of the block's events is visible, and lies in the window of every overlapping step.
     pub fn is_contained(&self, block: &Block) -> bool {
         self.overlapping_steps == self.containing_steps
-            && block.start.offset >= self.file.visible_start
+            && !self.file.may_hide_events(block.start.offset, block.times)
     }
 
     /// Whether the postings give the number of matches of each step.

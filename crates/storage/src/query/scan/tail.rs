@@ -61,7 +61,7 @@ impl NodeSnapshot {
             let rows = &piece.events.rows;
             let first_row =
                 rows.partition_point(|row| row.locator.frames.start < rest.start.offset);
-            let locators = match filter {
+            let mut locators: Vec<_> = match filter {
                 TailFilter::Rows(is_needed) => (rows[first_row..].iter())
                     .filter(|row| is_needed(row))
                     .map(|row| row.locator.clone())
@@ -70,6 +70,7 @@ impl NodeSnapshot {
                     list_step_candidates(predicates, file, piece, first_row, &self.work)
                 }
             };
+            locators.retain(|locator| !file.is_hidden(locator.offset, locator.time));
             if !locators.is_empty() {
                 let create_reader = || LocatedReader::new(&file.content, &self.work);
                 let reader = reader.get_or_insert_with(create_reader);

@@ -115,6 +115,10 @@ impl<'a> CachedSelection<'a> {
             if file.head.first_time.is_none() || file.head.is_date_assumed {
                 return None;
             }
+            let late_range = file.get_excluded_range();
+            if late_range.is_some_and(|late| late.window.overlaps(extent.chunk.times.to_window())) {
+                return None;
+            }
             let facts = (file.get_fields(), file.visible_start);
             let hash_file = || xxh3_128(format!("{facts:?}").as_bytes());
             let file_hash = *self.file_hashes[*file_index].get_or_init(hash_file);

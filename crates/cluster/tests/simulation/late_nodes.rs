@@ -1,0 +1,142 @@
+//! A node that a query reaches late adds nothing from the time that the other nodes have not searched.
+
+use crate::checker::check_answer;
+use crate::fleet::*;
+use crate::runtime::START_TIME;
+use crate::store::Event;
+use insitu_cluster::Limits;
+use insitu_model::aggregate::AggregateSpec;
+use insitu_model::coverage::GapReason;
+use insitu_model::record::Status;
+use insitu_model::request::{Operation, Request};
+use insitu_query::Micros;
+use insitu_query::time::{MILLISECOND, SECOND};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const PERIOD: Micros = 200 * MILLISECOND;
+const EARLIER_TRACE_COUNT: u32 = 10;
+
+/// Every node logs an error of one new trace in each `PERIOD`, for 30 s.
+fn create_fleet(seed: u64, clock_offsets: &[Micros]) -> Fleet {
+    let list_events = |offset: &Micros| {
+        Vec::from_iter((0..150).map(|trace: u32| Event {
+            time: START_TIME
+                + offset
+                + (Micros::from(trace) - Micros::from(EARLIER_TRACE_COUNT)) * PERIOD
+                + PERIOD / 2,
+            trace,
+            word: "error",
+        }))
+    };
+    let mut fleet = Fleet::new(
+        seed,
+        clock_offsets.iter().map(list_events).collect(),
+        Limits::default(),
+    );
+    for (node, &offset) in fleet.nodes.iter_mut().zip(clock_offsets) {
+        node.clock_offset = offset;
+    }
+    fleet.with_growing_logs()
+}
+
+fn open_window(mut request: Request) -> Request {
+    request.window.until = Micros::MAX;
+    request.options.stall_timeout = Some(30 * SECOND);
+    request
+}
+
+async fn run_with_fault(
+    fleet: &Fleet,
+    request: &Request,
+    (node, fault): (usize, Fault),
+    duration: Duration,
+) -> Answer {
+    fleet.set_fault(node, fault, true);
+    let end_fault = async {
+        sleep(duration).await;
+        fleet.set_fault(node, fault, false);
+    };
+    tokio::join!(fleet.run_query(0, request), end_fault).0
+}
+
+#[test]
+fn late_node_adds_no_lines_from_after_the_start() {
+    for seed in 0..48 {
+        simulate(async {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let node_count = [3, 5, 40][rng.random_range(0..3)];
+            let offsets =
+                Vec::from_iter((0..node_count).map(|_| rng.random_range(-200..200) * MILLISECOND));
+            let fleet = create_fleet(seed, &offsets).start_agents().await;
+            let stats = Operation::Stats {
+                filter: "error".into(),
+                aggregate: AggregateSpec::default(),
+            };
+            let requests = [
+                build_search_request("error", Some(20)),
+                build_request(stats, None),
+                build_traces_request("{error}"),
+            ];
+            let request = open_window(requests[seed as usize % 3].clone());
+            let fault = (
+                rng.random_range(1..node_count),
+                [Fault::Pause, Fault::HungDisk][rng.random_range(0..2)],
+            );
+            let duration = Duration::from_millis(rng.random_range(100..20_000));
+            let answer = run_with_fault(&fleet, &request, fault, duration).await;
+            assert_eq!(answer.summary.status, Status::Complete, "seed {seed}");
+            check_answer(&fleet, &request, &answer);
+            let counted_node_count = if seed % 3 == 2 { 1 } else { node_count as u64 };
+            let min_count = u64::from(EARLIER_TRACE_COUNT) * counted_node_count;
+            let max_count = min_count + 4 * counted_node_count.min(8);
+            let count = answer.summary.count.total;
+            assert!(
+                (min_count..=max_count).contains(&count),
+                "seed {seed}: {count}"
+            );
+        });
+    }
+}
+
+#[test]
+fn measured_clock_that_is_far_off_loses_no_line() {
+    for offsets in [
+        [0, 0, 40 * SECOND],
+        [0, 0, -40 * SECOND],
+        [-40 * SECOND, 0, 0],
+        [40 * SECOND, 0, 0],
+    ] {
+        simulate(async {
+            let fleet = create_fleet(1, &offsets).start_agents().await;
+            let request = open_window(build_search_request("error node:node-2", None));
+            let answer =
+                run_with_fault(&fleet, &request, (2, Fault::Pause), Duration::from_secs(10)).await;
+            let summary = answer.summary;
+            assert_eq!(
+                (summary.status, summary.count.total),
+                (Status::Complete, 13),
+                "{offsets:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn clock_that_is_neither_measured_nor_plausible_is_an_ambiguous_gap() {
+    for offset in [5 * SECOND, -5 * SECOND, 300 * MILLISECOND] {
+        simulate(async {
+            let fleet = create_fleet(1, &[0, 0, offset])
+                .start_agents_without_pings()
+                .await;
+            let answer = fleet
+                .run_query(0, &open_window(build_search_request("error", None)))
+                .await;
+            let expected =
+                Vec::from_iter((offset.abs() > CLOCK_SKEW).then_some((2, GapReason::Ambiguous)));
+            assert_eq!(answer.list_losses(), expected);
+        });
+    }
+}

@@ -1,0 +1,121 @@
+//! A late snapshot leaves out the same events with the index, from a live tail and by a scan.
+
+use crate::random::{LogGenerator, QueryGenerator};
+use crate::support::*;
+use insitu_model::coverage::GapReason;
+use insitu_model::late_lines::LateLines;
+use insitu_model::store::{LogStore, Snapshot};
+use insitu_query::time::{HOUR, SECOND, Window, format_utc, get_current_time};
+use insitu_storage::{IndexConfig, open_store};
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+fn open_late_snapshot(store: &dyn LogStore, window: Window, offset: u64) -> Arc<dyn Snapshot> {
+    let snapshot = store.open_snapshot(Arc::default());
+    let files = snapshot.list_files().into_iter();
+    let listed_lengths = files.map(|file| (file.generation, offset)).collect();
+    snapshot.exclude_late_lines(&LateLines {
+        window,
+        listed_lengths,
+    });
+    snapshot
+}
+
+#[test]
+fn late_lines_are_left_out_of_every_answer() {
+    let mut hidden_count = 0;
+    for seed in 0..get_seed_count(8) {
+        let (logs, directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let content = LogGenerator::new(seed).create_log(seed as u32 % 6, 240_000);
+        let mut queries = QueryGenerator::new(seed, [&content]);
+        let index = create_index_config(directory.path());
+        let store = if seed % 4 == 3 {
+            fs::write(logs.path().join("app.log"), &content).unwrap();
+            let index = IndexConfig {
+                min_free_bytes: 1 << 60,
+                ..index
+            };
+            open_store(create_config(logs.path(), Some(index))).unwrap()
+        } else {
+            write_log(&logs.path().join("app.log"), &content);
+            open_indexed(logs.path(), index)
+        };
+        let scanning = open_scanning(logs.path());
+        let (_, keys) = find_lines(
+            &*scanning.open_snapshot(Arc::default()),
+            "*",
+            Window::ALL,
+            1 << 20,
+        );
+        let window = Window {
+            since: keys[keys.len() * 3 / 4].time,
+            until: keys[keys.len() / 8].time,
+        };
+        let offset = keys[keys.len() * 5 / 8].id.offset;
+        let mut expected = keys.clone();
+        expected.retain(|key| key.id.offset < offset || !window.contains(key.time));
+        hidden_count += keys.len() - expected.len();
+        let snapshot = open_late_snapshot(&*store, window, offset);
+        let found = find_lines(&*snapshot, "*", Window::ALL, 1 << 20);
+        assert!(found == (expected.len() as u64, expected), "seed {seed}");
+        for _ in 0..12 {
+            let query = queries.create_query();
+            let case = format!("seed {seed}, {:?}", query.filters);
+            let run_late =
+                |store| query_snapshot(open_late_snapshot(store, window, offset), &query);
+            let (all_events, timely_events) = (run_query(&*scanning, &query), run_late(&*scanning));
+            // No cache may carry events from one kind of snapshot to the other.
+            for _ in 0..2 {
+                assert_same_answer(&run_late(&*store), &timely_events, &case);
+                assert_same_answer(&run_query(&*store, &query), &all_events, &case);
+            }
+        }
+    }
+    assert!(hidden_count > 1_000, "{hidden_count}");
+}
+
+#[test]
+fn content_that_was_listed_or_last_modified_before_the_start_stays() {
+    let logs = tempfile::tempdir().unwrap();
+    let get_line = |name| format!("{} INFO {name}\n", format_utc(get_current_time() + HOUR));
+    let first_line = get_line("listed");
+    fs::write(logs.path().join("growing.log"), &first_line).unwrap();
+    let store = open_scanning(logs.path());
+    store.open_snapshot(Arc::default());
+    fs::write(logs.path().join("idle.log"), get_line("unlisted")).unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    let start = get_current_time();
+    std::thread::sleep(Duration::from_millis(1_000));
+    let file = OpenOptions::new()
+        .append(true)
+        .open(logs.path().join("growing.log"));
+    file.unwrap()
+        .write_all(get_line("late").as_bytes())
+        .unwrap();
+    let snapshot = store.open_snapshot(Arc::default());
+    let lengths = snapshot.list_earlier_lengths(get_current_time() - start);
+    assert_eq!(
+        Vec::from_iter(lengths.into_values()),
+        [first_line.len() as u64]
+    );
+}
+
+#[test]
+fn late_lines_without_timestamps_stay_and_are_an_ambiguous_gap() {
+    let logs = tempfile::tempdir().unwrap();
+    let window = Window::at(get_current_time()).widen(60 * SECOND, HOUR);
+    fs::write(logs.path().join("app.log"), "first line\nsecond line\n").unwrap();
+    let store = open_scanning(logs.path());
+    for (filter, expected_count) in [("line", 2), ("absent", 0)] {
+        let snapshot = open_late_snapshot(&*store, window, 11);
+        assert_eq!(
+            find_lines(&*snapshot, filter, Window::ALL, 0).0,
+            expected_count
+        );
+        let gaps = snapshot.get_report(Window::ALL).gaps;
+        let is_ambiguous = gaps.iter().any(|gap| gap.reason == GapReason::Ambiguous);
+        assert_eq!(is_ambiguous, expected_count > 0);
+    }
+}
