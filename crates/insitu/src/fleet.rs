@@ -197,14 +197,17 @@ pub async fn fetch_log_times(
                 until,
                 ..Window::ALL
             };
-            if search_newest_time(client, name, window, STATUS_TIMEOUT).await != (None, true) {
-                times.oldest = None;
-            }
+            let earlier = search_log_times(client, name, window, STATUS_TIMEOUT).await;
+            // The node's gap replaces its record of deleted logs, so it must include their times.
+            let oldest = earlier.oldest_deleted.map_or(until, |time| time.min(until));
+            times.oldest =
+                (earlier.is_complete && earlier.newest.is_none() && oldest > Micros::MIN)
+                    .then_some(oldest);
         }
         let timeout = Options::default().timeout;
-        let (newest, is_complete) = search_newest_time(client, name, future_window, timeout).await;
-        times.newest = times.newest.max(newest);
-        if !is_complete {
+        let later = search_log_times(client, name, future_window, timeout).await;
+        times.newest = times.newest.max(later.newest);
+        if !later.is_complete {
             eprintln!(
                 "warning: node {name:?} has not searched all its logs, so its gap may end before lines that are dated ahead"
             );
@@ -216,13 +219,22 @@ pub async fn fetch_log_times(
     Ok(times)
 }
 
-/// Returns the time of the newest line of `node` in `window`, and whether the search was complete.
-async fn search_newest_time(
+/// What a search of one node finds in a window.
+#[derive(Default)]
+struct FoundTimes {
+    /// That of a line.
+    newest: Option<Micros>,
+    /// The start of a `deleted` gap.
+    oldest_deleted: Option<Micros>,
+    is_complete: bool,
+}
+
+async fn search_log_times(
     client: &Client,
     node: &str,
     window: Window,
     timeout: Micros,
-) -> (Option<Micros>, bool) {
+) -> FoundTimes {
     let mut response = client.run(Request {
         operation: Operation::Search {
             filter: "*".to_owned(),
@@ -236,15 +248,20 @@ async fn search_newest_time(
             ..Options::default()
         },
     });
-    let mut newest = None;
+    let mut found = FoundTimes::default();
     while let Ok(Some(record)) = response.next_record().await {
         match record {
-            Record::Line(line) => newest = newest.max(Some(line.key.time)),
-            Record::Summary(summary) => return (newest, summary.status == Status::Complete),
+            Record::Line(line) => found.newest = found.newest.max(Some(line.key.time)),
+            Record::Summary(summary) => {
+                let deleted = summary.coverage.nodes.iter().flat_map(|node| &node.deleted);
+                found.oldest_deleted = deleted.map(|content| content.window.since).min();
+                found.is_complete = summary.status == Status::Complete;
+                break;
+            }
             _ => {}
         }
     }
-    (newest, false)
+    found
 }
 
 /// Publishes the changes in `deployment`, and names the active nodes that did not confirm them. The nodes in

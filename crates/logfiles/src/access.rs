@@ -99,6 +99,12 @@ pub struct Access {
 }
 
 impl Access {
+    /// Whether a user of `user_groups` may see a file with the `required_groups` of [`Generation::get_required_groups`].
+    pub fn has_required_groups(user_groups: &[String], required_groups: &[Arc<str>]) -> bool {
+        let user_groups = GroupSet::from_iter(user_groups.iter().map(String::as_str));
+        user_groups.grants(&GroupSet::from_iter(required_groups.iter().cloned()))
+    }
+
     pub(crate) fn new(required: GroupSet) -> Access {
         Access {
             required,
@@ -158,6 +164,13 @@ impl Access {
 
     fn affects(&self, user_groups: &GroupSet) -> bool {
         self.affected.iter().any(|set| user_groups.grants(set))
+    }
+}
+
+impl Generation {
+    /// Empty for the default group.
+    pub fn get_required_groups(&self) -> &[Arc<str>] {
+        &self.access.required.0
     }
 }
 

@@ -21,6 +21,8 @@ pub struct NodeCoverage {
     pub reason: Option<GapReason>,
     pub ranges: Vec<Window>,
     pub gaps: Vec<Gap>,
+    /// The `deleted` gaps that leave the node complete: all but the holes that can change the count.
+    pub deleted: Vec<DeletedContent>,
     /// The services that the node last reported. Empty if the node is complete, or if none are known.
     pub services: Vec<String>,
     /// The paths of the unread archives that the node judged by their dates to lie outside the window.
@@ -69,6 +71,30 @@ impl Gap {
     /// Whether all events of the gap were read, and only their values are in doubt.
     pub fn is_ambiguous_value(&self) -> bool {
         (self.detail.as_ref()).is_some_and(|detail| detail.ends_with(Gap::AMBIGUOUS_DETAIL))
+    }
+}
+
+/// Content that an agent had listed, and that no longer exists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeletedContent {
+    pub window: Window,
+    /// That of its stream. `None` if it is unknown, or if the content is of several streams.
+    pub path: Option<String>,
+    /// Older content of the stream remains, so no retention explains the loss.
+    pub is_hole: bool,
+    /// The query's filters do not rule it out.
+    pub may_match: bool,
+}
+
+impl DeletedContent {
+    pub fn to_gap(&self) -> Gap {
+        Gap {
+            window: self.window,
+            reason: GapReason::Deleted,
+            path: self.path.clone(),
+            round: None,
+            detail: None,
+        }
     }
 }
 
@@ -141,13 +167,19 @@ impl Coverage {
             .or_else(|| node_ends.filter(is_bounded).min())
     }
 
-    /// The union of the gaps that make a node partial or missing, as disjoint windows in ascending order.
+    /// The times that may lack matches, as disjoint windows in ascending order.
     pub fn get_uncovered_windows(&self) -> Vec<Window> {
         let gaps = self.nodes.iter().flat_map(|node| &node.gaps);
         let mut windows: Vec<Window> = gaps
             .filter(|gap| gap.reason != GapReason::BeforeOldestLog)
             .map(|gap| gap.window)
             .collect();
+        let deleted = self.nodes.iter().flat_map(|node| &node.deleted);
+        windows.extend(
+            deleted
+                .filter(|content| content.may_match)
+                .map(|content| content.window),
+        );
         windows.sort_unstable_by_key(|window| window.since);
         windows.dedup_by(|next, merged| {
             let is_adjacent = next.since <= merged.until;

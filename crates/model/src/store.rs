@@ -158,9 +158,18 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
-    /// The times of the logs that the node has listed and no longer has. They may overlap.
-    /// With `filters`, only of the logs that may have matched one of them.
-    fn list_deleted_windows(&self, _filters: Option<&[&Filter]>) -> Vec<Window> {
+    /// The times in which a log that the node no longer has may have had a match of one of `filters`, or any event if
+    /// there is no filter. They may overlap, and include what it may have got after its last listing.
+    fn list_deleted_windows(&self, _filters: &[&Filter]) -> Vec<Window> {
+        Vec::new()
+    }
+
+    /// The content of `window` that the node has listed and no longer has. Without `filters`, all of it may match.
+    fn list_deleted_content(
+        &self,
+        _window: Window,
+        _filters: &[&Filter],
+    ) -> Vec<crate::coverage::DeletedContent> {
         Vec::new()
     }
 

@@ -186,6 +186,8 @@ pub struct LeafReport {
     pub deleted_times: Vec<Window>,
     /// The same for only the logs that may have matched a negated step. Earlier releases do not report it.
     pub deleted_step_times: Option<Vec<Window>>,
+    /// See [`insitu_model::coverage::NodeCoverage::deleted`]. Only the first round has it.
+    pub deleted: Vec<insitu_model::coverage::DeletedContent>,
 }
 tag_struct!(LeafReport {
     1: store,
@@ -200,6 +202,7 @@ tag_struct!(LeafReport {
     10: deleted_times,
     11: deleted_step_times,
     12: query_age,
+    30: deleted,
 });
 
 /// How a node knows the time since the query's start.

@@ -47,6 +47,7 @@ export function createCoverage({ status, final, reason, query, coverage, groups 
     incomplete.length > names.length && `+${formatCount(incomplete.length - names.length)} more`,
     `${since ? formatTime(since) : "all logs up"} to ${formatTime(coverage.until)} UTC`,
     groups && `only the groups ${groups.join(", ")}`,
+    describeDeletedLogs(searched),
     hasShortLogs && "some logs start later",
   ];
   const heading = createElement("summary", "", facts.filter(Boolean).join(" · "));
@@ -58,6 +59,17 @@ export function createCoverage({ status, final, reason, query, coverage, groups 
   };
   details.addEventListener("toggle", listNodes, { once: true });
   return details;
+}
+
+/**
+ * The time of the `deleted` gaps, which need not make their nodes partial. Empty if there is none.
+ * @param {NodeCoverage[]} nodes
+ */
+function describeDeletedLogs(nodes) {
+  const gaps = nodes.flatMap((node) => node.gaps).filter(({ reason }) => reason === "deleted");
+  const times = gaps.flatMap(({ from, to }) => [from, to]).sort();
+  if (times.length === 0) return "";
+  return `lines between ${formatTime(times[0])} and ${formatTime(times[times.length - 1])} were deleted`;
 }
 
 /**

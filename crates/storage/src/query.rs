@@ -17,6 +17,7 @@ use crate::query::select::selection::Projection;
 use crate::snapshot::log_file::{LogFile, hash_path};
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::templates::Templates;
+use insitu_model::coverage::DeletedContent;
 use insitu_model::facts::FactSpec;
 use insitu_model::late_lines::LateLines;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
@@ -132,8 +133,13 @@ impl Snapshot for NodeSnapshot {
         self.read_sample(selection, is_sampled, visit);
     }
 
-    fn list_deleted_windows(&self, filters: Option<&[&Filter]>) -> Vec<Window> {
-        self.shared.deleted_logs.list_windows(filters)
+    fn list_deleted_windows(&self, filters: &[&Filter]) -> Vec<Window> {
+        self.deletions.list_windows(filters, &self.shared.node)
+    }
+
+    fn list_deleted_content(&self, window: Window, filters: &[&Filter]) -> Vec<DeletedContent> {
+        let (node, scan_cache) = (&self.shared.node, &self.shared.scan_cache);
+        (self.deletions).list_content(window, filters, node, &self.files, scan_cache)
     }
 
     fn has_events_outside(&self, window: Window) -> bool {

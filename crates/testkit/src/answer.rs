@@ -284,7 +284,12 @@ impl NodeCoverage {
     pub fn list_losses(&self) -> impl Iterator<Item = &TimeRange> {
         self.gaps
             .iter()
-            .filter(|gap| !gap.has_reason("before_oldest_log"))
+            .filter(|gap| !gap.has_reason("before_oldest_log") && !gap.complete)
+    }
+
+    /// The `deleted` gaps, also those that leave the node `complete`.
+    pub fn list_deleted_gaps(&self) -> impl Iterator<Item = &TimeRange> {
+        self.gaps.iter().filter(|gap| gap.has_reason("deleted"))
     }
 }
 
@@ -299,6 +304,9 @@ pub struct TimeRange {
     pub path: Option<String>,
     pub round: Option<String>,
     pub detail: Option<String>,
+    /// A `deleted` gap that leaves its node `complete`.
+    #[serde(default)]
+    pub complete: bool,
 }
 
 impl TimeRange {

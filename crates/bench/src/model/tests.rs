@@ -294,6 +294,7 @@ fn claim_follows_the_frontier_and_the_round_of_a_gap() {
                 gaps,
                 services: Vec::new(),
                 assumed: Vec::new(),
+                deleted: Vec::new(),
                 last_seen: None,
             },
             None,
@@ -371,6 +372,7 @@ fn revision_over_the_budget_must_count_the_range_that_it_lists() {
         }],
         services: Vec::new(),
         assumed: Vec::new(),
+        deleted: Vec::new(),
         last_seen: None,
     };
     let get_verdict = |count| {

@@ -65,6 +65,7 @@ pub(super) fn add_unlisted_nodes(summary: &mut Summary, inventory: &Inventory) {
             gaps: vec![gap],
             services: Vec::new(),
             assumed: Vec::new(),
+            deleted: Vec::new(),
             last_seen: None,
         });
     }

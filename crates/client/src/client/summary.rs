@@ -332,6 +332,7 @@ mod tests {
             gaps: Vec::new(),
             services: Vec::new(),
             assumed: Vec::new(),
+            deleted: Vec::new(),
             last_seen: None,
         });
         let notes = TimelineNotes {

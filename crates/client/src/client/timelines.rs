@@ -17,6 +17,7 @@ use insitu_protocol::{NodeIndex, ResumeCursor, WireError};
 use insitu_query::Micros;
 use insitu_query::ids::IdFields;
 use insitu_query::pattern::Pattern;
+use insitu_query::time::Window;
 use std::collections::BTreeMap;
 use std::iter::repeat;
 use std::sync::Arc;
@@ -225,9 +226,15 @@ impl TimelineBuilder {
         });
         let has_late_line = (self.page.late_window)
             .is_some_and(|window| lines.iter().any(|line| window.contains(line.key.time)));
+        let extent = (lines.iter().map(|line| Window::at(line.key.time))).reduce(Window::unite);
+        let is_outside = |window: &Window| extent.is_some_and(|extent| !window.overlaps(extent));
+        let has_all_logs = match self.page.deleted_times.as_slice() {
+            [] => self.page.is_whole,
+            deleted_times => deleted_times.iter().all(is_outside),
+        };
         let (events, spans) = stitch_timeline(lines, &|node, time| self.get_clock(node, time));
         Trace {
-            is_whole: self.page.is_whole && !is_truncated && !has_late_line,
+            is_whole: has_all_logs && !is_truncated && !has_late_line,
             trace_id,
             certainty,
             reason,
@@ -315,6 +322,7 @@ mod tests {
                 logs_with_copies: Vec::new(),
             },
             is_whole: false,
+            deleted_times: Vec::new(),
             sample: None,
             cursor: Some(ResumeCursor::Trace {
                 match_time: 5,

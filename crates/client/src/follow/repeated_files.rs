@@ -57,6 +57,7 @@ mod tests {
             }],
             services: Vec::new(),
             assumed: Vec::new(),
+            deleted: Vec::new(),
             last_seen: None,
         };
         let coverage = Coverage {

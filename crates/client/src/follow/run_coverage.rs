@@ -215,6 +215,7 @@ mod tests {
                 gaps,
                 services: Vec::new(),
                 assumed: Vec::new(),
+                deleted: Vec::new(),
                 last_seen: None,
             }],
         };
@@ -253,6 +254,7 @@ mod tests {
             gaps: vec![gap],
             services: Vec::new(),
             assumed: Vec::new(),
+            deleted: Vec::new(),
             last_seen: None,
         };
         let excluded = NodeCoverage {

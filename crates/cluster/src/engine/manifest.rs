@@ -3,15 +3,17 @@
 //! Until the count is frozen, a node that misses a round leaves the pass with everything that it has sent. After that,
 //! it stays counted, and has a `fetch` gap.
 
+mod deleted_logs;
 mod resumption;
 mod snapshots;
 
 use super::plan::NodeScope;
-use super::planner::may_refute_absence;
 use crate::session::Session;
-use insitu_join::links::normalize_times;
+use deleted_logs::is_hole;
 use insitu_join::{ClockOffset, OffsetPeriod};
-use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
+use insitu_model::coverage::{
+    Coverage, DeletedContent, Gap, GapReason, NodeCoverage, NodeStatus, Round,
+};
 use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
 use insitu_protocol::statement::{get_timeline_window, is_administrative};
@@ -77,6 +79,8 @@ struct NodeState {
     file_digest: Option<FileDigest>,
     file_lengths: Vec<FileLength>,
     lacks_file_list: bool,
+    /// See [`NodeCoverage::deleted`].
+    deleted: Vec<DeletedContent>,
     deleted_times: Vec<Window>,
     deleted_step_times: Option<Vec<Window>>,
 }
@@ -268,6 +272,7 @@ impl Manifest {
             .widen(margin, margin);
         for (state, node) in self.nodes.iter_mut().zip(self.session.get_nodes()) {
             state.has_no_tuples &= is_retired_outside(node, window);
+            state.count_all_deleted_content();
         }
         self.has_hidden_tuples = self.has_hidden_lines;
     }
@@ -303,6 +308,12 @@ impl Manifest {
         self.has_lost_counted_node() || gaps.any(|gap| gap.round == Some(Round::Fetch))
     }
 
+    /// Whether a node has first reported a gap in a `join` round.
+    pub fn has_join_gaps(&self) -> bool {
+        let mut gaps = self.nodes.iter().flat_map(|state| &state.gaps);
+        gaps.any(|gap| gap.round == Some(Round::Join))
+    }
+
     /// Takes `node` out of the later rounds.
     pub fn remove_node(&mut self, node: NodeIndex, reason: GapReason) {
         let state = &mut self.nodes[node as usize];
@@ -329,6 +340,7 @@ impl Manifest {
         state.reported_frontier = report.frontier;
         state.clock_offset.clone_from(&report.clock_offset);
         state.ids = report.ids;
+        state.deleted = std::mem::take(&mut report.deleted);
         state.deleted_times = std::mem::take(&mut report.deleted_times);
         state.deleted_step_times = report.deleted_step_times.take();
         state.file_digest = report.file_digest;
@@ -448,7 +460,7 @@ impl Manifest {
         self.is_whole_window_searched() && self.nodes.iter().all(NodeState::is_complete)
     }
 
-    /// Whether a timeline has all events of its trace.
+    /// Whether a timeline has all events of its trace, outside [`Manifest::list_timeline_gaps`].
     pub fn has_whole_timelines(&self) -> bool {
         self.is_whole_window_searched()
             && self.nodes.iter().all(NodeState::has_all_events)
@@ -457,7 +469,7 @@ impl Manifest {
 
     /// Whether a join that starts now lacks any tuples, so that it can prove no absence.
     pub fn has_tuple_gaps(&self) -> bool {
-        let has_gap = |state: &NodeState| !state.has_no_tuples && !state.is_complete();
+        let has_gap = |state: &NodeState| !state.has_no_tuples && !state.has_all_tuples();
         self.frozen_tuple_gaps.unwrap_or_else(|| {
             self.has_hidden_tuples
                 || self.has_unlinked_tuples
@@ -466,26 +478,14 @@ impl Manifest {
         })
     }
 
-    /// See [`insitu_join::MatchContext::deleted_times`].
-    pub fn list_deleted_times(&self) -> Vec<Window> {
-        let statement = &self.session.leaf.statement;
-        // Any node's event can lengthen a trace, or be the pair that links an event of a negated step.
-        let needs_every_node = self.get_id_presence().has_keyless_events()
-            || statement
-                .get_pattern()
-                .is_some_and(|pattern| pattern.root.has_duration());
-        let states = (self.nodes.iter().zip(self.session.get_nodes())).filter(|(state, node)| {
-            !state.deleted_times.is_empty()
-                && (needs_every_node || may_refute_absence(statement, node))
-        });
-        normalize_times(
-            states
-                .flat_map(|(state, _)| match &state.deleted_step_times {
-                    Some(times) if !needs_every_node => times.clone(),
-                    _ => state.deleted_times.clone(),
-                })
-                .collect(),
-        )
+    /// Whether `--certain` has left out matches of any time, because a gap of the join has made them possible.
+    pub fn lacks_certain_matches(&self) -> bool {
+        let has_doubtful_matches = self.session.leaf.statement.has_absence()
+            || self.get_id_presence().has_keyless_events();
+        self.session.get_request().options.only_certain
+            && has_doubtful_matches
+            && !self.has_hidden_tuples
+            && self.has_tuple_gaps()
     }
 
     /// Whether every loss and gap came after the matches were counted, or is on a node that can have none.
@@ -614,6 +614,7 @@ impl Manifest {
             reason: reason.or(node.retired.map(|_| GapReason::Retired)),
             ranges: Vec::from_iter(range),
             gaps,
+            deleted: state.deleted.clone(),
             services: match status.is_failed() && self.session.leaf.statement.groups.is_none() {
                 true => self.session.resources.services.list_services(index),
                 false => Vec::new(),
@@ -732,12 +733,20 @@ impl NodeState {
             .all(|reason| reason == GapReason::BeforeOldestLog)
     }
 
-    /// Like [`Self::is_complete`], but an event may have been undecidable for a filter. The fetch still finds it.
+    /// Like [`Self::is_complete`], but for holes, which [`Manifest::list_deleted_times`] has.
+    fn has_all_tuples(&self) -> bool {
+        let mut gaps = self.gaps.iter().chain(&self.earlier_gaps);
+        self.loss.is_none()
+            && self.frontier.is_none()
+            && gaps.all(|gap| is_retention_gap(gap) || is_hole(gap))
+    }
+
+    /// Like [`Self::has_all_tuples`], but an event may have been undecidable for a filter. The fetch still finds it.
     fn has_all_events(&self) -> bool {
         let mut gaps = self.gaps.iter().chain(&self.earlier_gaps);
         self.loss.is_none()
             && self.frontier.is_none()
-            && gaps.all(|gap| is_retention_gap(gap) || gap.is_ambiguous_value())
+            && gaps.all(|gap| is_retention_gap(gap) || is_hole(gap) || gap.is_ambiguous_value())
     }
 
     fn is_pending(&self) -> bool {
@@ -755,6 +764,7 @@ pub(super) fn build_refused_coverage(
     let build_node = |node: &Node| NodeCoverage {
         services: Vec::new(),
         assumed: Vec::new(),
+        deleted: Vec::new(),
         last_seen: None,
         node: node.name.clone(),
         status: NodeStatus::Missing,

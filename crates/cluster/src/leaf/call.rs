@@ -61,7 +61,7 @@ impl NodeCall {
             let mut block = leaf.build_block(mode, &reply, report);
             for (_, report) in block.reports.iter_mut().filter(|_| mode != CallMode::Later) {
                 report.ids = leaf.get_id_presence(range);
-                leaf.report_deleted_times(report);
+                leaf.report_deleted_logs(report);
             }
             Ok(block)
         };

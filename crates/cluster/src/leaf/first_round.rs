@@ -349,7 +349,7 @@ impl<O: Operator> Scan<O> {
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;
-            leaf.report_deleted_times(report);
+            leaf.report_deleted_logs(report);
             report.files = leaf.build_file_report(result_window);
             leaf.record_files(result_window, report);
             report.ids = leaf.get_id_presence(Window {

@@ -7,6 +7,7 @@
 //! | `selections`, `encoding`, `trace_lines` | The tuples of a pattern, their batches, and the lines of traces |
 //! | `links`, `link_memory` | What it keeps to link the tuples that lack the key, and the budget for that |
 //! | `file_lists` | What a resumed query has lost of its first snapshot |
+//! | `deleted_logs` | The content that the node had listed and no longer has |
 //! | `snapshot_bounds` | Where that snapshot ended |
 //! | `late_lines` | What a node that the query reaches late leaves out |
 //! | `sharing` | The files that other nodes read too |
@@ -15,6 +16,7 @@
 
 mod call;
 mod copies;
+mod deleted_logs;
 mod encoding;
 mod file_lists;
 mod first_round;
@@ -209,31 +211,6 @@ impl Leaf {
             .lock()
             .get_or_insert_with(open_snapshot)
             .clone()
-    }
-
-    /// Adds the time of each deleted log to `report`, with the margin on both sides for the trace's other steps.
-    pub fn report_deleted_times(&self, report: &mut LeafReport) {
-        let Some(pattern) = self.statement.get_pattern() else {
-            return;
-        };
-        if !self.statement.has_absence() && !pattern.root.has_duration() {
-            return;
-        }
-        let options = &self.request.options;
-        let searched_window = self.get_searched_window();
-        let list_times = |filters| {
-            let windows = (self
-                .get_snapshot()
-                .list_deleted_windows(filters)
-                .into_iter())
-            .filter(|window| window.overlaps(searched_window))
-            .map(|window| window.widen(options.margin, options.margin.max(options.lookback)));
-            insitu_join::links::normalize_times(windows.collect())
-        };
-        let negated_steps = pattern.steps.iter().filter(|step| step.is_negated);
-        let filters = Vec::from_iter(negated_steps.map(|step| &step.filter));
-        report.deleted_step_times = Some(list_times(Some(&filters)));
-        report.deleted_times = list_times(None);
     }
 
     /// Lets the indexer read what `window` needs, once for all queries. A regex would have to read the log again.

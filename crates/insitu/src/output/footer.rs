@@ -55,6 +55,7 @@ pub fn build_footer(terminal: &Terminal, request: &Request, summary: &Summary) -
     }
     lines.push((PLAIN, describe_count(terminal, request, summary)));
     let nodes = describe_coverage(&summary.coverage)
+        + &describe_deleted_logs(terminal, &summary.coverage).unwrap_or_default()
         + &describe_retention(terminal, &summary.coverage).unwrap_or_default();
     let groups = summary
         .groups
@@ -339,6 +340,40 @@ fn describe_coverage(coverage: &Coverage) -> String {
         text += &format!("; {} excluded", format_count(excluded_count as u64));
     }
     text
+}
+
+/// Names the time of the `deleted` gaps, and their streams: holes first, and then the newest.
+fn describe_deleted_logs(terminal: &Terminal, coverage: &Coverage) -> Option<String> {
+    let mut gaps = Vec::new();
+    for node in &coverage.nodes {
+        let holes = node
+            .gaps
+            .iter()
+            .filter(|gap| gap.reason == GapReason::Deleted);
+        gaps.extend(holes.map(|gap| (true, gap.window, &gap.path, &node.node)));
+        let others = node.deleted.iter();
+        gaps.extend(others.map(|content| (false, content.window, &content.path, &node.node)));
+    }
+    let window = gaps.iter().map(|gap| gap.1).reduce(Window::unite)?;
+    gaps.sort_by_key(|&(is_hole, window, ..)| Reverse((is_hole, window.until)));
+    let mut streams = std::collections::HashSet::new();
+    gaps.retain(|&(_, _, path, node)| streams.insert((path, node)));
+    let names = gaps.iter().map(|(_, _, path, node)| {
+        let file_name = path.as_deref().and_then(|path| path.rsplit('/').next());
+        escape_text(&format!("{} on {node}", file_name.unwrap_or("logs"))).into_owned()
+    });
+    let end = terminal.format_time(window.until, 0);
+    let range = match window.since {
+        Micros::MIN => format!("before {end}"),
+        since => {
+            let start = terminal.format_time(since, 0);
+            format!("between {start} and {}", shorten_end(&start, &end))
+        }
+    };
+    Some(format!(
+        "; lines {range} were deleted ({})",
+        list_names(names, gaps.len())
+    ))
 }
 
 /// Names the streams that do not reach back to `--since`. Their nodes may have others that do.

@@ -371,13 +371,17 @@ fn deleted_log_affects_only_the_negated_steps_that_it_may_have_matched() {
     let charged = serde_json::json!({"msg": "charged", "trace_id": id, "service": "billing"});
     write_log(logs.path(), "shop", "app", [(0, started)].into_iter());
     write_log(logs.path(), "worker", "pod", [(1, charged)].into_iter());
+    let path = logs.path().join("worker/pod.log.1");
+    fs::rename(logs.path().join("worker/pod.log"), &path).unwrap();
+    let listening = serde_json::json!({"msg": "listening"});
+    write_log(logs.path(), "worker", "pod", [(2, listening)].into_iter());
     let mut cluster = start_cluster(logs.path());
     cluster.client.wait_until_indexed().unwrap();
     assert_eq!(
         count_matches(&cluster, "{started} and not {charged}"),
         (0, 0)
     );
-    fs::remove_file(logs.path().join("worker/pod.log")).unwrap();
+    fs::remove_file(path).unwrap();
     for is_restarted in [false, true] {
         if is_restarted {
             let state_path = cluster
@@ -397,13 +401,39 @@ fn deleted_log_affects_only_the_negated_steps_that_it_may_have_matched() {
             ("service:pod", 0),
             ("not service:app", 0),
             ("service:mail or charged", 0),
-            ("path:*pod.log", 0),
+            ("path:*pod.log.1", 0),
             ("service:mail charged", 1),
             ("path:*mail.log", 1),
         ] {
             let counts = count_matches(&cluster, &format!("{{started}} and not {{{filter}}}"));
             assert_eq!(counts, (1, expected_certain_count), "{filter}");
         }
+    }
+}
+
+#[test]
+fn live_log_may_get_any_service_just_before_its_deletion() {
+    let _machine = share_machine();
+    // In the second case, the last listed line is much older than the unlisted one.
+    for start in [FLEET_START, get_current_time()] {
+        let mut logs = ScriptedLogs::new(&["shop", "worker"]).unwrap();
+        logs.add_event("shop", start, 0, "started");
+        logs.add_event("worker", FLEET_START, 1, "listening");
+        logs.write_files().unwrap();
+        let cluster = start_cluster(logs.get_directory());
+        cluster.client.wait_until_indexed().unwrap();
+        let count_matches = |filter: &str| {
+            let query = Query {
+                settle: Some(0),
+                ..Query::traces(&format!("{{started}} and not {{{filter}}}"), ALL_TIME)
+            };
+            get_counts(&cluster.client.run_query(&query).unwrap().summary)
+        };
+        assert_eq!(count_matches("service:billing"), (1, 1));
+        // The agent cannot tell this from a deletion that follows a line of `billing`.
+        fs::remove_file(logs.get_log_path("worker")).unwrap();
+        assert_eq!(count_matches("service:billing"), (1, 0));
+        assert_eq!(count_matches("path:*mail.log"), (1, 1));
     }
 }
 

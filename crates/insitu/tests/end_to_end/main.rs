@@ -8,6 +8,7 @@ mod check;
 mod context_lines;
 mod copies;
 mod coverage;
+mod deleted_logs;
 mod errors;
 mod exports;
 mod fidelity;

@@ -4,7 +4,7 @@ use super::causes::JsonAnalysis;
 use super::{JsonTime, format_line_id, parse_line_id};
 use crate::aggregate::{AggregateSpec, GroupBy, SortOrder};
 use crate::causes::Analysis;
-use crate::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
+use crate::coverage::{Coverage, DeletedContent, Gap, GapReason, NodeCoverage, NodeStatus, Round};
 use crate::links::FieldOptions;
 use crate::record::{Count, Estimate, LineKey, Plan, Stats, Status, Summary};
 use crate::request::{Operation, Options, Request};
@@ -94,6 +94,9 @@ struct JsonGap {
     round: Option<Round>,
     #[serde(skip_serializing_if = "Option::is_none")]
     detail: Option<String>,
+    /// Set for a `deleted` gap that leaves its node complete.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    complete: bool,
 }
 
 impl JsonRange {
@@ -142,6 +145,11 @@ impl JsonCoverage {
             path,
             round,
             detail,
+            complete: false,
+        };
+        let convert_deleted = |content: &DeletedContent| JsonGap {
+            complete: true,
+            ..convert_gap(content.to_gap())
         };
         let nodes = coverage.nodes.into_iter().map(|node| JsonNodeCoverage {
             node: node.node,
@@ -152,7 +160,9 @@ impl JsonCoverage {
                 .into_iter()
                 .map(|range| JsonRange::new(range, end))
                 .collect(),
-            gaps: node.gaps.into_iter().map(convert_gap).collect(),
+            gaps: (node.gaps.into_iter().map(convert_gap))
+                .chain(node.deleted.iter().map(convert_deleted))
+                .collect(),
             services: node.services,
             assumed: node.assumed,
             last_seen: node.last_seen.map(JsonTime),
@@ -179,6 +189,7 @@ impl JsonCoverage {
                                path,
                                round,
                                detail,
+                               complete: _,
                            }| Gap {
             window: range.into_window(),
             reason,
@@ -186,7 +197,18 @@ impl JsonCoverage {
             round,
             detail,
         };
-        let nodes = self.nodes.into_iter().map(|node| NodeCoverage {
+        let convert_deleted = |gap: JsonGap| DeletedContent {
+            window: gap.range.into_window(),
+            path: gap.path,
+            is_hole: false,
+            may_match: true,
+        };
+        let nodes = self.nodes.into_iter().map(|mut node| NodeCoverage {
+            deleted: Vec::from_iter(
+                node.gaps
+                    .extract_if(.., |gap| gap.complete)
+                    .map(convert_deleted),
+            ),
             node: node.node,
             status: node.status,
             reason: node.reason,

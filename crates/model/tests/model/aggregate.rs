@@ -16,6 +16,7 @@ fn build_coverage(gaps: &[(i64, i64, GapReason)]) -> Coverage {
     let node = NodeCoverage {
         services: Vec::new(),
         assumed: Vec::new(),
+        deleted: Vec::new(),
         last_seen: None,
         node: "a".into(),
         status: NodeStatus::Partial,

@@ -52,6 +52,7 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
     let node = NodeCoverage {
         services: Vec::new(),
         assumed: Vec::new(),
+        deleted: Vec::new(),
         last_seen: None,
         node: "a".into(),
         status: NodeStatus::Partial,

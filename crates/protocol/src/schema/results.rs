@@ -1,7 +1,9 @@
 //! The tags of records and their coverage.
 
 use crate::{tag_enum, tag_struct};
-use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
+use insitu_model::coverage::{
+    Coverage, DeletedContent, Gap, GapReason, NodeCoverage, NodeStatus, Round,
+};
 use insitu_model::record::{
     Certainty, ClockCorrection, Count, Estimate, EventId, Line, LineContent, LineIds, LineKey,
     ListedFile, LogReadCause, NodeHealth, NodeReport, Part, Placement, Plan, Progress, Record,
@@ -196,6 +198,13 @@ tag_struct!(NodeCoverage {
     6: services,
     7: assumed,
     8: last_seen,
+    30: deleted,
+});
+tag_struct!(DeletedContent {
+    1: window,
+    2: path,
+    3: is_hole,
+    4: may_match,
 });
 tag_enum!(NodeStatus {
     1: Complete,

@@ -24,6 +24,8 @@ pub struct TimelinePage {
     pub matcher: Matcher,
     /// See [`insitu_model::record::Trace::is_whole`].
     pub is_whole: bool,
+    /// Not empty if only deleted logs keep `is_whole` false. A timeline that overlaps none of these times is then whole.
+    pub deleted_times: Vec<Window>,
     /// Set if the lines are only a sample of one trace's.
     pub sample: Option<SampledMatch>,
     /// Only the traces after it are returned.
@@ -48,6 +50,7 @@ tag_struct!(TimelinePage {
     8: line_groups,
     9: kept_groups,
     10: late_window,
+    30: deleted_times,
 });
 
 /// For a trace that is too large to fetch whole: one match among all its events.

@@ -5,6 +5,7 @@ use crate::query::lines::last_search::LastSearch;
 use crate::query::report::findings::Findings;
 use crate::query::scan::scanned_range::ScannedRange;
 use crate::shared::Shared;
+use crate::snapshot::deleted_logs::view::DeletionView;
 use crate::snapshot::layout::Layout;
 use crate::snapshot::log_file::{LogFile, group_by_segment};
 use foldhash::HashMap;
@@ -26,6 +27,7 @@ pub struct NodeSnapshot {
     pub files: Vec<LogFile>,
     /// Newest first.
     pub segments: Vec<SegmentUse>,
+    pub deletions: Arc<DeletionView>,
     pub fields: OnceLock<Arc<QueryFields>>,
     /// See [`Snapshot::allow_assumptions`]. The snapshots that replace this one share it.
     pub may_assume: Arc<AtomicBool>,
@@ -48,6 +50,7 @@ impl NodeSnapshot {
             listing: layout.listing,
             files: layout.files,
             segments,
+            deletions: Arc::new(layout.deletions),
             fields: OnceLock::new(),
             may_assume: Arc::default(),
             shared_identities: HashMap::default(),

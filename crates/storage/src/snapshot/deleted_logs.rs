@@ -1,28 +1,30 @@
-//! The times of the logs that one listing had and a later one lacks. No absence in those times is certain.
+//! The logs that one listing had and a later one lacks. Their times are `deleted` gaps, and no absence in them is certain.
+
+mod records;
+mod state_files;
+pub mod view;
 
 use crate::cache::scans::ScanCache;
 use crate::config::SourceConfig;
-use crate::snapshot::log_file::{LogFile, Part, hash_path};
+use crate::snapshot::log_file::{LogFile, hash_path};
+use crate::snapshot::stream::tail::Tail;
 use foldhash::{HashMap, HashSet};
-use insitu_logfiles::{Problem, SourcePaths};
+use insitu_logfiles::{Listing, SourcePaths};
+use insitu_model::store::Work;
 use insitu_query::Micros;
-use insitu_query::filter::{Filter, Predicate, Target};
-use insitu_query::time::{HOUR, SECOND, Window, get_current_time};
+use insitu_query::time::{DAY, Window, get_current_time};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use records::{DeletedLog, DeletionDetails, ListedLog, describe_files};
+use state_files::{SavedListing, load_deleted_logs, load_listing, save_deleted_logs, save_listing};
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
-use std::{fs, io};
 
-const STATE_FILE_NAME: &str = "deleted-logs-v1";
-/// Has the last listing, which shows the deletions while no agent runs.
-const LISTING_FILE_NAME: &str = "listed-logs-v1";
 /// Past this, the oldest entries become one that spans their times.
 const MAX_DELETED_COUNT: usize = 1024;
-/// An event that is dated this much after its file's last write is misdated, whatever its zone.
-const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
+/// A log that was idle for longer is assumed not to be written between its last listing and its deletion.
+const MAX_WRITER_IDLE_TIME: Micros = DAY;
 
 pub struct DeletedLogs {
     state: Mutex<State>,
@@ -32,86 +34,39 @@ pub struct DeletedLogs {
     source_patterns: Vec<BTreeSet<String>>,
 }
 
-#[derive(Default)]
 struct State {
     /// By generation ID.
     listed: HashMap<u64, ListedLog>,
-    deleted: Vec<DeletedLog>,
+    deleted: Arc<Vec<DeletedLog>>,
     is_dirty: bool,
     is_listing_dirty: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct SavedListing {
-    time: Micros,
-    source_patterns: Vec<BTreeSet<String>>,
-    logs: Vec<(u64, ListedLog)>,
+/// A file that no earlier listing had.
+struct NewFile {
+    /// `u64::MAX` if it is unknown.
+    length: u64,
+    /// It is read only if the file is shorter than a log with the same stream and first time.
+    last_time: Option<Micros>,
 }
 
-/// What a filter can still test of a deleted log's events.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct LogFields {
-    path: String,
-    /// Has the service of every listed event. `None` unless the index shows that.
-    services: Option<BTreeSet<Box<[u8]>>>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct ListedLog {
-    stream_hash: u64,
-    source_index: usize,
-    /// Uncompressed, if it is known.
-    length: Option<u64>,
-    #[serde(skip)]
-    fields: LogFields,
-    /// From the first event to the latest one that is known.
-    window: Window,
-    /// The end of `window`. Unindexed content may reach the modification time, or the start of the stream's next file.
-    content_until: Micros,
-    /// It is the newest of its stream, so it may have grown since `listed_at`.
-    is_live: bool,
-    #[serde(skip, default = "Instant::now")]
-    listed_at: Instant,
-    #[serde(skip, default = "Instant::now")]
-    first_listed_at: Instant,
-    /// [`SavedListing::time`], if no listing has had the file since.
-    saved_time: Option<Micros>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct DeletedLog {
-    generation_id: u64,
-    stream_hash: u64,
-    window: Window,
-    /// `None` if that was before the agent's start.
-    #[serde(skip)]
-    recorded_at: Option<Instant>,
-    /// See [`ListedLog::length`].
-    #[serde(skip)]
-    length: Option<u64>,
-    /// Stored after all entries, where earlier releases ignore it.
-    #[serde(skip)]
-    fields: Option<LogFields>,
-}
+/// A stream's hash and the time of a file's first event.
+type StartKey = (u64, Micros);
 
 impl DeletedLogs {
     pub fn open(state_directory: Option<&Path>, sources: &[SourceConfig]) -> DeletedLogs {
-        let listing_bytes =
-            state_directory.and_then(|directory| fs::read(directory.join(LISTING_FILE_NAME)).ok());
         let source_patterns = Vec::from_iter(sources.iter().map(list_patterns));
         let all_patterns = BTreeSet::from_iter(source_patterns.iter().flatten().cloned());
-        let mut saved: SavedListing =
-            postcard::from_bytes(&listing_bytes.unwrap_or_default()).unwrap_or_default();
-        // A file that only the config has dropped is not deleted.
-        saved.logs.retain_mut(|(_, log)| {
+        let mut saved = state_directory.and_then(load_listing).unwrap_or_default();
+        for (_, log) in &mut saved.logs {
             log.saved_time.get_or_insert(saved.time);
-            (saved.source_patterns.get(log.source_index))
-                .is_some_and(|patterns| patterns.is_subset(&all_patterns))
-        });
+            log.is_source_changed = (saved.source_patterns.get(log.source_index))
+                .is_none_or(|patterns| !patterns.is_subset(&all_patterns));
+        }
         DeletedLogs {
             state: Mutex::new(State {
                 listed: HashMap::from_iter(saved.logs),
-                deleted: state_directory.map(load_deleted_logs).unwrap_or_default(),
+                deleted: Arc::new(state_directory.map(load_deleted_logs).unwrap_or_default()),
                 is_listing_dirty: saved.source_patterns != source_patterns,
                 is_dirty: false,
             }),
@@ -120,103 +75,123 @@ impl DeletedLogs {
         }
     }
 
-    /// `files` are all those of a listing that began after `started`. It shows no deletion in a stream among its `problems`.
+    pub fn get_logs(&self) -> Arc<Vec<DeletedLog>> {
+        self.state.lock().deleted.clone()
+    }
+
+    /// Whether [`Self::record_listing`] may change the deleted logs for `listing`, which is of all access groups.
+    pub fn has_unrecorded_change(&self, listing: &Listing) -> bool {
+        let generations = (listing.streams.iter()).flat_map(|stream| &stream.generations);
+        let ids = HashSet::from_iter(generations.map(|generation| generation.id));
+        let state = self.state.lock();
+        ids.len() != state.listed.len() || state.listed.keys().any(|id| !ids.contains(id))
+    }
+
+    /// `files` are all those of `listing`, which began after `started`. It shows no deletion in a stream among its problems.
     pub fn record_listing(
         &self,
         files: &[LogFile],
-        problems: &[Problem],
+        listing: &Listing,
         started: Instant,
         scan_cache: &ScanCache,
+        work: &Arc<Work>,
     ) {
-        let unlisted_streams =
-            HashSet::from_iter(problems.iter().map(|problem| hash_path(&problem.path)));
         let mut listed = describe_files(files, scan_cache);
+        let new_files = self.describe_new_files(files, &listed, work);
+        let deselected_ids = self.list_deselected_ids(files, &listed);
         let state = &mut *self.state.lock();
         // A listing that began before a deletion was recorded does not show that the file has returned.
-        for log in state
-            .deleted
-            .iter()
-            .filter(|log| log.recorded_at >= Some(started))
-        {
+        for log in (state.deleted.iter()).filter(|log| log.recorded_at >= Some(started)) {
             listed.remove(&log.generation_id);
         }
-        let mut has_changed = false;
+        for id in deselected_ids {
+            state.listed.remove(&id);
+        }
+        let problems = listing.problems.iter();
+        let unlisted_streams = HashSet::from_iter(problems.map(|problem| hash_path(&problem.path)));
         // A concurrent listing may have added a file that is newer than `files`.
         let is_deleted = |id: &u64, log: &mut ListedLog| {
             !listed.contains_key(id)
                 && log.first_listed_at <= started
                 && !unlisted_streams.contains(&log.stream_hash)
         };
-        let mut unobserved_windows = HashMap::default();
-        let now = get_current_time();
-        for (generation_id, log) in state.listed.extract_if(is_deleted) {
-            let unobserved = match log.saved_time {
-                _ if !log.is_live => 0,
-                Some(since) => {
-                    unobserved_windows
-                        .insert(generation_id, Window::at(since).unite(Window::at(now)));
-                    now.saturating_sub(since).max(0)
-                }
-                None => started.saturating_duration_since(log.listed_at).as_micros() as Micros,
-            };
-            state.deleted.push(DeletedLog {
-                generation_id,
-                stream_hash: log.stream_hash,
-                length: log.length,
-                recorded_at: Some(Instant::now()),
-                window: Window {
-                    until: log.content_until.saturating_add(unobserved),
-                    ..log.window
-                },
-                // Without an agent, the file may have got any name and any lines.
-                fields: log.saved_time.is_none().then_some(log.fields),
-            });
-            has_changed = true;
-        }
-        let mut new_lengths = HashMap::default();
+        let missing_logs = Vec::from_iter(state.listed.extract_if(is_deleted));
+        let mut has_changed = !missing_logs.is_empty();
         for (id, mut log) in listed {
             match state.listed.get(&id) {
                 Some(known) => {
-                    log.first_listed_at = known.first_listed_at;
+                    log.keep_known_times(known);
                     state.is_listing_dirty |=
                         !known.is_live && (log.is_live || log.content_until > known.content_until);
                 }
-                None => {
-                    let length = new_lengths
-                        .entry((log.stream_hash, log.window.since))
-                        .or_default();
-                    *length = log.length.unwrap_or(u64::MAX).max(*length);
-                }
+                None => has_changed = true,
             }
             state.listed.insert(id, log);
         }
-        if has_changed || !new_lengths.is_empty() {
-            state.is_listing_dirty = true;
-            let deleted_count = state.deleted.len();
-            state.subtract_new_files(&new_lengths);
-            // A file that was idle in the saved listing may have been written later. That is moot if it was only rewritten.
-            let unobserved_logs = Vec::from_iter(state.deleted.iter().filter_map(|log| {
-                let window = unobserved_windows.remove(&log.generation_id)?;
-                Some(DeletedLog {
-                    window,
-                    ..log.clone()
-                })
-            }));
-            state.deleted.extend(unobserved_logs);
-            state.enforce_count_limit();
-            state.is_dirty |= has_changed || state.deleted.len() != deleted_count;
+        if !has_changed {
+            return;
         }
+        state.is_listing_dirty = true;
+        let mut deleted = Vec::clone(&state.deleted);
+        let mut is_dirty = !missing_logs.is_empty();
+        for (generation_id, log) in missing_logs {
+            deleted.extend(state.describe_deletion(generation_id, log, started));
+        }
+        let deleted_count = deleted.len();
+        deleted.retain(|log| !state.listed.contains_key(&log.generation_id));
+        is_dirty |= subtract_new_files(&mut deleted, &new_files) || deleted.len() != deleted_count;
+        enforce_count_limit(&mut deleted);
+        state.deleted = Arc::new(deleted);
+        state.is_dirty |= is_dirty;
     }
 
-    /// Of all deleted logs, or of those that may have matched one of `filters`.
-    pub fn list_windows(&self, filters: Option<&[&Filter]>) -> Vec<Window> {
-        let may_match = |log: &&DeletedLog| {
-            (filters.zip(log.fields.as_ref())).is_none_or(|(filters, fields)| {
-                filters.iter().any(|filter| fields.may_match(filter))
-            })
-        };
+    /// The longest of those with the same key. It holds no lock while it reads a file.
+    fn describe_new_files(
+        &self,
+        files: &[LogFile],
+        listed: &HashMap<u64, ListedLog>,
+        work: &Arc<Work>,
+    ) -> HashMap<StartKey, NewFile> {
         let state = self.state.lock();
-        Vec::from_iter(state.deleted.iter().filter(may_match).map(|log| log.window))
+        let is_new = |file: &&LogFile| !state.listed.contains_key(&file.content.generation.id);
+        let mut files = Vec::from_iter(files.iter().filter(is_new));
+        if files.is_empty() {
+            return HashMap::default();
+        }
+        let deleted_logs = state.deleted.iter().filter_map(|log| log.listed.as_deref());
+        let missing_logs = (state.listed.iter()).filter(|(id, _)| !listed.contains_key(id));
+        let old_logs = deleted_logs.chain(missing_logs.map(|(_, log)| log));
+        let old_lengths = HashMap::from_iter(old_logs.map(|log| (get_start_key(log), log.length)));
+        drop(state);
+        files.sort_by_key(|file| file.content.generation.length.unwrap_or(u64::MAX));
+        let describe_file = |file: &LogFile| {
+            let log = &listed[&file.content.generation.id];
+            let (key, length) = (get_start_key(log), log.length.unwrap_or(u64::MAX));
+            let is_shorter = old_lengths.get(&key).is_some_and(|&old| Some(length) < old);
+            let tail = is_shorter.then(|| Tail::read(&file.content, log.length, work));
+            let last_time = tail.and_then(|tail| tail.ok()?.max_time);
+            (key, NewFile { length, last_time })
+        };
+        HashMap::from_iter(files.into_iter().map(describe_file))
+    }
+
+    /// The stored logs that `files` lack only because the config no longer selects them.
+    fn list_deselected_ids(&self, files: &[LogFile], listed: &HashMap<u64, ListedLog>) -> Vec<u64> {
+        let state = self.state.lock();
+        let candidates = (state.listed.iter())
+            .filter(|(id, log)| log.is_source_changed && !listed.contains_key(id));
+        let candidates = Vec::from_iter(candidates.map(|(id, log)| (*id, log.clone())));
+        drop(state);
+        let is_deselected =
+            |log: &ListedLog| match log.fields.as_ref().and_then(|it| it.path.as_ref()) {
+                Some(path) => {
+                    std::fs::metadata(path).is_ok_and(|metadata| metadata.len() > 0)
+                        && files.iter().all(|file| file.get_path() != *path)
+                }
+                None => (listed.values()).all(|other| other.stream_hash != log.stream_hash),
+            };
+        let candidates = candidates.into_iter().filter(|(_, log)| is_deselected(log));
+        Vec::from_iter(candidates.map(|(id, _)| id))
     }
 
     /// Also stores an unchanged listing, since its time bounds what a file may get before the next start.
@@ -240,12 +215,8 @@ impl DeletedLogs {
         drop(state);
         // In this order, a crash between the two writes loses no deletion.
         let write_files = || {
-            if let Some(deleted) = &deleted {
-                let fields = Vec::from_iter(deleted.iter().map(|log| &log.fields));
-                write_state(&directory, STATE_FILE_NAME, &(deleted, fields))?;
-            }
-            (listing.iter())
-                .try_for_each(|listing| write_state(&directory, LISTING_FILE_NAME, listing))
+            (deleted.iter()).try_for_each(|logs| save_deleted_logs(&directory, logs))?;
+            (listing.iter()).try_for_each(|listing| save_listing(&directory, listing))
         };
         if let Err(error) = write_files() {
             tracing::debug!(%error, "cannot store the times of deleted logs");
@@ -256,36 +227,120 @@ impl DeletedLogs {
     }
 }
 
-impl LogFields {
-    fn from_file(file: &LogFile) -> LogFields {
-        let list_services = || {
-            let mut services = BTreeSet::from([file.get_fields().service.as_bytes()]);
-            for part in &file.parts {
-                let Part::Indexed(extent) = part else {
-                    return None;
-                };
-                let names = extent.segment.header.summary.services.as_ref()?;
-                services.extend(names.iter().map(|name| &**name));
-            }
-            Some(services.into_iter().map(Box::from).collect())
+impl State {
+    /// One entry for the times of `log`, and one for the time since its last listing if it may have been written then.
+    /// `started` is the start of the listing that lacks it.
+    fn describe_deletion(
+        &self,
+        generation_id: u64,
+        mut log: ListedLog,
+        started: Instant,
+    ) -> Vec<DeletedLog> {
+        let now = get_current_time();
+        let unlisted_duration = match log.saved_time {
+            _ if !log.is_live => 0,
+            Some(saved_time) => now.saturating_sub(saved_time).max(0),
+            None => started.saturating_duration_since(log.listed_at).as_micros() as Micros,
         };
-        LogFields {
-            path: file.get_fields().path.clone(),
-            services: list_services(),
+        let window = Window {
+            until: log.content_until.saturating_add(unlisted_duration),
+            ..log.window
+        };
+        if window.since >= window.until {
+            return Vec::new();
         }
-    }
-
-    fn may_match(&self, filter: &Filter) -> bool {
-        let mut decide = |Predicate { target, test }: &Predicate| match target {
-            Target::Path => Some(test.matches(self.path.as_bytes())),
-            Target::Service => {
-                let mut services = self.services.as_ref()?.iter();
-                services.all(|name| !test.matches(name)).then_some(false)
-            }
-            _ => None,
+        // Past its known events, the log cannot have reached further than the start of its stream's next file.
+        let known_until = log.window.until.min(window.until);
+        let next_starts = (self.listed.values())
+            .filter(|other| {
+                other.stream_hash == log.stream_hash && other.window.since >= known_until
+            })
+            .map(|other| other.window.since);
+        let lost_window = Window {
+            until: next_starts.fold(window.until, Micros::min),
+            ..window
         };
-        filter.evaluate(&mut decide) != Some(false)
+        let mut fields = log.fields.take();
+        if let Some(fields) = fields.as_mut().filter(|_| log.saved_time.is_some()) {
+            fields.path = None;
+        }
+        let may_have_writer = log.is_live
+            && (log.saved_time.is_some()
+                || now.saturating_sub(log.modified) < MAX_WRITER_IDLE_TIME);
+        let mut deleted = DeletedLog {
+            generation_id,
+            stream_hash: log.stream_hash,
+            window,
+            recorded_at: Some(Instant::now()),
+            listed: Some(Box::new(log)),
+            details: DeletionDetails {
+                fields,
+                ..DeletionDetails::default()
+            },
+        };
+        let unlisted = may_have_writer.then(|| DeletedLog {
+            window: Window::at(now).widen(unlisted_duration, 0),
+            ..deleted.clone()
+        });
+        deleted.details.lost_window = Some(lost_window);
+        Vec::from_iter([deleted].into_iter().chain(unlisted))
     }
+}
+
+fn get_start_key(log: &ListedLog) -> StartKey {
+    (log.stream_hash, log.window.since)
+}
+
+/// A rewrite gives the same events a new generation. One that starts at another time, or is shorter, may lack any of
+/// them. Returns whether any entry has changed.
+fn subtract_new_files(
+    deleted: &mut Vec<DeletedLog>,
+    new_files: &HashMap<StartKey, NewFile>,
+) -> bool {
+    let mut has_changed = false;
+    deleted.retain_mut(|log| {
+        let key =
+            (log.listed.as_deref()).map_or((log.stream_hash, log.window.since), get_start_key);
+        let Some(file) = new_files.get(&key) else {
+            return true;
+        };
+        has_changed = true;
+        let Some(listed) =
+            (log.listed.as_deref()).filter(|listed| Some(file.length) < listed.length)
+        else {
+            return false;
+        };
+        log.details.is_start_kept = true;
+        log.details.lost_window = log
+            .details
+            .lost_window
+            .and_then(|window| match file.last_time {
+                Some(time) if time + 1 < listed.window.until.min(window.until) => Some(Window {
+                    since: time + 1,
+                    ..window
+                }),
+                // An edit has kept the last known event.
+                Some(time) if time <= listed.content_until => None,
+                // The file has grown again, which hides where it was cut.
+                _ => Some(window),
+            });
+        true
+    });
+    has_changed
+}
+
+fn enforce_count_limit(deleted: &mut Vec<DeletedLog>) {
+    if deleted.len() <= MAX_DELETED_COUNT {
+        return;
+    }
+    deleted.sort_by_key(|log| log.window.until);
+    let mut merged = DeletedLog::from_window(deleted[0].window);
+    for log in deleted.drain(..=deleted.len() - MAX_DELETED_COUNT) {
+        merged.window = merged.window.unite(log.window);
+        let lost_windows = [merged.details.lost_window, log.details.lost_window];
+        merged.details.lost_window = lost_windows.into_iter().flatten().reduce(Window::unite);
+    }
+    deleted.push(merged);
 }
 
 fn list_patterns(source: &SourceConfig) -> BTreeSet<String> {
@@ -293,118 +348,4 @@ fn list_patterns(source: &SourceConfig) -> BTreeSet<String> {
         SourcePaths::Globs(globs) => globs.iter().cloned().collect(),
         SourcePaths::Directory(path) => [path.to_string_lossy().into_owned()].into(),
     }
-}
-
-/// A file that cannot be read or decoded stands for a deleted log of all times up to its last write.
-fn load_deleted_logs(directory: &Path) -> Vec<DeletedLog> {
-    let path = directory.join(STATE_FILE_NAME);
-    let Ok(metadata) = fs::metadata(&path) else {
-        return Vec::new();
-    };
-    let logs = fs::read(&path)
-        .ok()
-        .and_then(|bytes| decode_deleted_logs(&bytes));
-    logs.unwrap_or_else(|| {
-        tracing::warn!(path = %path.display(), "cannot read the times of deleted logs, so no earlier absence is certain");
-        vec![DeletedLog {
-            generation_id: 0,
-            stream_hash: 0,
-            window: Window {
-                since: Micros::MIN,
-                until: metadata.mtime().saturating_add(1).saturating_mul(SECOND),
-            },
-            recorded_at: None,
-            length: None,
-            fields: None,
-        }]
-    })
-}
-
-fn decode_deleted_logs(bytes: &[u8]) -> Option<Vec<DeletedLog>> {
-    let (mut logs, rest) = postcard::take_from_bytes::<Vec<DeletedLog>>(bytes).ok()?;
-    let fields: Vec<Option<LogFields>> = postcard::from_bytes(rest).unwrap_or_default();
-    for (log, fields) in logs.iter_mut().zip(fields) {
-        log.fields = fields;
-    }
-    Some(logs)
-}
-
-impl State {
-    /// A file can return, and a rewrite gives the same events a new generation. One that starts at another time, or is
-    /// shorter, may lack any of them. `new_lengths` is by stream hash and first time.
-    fn subtract_new_files(&mut self, new_lengths: &HashMap<(u64, Micros), u64>) {
-        self.deleted.retain(|log| {
-            let new_length = new_lengths.get(&(log.stream_hash, log.window.since));
-            new_length.is_none_or(|&length| Some(length) < log.length)
-                && log.window.since < log.window.until
-                && !self.listed.contains_key(&log.generation_id)
-        });
-    }
-
-    fn enforce_count_limit(&mut self) {
-        let excess_count = self.deleted.len().saturating_sub(MAX_DELETED_COUNT);
-        self.deleted.sort_by_key(|log| log.window.until);
-        let excess = self.deleted.drain(..excess_count).map(|log| log.window);
-        if let Some(window) = excess.reduce(Window::unite) {
-            self.deleted[0] = DeletedLog {
-                generation_id: 0,
-                stream_hash: 0,
-                recorded_at: None,
-                fields: None,
-                length: None,
-                window: window.unite(self.deleted[0].window),
-            };
-        }
-    }
-}
-
-fn describe_files(files: &[LogFile], scan_cache: &ScanCache) -> HashMap<u64, ListedLog> {
-    let now = Instant::now();
-    let mut listed = HashMap::default();
-    for files in files.chunk_by(|left, right| left.stream_index == right.stream_index) {
-        let stream_hash = hash_path(&files[0].get_stream().path);
-        for (index, file) in files.iter().enumerate() {
-            let generation = &file.content.generation;
-            let known = file.get_known_window(scan_cache);
-            let next_time = files.get(index + 1).and_then(|next| next.head.first_time);
-            let log = ListedLog {
-                stream_hash,
-                source_index: generation.source_index,
-                fields: LogFields::from_file(file),
-                saved_time: None,
-                length: generation.length,
-                window: Window {
-                    since: file.head.first_time.unwrap_or(known.since),
-                    ..known
-                },
-                content_until: match file.get_unindexed_length() {
-                    0 => known.until,
-                    _ => known
-                        .until
-                        .max(generation.modified.min(next_time.unwrap_or(Micros::MAX))),
-                }
-                .min(generation.modified.saturating_add(MAX_TIMESTAMP_LEAD)),
-                is_live: index + 1 == files.len(),
-                listed_at: now,
-                first_listed_at: now,
-            };
-            listed.insert(generation.id, log);
-        }
-    }
-    listed
-}
-
-fn write_state(directory: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
-    let path = directory.join(name);
-    let temporary_path = path.with_extension("new");
-    fs::create_dir_all(directory)?;
-    fs::write(
-        &temporary_path,
-        postcard::to_vec(value).map_err(io::Error::other)?,
-    )?;
-    if name == STATE_FILE_NAME {
-        // A file that a power loss has emptied would cost all earlier absences their certainty.
-        fs::File::open(&temporary_path)?.sync_data()?;
-    }
-    fs::rename(temporary_path, path)
 }

@@ -7,6 +7,7 @@ use super::stream::order::{StreamPosition, order_files};
 use super::stream::repeated_hour::choose_pass;
 use crate::content::Content;
 use crate::shared::Shared;
+use crate::snapshot::deleted_logs::view::DeletionView;
 use crate::snapshot::log_file::{LogFile, Part, hash_path, split_content};
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
@@ -25,6 +26,7 @@ pub struct Layout {
     pub listing: Arc<Listing>,
     /// By stream, and then oldest first.
     pub files: Vec<LogFile>,
+    pub deletions: DeletionView,
 }
 
 impl Layout {
@@ -42,7 +44,15 @@ impl Layout {
         // The index is taken first, so that it covers no byte past a listed length.
         let segments = shared.index.get_segments();
         let (time, started) = (get_current_time(), Instant::now());
-        let mut listing = shared.list_files(groups);
+        let mut listing = shared.list_files(None);
+        let has_all_files = groups.is_none() && bounds.is_none();
+        // Only a layout of all files can record their changes.
+        if !has_all_files && shared.deleted_logs.has_unrecorded_change(&listing) {
+            Layout::create(shared, None, work);
+        }
+        if let Some(groups) = groups {
+            listing.limit_to_groups(groups);
+        }
         if let Some(bounds) = bounds {
             apply_bounds(&mut listing, bounds);
         }
@@ -113,12 +123,13 @@ impl Layout {
             let stream_files = &mut files[first_index..];
             order_files(stream_files, first_index, stream, &shared.scan_cache, work);
         }
-        if groups.is_none() && bounds.is_none() {
+        if has_all_files {
             (shared.deleted_logs).record_listing(
                 &files,
-                &listing.problems,
+                &listing,
                 started,
                 &shared.scan_cache,
+                work,
             );
             if shared.indexer.is_none() {
                 shared.deleted_logs.save_state();
@@ -128,6 +139,15 @@ impl Layout {
             time,
             listing,
             files,
+            deletions: DeletionView {
+                logs: shared.deleted_logs.get_logs(),
+                groups: groups.map(<[String]>::to_vec),
+                resumed_ids: bounds
+                    .into_iter()
+                    .flat_map(SnapshotBounds::keys)
+                    .copied()
+                    .collect(),
+            },
         }
     }
 }

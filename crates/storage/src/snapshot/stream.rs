@@ -6,6 +6,6 @@ pub mod continuation;
 pub mod order;
 pub mod repeated_hour;
 pub mod split_line;
-mod tail;
+pub mod tail;
 pub mod undated;
 pub mod zone_check;

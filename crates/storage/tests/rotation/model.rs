@@ -41,6 +41,7 @@ enum Action {
     FinishCopy,
     DiscardLiveFile,
     DeleteOldestFile,
+    DeleteRotation,
     RestoreFile,
     Restart,
     RestartWithDamagedIndex,
@@ -49,7 +50,7 @@ enum Action {
     QueryHeldSnapshot,
 }
 
-const WEIGHTED_ACTIONS: [(Action, u32); 17] = [
+const WEIGHTED_ACTIONS: [(Action, u32); 18] = [
     (Action::Write, 24),
     (Action::WriteBurst, 2),
     (Action::WriteFragment, 3),
@@ -61,6 +62,7 @@ const WEIGHTED_ACTIONS: [(Action, u32); 17] = [
     (Action::FinishCopy, 8),
     (Action::DiscardLiveFile, 1),
     (Action::DeleteOldestFile, 2),
+    (Action::DeleteRotation, 1),
     (Action::RestoreFile, 1),
     (Action::Restart, 2),
     (Action::RestartWithDamagedIndex, 1),
@@ -83,6 +85,8 @@ struct Run {
     next_number: u64,
     /// The ID that each event had when it was first returned, by its time.
     ids: BTreeMap<i64, EventId>,
+    /// By log: the numbers of the events that a snapshot of the open store has had.
+    listed_numbers: [BTreeSet<u64>; 2],
     history: Vec<String>,
 }
 
@@ -106,6 +110,7 @@ impl Run {
             random,
             next_number: 0,
             ids: BTreeMap::new(),
+            listed_numbers: Default::default(),
             history,
         }
     }
@@ -135,9 +140,10 @@ impl Run {
             Action::FinishCopy => log.finish_copy(),
             Action::DiscardLiveFile => log.discard_live_file(random.random()),
             Action::DeleteOldestFile => log.delete_oldest_file(),
+            Action::DeleteRotation => log.delete_rotation(random),
             Action::RestoreFile => log.restore_file(random),
             Action::Restart | Action::RestartWithDamagedIndex => {
-                self.held = None;
+                (self.held, self.listed_numbers) = Default::default();
                 self.node.close_store();
                 let damage_seed = random.random();
                 if matches!(action, Action::RestartWithDamagedIndex) {
@@ -150,9 +156,11 @@ impl Run {
                     .held
                     .take()
                     .filter(|_| matches!(action, Action::QueryHeldSnapshot));
-                let held = held.unwrap_or_else(|| HeldSnapshot {
-                    snapshot: self.node.open_snapshot(),
-                    events: self.list_events(),
+                let held = held.unwrap_or_else(|| {
+                    let snapshot = self.node.open_snapshot();
+                    self.check_deleted_content(&*snapshot);
+                    let events = self.list_events();
+                    HeldSnapshot { snapshot, events }
                 });
                 self.check_queries(&held);
                 self.held = Some(held);
@@ -169,6 +177,36 @@ impl Run {
             .collect();
         events.sort_by_key(|event| event.number);
         events
+    }
+
+    /// Each lost event that was listed lies in deleted content, which is a hole if an older event remains. No deleted
+    /// content starts at an event that remains, and rotation and retention leave no hole.
+    fn check_deleted_content(&mut self, snapshot: &dyn Snapshot) {
+        let all_contents = snapshot.list_deleted_content(Window::ALL, &[]);
+        for (log, listed_numbers) in self.logs.iter().zip(&mut self.listed_numbers) {
+            let contents = (all_contents.iter())
+                .filter(|content| content.path.as_deref() == log.path.to_str());
+            let contents = Vec::from_iter(contents);
+            let on_disk = BTreeSet::from_iter(log.list_events().map(|event| event.number));
+            for &number in listed_numbers.difference(&on_disk) {
+                let is_hole = on_disk.first().is_some_and(|&oldest| oldest < number);
+                assert!(
+                    (contents.iter())
+                        .any(|content| content.window.contains(get_event_time(number))
+                            && content.is_hole == is_hole),
+                    "event {number} with is_hole = {is_hole} is not in {contents:?}"
+                );
+            }
+            for content in &contents {
+                assert!(log.has_hole || !content.is_hole, "{content:?}");
+                let mut times = log.list_events().map(ModelEvent::get_time);
+                assert!(
+                    times.all(|time| time != content.window.since),
+                    "{content:?} exists"
+                );
+            }
+            listed_numbers.extend(on_disk);
+        }
     }
 
     fn check_queries(&mut self, held: &HeldSnapshot) {

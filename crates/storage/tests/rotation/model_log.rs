@@ -76,7 +76,9 @@ enum Unfinished {
 }
 
 pub struct ModelLog {
-    path: PathBuf,
+    pub path: PathBuf,
+    /// Some file other than the oldest has been deleted or emptied.
+    pub has_hole: bool,
     /// The live file first. A file's index is its number on disk.
     files: Vec<ModelFile>,
     unfinished: Option<Unfinished>,
@@ -89,6 +91,7 @@ impl ModelLog {
         append(&path, b"");
         ModelLog {
             path,
+            has_hole: false,
             files: vec![ModelFile::default()],
             unfinished: None,
             has_fragment: false,
@@ -215,6 +218,17 @@ impl ModelLog {
         }
         File::create(&self.path).unwrap();
         (self.files[0], self.has_fragment) = (ModelFile::default(), false);
+        self.has_hole = true;
+    }
+
+    /// Deletes any rotation's content. An empty file keeps its number.
+    pub fn delete_rotation(&mut self, random: &mut SmallRng) {
+        self.finish_copy();
+        if let Some(index) = (1..self.files.len()).choose(random) {
+            fs::remove_file(self.get_path(index)).unwrap();
+            (self.files[index], self.has_hole) = (ModelFile::default(), true);
+            append(&self.get_path(index), b"");
+        }
     }
 
     pub fn delete_oldest_file(&mut self) {

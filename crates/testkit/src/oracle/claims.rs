@@ -9,7 +9,14 @@ use std::ops::Range;
 
 /// The reasons for which a node reports content that it has read in part, or with `inventory`, nodes that the
 /// query has left out.
-const CONTENT_REASONS: [&str; 5] = ["unreadable", "damaged", "gone", "ambiguous", "inventory"];
+const CONTENT_REASONS: [&str; 6] = [
+    "unreadable",
+    "damaged",
+    "gone",
+    "deleted",
+    "ambiguous",
+    "inventory",
+];
 
 /// The agents' default `clock_skew`, and 100 ms for the measurement of a query's start.
 const MAX_DEFAULT_LATENESS: Micros = SECOND * 6 / 10;
@@ -178,6 +185,12 @@ impl Claims {
         gaps.filter(|gap| gap.overlaps(window))
     }
 
+    /// Whether a `deleted` gap of any node overlaps `window`.
+    pub fn has_deleted_gap(&self, window: &Range<Micros>) -> bool {
+        let mut gaps = self.nodes.iter().flat_map(NodeCoverage::list_deleted_gaps);
+        gaps.any(|gap| gap.overlaps(window))
+    }
+
     pub fn describe_event(&self, event: &KnownEvent) -> String {
         format!(
             "{event:?} of {:?}",
@@ -216,6 +229,11 @@ fn check_node(node: &NodeCoverage, window: Range<Micros>) -> Result<()> {
             "a range overlaps a gap: {node:?}"
         );
     }
+    require!(
+        (node.gaps.iter()).all(|gap| !gap.complete || gap.has_reason("deleted")),
+        Coverage,
+        "a gap other than `deleted` leaves the node complete: {node:?}"
+    );
     let mut end = window.start;
     let entries = || node.ranges.iter().chain(&node.gaps);
     while let Some(entry) = entries().find(|entry| entry.contains(end)) {

@@ -88,7 +88,12 @@ pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Resul
             "a final summary has {node:?}"
         );
     }
-    let has_gaps = !summary.coverage.nodes.iter().all(NodeCoverage::is_covered);
+    // A `deleted` gap affects only the timelines of its time.
+    let has_gaps = summary.coverage.nodes.iter().any(|node| {
+        let has_only_holes = node.status == NodeStatus::Partial
+            && node.list_losses().all(|gap| gap.has_reason("deleted"));
+        !node.is_covered() && !has_only_holes
+    });
     // A coordinator may fail between its timelines and its summary. Only that makes a count inexact although every
     // gap is one of the fetch, except in a lookup, whose count depends on the fetch.
     let mut gaps = (summary.coverage.nodes.iter()).flat_map(NodeCoverage::list_losses);
@@ -117,6 +122,21 @@ pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Resul
             "the timeline of {} looks whole although a node has a gap",
             trace.trace_id
         );
+        let times = trace.events.iter().map(|line| line.time);
+        let overlaps_deleted_gap = |reach: Micros| {
+            let extent = times.clone().min().zip(times.clone().max());
+            let mut gaps =
+                (summary.coverage.nodes.iter()).flat_map(NodeCoverage::list_deleted_gaps);
+            gaps.any(|gap| {
+                extent.is_none_or(|(first, last)| gap.overlaps(&(first - reach..last + reach + 1)))
+            })
+        };
+        require!(
+            trace.whole == Some(false) || !overlaps_deleted_gap(0) || may_precede_gaps,
+            Flags,
+            "the timeline of {} looks whole although a deleted log overlaps it",
+            trace.trace_id
+        );
         // Only a node that the query has reached late has searched the time of such a line.
         let has_late_line = trace.events.iter().any(|line| late_ids.contains(&*line.id))
             || trace
@@ -124,7 +144,10 @@ pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Resul
                 .iter()
                 .any(|shared| late_ids.contains(&*shared.id));
         require!(
-            trace.whole != Some(false) || status != Status::Complete || has_late_line,
+            trace.whole != Some(false)
+                || status != Status::Complete
+                || has_late_line
+                || overlaps_deleted_gap(query.lookback.max(SECOND)),
             Flags,
             "the timeline of {} is not whole in a complete result",
             trace.trace_id

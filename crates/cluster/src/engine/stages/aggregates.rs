@@ -8,6 +8,7 @@ use insitu_model::aggregate::{Aggregate, AggregateSpec, Row};
 use insitu_model::coverage::{Coverage, GapReason};
 use insitu_model::record::Record;
 use insitu_protocol::runtime::{JobKind, run_blocking};
+use insitu_query::time::Window;
 
 /// A row and the allocations of its group.
 const ROW_BYTES: usize = size_of::<Row>() + 128;
@@ -69,16 +70,30 @@ fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
         if !statement.fields.ids.has_trace_key() {
             before = insitu_query::Micros::MAX;
         }
-        let gaps = coverage.nodes.iter_mut().flat_map(|node| &mut node.gaps);
-        // A budget gives all nodes a later start, with its own lookback and margin.
-        for gap in gaps.filter(|gap| gap.reason != GapReason::Budget) {
-            gap.window = (gap.window).widen(
+        let has_keyless_events = pass.manifest.get_id_presence().has_keyless_events();
+        let widen_window = |window: Window| {
+            let window = window.widen(
                 before.max(options.margin),
                 after.max(options.margin).max(options.lookback),
             );
             // A pair may lie another margin away from the event that it links.
-            if pass.manifest.get_id_presence().has_keyless_events() {
-                gap.window = gap.window.widen(options.margin, options.margin);
+            match has_keyless_events {
+                true => window.widen(options.margin, options.margin),
+                false => window,
+            }
+        };
+        let lacks_matches = pass.manifest.lacks_certain_matches();
+        for node in &mut coverage.nodes {
+            for gap in &mut node.gaps {
+                gap.window = match gap.reason {
+                    _ if lacks_matches => Window::ALL,
+                    // A budget gives all nodes a later start, with its own lookback and margin.
+                    GapReason::Budget => gap.window,
+                    _ => widen_window(gap.window),
+                };
+            }
+            for content in &mut node.deleted {
+                content.window = widen_window(content.window);
             }
         }
     }

@@ -539,8 +539,9 @@ async fn run_owners(
             return Ok(Err(reason));
         }
     }
-    // Only the owners' replies say that an ID is a constant.
+    // Only the owners' replies say that an ID is a constant, or that a file of pairs is unreadable.
     pass.calls.last_link_round = (!pass.manifest.has_unlinked_tuples()
+        && !pass.manifest.has_join_gaps()
         && pass.manifest.deferred_constant != Some(true))
     .then_some((request, template.link_set));
     Ok(Ok((template.link_set, sources)))

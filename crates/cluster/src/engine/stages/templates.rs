@@ -7,7 +7,7 @@ use crate::operators::count_templates::CountTemplates;
 use crate::operators::find_lines::CompactKey;
 use crate::resources::find_node;
 use insitu_model::causes::templates::{TemplateRow, TemplateStats};
-use insitu_model::coverage::{Coverage, GapReason};
+use insitu_model::coverage::{Coverage, GapReason, NodeCoverage};
 use insitu_model::record::{Line, LineKey, Record};
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_query::Micros;
@@ -125,7 +125,15 @@ fn find_common_doubt(coverage: &Coverage, before: Window) -> Option<String> {
         (node.gaps.iter())
             .any(|gap| gap.reason != GapReason::BeforeOldestLog && gap.window.overlaps(before))
     });
-    incomplete.map(|node| format!("the earlier logs of {} are not covered", node.node))
+    let has_deleted_stream = |node: &&NodeCoverage| {
+        // The oldest end of a stream that remains is like any other start of a log.
+        let is_remaining =
+            |path: &Option<String>| path.is_some() && node.gaps.iter().any(|gap| gap.path == *path);
+        (node.deleted.iter())
+            .any(|content| content.window.overlaps(before) && !is_remaining(&content.path))
+    };
+    let node = incomplete.or_else(|| coverage.nodes.iter().find(has_deleted_stream));
+    node.map(|node| format!("the earlier logs of {} are not covered", node.node))
 }
 
 async fn read_examples(

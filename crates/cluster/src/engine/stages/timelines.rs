@@ -83,7 +83,7 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
     let has_lines = reply.output.byte_count > 0;
     (winners.iter_mut())
         .for_each(|winner| winner.verdict = get_lookup_verdict(reply.output.is_unpaired));
-    exclude_retired_nodes(
+    exclude_distant_gaps(
         fetch.pass,
         reply.output.extent.filter(|_| !reply.output.is_oversized),
     );
@@ -106,10 +106,11 @@ fn get_lookup_verdict(is_unpaired: bool) -> Verdict {
 }
 
 /// `extent` contains the times of all lines of a lookup.
-fn exclude_retired_nodes(pass: &mut Pass<'_>, extent: Option<Window>) {
+fn exclude_distant_gaps(pass: &mut Pass<'_>, extent: Option<Window>) {
     let margin = pass.request.options.margin;
     if let Some(extent) = extent {
         (pass.manifest).exclude_retired_outside(extent.widen(margin, margin));
+        (pass.manifest).limit_deleted_content(extent.widen(margin, margin));
     }
 }
 
@@ -458,9 +459,14 @@ impl Fetch<'_, '_> {
             matcher.clocks.offsets = pass.manifest.list_clock_offsets(None);
             matcher.has_gaps = pass.manifest.has_tuple_gaps();
             if pass.summary.count.total <= winners.len() as u64 {
-                exclude_retired_nodes(pass, reply.output.extent);
+                exclude_distant_gaps(pass, reply.output.extent);
             }
         }
+        let is_whole = pass.manifest.has_whole_timelines();
+        let deleted_times = match is_whole {
+            true => (pass.manifest).list_timeline_gaps(reply.output.extent.unwrap_or(Window::ALL)),
+            false => Vec::new(),
+        };
         let page = TimelinePage {
             winners: winners.to_vec(),
             names: (list_fingerprints(winners).into_iter())
@@ -469,7 +475,8 @@ impl Fetch<'_, '_> {
                 })
                 .collect(),
             matcher,
-            is_whole: pass.manifest.has_whole_timelines(),
+            is_whole: is_whole && deleted_times.is_empty(),
+            deleted_times,
             sample,
             cursor: pass.get_cursor().cloned(),
             max_count: pass.get_remaining_count(),

@@ -35,6 +35,7 @@ pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
         .check_clock_offsets(selections.by_node.keys().copied());
     pass.summary.step_counts = selections.count_steps(pattern);
     pass.summary.count = page.result.get_count(!matcher.has_gaps);
+    pass.summary.count.exact &= !pass.manifest.lacks_certain_matches();
     pass.summary.first_seen = page.result.first_match_time;
     add_estimate(pass);
     Some(Joined {

@@ -4,6 +4,7 @@ mod access;
 mod added_sources;
 mod changes;
 mod config_errors;
+mod deleted_logs;
 mod groups;
 mod installation;
 mod lifecycle;

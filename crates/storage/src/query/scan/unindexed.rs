@@ -133,6 +133,7 @@ impl NodeSnapshot {
             listing: self.listing.clone(),
             segments: group_by_segment(&files),
             files,
+            deletions: self.deletions.clone(),
             fields: self.fields.clone(),
             may_assume: self.may_assume.clone(),
             shared_identities: self.shared_identities.clone(),

@@ -1,0 +1,154 @@
+//! What the first round reports of the logs that the node has listed and no longer has.
+
+use crate::leaf::Leaf;
+use insitu_join::links::normalize_times;
+use insitu_model::causes::Analysis;
+use insitu_model::coverage::{DeletedContent, Gap};
+use insitu_model::request::Operation;
+use insitu_protocol::{LeafReport, VALUE_LEVEL, build_mixed_fleet_gap};
+use insitu_query::filter::Filter;
+use insitu_query::time::Window;
+use std::cmp::Reverse;
+
+/// Past this many entries that are no holes, the older ones become one without a path.
+const MAX_NAMED_CONTENT_COUNT: usize = 16;
+
+impl Leaf {
+    pub fn report_deleted_logs(&self, report: &mut LeafReport) {
+        self.report_deleted_content(report);
+        self.report_deleted_times(report);
+    }
+
+    /// A hole that can change the count is a gap of the store's report, which a coordinator of any release understands.
+    fn report_deleted_content(&self, report: &mut LeafReport) {
+        let has_timelines = matches!(
+            self.request.operation,
+            Operation::Traces { .. } | Operation::Trace { .. }
+        );
+        let searched_window = match &self.request.operation {
+            Operation::Context { key, .. } => {
+                let lookback = self.request.options.lookback;
+                Window::at(key.time).widen(lookback, lookback)
+            }
+            _ => self.get_searched_window(),
+        };
+        let window = match has_timelines {
+            true => searched_window.unite(self.get_timeline_window()),
+            false => searched_window,
+        };
+        let filters = self.list_counted_filters();
+        let mut contents = self.get_snapshot().list_deleted_content(window, &filters);
+        for content in &mut contents {
+            content.may_match &= content.window.overlaps(searched_window);
+        }
+        contents.retain(|content| content.may_match || has_timelines);
+        for content in merge_contents(contents) {
+            match content.is_hole && content.may_match {
+                true => report.store.gaps.push(content.to_gap()),
+                false => report.deleted.push(content),
+            }
+        }
+    }
+
+    /// Only an event that matches one of them can change the count or the rows. Empty if any event can.
+    fn list_counted_filters(&self) -> Vec<&Filter> {
+        let is_comparison = matches!(
+            self.request.options.analysis,
+            Some(Analysis::Compare { .. })
+        );
+        match is_comparison || self.statement.facts.is_encoded() {
+            true => Vec::new(),
+            false => self.statement.list_filters(),
+        }
+    }
+
+    /// Adds the time of each deleted log to `report`, with the margin on both sides for the trace's other steps.
+    fn report_deleted_times(&self, report: &mut LeafReport) {
+        let Some(pattern) = self.statement.get_pattern() else {
+            return;
+        };
+        if !self.statement.has_absence() && !pattern.root.has_duration() {
+            return;
+        }
+        let options = &self.request.options;
+        let searched_window = self.get_searched_window();
+        let list_times = |filters| {
+            let windows = (self
+                .get_snapshot()
+                .list_deleted_windows(filters)
+                .into_iter())
+            .filter(|window| window.overlaps(searched_window))
+            .map(|window| window.widen(options.margin, options.margin.max(options.lookback)));
+            normalize_times(windows.collect())
+        };
+        let negated_steps = pattern.steps.iter().filter(|step| step.is_negated);
+        let filters = Vec::from_iter(negated_steps.map(|step| &step.filter));
+        let step_times = list_times(&filters);
+        report.deleted_times = list_times(&[]);
+        let extent = step_times.iter().copied().reduce(Window::unite);
+        if let Some(window) = extent.filter(|_| self.statement.has_absence())
+            && report.feature_level >= VALUE_LEVEL
+        {
+            report.store.gaps.push(Gap {
+                detail: Some("agents before 0.3.0 ignore its deleted logs, which may refute an absence; upgrade all agents".into()),
+                ..build_mixed_fleet_gap(window.intersect(searched_window))
+            });
+        }
+        report.deleted_step_times = Some(step_times);
+    }
+}
+
+/// Joins the entries of one stream and kind: holes if they overlap, and the others always.
+fn merge_contents(mut contents: Vec<DeletedContent>) -> Vec<DeletedContent> {
+    let get_kind =
+        |content: &DeletedContent| (content.is_hole, content.may_match, content.path.clone());
+    contents.sort_by_cached_key(|content| (get_kind(content), content.window.since));
+    contents.dedup_by(|next, merged| {
+        let is_joined = get_kind(next) == get_kind(merged)
+            && (!next.is_hole || next.window.since <= merged.window.until);
+        if is_joined {
+            merged.window = merged.window.unite(next.window);
+        }
+        is_joined
+    });
+    contents.sort_by_key(|content| (!content.is_hole, Reverse(content.window.until)));
+    let hole_count = contents.partition_point(|content| content.is_hole);
+    let unnamed = contents.split_off(contents.len().min(hole_count + MAX_NAMED_CONTENT_COUNT));
+    for may_match in [true, false] {
+        let unnamed = unnamed
+            .iter()
+            .filter(|content| content.may_match == may_match);
+        let window = unnamed.map(|content| content.window).reduce(Window::unite);
+        contents.extend(window.map(|window| DeletedContent {
+            window,
+            path: None,
+            is_hole: false,
+            may_match,
+        }));
+    }
+    contents
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_deleted_streams_are_one_entry_and_holes_stay_apart() {
+        let build_content = |index: i64, is_hole| DeletedContent {
+            window: Window::at(10 * index),
+            path: Some(format!("{}.log", if is_hole { 0 } else { index })),
+            is_hole,
+            may_match: true,
+        };
+        let streams = (1..100).map(|index| build_content(index, false));
+        let holes = [0, 1].map(|index| build_content(index, true));
+        let merged = merge_contents(streams.clone().chain(holes).collect());
+        assert_eq!(merged.len(), 2 + MAX_NAMED_CONTENT_COUNT + 1);
+        for stream in streams {
+            assert!(
+                (merged[2..].iter()).any(|content| content.window.contains(stream.window.since))
+            );
+        }
+    }
+}

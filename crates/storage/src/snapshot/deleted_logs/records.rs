@@ -1,0 +1,195 @@
+//! What the agent keeps of each listed log, and of each deleted one.
+
+use crate::cache::scans::ScanCache;
+use crate::snapshot::log_file::{LogFile, Part, hash_path};
+use foldhash::HashMap;
+use insitu_query::Micros;
+use insitu_query::time::{HOUR, Window};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+/// An event that is dated this much after its file's last write is misdated, whatever its zone.
+const MAX_TIMESTAMP_LEAD: Micros = 14 * HOUR;
+
+/// What filters and access groups can still test of a deleted log's events.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LogFields {
+    pub stream_path: Arc<str>,
+    /// `None` if the file may have been renamed since its last listing.
+    pub path: Option<String>,
+    /// A limited user needs all of them.
+    pub groups: Vec<Arc<str>>,
+    /// Has the service of every event before `tail_since`. `None` unless the index shows that.
+    pub services: Option<BTreeSet<Box<[u8]>>>,
+    /// The events from this time on may have any service, since they were not indexed or not even listed.
+    pub tail_since: Option<Micros>,
+    /// Some listed events were not indexed.
+    pub has_listed_tail: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListedLog {
+    pub stream_hash: u64,
+    pub source_index: usize,
+    /// Uncompressed, if it is known.
+    pub length: Option<u64>,
+    /// `None` in a listing that 0.3.0 has stored.
+    #[serde(skip)]
+    pub fields: Option<LogFields>,
+    /// From the first event to the latest one that is known.
+    pub window: Window,
+    /// The end of `window`. Unindexed content may reach the modification time, or the start of the stream's next file.
+    pub content_until: Micros,
+    /// It is the newest of its stream, so it may have grown since `listed_at`.
+    pub is_live: bool,
+    /// Its first time is a timestamp, and not a write time.
+    #[serde(skip)]
+    pub is_dated: bool,
+    #[serde(skip)]
+    pub modified: Micros,
+    #[serde(skip, default = "Instant::now")]
+    pub listed_at: Instant,
+    #[serde(skip, default = "Instant::now")]
+    pub first_listed_at: Instant,
+    /// When the listing was stored, if no listing has had the file since.
+    pub saved_time: Option<Micros>,
+    /// The config has lost a pattern of its source since `saved_time`.
+    #[serde(skip)]
+    pub is_source_changed: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DeletedLog {
+    pub generation_id: u64,
+    pub stream_hash: u64,
+    /// Has all times that the file may have had.
+    pub window: Window,
+    /// `None` if that was before the agent's start.
+    #[serde(skip)]
+    pub recorded_at: Option<Instant>,
+    /// The log as it was last listed. `None` like `recorded_at`.
+    #[serde(skip)]
+    pub listed: Option<Box<ListedLog>>,
+    /// Stored after all entries, where earlier releases ignore it.
+    #[serde(skip)]
+    pub details: DeletionDetails,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DeletionDetails {
+    pub fields: Option<LogFields>,
+    /// The times of the listed content that no other file has. `None` if it is not known that any is lost.
+    pub lost_window: Option<Window>,
+    /// The file was cut short, and its first events remain.
+    pub is_start_kept: bool,
+}
+
+impl ListedLog {
+    /// `known` is from another listing, which may be the later one, or have read the first events that this one could not.
+    pub fn keep_known_times(&mut self, known: &ListedLog) {
+        self.first_listed_at = known.first_listed_at;
+        let is_shorter = self.length.is_some() && self.length < known.length;
+        if is_shorter || known.is_dated && !self.is_dated {
+            (self.window, self.is_dated) = (known.window, known.is_dated);
+            self.content_until = known.content_until;
+            self.length = known.length;
+            self.fields.clone_from(&known.fields);
+        }
+    }
+}
+
+impl DeletedLog {
+    /// Stands for any logs in `window`.
+    pub fn from_window(window: Window) -> DeletedLog {
+        DeletedLog {
+            generation_id: 0,
+            stream_hash: 0,
+            window,
+            recorded_at: None,
+            listed: None,
+            details: DeletionDetails::default(),
+        }
+    }
+}
+
+impl LogFields {
+    fn from_file(file: &LogFile, stream_path: Arc<str>, is_live: bool) -> LogFields {
+        let (indexed_parts, has_listed_tail) = match file.parts.as_slice() {
+            [parts @ .., Part::Unindexed { .. }] if !parts.is_empty() => (parts, true),
+            parts => (parts, false),
+        };
+        let mut last_indexed_time = Micros::MIN;
+        let mut list_services = || {
+            let mut services = BTreeSet::from([file.get_fields().service.as_bytes()]);
+            for part in indexed_parts {
+                let Part::Indexed(extent) = part else {
+                    return None;
+                };
+                let names = extent.segment.header.summary.services.as_ref()?;
+                services.extend(names.iter().map(|name| &**name));
+                last_indexed_time = last_indexed_time.max(extent.chunk.times.max);
+            }
+            Some(services.into_iter().map(Box::from).collect())
+        };
+        let services = list_services();
+        let generation = &file.content.generation;
+        LogFields {
+            stream_path,
+            path: Some(file.get_fields().path.clone()),
+            groups: generation.get_required_groups().to_vec(),
+            services,
+            tail_since: (is_live || has_listed_tail)
+                .then_some(last_indexed_time.min(generation.modified)),
+            has_listed_tail,
+        }
+    }
+}
+
+/// The time of the first event of `file`.
+pub fn get_start_time(file: &LogFile, scan_cache: &ScanCache) -> Micros {
+    (file.head.first_time).unwrap_or_else(|| file.get_known_window(scan_cache).since)
+}
+
+/// By generation ID.
+pub fn describe_files(files: &[LogFile], scan_cache: &ScanCache) -> HashMap<u64, ListedLog> {
+    let now = Instant::now();
+    let mut listed = HashMap::default();
+    for files in files.chunk_by(|left, right| left.stream_index == right.stream_index) {
+        let stream_hash = hash_path(&files[0].get_stream().path);
+        let stream_path = Arc::<str>::from(files[0].get_stream().path.to_string_lossy());
+        for (index, file) in files.iter().enumerate() {
+            let generation = &file.content.generation;
+            let known = file.get_known_window(scan_cache);
+            let next_time = files.get(index + 1).and_then(|next| next.head.first_time);
+            let is_live = index + 1 == files.len();
+            let log = ListedLog {
+                stream_hash,
+                source_index: generation.source_index,
+                fields: Some(LogFields::from_file(file, stream_path.clone(), is_live)),
+                saved_time: None,
+                length: generation.length,
+                window: Window {
+                    since: file.head.first_time.unwrap_or(known.since),
+                    ..known
+                },
+                content_until: match file.get_unindexed_length() {
+                    0 => known.until,
+                    _ => known
+                        .until
+                        .max(generation.modified.min(next_time.unwrap_or(Micros::MAX))),
+                }
+                .min(generation.modified.saturating_add(MAX_TIMESTAMP_LEAD)),
+                is_live,
+                is_dated: file.head.first_time.is_some(),
+                modified: generation.modified,
+                listed_at: now,
+                first_listed_at: now,
+                is_source_changed: false,
+            };
+            listed.insert(generation.id, log);
+        }
+    }
+    listed
+}

@@ -1,0 +1,153 @@
+//! The deleted logs as one snapshot sees them: which of them a query's filters may have matched, and which are holes.
+
+use super::records::{DeletedLog, LogFields, get_start_time};
+use crate::cache::scans::ScanCache;
+use crate::snapshot::log_file::{LogFile, hash_path};
+use foldhash::{HashMap, HashSet};
+use insitu_logfiles::Access;
+use insitu_model::coverage::DeletedContent;
+use insitu_query::Micros;
+use insitu_query::filter::{Filter, Predicate, Target};
+use insitu_query::time::Window;
+use std::sync::Arc;
+
+#[derive(Clone, Default)]
+pub struct DeletionView {
+    pub logs: Arc<Vec<DeletedLog>>,
+    /// Those of a limited user.
+    pub groups: Option<Vec<String>>,
+    /// The generations of a resumed query's first snapshot. If one is missing, that is a `gone` gap.
+    pub resumed_ids: HashSet<u64>,
+}
+
+/// Which events of a deleted log a query may have matched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MatchScope {
+    All,
+    /// Those from this time on, whose services are unknown.
+    Tail(Micros),
+    None,
+}
+
+impl DeletionView {
+    /// The times that may have had an event that matches one of `filters`, or any event if there is no filter.
+    pub fn list_windows(&self, filters: &[&Filter], node: &str) -> Vec<Window> {
+        let get_window = |log: &DeletedLog| match find_match_scope(log, filters, node) {
+            MatchScope::All => Some(log.window),
+            MatchScope::Tail(since) => Some(cut_window(log.window, since)),
+            MatchScope::None => None,
+        };
+        Vec::from_iter(self.logs.iter().filter_map(get_window))
+    }
+
+    /// The listed content of `window` that `files`, which are all of the snapshot's, lack.
+    pub fn list_content(
+        &self,
+        window: Window,
+        filters: &[&Filter],
+        node: &str,
+        files: &[LogFile],
+        scan_cache: &ScanCache,
+    ) -> Vec<DeletedContent> {
+        let logs = self.logs.iter().filter(|log| self.is_visible(log));
+        let logs = logs.filter_map(|log| Some((log, log.details.lost_window?)));
+        let logs = Vec::from_iter(logs.filter(|(_, lost_window)| lost_window.overlaps(window)));
+        if logs.is_empty() {
+            return Vec::new();
+        }
+        // A concurrent listing may have recorded a deletion that followed this snapshot's.
+        let listed_ids = HashSet::from_iter(files.iter().map(|file| file.content.generation.id));
+        // A live file is newer than its rotations, whatever its timestamps say.
+        let is_rotation = |file: &&LogFile| file.content.generation.path != file.get_stream().path;
+        let mut rotation_starts = HashMap::<u64, Micros>::default();
+        let mut file_starts = HashSet::default();
+        for files in files.chunk_by(|left, right| left.stream_index == right.stream_index) {
+            let stream_hash = hash_path(&files[0].get_stream().path);
+            file_starts.extend(files.iter().map(|file| (stream_hash, file.head.first_time)));
+            if let Some(file) = files.iter().find(is_rotation) {
+                let start = rotation_starts.entry(stream_hash).or_insert(Micros::MAX);
+                *start = get_start_time(file, scan_cache).min(*start);
+            }
+        }
+        let mut contents = Vec::new();
+        for (log, lost_window) in logs {
+            if listed_ids.contains(&log.generation_id) {
+                continue;
+            }
+            let fields = log.details.fields.as_ref();
+            let has_older_content = (rotation_starts.get(&log.stream_hash))
+                .is_some_and(|&start| start < lost_window.since)
+                || log.details.is_start_kept
+                    && file_starts.contains(&(log.stream_hash, Some(log.window.since)));
+            let scope = find_match_scope(log, filters, node);
+            let content = DeletedContent {
+                window: lost_window.intersect(window),
+                path: fields.map(|fields| fields.stream_path.to_string()),
+                is_hole: fields.is_some() && has_older_content,
+                may_match: scope == MatchScope::All,
+            };
+            if let MatchScope::Tail(since) = scope
+                && fields.is_some_and(|fields| fields.has_listed_tail)
+                && cut_window(lost_window, since).overlaps(window)
+            {
+                contents.push(DeletedContent {
+                    window: cut_window(lost_window, since).intersect(window),
+                    path: content.path.clone(),
+                    is_hole: false,
+                    may_match: true,
+                });
+            }
+            contents.push(content);
+        }
+        contents
+    }
+
+    fn is_visible(&self, log: &DeletedLog) -> bool {
+        let is_allowed = match (&self.groups, &log.details.fields) {
+            (Some(groups), Some(fields)) => Access::has_required_groups(groups, &fields.groups),
+            _ => true,
+        };
+        is_allowed && !self.resumed_ids.contains(&log.generation_id)
+    }
+}
+
+/// The part of `window` from `since` on, and at least its last moment.
+fn cut_window(window: Window, since: Micros) -> Window {
+    Window {
+        since: since.min(window.until.saturating_sub(1)).max(window.since),
+        ..window
+    }
+}
+
+fn find_match_scope(log: &DeletedLog, filters: &[&Filter], node: &str) -> MatchScope {
+    let fields = log.details.fields.as_ref();
+    let may_match = |tests_services| {
+        let mut filters = filters.iter();
+        filters.any(|filter| may_match_filter(fields, filter, node, tests_services))
+    };
+    if filters.is_empty() || may_match(true) {
+        return MatchScope::All;
+    }
+    match fields.and_then(|fields| fields.tail_since) {
+        Some(since) if may_match(false) => MatchScope::Tail(since),
+        _ => MatchScope::None,
+    }
+}
+
+fn may_match_filter(
+    fields: Option<&LogFields>,
+    filter: &Filter,
+    node: &str,
+    tests_services: bool,
+) -> bool {
+    let mut decide = |Predicate { target, test }: &Predicate| match target {
+        Target::Node => Some(test.matches(node.as_bytes())),
+        Target::Path => Some(test.matches(fields?.path.as_ref()?.as_bytes())),
+        Target::Service if tests_services => {
+            let mut services = fields?.services.as_ref()?.iter();
+            services.all(|name| !test.matches(name)).then_some(false)
+        }
+        _ => None,
+    };
+    filter.evaluate(&mut decide) != Some(false)
+}
