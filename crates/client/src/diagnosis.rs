@@ -105,10 +105,17 @@ fn list_filters(operation: &Operation, summary: &Summary) -> Vec<(Filter, String
     }
 }
 
+/// The predicates of `filter` whose fields its text names.
+fn list_written_predicates(filter: &Filter) -> Vec<&Predicate> {
+    let mut predicates = filter.get_predicates();
+    predicates.retain(|predicate| !predicate.is_implied());
+    predicates
+}
+
 /// The predicates whose field need not exist for `filter` to match: those under `not`, or under an `or` of
 /// several fields.
 fn list_optional_predicates(filter: &Filter) -> Vec<&Predicate> {
-    let predicates = filter.get_predicates();
+    let predicates = list_written_predicates(filter);
     match filter {
         Filter::Predicate(_) => Vec::new(),
         Filter::Not(_) => predicates,
@@ -140,7 +147,7 @@ pub async fn explain_result(
     let unverified = filters
         .iter()
         .flat_map(|(filter, _, is_zero)| match is_zero {
-            true => filter.get_predicates(),
+            true => list_written_predicates(filter),
             false => list_optional_predicates(filter),
         });
     let unverified: Vec<&Predicate> = unverified.collect();

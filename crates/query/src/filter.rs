@@ -11,6 +11,7 @@ mod range;
 mod target;
 mod text;
 mod undecided;
+pub(crate) mod units;
 
 pub use line::{Spanning, has_closed_values};
 pub use literals::Alternatives;

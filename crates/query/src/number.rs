@@ -125,15 +125,25 @@ pub fn describe_ambiguous_numbers(subject: &str, name: &str) -> String {
 }
 
 /// The elements of a list in one value, as nginx writes `504, 200` or `0.1 : 0.2` after a retry. Each element
-/// starts with a digit or `-` and has no space. Any other `value` is its own only element.
+/// starts with a digit or `-` and has no space, unless the list [has addresses](is_address_list). Any other `value`
+/// is its own only element.
 #[inline]
 pub fn split_list(value: &[u8]) -> impl Iterator<Item = &[u8]> {
     let is_element = |text: &[u8]| matches!(text, [b'0'..=b'9' | b'-', ..]);
     let is_list = is_element(value)
         && value.contains(&b' ')
-        && split_at_separators(value).all(|text| is_element(text) && !text.contains(&b' '));
+        && split_at_separators(value).all(|text| is_element(text) && !text.contains(&b' '))
+        || is_address_list(value);
     let elements = split_at_separators(value).take_while(move |_| is_list);
     (!is_list).then_some(value).into_iter().chain(elements)
+}
+
+/// Whether `value` is a list of elements without a space whose first has a colon, as `[::1]:80, unix:/a.sock, backend` is.
+#[inline]
+pub(crate) fn is_address_list(value: &[u8]) -> bool {
+    let is_element = |text: &[u8]| !text.is_empty() && !text.contains(&b' ');
+    memchr::memchr(b' ', value).is_some_and(|space| value[..space].contains(&b':'))
+        && split_at_separators(value).all(is_element)
 }
 
 /// Splits `value` at each `, ` and ` : `.

@@ -277,6 +277,31 @@ fn an_ambiguous_value_outside_all_traces_is_no_gap_for_a_pattern() {
 }
 
 #[test]
+fn a_number_without_a_unit_is_a_gap_if_a_comparison_depends_on_it() {
+    let logs = write_messages(&[
+        "served took=2s",
+        "served took=2.5 s",
+        "served took=0",
+        "served took=3 took_ms=3",
+        "proxied took=162691438",
+    ]);
+    let complete = r#""final":true,"status":"complete""#;
+    check_outputs(
+        logs.path(),
+        &[
+            (
+                &["search", "took>1s", "--since=all"],
+                r#""reason":"ambiguous""#,
+            ),
+            (&["search", "not took>1s", "--since=all"], "without a unit"),
+            (&["search", "served took<3s", "--since=all"], complete),
+            (&["search", "proxied or took>1s", "--since=all"], complete),
+            (&["search", "took>1000", "--since=all"], complete),
+        ],
+    );
+}
+
+#[test]
 fn ambiguous_value_leaves_other_timelines_whole() {
     let logs = write_messages(&["took=2s TRACE0", "took=1,250ms TRACE1"]);
     let query = ["traces", "{took>1s}", "--since=all"];

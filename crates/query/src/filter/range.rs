@@ -18,6 +18,8 @@ pub struct Compare {
     /// For values with a unit, in nanoseconds. `None` if neither the bounds nor the field's name have a unit.
     pub durations: Option<Interval<f64>>,
     pub(crate) comma_meaning: CommaMeaning,
+    /// See [`super::Predicate::is_implied`].
+    pub(crate) is_implied: bool,
     /// Set once a value has failed whose commas have several readings. Clones share it.
     pub(crate) has_skipped_value: Arc<AtomicBool>,
 }

@@ -1,7 +1,7 @@
 //! Tests on text that ignore letter case: phrases and whole values, both with wildcards.
 
 use super::Spanning;
-use crate::number::split_list;
+use crate::number::{is_address_list, split_list};
 use crate::words::{
     find_words, fold_case, is_inside_word, is_mark, is_standalone, with_folded_case,
 };
@@ -323,7 +323,7 @@ impl Equals {
             [only] => {
                 let expected = only.needle();
                 let may_be_element = value.len() > expected.len() + 2
-                    && expected.first().is_some_and(u8::is_ascii_digit);
+                    && (expected.first().is_some_and(u8::is_ascii_digit) || is_address_list(value));
                 self.matches_exact(expected, value)
                     || may_be_element
                         && split_list(value).any(|element| self.matches_exact(expected, element))

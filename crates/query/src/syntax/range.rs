@@ -2,9 +2,11 @@
 
 use super::SyntaxError;
 use super::cursor::{Cursor, Parsed};
+use super::filter::combine_operands;
 use super::value::{build_filter, build_level_filter};
 use crate::Level;
 use crate::duration::{get_field_unit, parse_nanoseconds};
+use crate::filter::units::list_unit_names;
 use crate::filter::{Compare, Filter, Interval, Target, Test};
 use crate::number::{CommaMeaning, Number};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -112,7 +114,22 @@ fn build_range_filter(target: Target, bounds: Interval<&str>) -> Result<Filter, 
         Target::Time => "a number (--since and --until take times)",
         _ => "a number, or a duration such as 500ms",
     })?;
-    Ok(build_filter(target, Test::Compare(compare)))
+    let is_unit_missing = compare.numbers.is_none() && !name.is_empty();
+    let implied = (is_unit_missing
+        .then(|| list_unit_names(name))
+        .into_iter()
+        .flatten())
+    .filter_map(|name| {
+        let compare = Compare {
+            is_implied: true,
+            ..build_compare(&name, bounds)?
+        };
+        Some(build_filter(Target::Named(name), Test::Compare(compare)))
+    });
+    let filters = [build_filter(target.clone(), Test::Compare(compare))]
+        .into_iter()
+        .chain(implied);
+    Ok(combine_operands(filters.collect(), Filter::Or))
 }
 
 /// A unit at the end of the field's `name` converts between numbers and durations.
@@ -124,6 +141,7 @@ fn build_compare(name: &str, bounds: Interval<&str>) -> Option<Compare> {
             numbers: Some(numbers),
             durations,
             comma_meaning: CommaMeaning::from_name(name),
+            is_implied: false,
             has_skipped_value: Default::default(),
         });
     }
@@ -135,6 +153,7 @@ fn build_compare(name: &str, bounds: Interval<&str>) -> Option<Compare> {
         numbers,
         durations: Some(durations),
         comma_meaning: CommaMeaning::from_name(name),
+        is_implied: false,
         has_skipped_value: Default::default(),
     })
 }

@@ -6,6 +6,7 @@ use super::filter::combine_operands;
 use super::range::parse_shorthand;
 use crate::Level;
 use crate::filter::{Equals, Filter, Phrase, Predicate, SameTraceId, Subnet, Target, Test};
+use crate::names::is_same_name;
 use bumpalo::Bump;
 use insitu_formats::unescape;
 
@@ -13,6 +14,12 @@ use insitu_formats::unescape;
 const VERSION_SUFFIXES: [&str; 7] = [
     "version", "ver", "release", "revision", "build", "tag", "sdk",
 ];
+
+/// A field whose name ends with this has a list with commas, as Envoy's `response_flags` has `URX,UF`.
+const FLAGS_SUFFIX: &str = "flags";
+
+/// Fields with codes that differ only in letter case: HAProxy's `sH` is a timeout, and `SH` an abort.
+const CASE_SENSITIVE_NAMES: [&str; 3] = ["termination_state", "term_state", "tsc"];
 
 pub(super) fn build_filter(target: Target, test: Test) -> Filter {
     Filter::Predicate(Predicate { target, test })
@@ -85,6 +92,24 @@ pub(super) fn parse_value(
     {
         tests.push(Test::Equals(Equals::new(&[inner.to_owned()])));
     }
+    if let (Target::Named(name), Some(flag)) = (target, exact.filter(|_| !is_empty))
+        && name.to_ascii_lowercase().ends_with(FLAGS_SUFFIX)
+    {
+        let [first, inner, last] = [format!("{flag},"), format!(",{flag},"), format!(",{flag}")];
+        let wildcard = String::new;
+        let positions = [
+            vec![first, wildcard()],
+            vec![wildcard(), inner, wildcard()],
+            vec![wildcard(), last],
+        ];
+        tests.extend(positions.map(|segments| Test::Equals(Equals::new(&segments))));
+    }
+    if let Some(regex) = build_case_sensitive_regex(target, &segments) {
+        let tests = [Test::Equals(equals()), Test::Regex(regex)];
+        return Ok(Filter::And(
+            tests.map(|test| build_filter(target.clone(), test)).into(),
+        ));
+    }
     // A value can also be the very text of a network or a range, so that test stays.
     tests.extend(exact.and_then(Subnet::parse).map(Test::Subnet));
     if let (Target::Named(name), Some(text), false) = (target, exact, is_quoted) {
@@ -108,6 +133,23 @@ pub(super) fn parse_value(
         filters.chain(raw_phrase).chain(separated_phrase).collect(),
         Filter::Or,
     ))
+}
+
+/// The regex for `segments`, if they have an upper-case letter and `target` is one of [`CASE_SENSITIVE_NAMES`].
+fn build_case_sensitive_regex(target: &Target, segments: &[String]) -> Option<regex::bytes::Regex> {
+    let Target::Named(name) = target else {
+        return None;
+    };
+    let is_listed = CASE_SENSITIVE_NAMES
+        .iter()
+        .any(|listed| is_same_name(name.as_bytes(), listed));
+    (is_listed
+        && segments
+            .iter()
+            .any(|text| text.contains(char::is_uppercase)))
+    .then_some(())?;
+    let escaped = Vec::from_iter(segments.iter().map(|text| regex::escape(text)));
+    regex::bytes::Regex::new(&format!("^{}$", escaped.join(".*"))).ok()
 }
 
 /// Whether `text` has a JSON member whose name is in no field: one that is null or empty, or a part of OTLP's

@@ -495,3 +495,57 @@ fn a_pair_has_the_unit_after_its_space_and_keeps_its_number() {
         );
     }
 }
+
+#[test]
+fn each_address_and_each_flag_of_a_list_is_a_value() {
+    check_line(
+        r#"ua="10.0.0.2:8080, frontend" next="unix:/run/a.sock : [::1]:80" response_flags=URX,UF,DC note="3, retrying""#,
+        &[
+            "ua:10.0.0.2:8080",
+            "ua:frontend",
+            r#"next:"[::1]:80""#,
+            r#"next:"unix:/run/a.sock""#,
+            "response_flags:URX",
+            "responseFlags:uf",
+            "response_flags:DC",
+        ],
+        &[
+            "ua:10.0.0.2",
+            "ua:front",
+            "response_flags:UR",
+            "response_flags:F",
+            "note:3",
+            "note:retrying",
+        ],
+    );
+}
+
+#[test]
+fn letter_case_counts_in_a_termination_state() {
+    check_line(
+        "termination_state=sH-- state=sH--",
+        &[
+            "termination_state:sH--",
+            "termination_state:sH*",
+            "termination_state:sh--",
+            "termination_state!=SH--",
+            "state:SH--",
+        ],
+        &[
+            "termination_state:SH--",
+            "termination_state:S*",
+            "terminationState in (SH--, SC--)",
+        ],
+    );
+}
+
+#[test]
+fn a_duration_is_also_compared_with_the_name_that_has_a_unit() {
+    for pair in ["took_ms=1500", "tookNs=1500000000", "took_seconds=1.5"] {
+        check_line(
+            pair,
+            &["took>1s", "took:[1s TO 2s]"],
+            &["took>2s", "took>1", "not took>1s"],
+        );
+    }
+}

@@ -7,6 +7,7 @@ pub mod shared_files;
 pub mod snapshot_files;
 mod stem_services;
 mod undecided;
+mod unknown_units;
 
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::report::findings::CUT_NOTICE;

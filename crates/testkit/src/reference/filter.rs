@@ -2,7 +2,9 @@
 
 use super::sources::LogFile;
 use super::text::{TextTest, list_line_texts};
-use super::values::{list_addresses, list_elements, normalize_name, parse_duration, parse_number};
+use super::values::{
+    is_address_list, list_addresses, list_elements, normalize_name, parse_duration, parse_number,
+};
 use insitu_formats::{Event, Level, normalize_trace_id};
 use regex::bytes::Regex;
 use std::cmp::Ordering;
@@ -30,6 +32,8 @@ pub enum Test {
     Text(TextTest),
     /// The whole value, or an element of a list.
     Element(TextTest),
+    /// An element of a list of addresses passes.
+    Address(TextTest),
     Regex(Regex),
     TraceId(Option<Vec<u8>>),
     /// One element is within all limits.
@@ -77,6 +81,12 @@ impl Test {
             Test::Element(test) => {
                 test.passes(value)
                     || list_elements(value)
+                        .iter()
+                        .any(|element| test.passes(element))
+            }
+            Test::Address(test) => {
+                is_address_list(value)
+                    && list_elements(value)
                         .iter()
                         .any(|element| test.passes(element))
             }

@@ -42,8 +42,27 @@ pub fn compile_word(operand: &Operand) -> Result<Filter> {
     })
 }
 
+/// The filter for `bounds` of `field`. Durations are also compared with the fields of that name and a unit.
+pub fn compile_comparison(field: &str, bounds: &[(&str, &str)]) -> Result<Filter> {
+    let test = compile_range(field, bounds)?;
+    let lacks_unit = matches!(
+        test,
+        Test::Range {
+            number_scale: None,
+            ..
+        }
+    );
+    let mut filter = Filter::Field(field.into(), test);
+    for unit in ["ms", "us", "ns", "seconds"].iter().filter(|_| lacks_unit) {
+        let name = format!("{field}_{unit}");
+        let test = compile_range(&name, bounds)?;
+        filter = Filter::Or(filter.into(), Filter::Field(name, test).into());
+    }
+    Ok(filter)
+}
+
 /// The test for `bounds` of `field`, each an operator and its operand.
-pub fn compile_range(field: &str, bounds: &[(&str, &str)]) -> Result<Test> {
+fn compile_range(field: &str, bounds: &[(&str, &str)]) -> Result<Test> {
     let unit = get_field_unit(field);
     let has_durations = bounds
         .iter()
@@ -82,7 +101,11 @@ pub fn compile_field(field: &str, operator: &str, operand: &Operand) -> Result<F
                 level.with_context(|| format!("{:?} is not a level", operand.text))?,
             ))
         }
-        _ if !is_equality => compile_range(field, &[(operator, &operand.text)])?,
+        _ if !is_equality => return compile_comparison(field, &[(operator, &operand.text)]),
+        "termination_state" if operand.text.contains(char::is_uppercase) => {
+            let pattern = regex::escape(&operand.text).replace(r"\*", ".*");
+            Test::Text(TextTest::new(&format!("^{pattern}$"))?)
+        }
         "message" => add_network(Test::Text(operand.compile_phrase()?), operand),
         "trace_id" if !operand.has_wildcard() => {
             Test::TraceId(normalize_trace_id(operand.text.as_bytes()))
@@ -104,8 +127,12 @@ fn compile_logged_value(field: &str, operand: &Operand) -> Result<Test> {
     let mut tests = vec![if starts_with_digit {
         Test::Element(equality)
     } else {
-        Test::Text(equality)
+        Test::Any(vec![Test::Text(equality.clone()), Test::Address(equality)])
     }];
+    if field.to_lowercase().ends_with("flags") && !text.is_empty() {
+        let pattern = format!("(?i)(^|,){}(,|$)", regex::escape(text));
+        tests.push(Test::Text(TextTest::new(&pattern)?));
+    }
     let is_numeric = !operand.is_quoted && !field.ends_with("version");
     if let Some(number) = Regex::new(r"^(-?[0-9]+)(?:\.([0-9]*?)0*)?$")?.captures(text) {
         let pattern = match number.get(2).map_or("", |fraction| fraction.as_str()) {

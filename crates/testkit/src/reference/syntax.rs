@@ -2,7 +2,7 @@
 
 use super::filter::Filter;
 use super::filter::Test;
-use super::operands::{compile_field, compile_range, compile_word};
+use super::operands::{compile_comparison, compile_field, compile_word};
 use super::pattern::{Expression, Group, Pattern, Sequence, Step, Within};
 use super::text::Operand;
 use crate::time::parse_duration;
@@ -147,9 +147,10 @@ impl<'a> Parser<'a> {
             self.expect_symbol(":[")?;
             let lower = self.take_token("");
             ensure!(self.accept_keyword("to"), "expected TO at {:?}", self.rest);
-            let test = compile_range(&word.text, &[(">=", lower), ("<=", self.take_token("]"))])?;
+            let filter =
+                compile_comparison(&word.text, &[(">=", lower), ("<=", self.take_token("]"))])?;
             self.expect_symbol("]")?;
-            return Ok(Filter::Field(word.text, test));
+            return Ok(filter);
         }
         let operator = [":", "=", "!=", "<=", ">=", "<", ">", "~"]
             .into_iter()

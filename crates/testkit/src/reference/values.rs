@@ -7,6 +7,8 @@ use std::sync::LazyLock;
 
 static LIST: LazyLock<Regex> =
     LazyLock::new(|| compile_constant(r"^[0-9-][^ ]*((, | : )[0-9-][^ ]*)+$"));
+static ADDRESS_LIST: LazyLock<Regex> =
+    LazyLock::new(|| compile_constant(r"^[^ ]*:[^ ]*((, | : )[^ ]+)+$"));
 static LIST_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| compile_constant(", | : "));
 static DURATION_PART: LazyLock<Regex> =
     LazyLock::new(|| compile_constant(r"([0-9.]+) ?(ns|us|µs|ms|s|m|h)"));
@@ -16,11 +18,15 @@ static ADDRESS: LazyLock<Regex> =
 /// The elements of `value` if it is a list, and else the value.
 pub fn list_elements(value: &[u8]) -> Vec<&[u8]> {
     match str::from_utf8(value) {
-        Ok(text) if text.contains(' ') && LIST.is_match(text) => {
+        Ok(text) if text.contains(' ') && (LIST.is_match(text) || ADDRESS_LIST.is_match(text)) => {
             LIST_SEPARATOR.split(text).map(str::as_bytes).collect()
         }
         _ => vec![value],
     }
+}
+
+pub fn is_address_list(value: &[u8]) -> bool {
+    str::from_utf8(value).is_ok_and(|text| ADDRESS_LIST.is_match(text))
 }
 
 pub fn parse_number(value: &[u8]) -> Option<f64> {
@@ -60,7 +66,7 @@ pub fn parse_duration(value: &[u8]) -> Option<f64> {
 /// The unit that the field `name` ends with, in nanoseconds.
 pub fn get_field_unit(name: &str) -> Option<f64> {
     let (_, unit) = name.rsplit_once('_')?;
-    get_unit_nanoseconds(unit).filter(|length| *length <= 1e9)
+    get_unit_nanoseconds(if unit == "seconds" { "s" } else { unit }).filter(|length| *length <= 1e9)
 }
 
 /// The first and the last address of the IPv4 network `text`.

@@ -42,6 +42,7 @@ impl NodeSnapshot {
                     })
                 });
             }
+            self.report_unknown_units(selection, filter, window);
             if self.has_excess_fields(window) {
                 let Selection {
                     ids, projection, ..
@@ -83,7 +84,7 @@ impl NodeSnapshot {
     }
 
     /// Runs `check` unless it has run for `key` and all of `window`, as it has for the later pages of an export.
-    fn check_once(&self, key: String, window: Window, check: impl FnOnce()) {
+    pub(super) fn check_once(&self, key: String, window: Window, check: impl FnOnce()) {
         let checked = self.findings.lock().checked_windows.get(&key).copied();
         if checked.is_none_or(|checked| checked.intersect(window) != window) {
             check();

@@ -1,0 +1,36 @@
+//! Adds a gap for each event whose plain number a filter compares with a duration, if its unit can change the answer.
+
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::Selection;
+use insitu_logfiles::ReadError;
+use insitu_query::filter::{Filter, Predicate};
+use insitu_query::ids::RankMask;
+use insitu_query::time::Window;
+use std::collections::BTreeSet;
+
+impl NodeSnapshot {
+    /// `filter` and `window` are those of a step of `selection`.
+    pub(super) fn report_unknown_units(
+        &self,
+        selection: &Selection<'_>,
+        filter: &Filter,
+        window: Window,
+    ) {
+        let predicates = filter.get_predicates().into_iter();
+        for name in BTreeSet::from_iter(predicates.filter_map(Predicate::get_name_without_unit)) {
+            let mut conditions = vec![filter.build_unit_dependence_filter(name)];
+            conditions.extend((selection.ids).map(|ids| ids.build_presence_filter(RankMask::MAX)));
+            let undecided = Filter::And(conditions);
+            let error = ReadError::Ambiguous(format!(
+                "`{name}` has numbers without a unit: compare it with a plain number, or state the unit \
+                 in the source, as in fields = {{ {name}_ms = \"{name}\" }}"
+            ));
+            self.check_once(format!("{undecided:?}"), window, || {
+                self.visit_matches(&undecided, 0, window, &|file, located| {
+                    let path = Some(file.get_fields().path.clone());
+                    (self.findings.lock()).add_gap(path, Window::at(located.locator.time), &error);
+                });
+            });
+        }
+    }
+}
