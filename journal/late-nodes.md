@@ -39,7 +39,7 @@ A resumed query reopens its first snapshot, so the late range is saved beside th
 ## The web UI
 
 Repeating the first query with its `coverage.until` would double the cost of every search on busy logs. The first query has `until=now` instead, and all others the time that the server made of it.
-That would hide a log that is dated ahead, so one count after the final revision looks for events over a minute ahead, and the page then searches again without an end.
+That would hide a log that is dated ahead, so the page then asks for the newest event after that end. If it is over 1 s ahead, the page searches again up to it, or without an end if it is over a minute ahead.
 
 ## Tests
 

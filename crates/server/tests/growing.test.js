@@ -21,8 +21,7 @@ for (const query of ["failed", "{failed}"]) {
   test(`the count, the bars, More and Export of ${query} agree on growing logs`, async (context) => {
     // Each event is on disk before its time, so every query of one window has the same events.
     const writer = setInterval(() => {
-      for (const node of NODES)
-        ui.cluster.appendEvents(node, [createEvent(Date.now() + 1000, eventCount++)]);
+      for (const node of NODES) ui.cluster.appendEvents(node, [createEvent(Date.now() + 1000, eventCount++)]);
     }, 200);
     context.after(() => clearInterval(writer));
     const getCount = async () =>

@@ -17,7 +17,9 @@ import { createLink, formatUrl, NO_SELECTION, navigate, readUrl, updateUrl } fro
 /** @import { Parameters } from "./url.js" */
 
 const PAGE_SIZE = 100;
-/** A line whose time is later than this after the present is dated ahead. */
+/** A line whose time is later than this after the snapshots is dated ahead. */
+const MIN_CLOCK_LEAD_MILLISECONDS = 1000;
+/** An end that is further ahead than this would not keep a result from growing. */
 const MAX_CLOCK_LEAD_MILLISECONDS = 60_000;
 
 /** One query's part of the page. `signal` ends it. */
@@ -70,8 +72,11 @@ export class ResultPage {
       for await (const result of streamRevisions(this.#command, parameters, signal, showProgress)) {
         const { summary } = result;
         if (isEndNew) this.#end = summary.query.until ?? "";
-        if (isEndNew && summary.final && (await this.#hasEventsAhead(summary, signal))) {
-          this.#end = this.#chartedState = "";
+        const isLast = isEndNew && summary.final && summary.status !== "refused";
+        const laterEnd = isLast ? await this.#findLaterEnd(signal) : undefined;
+        if (laterEnd !== undefined) {
+          this.#end = laterEnd;
+          this.#chartedState = "";
           return await this.run();
         }
         await this.#showRevision(result);
@@ -91,18 +96,19 @@ export class ResultPage {
   }
 
   /**
-   * Whether events that the query may depend on are dated ahead, as far as the nodes that answer at once know.
-   * @param {Summary} summary
+   * An end that includes the events that are dated ahead and that the query may depend on, as far as the nodes that
+   * answer at once know. `undefined` if there are none.
    * @param {AbortSignal} signal
    */
-  async #hasEventsAhead({ status, stats }, signal) {
-    if (status === "refused") return false;
-    const since = addMilliseconds(this.#end, Math.ceil(stats.elapsed_ms) + MAX_CLOCK_LEAD_MILLISECONDS);
+  async #findLaterEnd(signal) {
     const query = this.#command === "search" ? this.#query.query : "*";
-    const parameters = { query, since, limit: "0", revisions: "true" };
-    for await (const { summary } of streamRevisions("search", parameters, signal))
-      return summary.count.total > 0;
-    return false;
+    const parameters = { query, since: this.#end, limit: "1", revisions: "true" };
+    for await (const { line: [newest] = [], summary } of streamRevisions("search", parameters, signal)) {
+      const lead = newest ? Date.parse(newest.time) - Date.parse(summary.coverage.until) : 0;
+      if (lead <= MIN_CLOCK_LEAD_MILLISECONDS) break;
+      return lead <= MAX_CLOCK_LEAD_MILLISECONDS ? addMilliseconds(newest.time, 1) : "";
+    }
+    return undefined;
   }
 
   #cancel() {
