@@ -8,6 +8,7 @@
 
 **Fix.** Stated durations lose their grouping as filters' numbers do.
 
-**Test.** `durations_are_read_only_with_a_known_unit`, and `known_issue_1340_ambiguous_duration_counts_for_its_trace` for the rest.
+**Second fix.** `took=1,250ms` may be 1.25 ms or 1,250 ms. A tuple has room for one length, and an honest `possible` would have needed a change of the protocol. So the tuple has the shorter reading, and the node
+reports an `ambiguous` gap if a bound of the pattern lies between the two. The event is parsed for its duration anyway, so only values with a comma cost more. Timelines still show no duration for it.
 
-**Cost and attempts.** `took=1,250ms` is still ignored. It may be 1.25 ms or 1,250 ms, and a tuple has room for one length, so an honest `possible` needs a change of the protocol. That was not tried.
+**Tests.** `durations_are_read_only_with_a_known_unit`, `a_duration_with_an_ambiguous_comma_has_two_readings` and `a_duration_with_two_readings_is_a_gap_if_the_bound_lies_between_them`.

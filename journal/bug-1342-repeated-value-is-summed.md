@@ -8,6 +8,7 @@
 
 **Fix.** A pair in an exception's line is left out if it repeats one of an earlier line (see bug 1378).
 
-**Test.** `pair_that_an_exception_repeats_is_summed_once`, and `known_issue_1342_repeated_json_key_is_summed_once` for the rest.
+**Second fix.** pino repeats a binding as `"a":5,"a":5`, and slog writes the prices of two items in the same way. Such a sum now has an `ambiguous` gap. Neither the parsed fields nor the index tell that from `"a":[5,5]`,
+so only the events with equal summands are read, and their bytes show whether the key repeats. A bit in each field would have cost every line of every log.
 
-**Cost and attempts.** The repeated key stays open, with no code tried: neither the parsed fields nor the index tell `"a":5,"a":5` from `"a":[5,5]`, and slog writes the prices of two items in the same way.
+**Tests.** `pair_that_an_exception_repeats_is_summed_once` and `a_repeated_key_with_one_value_is_a_gap_for_its_sum`.

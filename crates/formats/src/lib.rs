@@ -72,4 +72,4 @@ pub use record_summary::RecordSummary;
 pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
 pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};
-pub use undecided::{Alternative, Reading};
+pub use undecided::{Alternative, Aspects, Reading};

@@ -107,6 +107,8 @@ impl Attributes {
     pub const HAS_SPAN_ID: u16 = 4;
     pub const HAS_PARENT_SPAN_ID: u16 = 8;
     pub const HAS_TIME_FIELD: u16 = 16;
+    /// The event has several readings.
+    pub const IS_UNDECIDED: u16 = 32;
     /// The word directory has the event's span ID.
     pub const HAS_INDEXED_SPAN_ID: u16 = 256;
     pub const HAS_INDEXED_PARENT_SPAN_ID: u16 = 512;

@@ -1,6 +1,6 @@
 //! Parsed events and their positions in a log, as a build takes them and a block returns them.
 
-use insitu_formats::{Columns, Event, Format, Micros, ReadState, Resolution};
+use insitu_formats::{Aspects, Columns, Event, Format, Micros, ReadState, Reading, Resolution};
 use insitu_logfiles::{ContentMark, ReadError};
 use insitu_query::ids::IdKinds;
 use insitu_query::time::Window;
@@ -15,12 +15,16 @@ pub struct FrameCursor {
     pub state: ReadState,
 }
 
-/// The times of a set of events, which need not be in time order, and the kinds of their IDs.
+/// The times of a set of events, which need not be in time order, the kinds of their IDs, and their marks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeRange {
     pub min: Micros,
     pub max: Micros,
     pub ids: IdKinds,
+    /// Those in which some event is undecided.
+    pub undecided: Aspects,
+    /// Contains the times of their other readings.
+    pub other_times: Option<Window>,
 }
 
 impl Default for TimeRange {
@@ -29,6 +33,8 @@ impl Default for TimeRange {
             min: Micros::MAX,
             max: Micros::MIN,
             ids: IdKinds::default(),
+            undecided: Aspects::default(),
+            other_times: None,
         }
     }
 }
@@ -39,6 +45,25 @@ impl TimeRange {
         self.max = self.max.max(event.time);
         self.ids.0 |= IdKinds::from_event(event).0;
         self.ids.0 |= IdKinds::EXCESS_FIELDS * u8::from(event.has_excess_fields());
+        for alternative in event.alternatives {
+            self.undecided.0 |= alternative.reading.get_aspect();
+            self.ids.0 |= IdKinds::from_reading(&event.apply_reading(alternative.reading)).0;
+            if let Reading::Time(time) = alternative.reading {
+                self.other_times = self
+                    .other_times
+                    .into_iter()
+                    .chain([Window::at(time)])
+                    .reduce(Window::unite);
+            }
+        }
+    }
+
+    /// The [`Aspects`] in which an event that some reading puts in `window` may be undecided.
+    #[inline]
+    pub fn get_undecided_aspects(self, window: Window) -> u8 {
+        let has_other_time = self.other_times.is_some_and(|times| times.overlaps(window));
+        (self.undecided.0 * u8::from(self.to_window().overlaps(window)))
+            | (Aspects::TIME * u8::from(has_other_time))
     }
 
     pub fn merge(self, other: TimeRange) -> TimeRange {
@@ -46,6 +71,9 @@ impl TimeRange {
             min: self.min.min(other.min),
             max: self.max.max(other.max),
             ids: IdKinds(self.ids.0 | other.ids.0),
+            undecided: Aspects(self.undecided.0 | other.undecided.0),
+            other_times: (self.other_times.into_iter().chain(other.other_times))
+                .reduce(Window::unite),
         }
     }
 

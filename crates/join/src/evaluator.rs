@@ -104,22 +104,8 @@ pub fn find_match_with_any_duration(
     context: MatchContext<'_>,
     events: &[TraceEvent],
 ) -> Option<Match> {
-    let mut durations = vec![0];
-    list_duration_bounds(&context.pattern.root, &mut durations);
-    (durations.into_iter()).find_map(|duration| find_match_with_duration(context, events, duration))
-}
-
-fn list_duration_bounds(expression: &Expression, bounds: &mut Vec<Micros>) {
-    match expression {
-        Expression::Sequence(_) => {}
-        Expression::MinDuration(duration) => bounds.push(*duration),
-        Expression::And(left, right)
-        | Expression::AndNot(left, right)
-        | Expression::Or(left, right) => {
-            list_duration_bounds(left, bounds);
-            list_duration_bounds(right, bounds);
-        }
-    }
+    let mut durations = std::iter::once(0).chain(context.pattern.root.list_duration_bounds());
+    durations.find_map(|duration| find_match_with_duration(context, events, duration))
 }
 
 /// A match, named by what limits its certainty.
@@ -134,6 +120,8 @@ pub(crate) enum Outcome {
     PossibleNegatedMatch,
     /// A sequence needs events that may be one record in several files.
     PossibleCopies,
+    /// One of the trace's events may be in another trace, or may link other events to it.
+    UndecidedIds,
     /// The events, by index, on which a test passes only under the best error.
     UncertainPair(u32, u32),
     /// The search reached its step limit, so the trace may not match at all.
@@ -170,6 +158,7 @@ impl Outcome {
             Outcome::PossibleCopies => {
                 "events within 500 ms in two files may be one record; if no file repeats another, set `has_copies = false`".into()
             }
+            Outcome::UndecidedIds => "an event has several candidates for its trace or request ID".into(),
             Outcome::Undecided => "too many combinations of events to test them all".into(),
             Outcome::UncertainPair(first, second) => {
                 describe_pair(&events[first as usize], &events[second as usize], clocks)
@@ -230,6 +219,10 @@ pub(crate) struct Evaluator<'a> {
     context: MatchContext<'a>,
     /// The steps that are not negated.
     positive_steps: StepMask,
+    /// See [`Pattern::get_undecided_mask`].
+    undecided_mask: StepMask,
+    /// The trace that is being evaluated has an event of that step.
+    has_undecided_ids: bool,
     max_skew: Micros,
     has_lagging_clock: bool,
     /// The clocks without their measurements.
@@ -251,6 +244,8 @@ impl<'a> Evaluator<'a> {
         Evaluator {
             context,
             positive_steps,
+            undecided_mask: context.pattern.get_undecided_mask(),
+            has_undecided_ids: false,
             max_skew: context.clocks.get_max_skew(),
             has_lagging_clock: context.clocks.has_lagging_clock(),
             bound: Clocks {
@@ -275,7 +270,12 @@ impl<'a> Evaluator<'a> {
         self.witness.clear();
         let is_settled = match_time <= self.context.settled_until
             && (!self.has_lagging_clock || self.is_settled_with_lag(events));
+        self.has_undecided_ids =
+            (events.iter()).any(|event| event.steps & self.undecided_mask != 0);
         let outcome = self.evaluate_expression(&self.context.pattern.root, events, is_settled)?;
+        if self.has_undecided_ids && outcome != Outcome::Undecided {
+            return Some((Outcome::UndecidedIds, match_time));
+        }
         if outcome == Outcome::Certain
             && (self.has_unpaired_duration || events.iter().any(|event| event.is_unpaired))
         {
@@ -421,6 +421,9 @@ impl<'a> Evaluator<'a> {
             }
             Expression::AndNot(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;
+                if self.has_undecided_ids {
+                    return Some(left);
+                }
                 let witness_length = self.witness.len();
                 // A certain match removes the trace, and the count must not depend on the coordinator's measurements.
                 let ignores_offsets = !self.context.clocks.is_beyond_bound(events);

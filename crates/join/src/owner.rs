@@ -151,7 +151,7 @@ struct Joiner<'a> {
     column_search: Option<ColumnSearch>,
     collector: Collector<'a>,
     facts: FactSpec,
-    /// The pattern's own, without the auxiliary step.
+    /// The pattern's own and that of undecided IDs, without the auxiliary step.
     pattern_steps: StepMask,
     required_steps: StepMask,
     repeated_steps: StepMask,
@@ -170,7 +170,8 @@ impl<'a> Joiner<'a> {
             column_search: ColumnSearch::new(context.pattern),
             collector: Collector::new(request),
             facts: FactSpec::new(context.pattern, request.aggregate),
-            pattern_steps: !StepMask::MAX.unbounded_shl(context.pattern.steps.len() as u32),
+            pattern_steps: !StepMask::MAX.unbounded_shl(context.pattern.steps.len() as u32)
+                | context.pattern.get_undecided_mask(),
             required_steps: get_required_steps(&context.pattern.root),
             repeated_steps: get_repeated_steps(&context.pattern.root),
             selected_traces: Vec::new(),

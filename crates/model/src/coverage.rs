@@ -65,12 +65,10 @@ pub struct Gap {
 }
 
 impl Gap {
-    pub const AMBIGUOUS_DETAIL: &str =
-        "a value such as 123,456 may be one number, a list or a decimal";
-
-    /// Whether all events of the gap were read, and only their values are in doubt.
-    pub fn is_ambiguous_value(&self) -> bool {
-        (self.detail.as_ref()).is_some_and(|detail| detail.ends_with(Gap::AMBIGUOUS_DETAIL))
+    /// Equal for the gaps of one node that may be merged. One file can be ambiguous in ways that different settings decide.
+    pub fn get_key(&self) -> (GapReason, Option<String>, Option<String>) {
+        let detail = (self.detail.as_ref()).filter(|_| self.reason == GapReason::Ambiguous);
+        (self.reason, self.path.clone(), detail.cloned())
     }
 }
 

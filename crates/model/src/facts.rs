@@ -5,7 +5,7 @@
 use crate::aggregate::{AggregateSpec, GroupBy};
 use crate::links::QueryFields;
 use crate::record::trim_span_id;
-use crate::timeline::{LoggedDuration, find_logged_duration, is_proxy};
+use crate::timeline::{LoggedDuration, find_duration_readings, find_logged_duration, is_proxy};
 use insitu_formats::Event;
 use insitu_query::extract::build_predicate;
 use insitu_query::filter::{Filter, SourceFields, Test};
@@ -26,6 +26,8 @@ pub struct FactSpec {
     /// A trace's group is the value of its first error.
     pub needs_errors: bool,
     pub needs_durations: bool,
+    /// The durations at which a test of the pattern changes its result.
+    pub duration_bounds: Vec<Micros>,
 }
 
 impl FactSpec {
@@ -39,6 +41,7 @@ impl FactSpec {
             field: error_field.or(name).map(Into::into),
             needs_errors: error_field.is_some(),
             needs_durations: pattern.root.has_duration(),
+            duration_bounds: pattern.root.list_duration_bounds(),
         }
     }
 
@@ -99,7 +102,10 @@ impl FactSpec {
         is_of_request: bool,
     ) -> Option<Vec<u8>> {
         let is_error = self.needs_errors && event.level >= Some(Level::Error);
-        let get_duration = || find_logged_duration(event).map_or(0, |duration| duration.length);
+        let get_duration = || match find_duration_readings(event) {
+            Some([shorter, _]) => shorter,
+            None => find_logged_duration(event).map_or(0, |duration| duration.length),
+        };
         let facts = EventFacts {
             value: value.filter(|_| is_error || !self.needs_errors),
             error: is_error.then(|| ErrorSpans {

@@ -7,7 +7,7 @@ use insitu_formats::Event;
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
 use insitu_query::filter::{SourceFields, Target};
-use insitu_query::ids::{Id, IdFields, LoggedId, Rank, RankMask};
+use insitu_query::ids::{Id, IdFields, KEY_RANK, LoggedId, Rank, RankMask};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -76,6 +76,11 @@ pub trait LinkSnapshot {
     /// The ranks that may occur in `window`. It reads no log, so content that no scan has read may have any.
     fn get_id_presence(&self, window: Window) -> IdPresence;
 
+    /// Whether the index or a scan has seen an event with undecided IDs in `window`.
+    fn has_undecided_ids(&self, _window: Window) -> bool {
+        false
+    }
+
     /// Whether the first lines of some file have an ID in brackets or quotes.
     fn has_wrapped_ids(&self) -> bool {
         false
@@ -141,7 +146,7 @@ impl IdPresence {
 
     /// Whether some event needs a pair to be in the trace of a key, even if no node that has answered has one.
     pub fn has_keyless_events(self) -> bool {
-        self.primary_ranks & !(1 << insitu_query::ids::KEY_RANK) != 0
+        self.primary_ranks & !(1 << KEY_RANK) != 0
     }
 
     /// The presence in both sets of events.
@@ -174,10 +179,20 @@ impl Pair {
         let children = (children.iter().map(|logged| logged.id))
             .chain(children.iter().filter_map(find_low_half));
         parents.iter().flat_map(move |parent| {
-            (children.clone().chain(find_low_half(parent))).map(move |child| Pair {
-                child,
-                parent: parent.id,
-                time,
+            (children.clone().chain(find_low_half(parent))).filter_map(move |child| {
+                let parent = match parent.id {
+                    // The link of an undecided event may not exist, so its child also stays a trace of its own.
+                    id if id == child => Id {
+                        rank: KEY_RANK,
+                        ..id
+                    },
+                    id => Some(id).filter(|id| id.rank < child.rank)?,
+                };
+                Some(Pair {
+                    child,
+                    parent,
+                    time,
+                })
             })
         })
     }

@@ -479,6 +479,8 @@ pub struct SnapshotReport {
     pub notices: Vec<String>,
     /// See [`crate::coverage::NodeCoverage::assumed`].
     pub assumed: Vec<String>,
+    /// The `ambiguous` gaps are about values, and do not change which events a timeline has.
+    pub has_only_ambiguous_values: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

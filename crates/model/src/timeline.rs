@@ -4,6 +4,7 @@
 //! corrects each node's times, `nesting` finds the parents that the logs do not name, `merge` orders the lines, and
 //! `first_error` finds where a failure began.
 
+mod ambiguous_duration;
 mod clocks;
 mod first_error;
 mod logged_duration;
@@ -12,6 +13,7 @@ mod nesting;
 mod proxies;
 mod spans;
 
+pub use ambiguous_duration::find_duration_readings;
 pub use clocks::NodeClock;
 pub use first_error::{ErrorEvent, find_evident_first_error};
 pub use logged_duration::{LoggedDuration, find_logged_duration};

@@ -20,6 +20,8 @@ pub const FEATURE_LEVEL: FeatureLevel = 3;
 pub const RESUMPTION_LEVEL: FeatureLevel = 2;
 /// From this level on, `-/health` is a negation, brackets are no part of an ID, and a long group value ends in its hash.
 pub const VALUE_LEVEL: FeatureLevel = 2;
+/// From this level on, an owner knows the step of undecided IDs.
+pub const CANDIDATE_LEVEL: FeatureLevel = 3;
 /// That of the first release with tagged messages.
 pub const BASE_LEVEL: FeatureLevel = 1;
 

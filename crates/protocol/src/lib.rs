@@ -37,7 +37,8 @@ pub use call::{
 pub use codec::{Value, decode, encode};
 pub use features::RESUMPTION_LEVEL;
 pub use features::{
-    BASE_LEVEL, VALUE_LEVEL, build_mixed_fleet_gap, describe_outdated_agent, get_required_level,
+    BASE_LEVEL, CANDIDATE_LEVEL, VALUE_LEVEL, build_mixed_fleet_gap, describe_outdated_agent,
+    get_required_level,
 };
 pub use features::{FEATURE_LEVEL, FeatureLevel};
 pub use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};

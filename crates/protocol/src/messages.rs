@@ -326,6 +326,8 @@ pub struct Parameters {
     pub first_started: Option<Micros>,
     /// A node leaves out its [`insitu_model::late_lines::LateLines`], and reports its [`crate::QueryAge`].
     pub excludes_late_lines: bool,
+    /// The coordinator knows the step of undecided IDs, so a node may send that in place of a gap.
+    pub accepts_candidates: bool,
 }
 tag_struct!(Parameters {
     1: coordinator,
@@ -337,6 +339,7 @@ tag_struct!(Parameters {
     7: client_elapsed,
     8: first_started,
     9: excludes_late_lines,
+    10: accepts_candidates,
 });
 
 impl Parameters {

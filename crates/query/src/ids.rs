@@ -82,14 +82,20 @@ impl IdKinds {
     pub const LONE_REQUEST: u8 = 4;
     /// A request ID beside a trace ID.
     pub const PAIRED_REQUEST: u8 = 8;
+    /// Several trace IDs, or other readings of the IDs. Only a parse lists them.
     pub const SEVERAL_TRACES: u8 = 16;
     /// Only for a set of events: one has [`Event::has_excess_fields`], so some of its IDs and values may be unnamed.
     pub const EXCESS_FIELDS: u8 = 32;
-    /// Only for a set of events: one [is undecided](Event::is_undecided).
-    pub const UNDECIDED: u8 = 64;
 
     #[inline]
     pub fn from_event(event: &Event<'_>) -> IdKinds {
+        let several = IdKinds::SEVERAL_TRACES * u8::from(event.has_undecided_ids());
+        IdKinds(IdKinds::from_reading(event).0 | several)
+    }
+
+    /// Like [`Self::from_event`], but only for the IDs of the present reading.
+    #[inline]
+    pub fn from_reading(event: &Event<'_>) -> IdKinds {
         let Some(first) = event.trace_id.filter(|_| event.has_trace_id) else {
             return IdKinds(IdKinds::LONE_REQUEST * u8::from(event.request_id.is_some()));
         };
@@ -131,6 +137,8 @@ pub struct IdFields {
     /// By rank, as the user names them.
     names: Vec<String>,
     request_ranks: RankMask,
+    /// An event with undecided IDs has those of all its readings.
+    pub includes_candidates: bool,
 }
 
 impl Default for IdFields {
@@ -164,6 +172,7 @@ impl IdFields {
             fields: Vec::new(),
             names: Vec::new(),
             request_ranks: 0,
+            includes_candidates: false,
         };
         let names = [key].into_iter().chain(second);
         let implied_count = names.clone().count();
@@ -283,6 +292,57 @@ impl IdFields {
 
     /// The distinct IDs of `event`, the primary ones first.
     pub fn list_ids<'a>(
+        &self,
+        seed: u64,
+        event: &Event<'a>,
+        source: &'a SourceFields,
+    ) -> Vec<LoggedId<'a>> {
+        match self.includes_candidates && event.has_undecided_ids() {
+            true => self.list_candidate_ids(seed, event, source),
+            false => self.list_reading_ids(seed, event, source),
+        }
+    }
+
+    /// The IDs of all readings of `event`. A child that some reading does not link is also primary, since it may then
+    /// name a trace.
+    #[cold]
+    fn list_candidate_ids<'a>(
+        &self,
+        seed: u64,
+        event: &Event<'a>,
+        source: &'a SourceFields,
+    ) -> Vec<LoggedId<'a>> {
+        let others =
+            (event.alternatives.iter()).map(|alternative| event.apply_reading(alternative.reading));
+        let mut readings =
+            Vec::from_iter(others.map(|other| self.list_reading_ids(seed, &other, source)));
+        readings.push(self.list_reading_ids(seed, event, source));
+        let mut ids = readings.concat();
+        let is_always_linked = |child: &LoggedId<'_>| {
+            (readings.iter()).all(|ids| {
+                ids.iter()
+                    .any(|logged| logged.id == child.id && !logged.is_primary)
+            })
+        };
+        let children = readings
+            .iter()
+            .flatten()
+            .filter(|logged| !logged.is_primary);
+        ids.extend(
+            (children.filter(|child| !is_always_linked(child))).map(|&child| LoggedId {
+                is_primary: true,
+                ..child
+            }),
+        );
+        ids.sort_by_key(|logged| (!logged.is_primary, logged.id));
+        // A fingerprint names one trace in every root rank.
+        let mut keys = std::collections::BTreeSet::new();
+        ids.retain(|logged| keys.insert((logged.is_primary, logged.id.fingerprint)));
+        ids
+    }
+
+    /// Like [`Self::list_ids`], but only for the present reading.
+    pub fn list_reading_ids<'a>(
         &self,
         seed: u64,
         event: &Event<'a>,

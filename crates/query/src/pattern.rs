@@ -33,7 +33,33 @@ pub enum Expression {
     MinDuration(Micros),
 }
 
+impl Pattern {
+    /// The index of the step that has the events with undecided IDs, unless the pattern leaves no room for it. The step
+    /// before it is the auxiliary one.
+    pub fn get_undecided_step(&self) -> Option<usize> {
+        Some(self.steps.len() + 1).filter(|&step| step < MAX_STEPS)
+    }
+
+    /// The bit of that step, or 0.
+    pub fn get_undecided_mask(&self) -> StepMask {
+        self.get_undecided_step().map_or(0, |step| 1 << step)
+    }
+}
+
 impl Expression {
+    /// Those of [`Expression::MinDuration`].
+    pub fn list_duration_bounds(&self) -> Vec<Micros> {
+        match self {
+            Expression::Sequence(_) => Vec::new(),
+            Expression::MinDuration(duration) => vec![*duration],
+            Expression::And(left, right)
+            | Expression::AndNot(left, right)
+            | Expression::Or(left, right) => {
+                [left.list_duration_bounds(), right.list_duration_bounds()].concat()
+            }
+        }
+    }
+
     /// The longest time that the `within`s of one sequence allow between its events. 0 without any.
     pub fn get_max_span(&self) -> Micros {
         match self {

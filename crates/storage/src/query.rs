@@ -279,6 +279,10 @@ impl LinkSnapshot for NodeSnapshot {
         self.find_id_presence(window)
     }
 
+    fn has_undecided_ids(&self, window: Window) -> bool {
+        self.find_undecided_aspects(window) & insitu_formats::Aspects::IDS != 0
+    }
+
     fn read_fact_tuples(
         &self,
         steps: &[StepScan],
@@ -310,6 +314,7 @@ impl LinkSnapshot for NodeSnapshot {
         visit: &(dyn Fn(&[Pair]) + Sync),
     ) {
         self.find_pairs(rank, children, window, visit);
+        self.report_undecided_pairs(rank, children, window);
     }
 
     fn visit_events(

@@ -156,6 +156,7 @@ impl TimelineBuilder {
             for &index in found.iter().flat_map(|found| &found.events) {
                 lines[index].is_matched = true;
             }
+            (lines.iter_mut()).for_each(|line| line.steps &= !pattern.get_undecided_mask());
             Some(self.build_trace(winner, lines, found.and_then(|found| found.reason)))
         };
         by_id

@@ -73,6 +73,8 @@ struct NodeState {
     clock_offset: Option<ClockOffset>,
     ids: IdPresence,
     gaps: Vec<Gap>,
+    /// Some ambiguous gap may change which events a timeline has.
+    has_ambiguous_events: bool,
     /// Those of the records from earlier coordinators.
     earlier_gaps: Vec<Gap>,
     assumed: BTreeSet<String>,
@@ -376,6 +378,8 @@ impl Manifest {
 
     fn add_report(&mut self, node: NodeIndex, report: LeafReport, round: Option<Round>) {
         let state = &mut self.nodes[node as usize];
+        state.has_ambiguous_events |= !report.store.has_only_ambiguous_values
+            && (report.store.gaps.iter()).any(|gap| gap.reason == GapReason::Ambiguous);
         state.add_reported_gaps(report.store.gaps, round);
         state.assumed.extend(report.store.assumed);
         for notice in report.store.notices {
@@ -703,7 +707,7 @@ impl Manifest {
 impl NodeState {
     /// Each reply repeats the node's gaps, which may have grown. One entry is kept per reason, path and round.
     fn add_reported_gaps(&mut self, gaps: Vec<Gap>, round: Option<Round>) {
-        let get_key = |gap: &Gap| (gap.reason, gap.path.clone(), gap.is_ambiguous_value());
+        let get_key = Gap::get_key;
         let latest_indexes: HashMap<_, usize> = self.gaps.iter().map(get_key).zip(0..).collect();
         for gap in gaps {
             match latest_indexes
@@ -743,10 +747,18 @@ impl NodeState {
 
     /// Like [`Self::has_all_tuples`], but an event may have been undecidable for a filter. The fetch still finds it.
     fn has_all_events(&self) -> bool {
-        let mut gaps = self.gaps.iter().chain(&self.earlier_gaps);
+        let is_value_gap =
+            |gap: &Gap| gap.reason == GapReason::Ambiguous && !self.has_ambiguous_events;
         self.loss.is_none()
             && self.frontier.is_none()
-            && gaps.all(|gap| is_retention_gap(gap) || is_hole(gap) || gap.is_ambiguous_value())
+            && self
+                .gaps
+                .iter()
+                .all(|gap| is_retention_gap(gap) || is_hole(gap) || is_value_gap(gap))
+            && self
+                .earlier_gaps
+                .iter()
+                .all(|gap| is_retention_gap(gap) || is_hole(gap))
     }
 
     fn is_pending(&self) -> bool {

@@ -15,6 +15,7 @@
 //! | `scan_state`, `selection`, `link_state`, `partition_scan` | The state that the calls of one query share |
 
 mod call;
+mod candidates;
 mod copies;
 mod deleted_logs;
 mod encoding;
@@ -70,7 +71,7 @@ use insitu_query::number::describe_ambiguous_numbers;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use partition_scan::PendingPass;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 /// The part of a session that store calls use. A hung call may keep it after the session has ended.
@@ -96,6 +97,8 @@ pub(crate) struct Leaf {
     first_round: OnceLock<Arc<scan_state::FirstRound>>,
     /// Oldest first.
     selections: Mutex<Vec<Arc<Selection>>>,
+    /// Set once the node has met an event with undecided IDs. Its selections then have their step.
+    has_candidates: AtomicBool,
     pub links: link_state::LinkState,
     /// Of the aggregates so far.
     pub value_kinds: Mutex<ValueKinds>,
@@ -117,11 +120,18 @@ impl Leaf {
         resources: &Arc<Resources>,
         node: NodeIndex,
         query: &Query,
-        statement: Statement,
+        mut statement: Statement,
         start: Start,
         user: &str,
     ) -> Leaf {
         let parameters = start.parameters;
+        if parameters.accepts_candidates
+            && statement.fields.ids.is_default()
+            && (statement.get_pattern())
+                .is_some_and(|pattern| pattern.get_undecided_step().is_some())
+        {
+            Arc::make_mut(&mut statement.fields).ids.includes_candidates = true;
+        }
         let age = (resources
             .runtime
             .get_time()
@@ -145,6 +155,7 @@ impl Leaf {
             reported_bytes: Mutex::default(),
             first_round: OnceLock::new(),
             selections: Mutex::default(),
+            has_candidates: AtomicBool::new(false),
             links: link_state::LinkState::default(),
             value_kinds: Mutex::default(),
             partitions: tokio::sync::Mutex::default(),

@@ -97,7 +97,15 @@ impl Leaf {
             group_bytes: 0,
             held_runs: None,
         };
-        let (steps, tuple_count) = self.count_tuples(&selection);
+        let (mut steps, mut tuple_count) = self.count_tuples(&selection);
+        if key.link_set.is_none() && filter.is_none() {
+            self.discover_candidates(range);
+            if (self.get_candidate_step()).is_some_and(|step| step >= selection.scans.len()) {
+                self.drop_selections(|earlier| earlier.key.filter_hash.is_none());
+                selection.scans = self.list_scans(key, range);
+                (steps, tuple_count) = self.count_tuples(&selection);
+            }
+        }
         selection.step_counts = steps.counts;
         selection.tuple_count = tuple_count;
         selection.held_runs = steps.runs.and_then(|runs| {
@@ -193,7 +201,7 @@ impl Leaf {
         }
     }
 
-    /// The pattern's steps, and then the auxiliary step if there is one.
+    /// The pattern's steps, and then the auxiliary step and that of undecided IDs if there are such.
     fn list_scans(&self, key: SelectionKey, range: Window) -> Vec<StepScan> {
         let mut scans = self.get_step_scans(key.since, range);
         let fields = &self.statement.fields;
@@ -206,6 +214,7 @@ impl Leaf {
                     window: narrow_window(self.get_timeline_window(), range),
                 }),
         );
+        self.add_candidate_scan(&mut scans, range);
         scans
     }
 

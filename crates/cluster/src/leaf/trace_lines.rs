@@ -128,7 +128,8 @@ impl Leaf {
         range: Window,
         visit: &(dyn Fn(u64, Line) -> ControlFlow<()> + Sync),
     ) {
-        let scans = self.get_step_scans(traces.since, range);
+        let mut scans = self.get_step_scans(traces.since, range);
+        self.add_candidate_scan(&mut scans, range);
         let window = narrow_window(self.get_timeline_window(), range);
         visit_trace_lines(
             &*self.get_snapshot(),

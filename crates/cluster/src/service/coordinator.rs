@@ -235,6 +235,7 @@ async fn start_session(
         stall_timeout,
         client_elapsed: elapsed,
         excludes_late_lines,
+        accepts_candidates: resources.config.feature_level >= insitu_protocol::CANDIDATE_LEVEL,
         first_started: (verified.query.resume.as_ref())
             .and_then(|resume| resume.lost.first_started),
     };

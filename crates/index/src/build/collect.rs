@@ -281,6 +281,7 @@ impl Collector {
                 is_full && has_closed_values(event),
             ),
             (Attributes::HAS_TIME_FIELD, has_time_field),
+            (Attributes::IS_UNDECIDED, event.is_undecided()),
             (
                 Attributes::IS_VERBATIM,
                 event.parts.len() == 1 && (is_borrowed || has_only_simple_escapes(event.raw)),
@@ -291,7 +292,9 @@ impl Collector {
             ),
         ];
         let id_kinds = IdKinds::from_event(event);
-        if id_kinds.has_any(IdKinds::PAIRED_REQUEST | IdKinds::SEVERAL_TRACES) {
+        if id_kinds.has_any(IdKinds::PAIRED_REQUEST | IdKinds::SEVERAL_TRACES)
+            || event.is_undecided()
+        {
             (self.further_ids).add_event(self.rows.len(), event, self.fingerprint_seed);
         }
         let id_flags = u16::from(id_kinds.0) << Attributes::ID_KINDS_SHIFT;

@@ -503,29 +503,6 @@ fn pair_that_an_exception_repeats_is_summed_once() {
 }
 
 #[test]
-#[should_panic(expected = "a repeated key is summed twice")]
-fn known_issue_1342_repeated_json_key_is_summed_once() {
-    let _machine = share_machine();
-    let logs = tempfile::tempdir().unwrap();
-    write_log(
-        logs.path(),
-        "node",
-        "shop",
-        [(0, json!({"amount": 5, "copy": 5}))].into_iter(),
-    );
-    let path = logs.path().join("node/shop.log");
-    let text = std::fs::read_to_string(&path).unwrap();
-    std::fs::write(&path, text.replace("copy", "amount")).unwrap();
-    let cluster = start_cluster(logs.path());
-    let (rows, _) = run_command(&cluster.client, &["stats", "--value=amount"]);
-    assert_ne!(
-        rows[0]["value"]["sum"].as_f64(),
-        Some(10.0),
-        "a repeated key is summed twice"
-    );
-}
-
-#[test]
 fn durations_of_java_dotnet_and_other_locales_are_compared_and_summed() {
     let values = [
         "2.5s",

@@ -45,4 +45,5 @@ mod templates;
 mod terminal;
 mod timelines;
 mod tutorial;
+mod undecided;
 mod upgrades;

@@ -241,7 +241,8 @@ fn compare_with_exhaustive_search(change_event: fn(TraceEvent) -> TraceEvent) {
         let Expression::Sequence(sequence) = &pattern.root else {
             panic!("{text} is not a sequence")
         };
-        let events = Vec::from_iter(generate_events(random).into_iter().map(change_event));
+        let mut events = Vec::from_iter(generate_events(random).into_iter().map(change_event));
+        (events.iter_mut()).for_each(|event| event.steps &= !pattern.get_undecided_mask());
         let offsets = (0..random.random_range(0..4)).map(|_| {
             let low = random.random_range(-8..8) * 50 * MILLISECOND;
             let period = OffsetPeriod {

@@ -228,15 +228,26 @@ fn known_issue_1156_near_events_of_two_nodes_have_one_order() {
 }
 
 #[test]
-#[should_panic(expected = "the duration is ignored")]
-fn known_issue_1340_ambiguous_duration_counts_for_its_trace() {
+fn a_duration_with_an_ambiguous_comma_has_two_readings() {
     let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
-    let mut reader = EventReader::new(format, 0, ReadState::default());
-    reader.read(b"level=info msg=done took=1,250ms", true, |event| {
-        assert!(
-            find_logged_duration(event).is_some(),
-            "the duration is ignored"
-        );
-        ControlFlow::Continue(())
-    });
+    for (line, expected) in [
+        ("level=info msg=done took=1,250ms", Some([1_250, 1_250_000])),
+        ("INFO the query took 12,500 ms", Some([12_500, 12_500_000])),
+        (
+            "level=info msg=done took=1,250ms elapsed=2s",
+            Some([2_000_000; 2]),
+        ),
+        ("level=info msg=done took=1,250.5ms", None),
+        ("level=info msg=done elapsed_ms=12,250", None),
+    ] {
+        let mut reader = EventReader::new(format.clone(), 0, ReadState::default());
+        reader.read(line.as_bytes(), true, |event| {
+            assert_eq!(
+                insitu_model::timeline::find_duration_readings(event),
+                expected,
+                "{line}"
+            );
+            ControlFlow::Continue(())
+        });
+    }
 }

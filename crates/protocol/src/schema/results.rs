@@ -250,7 +250,8 @@ tag_struct!(SnapshotReport {
     1: snapshot_time,
     2: gaps,
     3: notices,
-    4: assumed
+    4: assumed,
+    5: has_only_ambiguous_values
 });
 tag_struct!(StoreStatus {
     1: file_count,

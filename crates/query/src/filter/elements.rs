@@ -30,6 +30,42 @@ impl Target {
             .map(|(_, value)| value)
     }
 
+    /// Whether the record has this target's key several times with one value. A logger may have repeated a binding, or
+    /// written the values of two items.
+    pub fn has_repeated_key(&self, event: &Event<'_>, source: &SourceFields) -> bool {
+        let fields =
+            (self.list_positioned_elements(event, source)).filter_map(|element| match element.0 {
+                ElementPosition::Field(index) => Some(&event.fields[index]),
+                _ => None,
+            });
+        let mut values = BTreeSet::new();
+        let mut own_fields = fields.filter(|field| !field.is_mention && field.nesting.depth == 0);
+        own_fields
+            .find(|field| !values.insert(field.value))
+            .is_some_and(|field| {
+                // The elements of an array of scalars are fields of one name too, but their key occurs once.
+                let key = field
+                    .name
+                    .rsplit(|&byte| byte == b'.')
+                    .next()
+                    .unwrap_or_default();
+                let is_key = |&start: &usize| {
+                    let mut rest = event.raw[start + key.len()..]
+                        .iter()
+                        .filter(|byte| !b"\\\"' ".contains(byte));
+                    !event.raw[..start]
+                        .last()
+                        .is_some_and(|&byte| byte.is_ascii_alphanumeric() || byte == b'_')
+                        && matches!(rest.next(), Some(b':' | b'='))
+                        && rest.next() != Some(&b'[')
+                };
+                memchr::memmem::find_iter(event.raw, key)
+                    .filter(is_key)
+                    .count()
+                    > 1
+            })
+    }
+
     /// Like [`Self::list_elements`], with the position of each.
     pub(super) fn list_positioned_elements<'a>(
         &self,

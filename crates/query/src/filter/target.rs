@@ -1,6 +1,7 @@
 //! The values of an event that a field name stands for.
 
 use crate::extract::ExtractedField;
+use crate::ids::IdKinds;
 use crate::names::{find_label, is_same_name};
 use insitu_formats::{Event, Role};
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ pub enum Target {
     TraceId,
     /// The request ID or, if the event has none, a field named `request_id` whose value is no ID.
     RequestId,
+    /// Present if the event is undecided, and may be in several traces. No query can name it.
+    UndecidedIds,
     SpanId,
     ParentSpanId,
     Node,
@@ -140,6 +143,10 @@ impl Target {
                 let accept: &mut dyn FnMut(&'a [u8]) -> bool = &mut accept;
                 return (field.list_values(event.message).find(|value| accept(value)))
                     .or_else(|| field.logged.find_value(event, source, accept));
+            }
+            Target::UndecidedIds => {
+                let has_several = || IdKinds::from_event(event).has_any(IdKinds::SEVERAL_TRACES);
+                (event.is_undecided() && has_several()).then_some(&[][..])
             }
             Target::SpanId => event.span_id,
             Target::ParentSpanId => event.parent_span_id,

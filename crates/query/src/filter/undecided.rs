@@ -1,12 +1,36 @@
-//! Finds the events for which a filter has no answer: a number is ambiguous, or values lie past the field limit.
+//! Finds the events for which a filter has no answer: a number is ambiguous, values lie past the field limit, or the
+//! event has several readings.
 
 use super::{Equals, Filter, Predicate, SourceFields, Target, Test};
 use crate::names::{is_same_name, is_within_name, starts_with_name};
-use insitu_formats::Event;
 use insitu_formats::limits::{MAX_ARRAY_FIELD_COUNT, MAX_FIELD_COUNT};
+use insitu_formats::{Aspects, Event};
 use std::cell::LazyCell;
 
 impl Target {
+    /// The [`Aspects`] whose reading can change the values of this target in one event.
+    pub fn get_aspects(&self) -> u8 {
+        match self {
+            Target::TraceId | Target::RequestId => Aspects::IDS,
+            Target::Time => Aspects::TIME,
+            Target::Level => Aspects::LEVEL,
+            Target::Service => Aspects::SERVICE,
+            _ => 0,
+        }
+    }
+
+    /// Whether the continuation lines of an event can add to the values of this target.
+    pub fn includes_continuation(&self) -> bool {
+        matches!(
+            self,
+            Target::AnyValue
+                | Target::Raw
+                | Target::Message
+                | Target::Named(_)
+                | Target::Extracted(_)
+        )
+    }
+
     /// Whether the field limit may have left out values of this target.
     pub fn may_have_excess_values(&self, event: &Event<'_>) -> bool {
         let name = match self {
@@ -77,21 +101,33 @@ impl Filter {
         self.evaluate(&mut |predicate| predicate.decide(event, source))
     }
 
-    /// This filter with `result` in place of each predicate that [has skipped a value](Predicate::has_skipped_value), or
-    /// its opposite under a negation.
-    pub fn assume_skipped_values(&self, result: bool) -> Filter {
+    /// The [`Aspects`] whose reading can change the result for one event.
+    pub fn get_aspects(&self) -> u8 {
+        let predicates = self.get_predicates().into_iter();
+        predicates.fold(0, |aspects, predicate| {
+            aspects | predicate.target.get_aspects()
+        })
+    }
+
+    /// A filter that matches every event that this one does for some result of the predicates that are `is_unknown`.
+    pub fn relax(&self, is_unknown: &dyn Fn(&Predicate) -> bool) -> Filter {
+        self.assume_result(is_unknown, true)
+    }
+
+    /// This filter with `result` in place of each such predicate, or its opposite under a negation.
+    fn assume_result(&self, is_unknown: &dyn Fn(&Predicate) -> bool, result: bool) -> Filter {
         let convert = |operands: &[Filter]| {
             Vec::from_iter(
-                operands
-                    .iter()
-                    .map(|operand| operand.assume_skipped_values(result)),
+                (operands.iter()).map(|operand| operand.assume_result(is_unknown, result)),
             )
         };
         match self {
-            Filter::Predicate(predicate) if !predicate.has_skipped_value() => self.clone(),
+            Filter::Predicate(predicate) if !is_unknown(predicate) => self.clone(),
             Filter::Predicate(_) if result => Filter::And(Vec::new()),
             Filter::Predicate(_) => Filter::Not(Box::new(Filter::And(Vec::new()))),
-            Filter::Not(operand) => Filter::Not(Box::new(operand.assume_skipped_values(!result))),
+            Filter::Not(operand) => {
+                Filter::Not(Box::new(operand.assume_result(is_unknown, !result)))
+            }
             Filter::And(operands) => Filter::And(convert(operands)),
             Filter::Or(operands) => Filter::Or(convert(operands)),
         }

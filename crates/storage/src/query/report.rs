@@ -3,6 +3,7 @@
 pub mod duplicates;
 pub mod far_future;
 pub mod findings;
+mod readings;
 pub mod shared_files;
 pub mod snapshot_files;
 mod stem_services;
@@ -15,7 +16,7 @@ use crate::snapshot::log_file::LogFile;
 use crate::snapshot::stream::zone_check::describe_wrong_zone;
 use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
-use insitu_index::events::{FrameCursor, LocatedEvent};
+use insitu_index::events::{FrameCursor, LocatedEvent, TimeRange};
 use insitu_logfiles::ReadError;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::store::SnapshotReport;
@@ -89,6 +90,13 @@ impl NodeSnapshot {
 
     /// Whether the index or a scan has seen an event at the field limit that may lie in `window`.
     pub(super) fn has_excess_fields(&self, window: Window) -> bool {
+        self.list_known_times().any(|times| {
+            times.ids.has_any(IdKinds::EXCESS_FIELDS) && times.to_window().overlaps(window)
+        })
+    }
+
+    /// Those of all ranges that the index or a scan has seen.
+    fn list_known_times(&self) -> impl Iterator<Item = TimeRange> {
         let extents = self.segments.iter().flat_map(|used| &used.extents);
         let cached = self.files.iter().flat_map(|file| {
             let get_chunks = |(start, end): (&FrameCursor, _)| {
@@ -100,9 +108,6 @@ impl NodeSnapshot {
         (extents.map(|(_, extent)| extent.chunk.times))
             .chain(cached.map(|chunk| chunk.times))
             .chain(scanned)
-            .any(|times| {
-                times.ids.has_any(IdKinds::EXCESS_FIELDS) && times.to_window().overlaps(window)
-            })
     }
 
     /// Decodes each archive of [`Findings::unchecked_starts`] again, after the call has released its decoder.
@@ -232,7 +237,10 @@ impl NodeSnapshot {
             .chain(self.findings.lock().notices.clone())
             .collect();
         let assumed_files = Vec::from_iter(self.findings.lock().assumed_files.clone());
+        let has_only_ambiguous_values = !self.findings.lock().has_ambiguous_events
+            && gaps.iter().any(|gap| gap.reason == GapReason::Ambiguous);
         SnapshotReport {
+            has_only_ambiguous_values,
             assumed: self.list_assumed_paths(assumed_files, window),
             snapshot_time: self.time,
             gaps,

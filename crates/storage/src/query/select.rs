@@ -110,6 +110,7 @@ impl NodeSnapshot {
             }
         }
         self.select_matches(&Selection::from_steps(&steps, ids, projection), sink);
+        self.report_candidate_step(&steps);
     }
 
     /// Parses and visits the events in `window` that match `filter`. `id_kinds` is [`Selection::id_kinds`].
@@ -135,7 +136,10 @@ impl NodeSnapshot {
             .segments
             .iter()
             .filter(|used| {
-                used.window.overlaps(window) && find_possible_steps(self, used, &predicates) != 0
+                used.window.overlaps(window)
+                    && (used.extents.iter())
+                        .any(|(_, extent)| selection.may_have_marks(extent.chunk.times))
+                    && find_possible_steps(self, used, &predicates) != 0
             })
             .collect();
         let cached = CachedSelection::new(self, &predicates, sink);
@@ -143,6 +147,11 @@ impl NodeSnapshot {
             return;
         };
         let mut scan_tasks = self.list_scan_tasks(window);
+        if selection.undecided_aspects != 0 {
+            scan_tasks.retain(|task| {
+                (self.find_times(task)).is_none_or(|times| selection.may_have_marks(times))
+            });
+        }
         let _running = RunningSelection::start();
         let mut unplanned_segments = segments.as_slice();
         while !unplanned_segments.is_empty() {
@@ -285,6 +294,9 @@ impl NodeSnapshot {
             selection
                 .projection
                 .add_values(event, file.get_fields(), values);
+            if !selection.projection.is_empty() {
+                self.report_ambiguous_values(&selection.projection, file, located, values);
+            }
             if let (Some(spec), Some(ids)) = (selection.projection.facts, selection.ids) {
                 let value = spec.field.as_ref().and_then(|_| values.pop()?);
                 let is_of_request = ids.get_request_ranks() >> rank & 1 == 1;
@@ -297,7 +309,11 @@ impl NodeSnapshot {
         let seed = self.shared.fingerprint_seed;
         match (selection.ids, event.trace_id) {
             (None, _) => add_tuple(KEY_RANK, 0),
-            (Some(ids), Some(id)) if ids.has_trace_key() && event.more_trace_ids.is_empty() => {
+            (Some(ids), Some(id))
+                if ids.has_trace_key()
+                    && event.more_trace_ids.is_empty()
+                    && !event.is_undecided() =>
+            {
                 if let Some(fingerprint) = fingerprint_trace_id(seed, id) {
                     add_tuple(
                         ids.get_primary_rank(IdKinds::from_event(event)),

@@ -135,7 +135,7 @@ pub(super) fn add_earlier_gaps(gaps: &mut Vec<Gap>, earlier_gaps: &[Gap]) {
     if earlier_gaps.is_empty() {
         return;
     }
-    let get_key = |gap: &Gap| (gap.reason, gap.path.clone(), gap.is_ambiguous_value());
+    let get_key = Gap::get_key;
     let indexes: HashMap<_, usize> = gaps.iter().map(get_key).zip(0..).collect();
     for gap in earlier_gaps {
         match indexes.get(&get_key(gap)) {

@@ -140,7 +140,28 @@ async fn join_page(
                 bounds,
             );
         };
-        let presence_steps = plan_presence(pass, selections, shuffle, winner_count);
+        let pattern = pass.session.leaf.statement.get_pattern();
+        let undecided_nodes = pattern.map_or(Vec::new(), |pattern| {
+            selections.list_undecided_nodes(pattern)
+        });
+        // An owner of an earlier release would be certain of every candidate trace.
+        if pass.manifest.get_feature_level() < insitu_protocol::CANDIDATE_LEVEL
+            && !undecided_nodes.is_empty()
+        {
+            for node in undecided_nodes {
+                pass.manifest.remove_node(node, GapReason::Version);
+                selections.by_node.remove(&node);
+            }
+            pass.summary.notices.push(
+                "a join of this size with undecided IDs needs feature level 3; upgrade all agents"
+                    .into(),
+            );
+            continue;
+        }
+        let presence_steps = match undecided_nodes.is_empty() {
+            true => plan_presence(pass, selections, shuffle, winner_count),
+            false => 0,
+        };
         (pass.summary.decisions).extend((presence_steps != 0).then_some(Decision::PresenceSets));
         if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle, presence_steps).await
         {

@@ -106,6 +106,14 @@ impl Selections {
             .collect()
     }
 
+    /// The nodes that have selected an event with undecided IDs.
+    pub fn list_undecided_nodes(&self, pattern: &Pattern) -> Vec<NodeIndex> {
+        let steps = pattern.get_undecided_mask();
+        let undecided =
+            (self.by_node.values()).filter(|tuples| tuples.count_step_tuples(steps) > 0);
+        undecided.map(|tuples| tuples.node).collect()
+    }
+
     pub fn count_tuples(&self) -> u64 {
         self.by_node.values().map(|tuples| tuples.tuple_count).sum()
     }

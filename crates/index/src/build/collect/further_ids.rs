@@ -1,6 +1,6 @@
 //! The IDs of rows other than the one in their trace column, which most logs do not have.
 
-use insitu_formats::{Event, fingerprint_trace_id};
+use insitu_formats::{Event, Reading, fingerprint_trace_id};
 use std::ops::Range;
 
 struct FurtherId {
@@ -14,10 +14,24 @@ struct FurtherId {
 pub struct FurtherIds(Vec<FurtherId>);
 
 impl FurtherIds {
-    /// Adds the request ID and the later trace IDs of `event`, which has a trace ID.
+    /// Adds the request ID beside a trace ID, the later trace IDs, and the IDs of the other readings of `event`.
     pub fn add_event(&mut self, row: usize, event: &Event<'_>, seed: u64) {
-        let traces = event.more_trace_ids.iter().map(|&id| (id, false));
-        let ids = traces.chain(event.request_id.map(|id| (id, true)));
+        let candidates =
+            event
+                .alternatives
+                .iter()
+                .flat_map(|alternative| match alternative.reading {
+                    Reading::Ids {
+                        trace_id,
+                        request_id,
+                    } => [trace_id, request_id],
+                    _ => [None; 2],
+                });
+        let others = (event.more_trace_ids.iter().copied()).chain(candidates.flatten());
+        let request_id = event.request_id.filter(|_| event.has_trace_id);
+        let ids = others
+            .map(|id| (id, false))
+            .chain(request_id.map(|id| (id, true)));
         self.0.extend(ids.filter_map(|(id, is_request)| {
             Some(FurtherId {
                 row: row as u32,
@@ -36,7 +50,7 @@ impl FurtherIds {
         self.0.truncate(self.find_position(row_count));
     }
 
-    /// The request's fingerprint or 0 for each of `rows`, or nothing if none has one, and their later trace IDs.
+    /// The request's fingerprint or 0 for each of `rows`, or nothing if none has one, and their other IDs.
     pub fn select_rows(&self, rows: Range<usize>) -> (Vec<u64>, Vec<u64>) {
         let mut requests = Vec::new();
         let mut traces = Vec::new();

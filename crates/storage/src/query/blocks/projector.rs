@@ -245,6 +245,18 @@ impl<'a> Projector<'a> {
             if elements.len() > 1 && first.field.targets & FieldKey::MENTION != 0 {
                 return None;
             }
+            // Nor does anything else show whether equal summands are an array or a repeated key.
+            let is_repeated = |(index, template): (usize, &&Template)| {
+                elements[..index]
+                    .iter()
+                    .any(|earlier| earlier.text == template.text)
+            };
+            if is_first_summed
+                && *target == projection.targets[0]
+                && elements.iter().enumerate().any(is_repeated)
+            {
+                return None;
+            }
             if elements.iter().all(|template| template.kind == Kind::Exact) {
                 return Some(Projected::Constant(pack_elements(
                     elements.iter().map(|template| &*template.text),

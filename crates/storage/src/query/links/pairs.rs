@@ -206,12 +206,13 @@ impl PairSearch<'_> {
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
         let is_needed = |row: &TailRow| {
             let [_, request] = row.fingerprints;
-            row.kinds.has_any(IdKinds::PAIRED_REQUEST) && self.is_child(request)
+            row.kinds.has_any(IdKinds::SEVERAL_TRACES)
+                || row.kinds.has_any(IdKinds::PAIRED_REQUEST) && self.is_child(request)
         };
         self.snapshot
             .scan_candidates(task, &TailFilter::Rows(&is_needed), |located| {
                 if let Some(located) = located
-                    && located.event.request_id.is_some()
+                    && (located.event.request_id.is_some() || located.event.is_undecided())
                     && self.window.contains(located.locator.time)
                 {
                     self.add_event(task.file, &located);

@@ -79,6 +79,7 @@ impl NodeSnapshot {
         if !other_ids.is_empty() {
             create_search(&other_ids).search_log();
         }
+        self.report_undecided_members(ids, window);
     }
 }
 
@@ -157,7 +158,8 @@ impl EventSearch<'_> {
             (event.request_id).filter(|_| !event.has_trace_id || !self.fields.has_trace_key());
         let mut fingerprints = (event.trace_ids().chain(request_id))
             .filter_map(|id| insitu_query::fingerprint_trace_id(seed, id));
-        fingerprints.any(|fingerprint| self.fingerprints.contains(fingerprint))
+        event.is_undecided()
+            || fingerprints.any(|fingerprint| self.fingerprints.contains(fingerprint))
     }
 
     /// Reads the events that have one of the IDs' fields.

@@ -99,6 +99,9 @@ impl CandidateFinder<'_> {
             (target.get_source_value(source)).is_some_and(|value| test.matches(value))
         };
         match target {
+            Target::UndecidedIds => Some(
+                self.select_by_attributes(|attributes| attributes.has(Attributes::IS_UNDECIDED)),
+            ),
             _ if matches!(test, Test::Present) => None,
             Target::Level => Some(self.select_by_attributes(|attributes| {
                 (attributes.level).is_some_and(|level| test.matches(level.as_str().as_bytes()))

@@ -516,6 +516,10 @@ pub fn get_presence(target: &Target, attributes: Attributes) -> Option<bool> {
             let kinds = IdKinds::LONE_REQUEST | IdKinds::PAIRED_REQUEST;
             return attributes.get_id_kinds().has_any(kinds).then_some(true);
         }
+        Target::UndecidedIds => {
+            attributes.has(Attributes::IS_UNDECIDED)
+                && attributes.get_id_kinds().has_any(IdKinds::SEVERAL_TRACES)
+        }
         Target::SpanId => attributes.has(Attributes::HAS_SPAN_ID),
         Target::ParentSpanId => attributes.has(Attributes::HAS_PARENT_SPAN_ID),
         Target::AnyValue

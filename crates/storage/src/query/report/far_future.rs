@@ -37,6 +37,9 @@ impl NodeSnapshot {
         self.report_stem_services(&included);
         self.select_in_windows(&included, sink);
         self.report_undecided_events(&included);
+        if included.visit.is_none() {
+            self.report_undecided_matches(&included);
+        }
         if let Some((_, window)) = excluded_steps.first()
             && self.has_events_since(window.since)
         {

@@ -18,6 +18,10 @@ pub struct Findings {
     pub notices: BTreeSet<String>,
     /// Some listed file could not be read.
     pub has_read_error: bool,
+    /// Some ambiguous gap is not from [`Findings::add_value_gap`].
+    pub has_ambiguous_events: bool,
+    /// A selection has given the join the events with undecided IDs, so that their traces need no gap.
+    pub has_candidate_step: bool,
     /// The indexes of the files whose unread content a call has skipped.
     pub assumed_files: BTreeSet<usize>,
     /// By selection: the last window that was searched for undecided events.
@@ -58,7 +62,14 @@ impl Findings {
         self.add_gap(Some(file.get_path().into_owned()), window, error);
     }
 
-    /// A path has one gap for each reason, which spans all its windows.
+    /// Records that a value of the events of `path` in `window` has several readings.
+    pub fn add_value_gap(&mut self, path: String, window: Window, detail: String) {
+        let has_ambiguous_events = self.has_ambiguous_events;
+        self.add_gap(Some(path), window, &ReadError::Ambiguous(detail));
+        self.has_ambiguous_events = has_ambiguous_events;
+    }
+
+    /// The gaps with one [key](Gap::get_key) become one, which spans all their windows.
     pub fn add_gap(&mut self, path: Option<String>, window: Window, error: &ReadError) {
         let reason = match error {
             ReadError::Unreadable(_) => GapReason::Unreadable,
@@ -73,10 +84,9 @@ impl Findings {
             round: None,
             detail: Some(error.to_string()),
         };
-        let is_same_kind = |known: &&mut Gap| {
-            (known.reason, &known.path) == (reason, &gap.path)
-                && known.is_ambiguous_value() == gap.is_ambiguous_value()
-        };
+        self.has_ambiguous_events |= reason == GapReason::Ambiguous;
+        let key = gap.get_key();
+        let is_same_kind = |known: &&mut Gap| known.path == gap.path && known.get_key() == key;
         match self.gaps.iter_mut().find(is_same_kind) {
             Some(Gap { window: known, .. }) => *known = known.unite(window),
             None => self.gaps.push(gap),
@@ -85,7 +95,8 @@ impl Findings {
 
     /// Whether some content that may have events in `window` could not be read.
     pub fn has_unread_content(&self, window: Window) -> bool {
-        (self.gaps.iter()).any(|gap| gap.window.overlaps(window) && !gap.is_ambiguous_value())
+        (self.gaps.iter())
+            .any(|gap| gap.window.overlaps(window) && gap.reason != GapReason::Ambiguous)
     }
 
     /// Records that the line of `path` at `time` is gone, unless a failed read explains why it was not found.

@@ -4,20 +4,23 @@
 
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::scan::ScanTask;
-use crate::query::select::selection::Selection;
+use crate::query::select::selection::{Projection, Selection, Value};
 use crate::snapshot::log_file::LogFile;
 use insitu_formats::limits::MAX_FIELD_COUNT;
 use insitu_index::events::{LocatedEvent, TimeRange};
 use insitu_logfiles::ReadError;
-use insitu_model::aggregate::AggregateSpec;
-use insitu_model::coverage::Gap;
-use insitu_query::filter::{Filter, Target};
+use insitu_model::aggregate::{AggregateSpec, is_packed};
+use insitu_model::timeline::find_duration_readings;
+use insitu_query::filter::{Filter, Predicate, Target};
 use insitu_query::ids::{IdKinds, RankMask};
 use insitu_query::number::{CommaMeaning, split_list};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 
 const EXCESS_DETAIL: &str = "an event has values past the field limit";
+const COMMA_DETAIL: &str = "a value such as 123,456 may be one number, a list or a decimal";
+const REPEATED_KEY_DETAIL: &str =
+    "a record has the summed field twice with one value, which may be one amount or two";
 
 impl NodeSnapshot {
     /// Call it after `selection` has run.
@@ -30,7 +33,7 @@ impl NodeSnapshot {
             );
             if !comma_filters.is_empty() {
                 let mut conditions = vec![
-                    filter.assume_skipped_values(true),
+                    filter.relax(&Predicate::has_skipped_value),
                     Filter::Or(comma_filters),
                 ];
                 let id_filter = (selection.ids).map(|ids| ids.build_presence_filter(RankMask::MAX));
@@ -75,12 +78,39 @@ impl NodeSnapshot {
         });
     }
 
-    fn add_event_gap(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, detail: &str) {
-        self.findings.lock().add_gap(
-            Some(file.get_fields().path.clone()),
+    /// Call it for a match whose `values` of `projection` have just been appended.
+    #[inline]
+    pub(in crate::query) fn report_ambiguous_values(
+        &self,
+        projection: &Projection<'_>,
+        file: &LogFile,
+        located: &LocatedEvent<'_, '_>,
+        values: &[Value],
+    ) {
+        if projection
+            .aggregate
+            .is_some_and(|spec| spec.value.is_some())
+            && (values[values.len() - projection.get_width()].as_deref()).is_some_and(is_packed)
+            && projection.targets[0].has_repeated_key(located.event, file.get_fields())
+        {
+            self.add_value_gap(file, located, REPEATED_KEY_DETAIL);
+        }
+        if let Some(spec) = projection.facts.filter(|spec| spec.needs_durations)
+            && let Some([shorter, longer]) = find_duration_readings(located.event)
+            && (spec.duration_bounds.iter()).any(|&bound| shorter < bound && bound <= longer)
+        {
+            self.add_value_gap(file, located, COMMA_DETAIL);
+        }
+    }
+
+    fn add_value_gap(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, detail: &str) {
+        let (path, window) = (
+            file.get_path().into_owned(),
             Window::at(located.locator.time),
-            &ReadError::Unreadable(detail.to_owned()),
         );
+        self.findings
+            .lock()
+            .add_value_gap(path, window, detail.into());
     }
 
     /// Runs `check` unless it has run for `key` and all of `window`, as it has for the later pages of an export.
@@ -103,7 +133,7 @@ impl NodeSnapshot {
         let filter = Filter::And(conditions);
         let visit = |file: &LogFile, located: &LocatedEvent<'_, '_>| {
             if is_undecided(file, located) {
-                self.add_event_gap(file, located, Gap::AMBIGUOUS_DETAIL);
+                self.add_value_gap(file, located, COMMA_DETAIL);
             }
         };
         self.visit_matches(&filter, 0, window, &visit);
@@ -131,7 +161,11 @@ impl NodeSnapshot {
         let _ = self.shared.pool.run(&tasks, cost, |task| {
             self.scan(task, |located| {
                 if let Some(located) = located.filter(|located| is_affected(task.file, located)) {
-                    self.add_event_gap(task.file, &located, EXCESS_DETAIL);
+                    self.findings.lock().add_gap(
+                        Some(task.file.get_path().into_owned()),
+                        Window::at(located.locator.time),
+                        &ReadError::Unreadable(EXCESS_DETAIL.into()),
+                    );
                 }
                 ControlFlow::Continue(())
             })

@@ -6,7 +6,7 @@ use crate::query::blocks::{BlockView, RowMatch};
 use crate::snapshot::log_file::LogFile;
 use insitu_formats::Event;
 use insitu_index::dictionary::Attributes;
-use insitu_index::events::{LocatedEvent, Locator};
+use insitu_index::events::{LocatedEvent, Locator, TimeRange};
 use insitu_model::aggregate::{
     AggregateSpec, GroupBy, Sketch, ValueKinds, pack_elements, pack_nested_elements,
 };
@@ -30,6 +30,8 @@ pub struct Selection<'a> {
     pub ids: Option<&'a IdFields>,
     /// Unless it is 0, an event without any of these [`IdKinds`] need not be visited.
     pub id_kinds: u8,
+    /// Unless it is 0, an event that is undecided in none of these [`insitu_formats::Aspects`] need not be visited.
+    pub undecided_aspects: u8,
     /// If set, each match is parsed, and goes here instead of to the sink.
     pub visit: Option<VisitEvent<'a>>,
     /// If set, it first removes the matching rows of a block that `visit` need not get.
@@ -140,6 +142,7 @@ impl<'a> Selection<'a> {
             steps,
             ids: Some(ids),
             id_kinds: 0,
+            undecided_aspects: 0,
             visit: None,
             take_rows: None,
             needs_locators: false,
@@ -156,6 +159,7 @@ impl<'a> Selection<'a> {
             steps: vec![(filter, window)],
             ids: None,
             id_kinds: 0,
+            undecided_aspects: 0,
             visit: None,
             take_rows: None,
             needs_locators: false,
@@ -163,12 +167,19 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// False if no event with `attributes` has the IDs that a match needs.
+    /// False if no event with `attributes` has the IDs and the mark that a match needs.
     #[inline]
     pub fn may_have_ids(&self, attributes: Attributes) -> bool {
         (self.id_kinds == 0 || attributes.get_id_kinds().has_any(self.id_kinds))
-            && (attributes.has(Attributes::HAS_FINGERPRINT)
+            && (self.undecided_aspects == 0 || attributes.has(Attributes::IS_UNDECIDED))
+            && (attributes.has(Attributes::HAS_FINGERPRINT | Attributes::IS_UNDECIDED)
                 || self.ids.is_none_or(|ids| !ids.is_default()))
+    }
+
+    /// False if no event of `times` has the marks that a match needs.
+    #[inline]
+    pub fn may_have_marks(&self, times: TimeRange) -> bool {
+        self.undecided_aspects == 0 || times.undecided.has_any(self.undecided_aspects)
     }
 
     /// Whether a match with `attributes` needs no parse for its IDs or for the visitor.

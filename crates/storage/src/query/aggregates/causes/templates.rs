@@ -14,7 +14,7 @@ use insitu_model::causes::masking::{
 };
 use insitu_model::causes::templates::{TemplateStats, Templates};
 use insitu_model::record::EventId;
-use insitu_query::filter::Filter;
+use insitu_query::filter::{Filter, Target};
 use insitu_query::time::Window;
 use insitu_query::{Level, Micros};
 use parking_lot::Mutex;
@@ -100,6 +100,11 @@ impl NodeSnapshot {
             ..Selection::from_filter(filter, window, Projection::default())
         };
         self.select_matches(&selection, &counter);
+        let projection = Projection {
+            targets: vec![Target::Level, Target::Service, Target::Message],
+            ..Projection::default()
+        };
+        self.report_undecided_matches(&Selection::from_filter(filter, window, projection));
         let mut total = counter.total.into_inner();
         for counts in counter.threads {
             let mut counts = counts.into_inner();
