@@ -5,8 +5,9 @@ use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::{Scheduler, Work, read_host_load, read_process_cpu_time};
 use insitu_query::Micros;
+use nix::time::{ClockId, clock_gettime};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 use tokio::sync::oneshot;
 
@@ -14,6 +15,9 @@ use tokio::sync::oneshot;
 pub trait Runtime: Send + Sync {
     /// This node's wall clock.
     fn get_time(&self) -> Micros;
+
+    /// The ID of the machine's boot, and the time since then, which no step of the wall clock changes.
+    fn get_boot_time(&self) -> Option<(&str, Micros)>;
 
     fn get_random(&self) -> u64;
 
@@ -47,6 +51,13 @@ pub struct SystemRuntime {
 impl Runtime for SystemRuntime {
     fn get_time(&self) -> Micros {
         to_micros(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()) + self.clock_offset
+    }
+
+    fn get_boot_time(&self) -> Option<(&str, Micros)> {
+        static BOOT_ID: LazyLock<Option<String>> =
+            LazyLock::new(|| std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok());
+        let time = clock_gettime(ClockId::CLOCK_BOOTTIME).ok()?;
+        Some((BOOT_ID.as_deref()?, to_micros(time.into())))
     }
 
     fn get_random(&self) -> u64 {

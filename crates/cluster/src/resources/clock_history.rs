@@ -3,6 +3,7 @@
 //! A ping bounds an offset to an interval as wide as its round trip. While the intervals overlap, the offset
 //! is taken as constant and they are intersected. An interval that does not overlap starts a new segment.
 
+use super::clock_steps::{ClockSteps, is_measured};
 use crate::state_file::{decode_state_file, encode_state_file};
 use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_query::Micros;
@@ -103,7 +104,12 @@ impl ClockHistory {
 
     /// Turns the peer's offset to some reference clock into this node's. The result holds wherever both the
     /// given offset and this history do.
-    pub fn compose(&self, peer: &str, peer_offset: &ClockOffset) -> Option<ClockOffset> {
+    pub fn compose(
+        &self,
+        peer: &str,
+        peer_offset: &ClockOffset,
+        own_steps: &ClockSteps,
+    ) -> Option<ClockOffset> {
         let window = peer_offset
             .periods
             .first()?
@@ -135,7 +141,7 @@ impl ClockHistory {
                 .iter()
                 .map(convert_period)
                 .filter(|other| other.window.overlaps(own.window));
-            periods.extend(overlapping.map(|other| {
+            let sums = Vec::from_iter(overlapping.map(|other| {
                 OffsetPeriod {
                     low: other
                         .low
@@ -148,7 +154,10 @@ impl ClockHistory {
                     window: own.window.intersect(other.window),
                 }
             }));
+            let windows = split_time(sums.iter()).into_iter();
+            periods.extend(windows.filter_map(|window| find_hull(&sums, window)));
         }
+        own_steps.narrow_periods(&mut periods);
         limit_periods(&mut periods);
         (!periods.is_empty()).then_some(ClockOffset { periods })
     }
@@ -180,13 +189,41 @@ impl ClockHistory {
     }
 }
 
-/// `window`, which is on the peer's clock, on this node's clock during `segment`.
+/// `window`, which is on the peer's clock, on this node's clock during `segment`. Around a step, either offset may apply.
 fn shift_window(window: Window, segment: &Segment) -> Window {
-    let offset = segment.get_least_offset();
+    let (low, high) = match is_measured(segment) {
+        true => (segment.get_least_offset(), segment.get_least_offset()),
+        false => (segment.low, segment.high),
+    };
     Window {
-        since: window.since.saturating_add(offset),
-        until: window.until.saturating_add(offset),
+        since: window.since.saturating_add(low),
+        until: window.until.saturating_add(high),
     }
+}
+
+/// The times at which `segments` start or end, as consecutive windows.
+fn split_time<'a>(segments: impl Iterator<Item = &'a Segment>) -> Vec<Window> {
+    let windows = segments.map(|segment| segment.window);
+    let non_empty = windows.filter(|window| window.since < window.until);
+    let mut bounds = Vec::from_iter(non_empty.flat_map(|window| [window.since, window.until]));
+    bounds.sort_unstable();
+    bounds.dedup();
+    Vec::from_iter(
+        bounds
+            .array_windows()
+            .map(|&[since, until]| Window { since, until }),
+    )
+}
+
+/// The hull of those `segments` that contain `window`, which is a part of [`split_time`].
+fn find_hull(segments: &[Segment], window: Window) -> Option<OffsetPeriod> {
+    let containing = segments
+        .iter()
+        .filter(|segment| segment.window.contains(window.since));
+    let hull = containing
+        .copied()
+        .reduce(|hull, segment| get_hull(&hull, &segment))?;
+    Some(OffsetPeriod { window, ..hull })
 }
 
 fn get_hull(first: &Segment, second: &Segment) -> Segment {
@@ -224,27 +261,9 @@ fn list_periods(segments: &[Segment]) -> Vec<OffsetPeriod> {
         pinged[index].window = pinged[index].window.widen(0, -repeated_duration);
         pinged[index + 1].window = pinged[index + 1].window.widen(-repeated_duration, 0);
     }
-    let windows = segments.iter().chain(&pinged).map(|segment| segment.window);
-    let non_empty = windows.filter(|window| window.since < window.until);
-    let mut bounds = Vec::from_iter(non_empty.flat_map(|window| [window.since, window.until]));
-    bounds.sort_unstable();
-    bounds.dedup();
-    let get_period = |&[since, until]: &[Micros; 2]| {
-        let find_hull = |segments: &[Segment]| {
-            let containing = segments
-                .iter()
-                .filter(|segment| segment.window.contains(since));
-            containing
-                .copied()
-                .reduce(|hull, segment| get_hull(&hull, &segment))
-        };
-        let hull = find_hull(&pinged).or_else(|| find_hull(segments))?;
-        Some(OffsetPeriod {
-            window: Window { since, until },
-            ..hull
-        })
-    };
-    bounds.array_windows().filter_map(get_period).collect()
+    let windows = split_time(segments.iter().chain(&pinged)).into_iter();
+    let get_period = |window| find_hull(&pinged, window).or_else(|| find_hull(segments, window));
+    windows.filter_map(get_period).collect()
 }
 
 /// Merges adjacent periods that hardly differ, and further ones while there are over [`MAX_PERIODS`]. If none are
@@ -316,6 +335,7 @@ mod tests {
             &ClockOffset {
                 periods: vec![period],
             },
+            &ClockSteps::default(),
         )
     }
 

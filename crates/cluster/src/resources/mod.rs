@@ -4,6 +4,7 @@ pub(crate) mod admission;
 pub(crate) mod aggregate_memory;
 pub(crate) mod cancelled_queries;
 pub(crate) mod clock_history;
+pub(crate) mod clock_steps;
 pub(crate) mod file_lists;
 pub(crate) mod followed_paths;
 pub(crate) mod overload;
@@ -20,6 +21,7 @@ use crate::liveness::Peers;
 use crate::membership::Membership;
 use admission::Budgets;
 use clock_history::{ClockHistory, build_peer_key};
+use clock_steps::ClockSteps;
 use file_lists::FileLists;
 use followed_paths::FollowedPaths;
 use insitu_join::ClockOffset;
@@ -30,7 +32,7 @@ use insitu_protocol::runtime::{Runtime, run_until};
 use insitu_protocol::{NodeIndex, Wire, WireError};
 use insitu_transport::Network;
 use insitu_trust::{Inventory, Verifier};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use served_queries::ServedQueries;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -62,6 +64,7 @@ pub(crate) struct Resources {
     pub cancelled_queries: cancelled_queries::CancelledQueries,
     pub served_queries: ServedQueries,
     pub clock_history: Mutex<ClockHistory>,
+    clock_steps: Mutex<ClockSteps>,
     pub shutdown: CancellationToken,
 }
 
@@ -109,6 +112,13 @@ impl Resources {
             cancelled_queries: cancelled_queries::CancelledQueries::default(),
             served_queries: ServedQueries::new(config.state_directory.is_some()),
             clock_history: Mutex::new(clock_history),
+            clock_steps: Mutex::new(
+                config
+                    .state_directory
+                    .as_deref()
+                    .map(ClockSteps::load)
+                    .unwrap_or_default(),
+            ),
             shutdown: CancellationToken::new(),
             config,
             runtime,
@@ -165,7 +175,15 @@ impl Resources {
     /// This node's clock minus the coordinator's, given the offset of `caller`.
     pub fn compose_offset(&self, caller: &str, offset: Option<ClockOffset>) -> Option<ClockOffset> {
         let key = build_peer_key(&self.verifier.get_inventory(), &self.config.node, caller);
-        self.clock_history.lock().compose(&key, &offset?)
+        let (offset, steps) = (offset?, self.sample_own_clock());
+        self.clock_history.lock().compose(&key, &offset, &steps)
+    }
+
+    /// The steps of this node's clock until now.
+    pub fn sample_own_clock(&self) -> MutexGuard<'_, ClockSteps> {
+        let mut steps = self.clock_steps.lock();
+        steps.take_sample(&*self.runtime);
+        steps
     }
 
     /// Returns once a query that has sent `sent_bytes` to other machines may send `byte_count` more.

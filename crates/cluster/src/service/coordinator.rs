@@ -9,7 +9,6 @@ use crate::session::access::Access;
 use crate::session::table::Attachment;
 use crate::session::{Refusal, Session, VerifiedQuery};
 use bytes::Bytes;
-use insitu_join::{ClockOffset, OffsetPeriod};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::{Operation, Request};
 use insitu_protocol::runtime::{run_until, run_with, to_duration, to_micros};
@@ -239,13 +238,8 @@ async fn start_session(
         first_started: (verified.query.resume.as_ref())
             .and_then(|resume| resume.lost.first_started),
     };
-    let clock_offset = get_offset_window(&verified, started).map(|window| ClockOffset {
-        periods: vec![OffsetPeriod {
-            low: 0,
-            high: 0,
-            window,
-        }],
-    });
+    let clock_offset = get_offset_window(&verified, started)
+        .map(|window| resources.sample_own_clock().build_reference_offset(window));
     resources
         .config
         .metrics

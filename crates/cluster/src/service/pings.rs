@@ -197,10 +197,15 @@ pub(super) async fn save_history(resources: &Resources) {
         return;
     };
     let history = resources.clock_history.lock().clone();
+    let steps = resources.sample_own_clock().clone();
     if let Ok(Err(error)) = run_blocking(
         &*resources.runtime,
         JobKind::Store(Arc::default()),
-        move || history.save(&directory),
+        move || {
+            history
+                .save(&directory)
+                .and_then(|()| steps.save(&directory))
+        },
     )
     .await
     {
@@ -397,6 +402,7 @@ async fn exchange_ping<'a>(
     let ping = Ping {
         gossip: exchange.build_ping(),
     };
+    drop(resources.sample_own_clock());
     let sent_instant = Instant::now();
     let sent = resources.runtime.get_time();
     wire.writer.send(&ping).await?;

@@ -8,6 +8,7 @@ mod aggregates;
 mod blocked_queries;
 mod broad;
 mod checker;
+mod clock_steps;
 mod fleet;
 mod late_nodes;
 mod limits;

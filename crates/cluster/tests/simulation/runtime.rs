@@ -61,7 +61,7 @@ pub struct Process {
     /// While set, new tasks are discarded.
     pub discards_tasks: AtomicBool,
     epoch: Instant,
-    clock_offset: Micros,
+    pub clock_offset: Mutex<Micros>,
     rng: Mutex<StdRng>,
 }
 
@@ -79,7 +79,7 @@ impl Process {
             compute_latency: Mutex::default(),
             discards_tasks: AtomicBool::new(false),
             epoch,
-            clock_offset,
+            clock_offset: Mutex::new(clock_offset),
             rng: Mutex::new(StdRng::seed_from_u64(seed)),
         })
     }
@@ -87,7 +87,11 @@ impl Process {
 
 impl Runtime for Process {
     fn get_time(&self) -> Micros {
-        START_TIME + self.epoch.elapsed().as_micros() as Micros + self.clock_offset
+        START_TIME + self.epoch.elapsed().as_micros() as Micros + *self.clock_offset.lock()
+    }
+
+    fn get_boot_time(&self) -> Option<(&str, Micros)> {
+        Some(("simulated", self.epoch.elapsed().as_micros() as Micros))
     }
 
     fn get_random(&self) -> u64 {
