@@ -25,6 +25,7 @@ use std::sync::Arc;
 /// The most traces that a lookup returns, or that a search fetches to find those whose tags are all in one span.
 const MAX_CANDIDATE_COUNT: u64 = 6_400;
 
+type Parameters = Result<Query<Vec<(String, String)>>, QueryRejection>;
 type JsonLists = BTreeMap<&'static str, Vec<Box<RawValue>>>;
 
 struct FoundTrace {
@@ -91,8 +92,10 @@ async fn list_services(State(client): State<Client>) -> Result<Json<Value>, ApiE
 async fn get_trace(
     State(client): State<Client>,
     Path(trace_id): Path<String>,
+    parameters: Parameters,
 ) -> Result<Json<JsonLists>, ApiError> {
-    let traces = find_traces(&client, Search::ByIds(vec![trace_id])).await?;
+    let search = Search::parse_lookup(trace_id, parameters?.0, get_current_time())?;
+    let traces = find_traces(&client, search).await?;
     if traces.is_empty() {
         return Err(ApiError::new(StatusCode::NOT_FOUND, "trace not found"));
     }
@@ -104,7 +107,7 @@ async fn get_trace(
 
 async fn search_traces(
     State(client): State<Client>,
-    parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
+    parameters: Parameters,
 ) -> Result<Json<JsonLists>, ApiError> {
     let search = Search::parse(&parameters?, get_current_time())?;
     let traces = find_traces(&client, search).await?;
@@ -124,9 +127,9 @@ fn encode_list(name: &'static str, items: impl Iterator<Item = Value>) -> JsonLi
 async fn find_traces(client: &Client, search: Search) -> Result<Vec<FoundTrace>, ApiError> {
     let mut results = Vec::new();
     match search {
-        Search::ByIds(trace_ids) => {
+        Search::ByIds { trace_ids, window } => {
             for trace_id in trace_ids {
-                results.push(look_up_trace(client, trace_id).await?);
+                results.push(look_up_trace(client, trace_id, window).await?);
             }
         }
         Search::ByPattern {
@@ -162,10 +165,11 @@ async fn find_traces(client: &Client, search: Search) -> Result<Vec<FoundTrace>,
 async fn look_up_trace(
     client: &Client,
     trace_id: String,
+    window: Window,
 ) -> Result<(Vec<Trace>, Summary), ApiError> {
     let operation = Operation::Trace { trace_id };
     let (records, mut summary) =
-        run_request(client, operation, Window::ALL, Some(MAX_CANDIDATE_COUNT)).await?;
+        run_request(client, operation, window, Some(MAX_CANDIDATE_COUNT)).await?;
     if summary.count.total > MAX_CANDIDATE_COUNT {
         summary.status = summary.status.max(Status::Truncated);
         summary.reason = Some(format!("the ID leads to over {MAX_CANDIDATE_COUNT} traces"));

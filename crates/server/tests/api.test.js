@@ -187,6 +187,39 @@ test("Jaeger's API has the exact bytes of a line that is not UTF-8", async () =>
   assert.equal(fields.find(({ key }) => key === "line_base64")?.value, line.toString("base64"));
 });
 
+test("Jaeger's search finds each operation name that it returns", async () => {
+  const trace_id = "6bf92f3577b34da6a3ce929d0e0e4736";
+  const msg = `${"reserved ".repeat(8)}transcontinental freight for the customer`;
+  const event = { time: "2026-03-01T10:00:02Z", msg, trace_id };
+  cluster.appendBytes("gateway", Buffer.from(`${JSON.stringify(event)}\n`));
+  const callJson = async (path) => JSON.parse((await call(path)).body).data;
+  const operation = (await callJson(`/api/traces/${trace_id}`))[0].spans[0].operationName;
+  assert.ok(operation.length < msg.length);
+  const traces = await callJson(`/api/traces?${new URLSearchParams({ operation, start: 0 })}`);
+  assert.deepEqual(
+    traces.map((trace) => trace.traceID),
+    [trace_id],
+  );
+});
+
+test("Jaeger's lookups search between start and end", async () => {
+  const day = 86_400_000;
+  for (const [start, end, expectedCount] of [
+    [START - day, START + day, 1],
+    [START + day, START + 2 * day, 0],
+    [START - 2 * day, START - day, 0],
+  ]) {
+    const expectedStatus = expectedCount === 1 ? 200 : 404;
+    const window = `start=${start * 1000}&end=${end * 1000}`;
+    assert.equal((await call(`/api/traces/${TRACE_ID}?${window}`)).status, expectedStatus);
+    const { data } = JSON.parse((await call(`/api/traces?traceID=${TRACE_ID}&${window}`)).body);
+    assert.equal(data.length, expectedCount);
+    const [startTime, endTime] = [start, end].map((time) => new Date(time).toISOString());
+    const path = `/api/v3/traces/${TRACE_ID}?start_time=${startTime}&endTime=${endTime}&prettyPrint=true`;
+    assert.equal((await call(path)).status, expectedStatus);
+  }
+});
+
 test("Jaeger's API never hides a missing node", async () => {
   cluster.killAgent("idle");
   const [root] = JSON.parse((await call(`/api/traces/${TRACE_ID}`)).body).data[0].spans;

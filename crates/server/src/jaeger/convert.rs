@@ -4,11 +4,13 @@ use insitu_model::coverage::NodeStatus;
 use insitu_model::display::EventParser;
 use insitu_model::ndjson::encode_invalid_text;
 use insitu_model::record::{Line, Span, Status, Summary, Trace};
+use insitu_query::words::is_inside_word;
 use insitu_query::{Level, Micros};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 use std::collections::HashSet;
 
+/// A name also has the rest of the word at this limit.
 const MAX_OPERATION_NAME_CHARACTERS: usize = 80;
 const MAX_NAMED_NODES: usize = 50;
 
@@ -122,16 +124,15 @@ fn list_span_tags(span: &Span, events: &[&Line]) -> Vec<Value> {
         .collect()
 }
 
+/// The start of the event's message. It ends at a word boundary, so that a search for the name finds the event.
 fn get_operation_name(event: &Line, parser: &mut EventParser) -> String {
-    parser
-        .parse_line(event)
-        .message
-        .lines()
-        .next()
-        .unwrap_or_default()
-        .chars()
-        .take(MAX_OPERATION_NAME_CHARACTERS)
-        .collect()
+    let parsed = parser.parse_line(event);
+    let line = parsed.message.lines().next().unwrap_or_default();
+    let ends = line.char_indices().map(|(offset, _)| offset);
+    let end = ends
+        .skip(MAX_OPERATION_NAME_CHARACTERS)
+        .find(|offset| !is_inside_word(line.as_bytes(), *offset));
+    line[..end.unwrap_or(line.len())].to_owned()
 }
 
 fn convert_event(event: &Line, trace_start: Micros) -> Value {

@@ -14,8 +14,11 @@ const DEFAULT_LOOKBACK: Micros = 2 * DAY;
 const MAX_TRACE_COUNT: u64 = 1_500;
 
 pub(super) enum Search {
-    /// The `traceID` parameters, which override all others.
-    ByIds(Vec<String>),
+    /// The `traceID` parameters, which override all others but `start` and `end`.
+    ByIds {
+        trace_ids: Vec<String>,
+        window: Window,
+    },
     ByPattern {
         /// Has one step per tag, since a span's tags can be on different lines.
         pattern: String,
@@ -26,6 +29,17 @@ pub(super) enum Search {
 }
 
 impl Search {
+    /// The lookup of `trace_id`, between the `start` and the `end` of `parameters`.
+    pub fn parse_lookup(
+        trace_id: String,
+        mut parameters: Vec<(String, String)>,
+        now: Micros,
+    ) -> Result<Search, ApiError> {
+        parameters.retain(|(name, _)| name == "start" || name == "end");
+        parameters.push(("traceID".to_owned(), trace_id));
+        Search::parse(&parameters, now)
+    }
+
     /// An empty value counts as absent, and an unknown parameter is ignored. Times are in microseconds.
     pub fn parse(parameters: &[(String, String)], now: Micros) -> Result<Search, ApiError> {
         let mut trace_ids = Vec::new();
@@ -33,10 +47,7 @@ impl Search {
         let mut terms = Vec::new();
         let mut conditions = String::new();
         let mut limit = 0;
-        let mut window = Window {
-            since: now - DEFAULT_LOOKBACK,
-            until: Micros::MAX,
-        };
+        let mut window = Window::ALL;
         for (name, value) in parameters.iter().filter(|(_, value)| !value.is_empty()) {
             let reject = |cause: &dyn std::fmt::Display| {
                 ApiError::bad_request(format!("invalid {name}: {cause}"))
@@ -81,13 +92,16 @@ impl Search {
                 "a request returns at most {MAX_TRACE_COUNT} traces"
             )));
         }
-        if !trace_ids.is_empty() {
-            return Ok(Search::ByIds(trace_ids));
+        if trace_ids.is_empty() && window.since == Micros::MIN {
+            window.since = now - DEFAULT_LOOKBACK;
         }
         if window.until <= window.since {
             return Err(ApiError::bad_request(
-                "end is before start, which defaults to 2 days ago",
+                "end is before start, which defaults to 2 days ago in a search",
             ));
+        }
+        if !trace_ids.is_empty() {
+            return Ok(Search::ByIds { trace_ids, window });
         }
         if terms.is_empty() {
             terms.push("*".to_owned());

@@ -1,10 +1,9 @@
 //! Version 3 of Jaeger's API, which its current UI calls. It has the answers of the older API, as OTLP's JSON.
 
 use super::search::Search;
-use super::{FoundTrace, encode_list, find_traces, list_services};
+use super::{FoundTrace, Parameters, encode_list, find_traces, list_services};
 use crate::error::ApiError;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Extension, Path, Query, State};
+use axum::extract::{Extension, Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -22,8 +21,6 @@ use std::sync::Arc;
 const MAX_ALIAS_COUNT: NonZeroUsize = NonZeroUsize::new(100_000).unwrap();
 /// OTLP's `STATUS_CODE_ERROR`.
 const ERROR_STATUS: u8 = 2;
-
-type Parameters = Result<Query<Vec<(String, String)>>, QueryRejection>;
 
 /// The logged ID behind each alias that was returned lately. This API allows only IDs of 32 hexadecimal digits.
 #[derive(Clone)]
@@ -80,9 +77,16 @@ async fn get_trace(
     State(client): State<Client>,
     Extension(aliases): Extension<Aliases>,
     Path(trace_id): Path<String>,
+    parameters: Parameters,
 ) -> Result<Response, V3Error> {
     let logged_id = aliases.0.lock().get(&trace_id).cloned();
-    let traces = find_traces(&client, Search::ByIds(vec![logged_id.unwrap_or(trace_id)])).await?;
+    let parameters = translate_parameters(parameters)?;
+    let search = Search::parse_lookup(
+        logged_id.unwrap_or(trace_id),
+        parameters,
+        get_current_time(),
+    )?;
+    let traces = find_traces(&client, search).await?;
     convert_traces(&traces, &aliases)
 }
 
@@ -109,10 +113,14 @@ async fn summarize_traces(
     Ok(Json(json!({ "summaries": summaries })))
 }
 
-/// Translates the parameters, in camel case or in snake case, to those of the older API.
 fn parse_search(parameters: Parameters) -> Result<Search, ApiError> {
+    Search::parse(&translate_parameters(parameters)?, get_current_time())
+}
+
+/// Translates the parameters, in camel case or in snake case, to those of the older API. An empty one counts as absent.
+fn translate_parameters(parameters: Parameters) -> Result<Vec<(String, String)>, ApiError> {
     let mut translated = Vec::new();
-    for (name, value) in parameters?.0 {
+    for (name, value) in (parameters?.0.into_iter()).filter(|(_, value)| !value.is_empty()) {
         let parse_time = || match value.parse::<jiff::Timestamp>() {
             Ok(time) => Ok(time.as_microsecond().to_string()),
             Err(error) => Err(ApiError::bad_request(format!("invalid {name}: {error}"))),
@@ -121,12 +129,12 @@ fn parse_search(parameters: Parameters) -> Result<Search, ApiError> {
             "query.servicename" => ("service", value),
             "query.operationname" => ("operation", value),
             "query.attributes" => ("tags", value),
-            "query.starttimemin" => ("start", parse_time()?),
-            "query.starttimemax" => ("end", parse_time()?),
+            "query.starttimemin" | "starttime" => ("start", parse_time()?),
+            "query.starttimemax" | "endtime" => ("end", parse_time()?),
             "query.durationmin" => ("minDuration", value),
             "query.durationmax" => ("maxDuration", value),
             "query.searchdepth" | "query.numtraces" => ("limit", value),
-            "query.rawtraces" => continue,
+            "query.rawtraces" | "rawtraces" | "prettyprint" => continue,
             _ => {
                 return Err(ApiError::bad_request(format!(
                     "unsupported parameter {name:?}"
@@ -135,7 +143,7 @@ fn parse_search(parameters: Parameters) -> Result<Search, ApiError> {
         };
         translated.push((name.to_owned(), value));
     }
-    Search::parse(&translated, get_current_time())
+    Ok(translated)
 }
 
 fn list_items(array: &Value) -> &[Value] {
