@@ -2,6 +2,7 @@
 //! absence of errors.
 
 mod hints;
+mod url_parameters;
 
 use crate::runner::Runner;
 use futures::future::join_all;
@@ -143,6 +144,13 @@ pub async fn explain_result(
     if summary.status > Status::Partial || runner.interrupt.is_cancelled() {
         return;
     }
+    let diagnosis = Diagnosis {
+        runner,
+        request,
+        summary,
+    };
+    let url_notice = diagnosis.check_url_parameter().await;
+    summary.notices.extend(url_notice);
     let filters = list_filters(&request.operation, summary);
     let unverified = filters
         .iter()

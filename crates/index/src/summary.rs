@@ -1,19 +1,20 @@
 //! What rules a segment out before its shape table is read.
 
 use super::codec::Result;
-use super::dictionary::{Dictionary, FieldKey, Kind};
+use super::dictionary::{Attributes, Dictionary, FieldKey, Kind};
 use super::directory::{Directory, Entry};
 use super::section::SectionWriter;
 use super::words::{DIGITS, Variables, WordSet, get_word_key, visit_words};
 use foldhash::HashSet;
 use insitu_formats::Level;
-use insitu_query::words::{has_non_ascii_i, with_folded_case};
+use insitu_query::words::{find_words, fold_case, has_non_ascii_i, with_folded_case};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::Write;
 
 /// The names of more services than fit in this size are left to the shape table.
 const MAX_SERVICE_BYTES: usize = 2 << 10;
+const MAX_KEY_WORD_BYTES: usize = 1 << 10;
 
 /// Stays in memory, and has a bounded size but for the page offsets of `constants`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,9 +31,16 @@ pub struct Summary {
     pub constants: Directory,
     /// Some name or value has a letter that is not ASCII and folds to `i`.
     pub has_non_ascii_i: bool,
+    /// The case-folded first word of each name in the shapes whose values are not closed. `None` if not all are known.
+    key_words: Option<BTreeSet<Box<[u8]>>>,
 }
 
 impl Summary {
+    /// Whether a name that starts with `folded_word` may follow a value with only white space between them.
+    pub fn may_have_key(&self, folded_word: &[u8]) -> bool {
+        (self.key_words.as_ref()).is_none_or(|words| words.contains(folded_word))
+    }
+
     /// Writes the pages of `constants`. Also returns, by template, the case-folded words of its text and choices.
     pub fn write(
         writer: &mut SectionWriter<impl Write>,
@@ -43,6 +51,7 @@ impl Summary {
             shape_count: shapes.len() as u32,
             levels: shapes.filter_map(|shape| shape.attributes.level).collect(),
             services: list_services(dictionary),
+            key_words: list_key_words(dictionary),
             ..Summary::default()
         };
         let mut entries = Vec::new();
@@ -72,6 +81,26 @@ impl Summary {
         summary.constants = Directory::write_entries(writer, entries, dictionary.templates.len())?;
         Ok((summary, word_sets))
     }
+}
+
+fn list_key_words(dictionary: &Dictionary) -> Option<BTreeSet<Box<[u8]>>> {
+    let open_shapes = (dictionary.shapes.iter())
+        .filter(|shape| !shape.attributes.has(Attributes::HAS_CLOSED_VALUES));
+    let templates =
+        HashSet::from_iter(open_shapes.flat_map(|shape| shape.templates.iter().copied()));
+    let mut words = BTreeSet::new();
+    let mut size = 0;
+    for id in templates {
+        let field = &dictionary.templates[id as usize].field;
+        if let Some(first) = find_words(&field.name).next() {
+            size += usize::from(words.insert(fold_case(&field.name[first.clone()]).into()))
+                * first.len();
+        }
+        if field.targets & FieldKey::ANONYMOUS != 0 || size > MAX_KEY_WORD_BYTES {
+            return None;
+        }
+    }
+    Some(words)
 }
 
 fn list_services(dictionary: &Dictionary) -> Option<BTreeSet<Box<[u8]>>> {

@@ -60,3 +60,40 @@ fn footer_names_only_the_file_that_starts_after_since() {
     assert!(footer.contains("1 log does not reach back"), "{footer}");
     assert!(footer.contains("(quiet.log on node)"), "{footer}");
 }
+
+#[test]
+fn a_pasted_pair_has_a_notice_if_urls_have_it_too() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let node_directory = logs.path().join("node");
+    std::fs::create_dir(&node_directory).unwrap();
+    let access_line = r#"192.0.2.9 - - [05/Mar/2024:10:00:02 +0000] "GET /track?a=1&parcel=P7 HTTP/1.1" 500 12 "-" "curl/8""#;
+    std::fs::write(
+        node_directory.join("access.log"),
+        format!("{access_line}\n"),
+    )
+    .unwrap();
+    let format_line = |parcel| format!("time=2024-03-05T10:00:01Z msg=lookup parcel={parcel}\n");
+    std::fs::write(
+        node_directory.join("app.log"),
+        format_line("P7") + &format_line("P8"),
+    )
+    .unwrap();
+    let cluster = start_cluster(logs.path());
+    for (filter, expected_count, has_notice) in [
+        ("parcel=P7", 1, true),
+        ("parcel=P8", 1, false),
+        ("parcel:P7", 1, false),
+        (r#""parcel=P7""#, 2, false),
+    ] {
+        let query = Query::search(filter, ALL_TIME);
+        let summary = cluster.client.run_query(&query).unwrap().summary;
+        assert_eq!(summary.count.total, expected_count, "{filter}");
+        let names_phrase = |notice: &String| notice.contains(r#"`"parcel=P7"`"#);
+        assert_eq!(
+            summary.notices.iter().any(names_phrase),
+            has_notice,
+            "{filter}"
+        );
+    }
+}

@@ -62,6 +62,8 @@ pub struct Spanning {
     pub words: Vec<(usize, RequiredWord)>,
     /// The phrase has the punctuation of a key, so names count. Otherwise only values do.
     pub has_names: bool,
+    /// Without that punctuation: the words after the phrase's last space, if they can be a key, as in `msg=slow tenant=a`.
+    pub final_key: Vec<RequiredWord>,
     /// The phrase can occur in an event that [`has_closed_values`].
     pub spans_closed_values: bool,
 }
@@ -102,9 +104,22 @@ impl Spanning {
             column_starts: next_words.into_iter().collect(),
             words,
             has_names,
+            final_key: match has_names {
+                true => Vec::new(),
+                false => list_final_key_words(phrase),
+            },
             spans_closed_values: has_names
                 || phrase.iter().any(|byte| CLOSING_BYTES.contains(byte)),
         })
+    }
+
+    /// Whether the phrase can have words of the field name `name`.
+    pub fn may_have_name(&self, name: &[u8]) -> bool {
+        self.has_names
+            || !self.final_key.is_empty()
+                && find_words(name)
+                    .next()
+                    .is_some_and(|first| contains_word(&self.final_key[..1], &name[first]))
     }
 
     /// Whether the last word of `text` is one of [`Self::column_ends`].
@@ -127,7 +142,7 @@ impl Spanning {
             let names = event
                 .fields()
                 .map(|field| field.name)
-                .take_while(|_| self.has_names);
+                .filter(|name| self.may_have_name(name));
             event.fields().map(|field| field.value).chain(names)
         };
         (self.spans_closed_values || !has_closed_values(event))
@@ -138,6 +153,16 @@ impl Spanning {
                 .words
                 .iter()
                 .all(|(_, word)| list_texts().any(|text| word.occurs_in(text)))
+    }
+}
+
+/// The words of the folded `phrase` after its last space, if the first is made of ASCII letters.
+fn list_final_key_words(phrase: &[u8]) -> Vec<RequiredWord> {
+    let key = memchr::memrchr(b' ', phrase).map_or(&[][..], |space| &phrase[space + 1..]);
+    let words = Vec::from_iter(find_words(key).map(|range| RequiredWord::new_whole(&key[range])));
+    match words.first() {
+        Some(first) if first.text.iter().all(u8::is_ascii_alphabetic) => words,
+        _ => Vec::new(),
     }
 }
 

@@ -84,6 +84,15 @@ fn copied_text_finds_its_line() {
             }
         }
     }
+    check_line(
+        "ts=2027-01-07T10:00:00Z level=warn msg=throttled tenant_id=t-4 try=2",
+        &[
+            r#""throttled tenant""#,
+            r#""throttled tenant_id""#,
+            r#""t-4 try""#,
+        ],
+        &[r#""throttled try""#, r#""throttled ten""#, "tenant"],
+    );
     let line = "2027-01-07T10:00:00.000000000Z stderr F disk full";
     check_line(line, &[&quote_value(line)], &[]);
     check_line(

@@ -127,7 +127,13 @@ impl<'a> SegmentPlan<'a> {
             .iter()
             .map(|(index, _)| &snapshot.files[*index]);
         let sources = Vec::from_iter(files.map(LogFile::get_fields));
-        let candidates = find_candidates(predicates, &table, &words, &sources);
+        let candidates = find_candidates(
+            predicates,
+            &used.segment.header.summary,
+            &table,
+            &words,
+            &sources,
+        );
         if candidates.steps == 0 {
             return Ok(None);
         }

@@ -8,6 +8,7 @@ use insitu_index::dictionary::{Attributes, FieldKey, Kind};
 use insitu_index::directory::Entry;
 use insitu_index::shape_sets::TemplateGroup;
 use insitu_index::shape_table::ShapeTable;
+use insitu_index::summary::Summary;
 use insitu_index::words::DIGITS;
 use insitu_query::filter::{Filter, SourceFields, Target, Test};
 use insitu_query::pattern::StepMask;
@@ -24,6 +25,7 @@ pub struct Candidates {
 
 struct CandidateFinder<'a> {
     predicates: &'a Predicates<'a>,
+    summary: &'a Summary,
     table: &'a ShapeTable,
     words: &'a SegmentWords,
     sources: &'a [&'a SourceFields],
@@ -32,12 +34,14 @@ struct CandidateFinder<'a> {
 /// `sources` has the fields of the segment's files.
 pub fn find_candidates(
     predicates: &Predicates<'_>,
+    summary: &Summary,
     table: &ShapeTable,
     words: &SegmentWords,
     sources: &[&SourceFields],
 ) -> Candidates {
     let finder = CandidateFinder {
         predicates,
+        summary,
         table,
         words,
         sources,
@@ -126,7 +130,7 @@ impl CandidateFinder<'_> {
         let mut shapes = self.select_by_attributes(|attributes| {
             spanning.spans_closed_values || !attributes.has(Attributes::HAS_CLOSED_VALUES)
         });
-        for word in info.list_value_words() {
+        for word in info.list_value_words(self.summary) {
             if !shapes.is_clear() {
                 shapes.intersect_with(&self.select_by_words(info, &[word], |_| true));
             }

@@ -11,6 +11,7 @@ use insitu_index::addresses::find_addresses;
 use insitu_index::dictionary::FieldKey;
 use insitu_index::directory::get_key;
 use insitu_index::grams::visit_grams;
+use insitu_index::summary::Summary;
 use insitu_index::words::{Alphabet, DIGITS, get_alphabet, get_word_key, is_hex_id};
 use insitu_query::filter::{
     Alternatives, Filter, Predicate, REQUEST_ID_NAME, RequiredWord, SourceFields, Target, Test,
@@ -288,12 +289,15 @@ impl<'a> PredicateInfo<'a> {
     }
 
     /// The words that occur in some value of every event that passes. Those of a phrase that spans values may also be
-    /// names, a level or a time.
-    pub fn list_value_words(&self) -> impl Iterator<Item = &Word> {
+    /// names, a level or a time. `summary` is that of the events' segment.
+    pub fn list_value_words(&self, summary: &Summary) -> impl Iterator<Item = &Word> {
         let spanning = self.predicate.get_spanning();
+        let has_final_key = (spanning.and_then(|spanning| spanning.final_key.first()))
+            .is_some_and(|first| summary.may_have_key(&first.text));
         self.list_required_words().filter(move |word| {
             spanning.is_none_or(|spanning| {
-                !spanning.has_names
+                let is_same = |other: &RequiredWord| other.text == word.required.text;
+                !(spanning.has_names || has_final_key && spanning.final_key.iter().any(is_same))
                     && (spanning.words.iter()).any(|(_, other)| other.text == word.required.text)
             })
         })

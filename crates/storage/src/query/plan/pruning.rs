@@ -145,9 +145,9 @@ impl<'a> Pruner<'a> {
                 None => true,
             },
             (Target::TraceId, Test::SameTraceId(_)) => words.may_find(info.first_probe),
-            (Target::AnyValue | Target::Message | Target::Named(_), _) => {
-                (info.list_value_words()).all(|word| self.may_have_word(info, word, words))
-            }
+            (Target::AnyValue | Target::Message | Target::Named(_), _) => (info
+                .list_value_words(self.summary))
+            .all(|word| self.may_have_word(info, word, words)),
             _ => true,
         };
         (!may_pass && !source_passes).then_some(false)

@@ -109,6 +109,12 @@ fn has_unknown_names(spanning: &Spanning, field: &FieldKey) -> bool {
     spanning.has_names && field.targets & FieldKey::ANONYMOUS != 0
 }
 
+/// Whether `field` may have the name that the phrase ends with.
+pub fn may_be_final_key(spanning: &Spanning, field: &FieldKey) -> bool {
+    !spanning.final_key.is_empty()
+        && (field.targets & FieldKey::ANONYMOUS != 0 || spanning.may_have_name(&field.name))
+}
+
 /// Where a variable of the template `id` may be one of `words`, at the edge of a text that `find_edge` finds.
 fn find_edge_variables(
     spanning: &Spanning,
@@ -165,7 +171,8 @@ fn find_column_start(spanning: &Spanning, constants: &Constants<'_>, id: usize) 
     };
     let mut blocks = find_edge_variables(spanning, constants, id, find_first_word, starts);
     blocks.is_in_any_block |=
-        constants.has_passing_text(id, starts, |text| spanning.has_column_start(text));
+        may_be_final_key(spanning, &constants.get_dictionary().templates[id].field)
+            || constants.has_passing_text(id, starts, |text| spanning.has_column_start(text));
     blocks
 }
 
@@ -181,6 +188,7 @@ fn find_word_masks(spanning: &Spanning, constants: &Constants<'_>, id: usize) ->
     for (index, word) in &spanning.words {
         let alphabet = get_alphabet(&word.text);
         let is_in_any_block = has_unknown_names(spanning, &template.field)
+            || spanning.final_key.contains(word) && may_be_final_key(spanning, &template.field)
             || variables.unindexed.could_match(word, alphabet)
             || spanning.has_names && word.occurs_in(&template.field.name)
             || constants
