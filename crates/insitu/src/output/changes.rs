@@ -62,7 +62,7 @@ impl PrintedResults {
                 };
                 self.traces.insert(trace.trace_id.clone(), printed);
             }
-            Record::Row(row) => self.rows.push(row.clone()),
+            Record::Row(row) if !row.is_empty_bucket() => self.rows.push(row.clone()),
             _ => {}
         }
     }
@@ -88,6 +88,7 @@ impl PrintedResults {
                         None => changes.new_records.push(Record::Trace(trace)),
                     }
                 }
+                Record::Row(row) if row.is_empty_bucket() => {}
                 Record::Row(row) => changes.rows.push(row),
                 record => changes.new_records.push(record),
             }

@@ -159,6 +159,7 @@ impl Renderer {
                 ndjson::write_record(record, &self.request, None, &mut self.chunk.stdout)?;
             }
             Record::Line(line) => self.render_line(line)?,
+            Record::Row(row) if row.is_empty_bucket() => {}
             Record::Row(row) => self.rows.push(row),
             record @ (Record::Template(_) | Record::Difference(_)) => {
                 self.cause_rows.add_record(record)

@@ -7,8 +7,12 @@ use jiff::tz::TimeZone;
 
 /// How far past the present a window without an end follows the changes of its zone.
 const FUTURE_SPAN: Micros = 366 * DAY;
+const WEEK: Micros = 7 * DAY;
+/// The epoch is a Thursday.
+const MONDAY_TO_EPOCH: Micros = 3 * DAY;
 
-/// A zone's offset from UTC, from `since` to the next entry of a list.
+/// A zone's offset from UTC, from `since` to the next entry of a list. For buckets of whole weeks it is three days more,
+/// which makes them start on Monday.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UtcOffset {
     pub since: Micros,
@@ -22,7 +26,9 @@ impl AggregateSpec {
         let Some(step) = self.step.filter(|step| *step > 0) else {
             return;
         };
-        let get_offset = |time| Micros::from(zone.to_offset(to_timestamp(time)).seconds()) * SECOND;
+        let week_shift = if step % WEEK == 0 { MONDAY_TO_EPOCH } else { 0 };
+        let get_offset =
+            |time| Micros::from(zone.to_offset(to_timestamp(time)).seconds()) * SECOND + week_shift;
         let follows_changes = step > HOUR;
         let start = if follows_changes {
             window.since.max(0) - step
@@ -87,9 +93,9 @@ impl AggregateSpec {
     /// The first instant at which the local clock shows `local_time` or later.
     #[inline]
     fn convert_to_utc(&self, local_time: Micros) -> Micros {
-        let earlier_count = self
-            .utc_offsets
-            .partition_point(|entry| entry.since <= local_time.saturating_sub(DAY));
+        let earlier_count = self.utc_offsets.partition_point(|entry| {
+            entry.since <= local_time.saturating_sub(DAY + MONDAY_TO_EPOCH)
+        });
         let mut entries = self.utc_offsets[earlier_count.saturating_sub(1)..]
             .iter()
             .peekable();

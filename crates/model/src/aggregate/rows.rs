@@ -7,7 +7,7 @@ use insitu_query::Micros;
 use insitu_query::time::{Window, format_utc};
 use serde::{Deserialize, Serialize};
 
-/// The limit on rows that exist only to mark an empty bucket as partial.
+/// The limit on the rows of empty buckets that are partial, and on those of the other empty buckets.
 const MAX_EMPTY_ROWS: usize = 20_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,13 @@ pub struct Row {
     pub is_partial: bool,
     /// The part of the bucket that lies in the window, unless that is all of it. It is empty after the end of the coverage.
     pub covered: Option<Window>,
+}
+
+impl Row {
+    /// Whether the row only fills a series. Text output draws its own axis.
+    pub fn is_empty_bucket(&self) -> bool {
+        self.time.is_some() && self.count == 0 && !self.is_partial
+    }
 }
 
 /// The cells of one group, each with the start of its bucket.
@@ -50,19 +57,19 @@ fn escape_invalid_bytes(value: &[u8]) -> String {
     })
 }
 
-/// The first `limit` buckets, newest first, that one of the ascending `gaps` overlaps within `window`.
-fn list_gap_buckets(
+/// The first `limit` buckets, newest first, that one of the ascending `ranges` overlaps within `window`.
+fn list_buckets(
     spec: &AggregateSpec,
-    gaps: &[Window],
+    ranges: &[Window],
     window: Window,
     limit: usize,
 ) -> Vec<Micros> {
-    let buckets = gaps.iter().rev().flat_map(|gap| {
-        let since = gap.since.max(window.since);
+    let buckets = ranges.iter().rev().flat_map(|range| {
+        let since = range.since.max(window.since);
         let find_bucket_before =
             move |end: Micros| (end > since).then(|| spec.get_bucket(end - 1)).flatten();
         std::iter::successors(
-            find_bucket_before(gap.until.min(window.until)),
+            find_bucket_before(range.until.min(window.until)),
             move |end| find_bucket_before(*end),
         )
     });
@@ -108,7 +115,8 @@ impl Aggregate {
     }
 
     /// The result rows: the groups in the order of `spec.sort`, and each group's buckets oldest first. Those whose time a
-    /// gap of `coverage` overlaps are marked partial. An empty bucket has a row only if it is partial.
+    /// gap of `coverage` overlaps are marked partial. An empty bucket has a row if it is partial, or if there are no groups
+    /// and the window has a lower bound.
     pub fn into_rows(self, spec: &AggregateSpec, coverage: &Coverage) -> Vec<Row> {
         self.list_rows(spec, coverage).0
     }
@@ -131,11 +139,21 @@ impl Aggregate {
             _ => window,
         };
         let max_bucket_count = MAX_EMPTY_ROWS / groups.len().max(1);
-        let mut gap_buckets = list_gap_buckets(spec, &gaps, reported_window, max_bucket_count + 1);
-        let notice = (gap_buckets.len() > max_bucket_count && !groups.is_empty()).then(|| {
+        let mut gap_buckets = list_buckets(spec, &gaps, reported_window, max_bucket_count + 1);
+        let mut notice = (gap_buckets.len() > max_bucket_count && !groups.is_empty()).then(|| {
             let last_bucket = format_utc(gap_buckets.remove(max_bucket_count));
             format!("over {MAX_EMPTY_ROWS} empty rows are partial: a bucket up to {last_bucket} that has no row may not be empty")
         });
+        let mut filled_buckets = gap_buckets;
+        if spec.by == GroupBy::Nothing && window.since > Micros::MIN {
+            let buckets = list_buckets(spec, &[window], window, MAX_EMPTY_ROWS + 1);
+            match buckets.len() > MAX_EMPTY_ROWS {
+                true => {
+                    notice.get_or_insert(format!("the window has over {MAX_EMPTY_ROWS} buckets, so an empty one has a row only if it is partial"));
+                }
+                false => filled_buckets.extend(buckets),
+            }
+        }
         let values = groups
             .iter()
             .flat_map(|group| split_values(group.key))
@@ -163,7 +181,7 @@ impl Aggregate {
         let empty_cell = Cell::default();
         let mut rows = Vec::with_capacity(groups.iter().map(|group| group.cells.len()).sum());
         for Group { key, mut cells, .. } in groups {
-            cells.extend(gap_buckets.iter().map(|bucket| (*bucket, &empty_cell)));
+            cells.extend(filled_buckets.iter().map(|bucket| (*bucket, &empty_cell)));
             if cells.is_empty() && spec.step.is_none() {
                 cells.push((0, &empty_cell));
             }

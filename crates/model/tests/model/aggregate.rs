@@ -123,7 +123,13 @@ fn an_outage_marks_its_buckets_even_if_they_are_empty() {
         .collect();
     assert_eq!(
         rows,
-        [(0, 2, false), (20, 1, true), (30, 0, true), (40, 0, true)]
+        [
+            (0, 2, false),
+            (10, 0, false),
+            (20, 1, true),
+            (30, 0, true),
+            (40, 0, true)
+        ]
     );
 }
 
@@ -258,6 +264,27 @@ fn buckets_follow_the_local_clock_and_state_what_the_window_covers() {
             "2026-03-29T03:30+02:00",
             "2026-03-29T03:00+02:00",
             "2026-03-29T04:00+02:00",
+        ),
+        (
+            "UTC",
+            7 * 24 * HOUR,
+            "2026-10-08T10:00Z",
+            "2026-10-05T00:00Z",
+            "2026-10-12T00:00Z",
+        ),
+        (
+            "Europe/Berlin",
+            7 * 24 * HOUR,
+            "2026-10-25T23:30+01:00",
+            "2026-10-19T00:00+02:00",
+            "2026-10-26T00:00+01:00",
+        ),
+        (
+            "Asia/Jerusalem",
+            7 * 24 * HOUR,
+            "2026-03-23T00:30+02:00",
+            "2026-03-23T00:00+02:00",
+            "2026-03-30T00:00+03:00",
         ),
         (
             "Asia/Kolkata",
