@@ -1,7 +1,7 @@
 //! The duration that an event states, such as a request's response time.
 
 use super::proxies::is_proxy_event;
-use insitu_formats::{Event, LineFormat, Role};
+use insitu_formats::{Event, Field, LineFormat, Role};
 use insitu_query::Micros;
 use insitu_query::duration::{get_unit_length, parse_logged_nanoseconds};
 use insitu_query::number::{CommaMeaning, Number};
@@ -85,18 +85,25 @@ pub fn find_logged_duration(event: &Event<'_>) -> Option<LoggedDuration> {
         });
         Some((length?, b""))
     })?;
-    // The access logs that have this column, Envoy's and HAProxy's, carry the time of the request's arrival.
+    // The access logs that have this column, Envoy's and HAProxy's, have the time of the request's arrival in brackets.
+    // A syslog header before it has the time of the request's end.
     let is_proxy_column = event.format == LineFormat::Access && name == b"duration_ms";
-    let has_start_time = || {
-        (event.fields()).any(|field| field.role == Role::Time && field.name.starts_with(b"start"))
+    let is_start_time = |field: Field<'_>| {
+        field.name.starts_with(b"start")
+            || is_proxy_column && is_in_brackets(event.raw, field.value)
     };
+    let time_field = event.fields().find(|field| field.role == Role::Time);
     Some(LoggedDuration {
         length,
-        starts_at_event: is_proxy_column || has_start_time(),
+        starts_at_event: time_field.is_some_and(is_start_time),
         is_from_proxy: event.request_id.is_some()
             && event.span_id.is_none()
             && is_proxy_event(event),
     })
+}
+
+fn is_in_brackets(line: &[u8], value: &[u8]) -> bool {
+    memchr::memmem::find_iter(line, value).any(|start| line[..start].ends_with(b"["))
 }
 
 fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {

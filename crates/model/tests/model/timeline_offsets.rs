@@ -208,6 +208,34 @@ fn durations_are_read_only_with_a_known_unit() {
     }
 }
 
+#[test]
+fn a_proxys_request_has_one_start_under_any_header() {
+    let format = Arc::new(Format::new(&FormatConfig::default()).unwrap());
+    let start: jiff::Timestamp = "2026-10-01T10:00:00.505Z".parse().unwrap();
+    for line in [
+        r#"10.0.0.7:57076 [01/Oct/2026:10:00:00.505] www app/app-1 0/0/0/4000/4001 200 198 - - ---- 11/11/10/10/0 0/0 "GET / HTTP/1.1""#,
+        r#"[2026-10-01T10:00:00.505Z] "POST / HTTP/2" 204 - 154 0 4001 100 "10.0.35.28" "curl" "-" "locations" "10.0.2.1:80""#,
+        r#"{"start_time":"2026-10-01T10:00:00.505Z","duration_ms":4001}"#,
+    ] {
+        for header in [
+            "",
+            "2026-10-01T10:00:04.506Z edge proxy[1540]: ",
+            "<134>1 2026-10-01T10:00:04.506Z edge proxy 1540 - - ",
+            "2026-10-01T10:00:04.506Z stdout F ",
+        ] {
+            let text = format!("{header}{line}");
+            let mut starts = Vec::new();
+            let mut reader = EventReader::new(format.clone(), 0, ReadState::default());
+            reader.read(text.as_bytes(), true, |event| {
+                let duration = find_logged_duration(event);
+                starts.push(duration.map(|duration| duration.get_range(event.time).0));
+                ControlFlow::Continue(())
+            });
+            assert_eq!(starts, [Some(start.as_microsecond())], "{text}");
+        }
+    }
+}
+
 /// Both measurements are right for a clock that is 100.5 ms ahead.
 #[test]
 #[should_panic(expected = "the order depends on the measurement")]
