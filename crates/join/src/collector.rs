@@ -205,7 +205,7 @@ impl<'a> Collector<'a> {
                     events.clear();
                     events.extend(pass.iterate_facts(trace, &self.facts));
                     let group = match self.facts.needs_errors {
-                        true => find_error_group(&events, self.request.context.clocks),
+                        true => find_error_group(&events),
                         false => ErrorGroup::Value(find_group(&events, self.positive_steps)),
                     };
                     match group {

@@ -1,10 +1,9 @@
 //! Answers the questions about a whole trace from the facts of its events.
 
-use crate::clocks::{Clocks, TraceEvent};
+use crate::clocks::TraceEvent;
 use foldhash::HashMap;
 use insitu_model::facts::EventFacts;
 use insitu_model::store::{TupleRun, get_log_id};
-use insitu_model::timeline::{ErrorEvent, find_evident_first_error};
 use insitu_query::pattern::StepMask;
 use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
@@ -94,33 +93,13 @@ pub(crate) enum ErrorGroup<'a> {
     NeedsTimeline,
 }
 
-pub(crate) fn find_error_group<'a>(
-    events: &[(TraceEvent, EventFacts<'a>)],
-    clocks: &Clocks,
-) -> ErrorGroup<'a> {
-    let convert_error = |(event, facts): &(TraceEvent, EventFacts<'a>)| {
-        let spans = facts.error?;
-        let error = ErrorEvent {
-            time: (spans.duration).map_or(event.time, |duration| duration.get_range(event.time).1),
-            resolution: event.resolution,
-            clock: clocks.get_node_clock(Some(event.node), event.time),
-            node: event.node,
-            stream: event.stream,
-            position: event.position,
-            span: spans.span,
-            parent: spans.parent,
-            duration: spans.duration.map(|duration| duration.length),
-            is_from_proxy: spans
-                .duration
-                .is_some_and(|duration| duration.is_from_proxy),
-        };
-        Some((error, facts.value))
-    };
-    let (errors, values): (Vec<_>, Vec<_>) = events.iter().filter_map(convert_error).unzip();
-    if values.iter().all(|value| *value == values[0]) {
-        return ErrorGroup::Value(values.first().copied().flatten());
+/// Errors with different values do not decide the group, since the request may have recovered from some of them.
+pub(crate) fn find_error_group<'a>(events: &[(TraceEvent, EventFacts<'a>)]) -> ErrorGroup<'a> {
+    let errors = events.iter().filter(|(_, facts)| facts.error.is_some());
+    let mut values = errors.map(|(_, facts)| facts.value);
+    let first = values.next().flatten();
+    match values.all(|value| value == first) {
+        true => ErrorGroup::Value(first),
+        false => ErrorGroup::NeedsTimeline,
     }
-    find_evident_first_error(&errors).map_or(ErrorGroup::NeedsTimeline, |index| {
-        ErrorGroup::Value(values[index])
-    })
 }

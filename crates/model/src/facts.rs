@@ -149,7 +149,7 @@ pub struct EventFacts<'a> {
     pub duration: Option<Micros>,
 }
 
-/// The hashes of an error's span ID and parent span ID.
+/// The hashes of an error's span ID and parent span ID. Only an owner of release 0.3.0 reads the fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorSpans {
     pub span: Option<u64>,

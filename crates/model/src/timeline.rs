@@ -2,7 +2,7 @@
 //!
 //! Clocks differ between nodes, so logged times are only a start. `spans` groups the lines by span, `clocks`
 //! corrects each node's times, `nesting` finds the parents that the logs do not name, `merge` orders the lines, and
-//! `first_error` finds where a failure began.
+//! `first_error` finds where a failure began, among the errors that `recovery` leaves.
 
 mod ambiguous_duration;
 mod clocks;
@@ -11,21 +11,22 @@ mod logged_duration;
 mod merge;
 mod nesting;
 mod proxies;
+mod recovery;
 mod spans;
 
 pub use ambiguous_duration::find_duration_readings;
 pub use clocks::NodeClock;
-pub use first_error::{ErrorEvent, find_evident_first_error};
 pub use logged_duration::{LoggedDuration, find_logged_duration};
 pub use proxies::is_proxy;
+pub use recovery::shows_progress;
 
-use crate::record::{Line, Placement, Span, trim_span_id};
+use crate::record::{Line, Placement, Span};
 use crate::store::get_log_id;
 use clocks::Schedule;
-use first_error::find_first_error;
+use first_error::find_first_error_line;
 use insitu_query::{Level, Micros};
+use recovery::Timeline;
 use spans::SpanTree;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Merges `lines`, given in any order, so that each stream keeps file order and a parent span's first
 /// event precedes its children's unless file order forbids it. Sets each line's [`Placement`], and also returns the
@@ -48,7 +49,13 @@ pub fn stitch_timeline(
     let ranks = Vec::from_iter(line_times.map(|(time, span)| (*time, depths[*span])));
     let order = merge::merge_streams(&lines, &ranks, &tree.logged);
     let (spans, span_indexes) = tree.list_spans(&lines, &order, &schedule);
-    let first_error = find_first_error_line(&lines, &tree, &schedule, get_clock);
+    let timeline = Timeline {
+        lines: &lines,
+        order: &order,
+        tree: &tree,
+        schedule: &schedule,
+    };
+    let first_error = find_first_error_line(timeline, get_clock);
     let line_spans = tree.line_spans;
     let start = schedule.get_start();
     for (index, line) in lines.iter_mut().enumerate() {
@@ -90,62 +97,6 @@ pub fn place_as_logged(lines: &mut [Line], spans: &mut [Span]) {
 
 fn is_error(line: &Line) -> bool {
     line.level >= Some(Level::Error)
-}
-
-/// `traces --by first_error` needs no timeline where the errors decide, so that rule comes first here too. Otherwise
-/// the clocks are the fitted ones, and an error's parent is its nearest ancestor with an error.
-fn find_first_error_line(
-    lines: &[Line],
-    tree: &SpanTree,
-    schedule: &Schedule,
-    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
-) -> Option<usize> {
-    let indexes = Vec::from_iter((0..lines.len()).filter(|index| is_error(&lines[*index])));
-    let mut errors = Vec::from_iter(indexes.iter().map(|index| {
-        let line = &lines[*index];
-        let hash_id = |id: &str| xxh3_64(trim_span_id(id.as_bytes()));
-        ErrorEvent {
-            time: line.get_range(line.key.time).1,
-            resolution: line.resolution,
-            clock: get_clock(&line.key.node, line.key.time),
-            node: tree.spans[tree.line_spans[*index]].node as u32,
-            stream: line.stream,
-            position: line.position,
-            span: line.content.get_span_id().map(hash_id),
-            parent: line.content.get_parent_span_id().map(hash_id),
-            duration: line.duration.map(|duration| duration.length),
-            is_from_proxy: line.content.get_span_id().is_none()
-                && (line.duration)
-                    .is_some_and(|duration| is_proxy(duration, line.content.get_service())),
-        }
-    }));
-    if errors.is_empty() {
-        return None;
-    }
-    if let Some(error) = find_evident_first_error(&errors) {
-        return Some(indexes[error]);
-    }
-    let mut has_error = vec![false; tree.spans.len()];
-    for index in &indexes {
-        has_error[tree.line_spans[*index]] = true;
-    }
-    let mut failed_ancestors = vec![None; tree.spans.len()];
-    for span in tree.list_top_down() {
-        if let Some(parent) = tree.spans[span].parent {
-            failed_ancestors[span] = if has_error[parent] {
-                Some(parent as u64)
-            } else {
-                failed_ancestors[parent]
-            };
-        }
-    }
-    for (error, index) in errors.iter_mut().zip(&indexes) {
-        let span = tree.line_spans[*index];
-        error.clock = schedule.get_fitted_clock(tree.spans[span].node);
-        error.span = Some(span as u64);
-        error.parent = failed_ancestors[span];
-    }
-    find_first_error(&errors).map(|error| indexes[error])
 }
 
 /// Moves the line at `order[i]` to index `i`, in place, since a large trace's lines take tens of megabytes.

@@ -24,7 +24,7 @@ pub struct Answer {
 }
 
 /// The corrected time since a timeline's start. It follows the measured clocks, so it is no part of a line's equality.
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TimelineOffset(pub f64);
 
 impl PartialEq for TimelineOffset {
@@ -61,6 +61,8 @@ pub struct Line {
     pub matched: bool,
     #[serde(default, skip_serializing)]
     pub first_error: bool,
+    #[serde(default, skip_serializing)]
+    pub span: usize,
 }
 
 /// What one timeline says of an event.
@@ -69,6 +71,9 @@ pub struct Line {
 pub struct Marks {
     pub matched: bool,
     pub first_error: bool,
+    /// An index into the trace's `spans`.
+    pub span: usize,
+    pub offset_ms: TimelineOffset,
 }
 
 /// An event of a timeline whose line is in an earlier record.
@@ -86,6 +91,8 @@ impl Line {
         Marks {
             matched: self.matched,
             first_error: self.first_error,
+            span: self.span,
+            offset_ms: self.offset_ms,
         }
     }
 
@@ -96,6 +103,7 @@ impl Line {
             unterminated: false,
             matched: false,
             first_error: false,
+            span: 0,
             ..line.clone()
         };
         get_logged(self) == get_logged(other)
@@ -149,6 +157,10 @@ pub struct Span {
     pub span_id: Option<String>,
     pub parent_span_id: Option<String>,
     pub depth: u32,
+    #[serde(default)]
+    pub offset_ms: f64,
+    #[serde(default)]
+    pub inferred: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use insitu_model::aggregate::pack_elements;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{ContentFields, Line};
 use insitu_model::request::Operation;
+use insitu_model::timeline::shows_progress;
 use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_query::Level;
 use insitu_query::time::Window;
@@ -120,6 +121,10 @@ fn read_outlines(
             let value = (parsed.filter(|_| is_error(&line))).and_then(|parsed| {
                 pack_elements(target.list_elements(parsed.event, parsed.source))
             });
+            // The first error depends on the text only through this.
+            if !shows_progress(&line) {
+                line.level = line.level.max(Some(Level::Warn));
+            }
             remove_text(&mut line);
             let mut outlines = outlines.lock();
             let events = outlines.entry(trace).or_default();

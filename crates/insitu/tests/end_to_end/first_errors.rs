@@ -184,3 +184,118 @@ fn a_proxys_error_follows_the_errors_that_it_encloses() {
         assert_eq!(Vec::from_iter(first_errors), expected);
     }
 }
+
+/// Writes the events of one request, which `front` handles by calling other services in turn.
+struct Script<'a> {
+    logs: &'a mut Logs,
+    index: i64,
+    has_parent_ids: bool,
+    time: Micros,
+    span_count: i64,
+}
+
+/// A level and a message.
+type Step = (&'static str, &'static str);
+
+impl Script<'_> {
+    fn log(&mut self, service: &'static str, (level, message): Step, is_origin: bool) {
+        let span = if service == "front" {
+            0
+        } else {
+            self.span_count
+        };
+        let format_span_id = |span: i64| format!("{:016x}", 0xabc0_0000 + self.index * 64 + span);
+        let mut event = json!({
+            "trace_id": format!("{:032x}", 0xdef_0000 + self.index),
+            "span_id": format_span_id(span),
+            "detail": message,
+            "role": if is_origin { "origin".into() } else { format!("{}: {message}", self.index) },
+        });
+        if self.has_parent_ids && span > 0 {
+            event["parent_span_id"] = format_span_id(0).into();
+        }
+        self.time += 3 * MILLISECOND;
+        self.logs.add_event(service, self.time, level, event);
+    }
+
+    /// With `has_origin`, the call's first error is the one at which the request's failure begins.
+    fn call(&mut self, service: &'static str, steps: &[Step], mut has_origin: bool) {
+        self.span_count += 1;
+        for step in steps {
+            let is_origin = step.0 == "error" && std::mem::take(&mut has_origin);
+            self.log(service, *step, is_origin);
+        }
+    }
+}
+
+/// Some calls that the request survives, and then its failure.
+fn add_failing_request(logs: &mut Logs, rng: &mut StdRng, index: i64) {
+    const START: Step = ("info", "received");
+    const ERROR: Step = ("error", "timeout");
+    const SUCCESS: Step = ("info", "served, err=null");
+    const NEXT: Step = ("info", "next step");
+    let mut script = Script {
+        logs,
+        index,
+        has_parent_ids: rng.random_bool(0.5),
+        time: index * 10 * SECOND,
+        span_count: 0,
+    };
+    let retry_steps = [
+        ("info", "retrying"),
+        ("warn", "retrying"),
+        ("error", "retrying"),
+    ];
+    let fails_in_callee = rng.random_bool(0.7);
+    script.log("front", START, false);
+    for service in ["cart", "ledger"] {
+        match rng.random_range(0..if fails_in_callee { 5 } else { 4 }) {
+            0 => script.call(service, &[START, SUCCESS], false),
+            1 => script.call(service, &[START, ERROR, SUCCESS], false),
+            2 => script.call(service, &[ERROR, ERROR, SUCCESS], false),
+            3 => {
+                script.call(service, &[START, ERROR], false);
+                script.log("front", *retry_steps.choose(rng).unwrap(), false);
+                script.call(service, &[START, SUCCESS], false);
+            }
+            // The caller does without this service.
+            _ => script.call(service, &[START, ERROR], false),
+        }
+        script.log("front", NEXT, false);
+    }
+    if fails_in_callee {
+        let access_lines = ["POST /pay HTTP/1.1 502", "Completed 500", "rolled back"];
+        match rng.random_range(0..4) {
+            0 => script.call("payment", &[ERROR], true),
+            1 => script.call("payment", &[START, ERROR], true),
+            2 => {
+                let access_line = ("info", *access_lines.choose(rng).unwrap());
+                script.call("payment", &[START, ERROR, access_line], true);
+            }
+            _ => {
+                script.call("payment", &[START, ERROR], true);
+                script.log("front", *retry_steps.choose(rng).unwrap(), false);
+                script.call("payment", &[START, ERROR], false);
+            }
+        }
+        if rng.random_bool(0.5) {
+            script.log("front", ("info", "releasing the reservation"), false);
+            script.call("cart", &[START, SUCCESS], false);
+        }
+    }
+    script.log("front", ERROR, !fails_in_callee);
+}
+
+#[test]
+fn first_error_is_none_that_the_request_recovered_from() {
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut logs = Logs::default();
+    let mut rng = StdRng::seed_from_u64(11);
+    (0..1_000).for_each(|index| add_failing_request(&mut logs, &mut rng, index));
+    logs.write_files(directory.path());
+    let cluster = start_cluster(directory.path());
+    for first_errors in list_first_errors(&cluster.client, "role", &[]) {
+        assert_eq!(Vec::from_iter(first_errors), ["origin"]);
+    }
+}

@@ -7,7 +7,6 @@ use insitu_model::coverage::Coverage;
 use insitu_model::facts::{ErrorSpans, EventFacts};
 use insitu_model::links::TupleOrigin;
 use insitu_model::store::{Tuple, TupleRun, Work};
-use insitu_model::timeline::LoggedDuration;
 use insitu_query::pattern::StepMask;
 use insitu_query::syntax::parse_pattern;
 use insitu_query::time::{MILLISECOND, SECOND, Window};
@@ -220,53 +219,14 @@ fn a_group_comes_from_a_matching_event_or_else_from_the_first() {
 }
 
 #[test]
-fn the_first_error_is_the_callees_although_its_clock_is_ahead() {
-    let create_error = |node, milliseconds, service: &str, span, parent| {
-        let facts = EventFacts {
-            value: Some(service.as_bytes()),
-            error: Some(ErrorSpans {
-                span: Some(span),
-                parent,
-                duration: None,
-            }),
-            duration: None,
-        };
-        Event {
-            node,
-            milliseconds,
-            steps: if node == 0 { 3 } else { 2 },
-            group: Some(postcard::to_vec(&facts).unwrap()),
-            ..Event::default()
-        }
-    };
-    let events = [
-        create_error(0, 100, "checkout", 1, None),
-        create_error(1, 300, "payment", 2, Some(1)),
-    ];
-    assert_eq!(
-        find_group("first_error.service", &events).as_deref(),
-        Some("payment")
-    );
-    let without_error = Event {
-        steps: 1,
-        ..Event::default()
-    };
-    assert_eq!(find_group("first_error.service", &[without_error]), None);
-}
-
-#[test]
-fn errors_that_do_not_show_their_order_are_left_to_the_timeline() {
-    let create_error = |node, milliseconds, service: &str, length| {
+fn only_errors_with_different_values_are_left_to_the_timeline() {
+    let create_error = |node, milliseconds, service: &str| {
         let facts = EventFacts {
             value: Some(service.as_bytes()),
             error: Some(ErrorSpans {
                 span: None,
                 parent: None,
-                duration: Some(LoggedDuration {
-                    length,
-                    starts_at_event: true,
-                    is_from_proxy: service == "edge",
-                }),
+                duration: None,
             }),
             duration: None,
         };
@@ -278,29 +238,31 @@ fn errors_that_do_not_show_their_order_are_left_to_the_timeline() {
             ..Event::default()
         }
     };
-    let create_events = |edge_duration, payment_time| {
-        [
-            create_error(0, 100, "edge", edge_duration),
-            create_error(1, payment_time, "payment", 0),
-        ]
+    let events = [
+        create_error(0, 100, "payment"),
+        create_error(1, 300, "payment"),
+    ];
+    assert_eq!(
+        find_group("first_error.service", &events).as_deref(),
+        Some("payment")
+    );
+    let without_error = Event {
+        steps: 1,
+        ..Event::default()
     };
+    assert_eq!(find_group("first_error.service", &[without_error]), None);
+
+    // However much earlier an error is, the request may have recovered from it.
     let question = Question {
         pattern: "{a}",
         by: Some("first_error.service"),
         ..Question::default()
     };
-    let (result, _) = join_events(&question, &create_events(0, 300));
+    let events = [
+        create_error(0, 100, "driver"),
+        create_error(1, 60_000, "route"),
+    ];
+    let (result, _) = join_events(&question, &events);
     assert_eq!(result.ungrouped.len(), 1);
     assert_eq!(result.aggregate.get_total(), 0);
-    for (edge_duration, payment_time, expected) in [
-        (0, 60_000, "edge"),
-        (9 * SECOND, 3_000, "payment"),
-        (5 * MILLISECOND, 300, "payment"),
-    ] {
-        let events = create_events(edge_duration, payment_time);
-        assert_eq!(
-            find_group("first_error.service", &events).as_deref(),
-            Some(expected)
-        );
-    }
 }

@@ -1,32 +1,117 @@
 //! Finds the error at which a failure began.
 
-use super::NodeClock;
+use super::recovery::{Timeline, find_recovered_errors};
+use super::{NodeClock, is_error, is_proxy};
+use crate::record::trim_span_id;
 use foldhash::HashMap;
 use insitu_query::time::MILLISECOND;
 use insitu_query::{Micros, Resolution};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// An error with more failed spans between it and another is not taken for that one's callee without the timeline.
 const MAX_EVIDENT_DEPTH: usize = 64;
 
+/// Limits the work on a trace that recovers again and again.
+const MAX_RECOVERY_COUNT: usize = 64;
+
+/// The line of the error at which the failure began: the first of those that the request did not recover from.
+pub(super) fn find_first_error_line(
+    timeline: Timeline<'_>,
+    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+) -> Option<usize> {
+    let lines = timeline.lines;
+    let mut indexes = Vec::from_iter((0..lines.len()).filter(|index| is_error(&lines[*index])));
+    let mut origin = find_origin(timeline, &indexes, get_clock)?;
+    for _ in 0..MAX_RECOVERY_COUNT {
+        let Some(mut recovered) = find_recovered_errors(timeline, origin, &indexes) else {
+            break;
+        };
+        recovered.sort_unstable();
+        indexes.retain(|index| recovered.binary_search(index).is_err());
+        origin = find_origin(timeline, &indexes, get_clock).unwrap_or(origin);
+    }
+    Some(origin)
+}
+
+/// The first of the errors at the lines `indexes`. If the logged spans and the measured clocks do not decide it, the
+/// clocks are the fitted ones, and an error's parent is its nearest ancestor with an error.
+fn find_origin(
+    timeline: Timeline<'_>,
+    indexes: &[usize],
+    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+) -> Option<usize> {
+    let Timeline {
+        lines,
+        tree,
+        schedule,
+        ..
+    } = timeline;
+    let mut errors = Vec::from_iter(indexes.iter().map(|index| {
+        let line = &lines[*index];
+        let hash_id = |id: &str| xxh3_64(trim_span_id(id.as_bytes()));
+        ErrorEvent {
+            time: line.get_range(line.key.time).1,
+            resolution: line.resolution,
+            clock: get_clock(&line.key.node, line.key.time),
+            node: tree.spans[tree.line_spans[*index]].node as u32,
+            stream: line.stream,
+            position: line.position,
+            span: line.content.get_span_id().map(hash_id),
+            parent: line.content.get_parent_span_id().map(hash_id),
+            duration: line.duration.map(|duration| duration.length),
+            is_from_proxy: line.content.get_span_id().is_none()
+                && (line.duration)
+                    .is_some_and(|duration| is_proxy(duration, line.content.get_service())),
+        }
+    }));
+    if errors.is_empty() {
+        return None;
+    }
+    if let Some(error) = find_evident_first_error(&errors) {
+        return Some(indexes[error]);
+    }
+    let mut has_error = vec![false; tree.spans.len()];
+    for index in indexes {
+        has_error[tree.line_spans[*index]] = true;
+    }
+    let mut failed_ancestors = vec![None; tree.spans.len()];
+    for span in tree.list_top_down() {
+        if let Some(parent) = tree.spans[span].parent {
+            failed_ancestors[span] = if has_error[parent] {
+                Some(parent as u64)
+            } else {
+                failed_ancestors[parent]
+            };
+        }
+    }
+    for (error, index) in errors.iter_mut().zip(indexes) {
+        let span = tree.line_spans[*index];
+        error.clock = schedule.get_fitted_clock(tree.spans[span].node);
+        error.span = Some(span as u64);
+        error.parent = failed_ancestors[span];
+    }
+    find_first_error(&errors).map(|error| indexes[error])
+}
+
 /// An event of one trace whose level is `error` or higher.
 #[derive(Clone, Copy, Debug)]
-pub struct ErrorEvent {
+struct ErrorEvent {
     /// By the node's clock. For an event that is dated at the start of what it reports, the end of that.
-    pub time: Micros,
-    pub resolution: Resolution,
-    pub clock: NodeClock,
-    pub node: u32,
-    pub stream: u32,
+    time: Micros,
+    resolution: Resolution,
+    clock: NodeClock,
+    node: u32,
+    stream: u32,
     /// Increases in file order within the stream.
-    pub position: u64,
+    position: u64,
     /// Any number that identifies the span within the trace.
-    pub span: Option<u64>,
+    span: Option<u64>,
     /// The `span` of the caller.
-    pub parent: Option<u64>,
+    parent: Option<u64>,
     /// The duration that the event states.
-    pub duration: Option<Micros>,
-    /// By [`is_proxy`](super::is_proxy).
-    pub is_from_proxy: bool,
+    duration: Option<Micros>,
+    /// By [`is_proxy`].
+    is_from_proxy: bool,
 }
 
 impl ErrorEvent {
@@ -69,7 +154,7 @@ impl ErrorEvent {
 /// later, or is a calling span's or an enclosing proxy's and not certainly earlier.
 /// `span` and `parent` are those that the errors log, and
 /// `clock` is as measured. The result depends neither on the order of `errors` nor on the numbering of their nodes.
-pub fn find_evident_first_error(errors: &[ErrorEvent]) -> Option<usize> {
+fn find_evident_first_error(errors: &[ErrorEvent]) -> Option<usize> {
     let mut parents: HashMap<u64, u64> = HashMap::default();
     for (span, parent) in (errors.iter()).filter_map(|error| error.span.zip(error.parent)) {
         let known_parent = parents.entry(span).or_insert(parent);
@@ -98,7 +183,7 @@ pub fn find_evident_first_error(errors: &[ErrorEvent]) -> Option<usize> {
 
 /// The index of the error that caused the others: the earliest by corrected time, unless one of its callees has an
 /// error that the clocks do not prove to be later. The result does not depend on the order of `errors`.
-pub(super) fn find_first_error(errors: &[ErrorEvent]) -> Option<usize> {
+fn find_first_error(errors: &[ErrorEvent]) -> Option<usize> {
     let mut callee_errors: HashMap<u64, Vec<usize>> = HashMap::default();
     for (index, error) in errors.iter().enumerate() {
         if let Some(parent) = error.parent {

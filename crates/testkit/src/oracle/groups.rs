@@ -31,16 +31,36 @@ impl KnownTrace<'_> {
             .iter()
             .any(|field| field.starts_with(FIRST_ERROR_PREFIX))
         {
-            let errors = counted.filter(|member| member.event.error.is_some());
-            let errors: Vec<_> = errors
-                .map(|member| (member.event, is_required(member)))
-                .collect();
+            let (errors, others): (Vec<_>, Vec<_>) =
+                counted.partition(|member| member.event.error.is_some());
+            let has_required_error = errors.iter().any(is_required);
+            // Only a timeline shows more of a recovery than that another event and another error follow.
+            let list_following = |event: &KnownEvent, members: &[Member<'_>]| {
+                let events = members.iter().map(|member| member.event.occurrence);
+                Vec::from_iter(
+                    events.filter(|other| may_follow(other, &event.occurrence, query, timing)),
+                )
+            };
+            let may_be_recovered = |event: &KnownEvent| {
+                let later_errors = list_following(event, &errors);
+                list_following(event, &others).iter().any(|progress| {
+                    later_errors
+                        .iter()
+                        .any(|error| may_follow(error, progress, query, timing))
+                })
+            };
+            let errors = Vec::from_iter(errors.iter().map(|member| {
+                (
+                    member.event,
+                    is_required(member) && !may_be_recovered(member.event),
+                )
+            }));
             let mut candidates = list_first_errors(&errors, query, timing);
             candidates.retain(|event| {
                 first_error.is_none_or(|position| position == event.get_position())
             });
             groups.extend(candidates.iter().flat_map(|event| event.groups.clone()));
-            if errors.iter().any(|(_, is_required)| *is_required) {
+            if has_required_error {
                 return groups;
             }
         } else {
@@ -82,6 +102,32 @@ fn is_earlier(event: &Occurrence, other: &Occurrence) -> bool {
     is_later(other, event)
 }
 
+fn is_later_by_clocks(
+    event: &Occurrence,
+    other: &Occurrence,
+    query: &Query,
+    timing: &Timing,
+) -> bool {
+    let skew = query.clock_skew.unwrap_or(DEFAULT_CLOCK_SKEW);
+    // Each of two nodes may be shifted by the skew bound, or by its measured offset.
+    let max_shift = 2 * skew + timing.get_clock_spread() + timing.clock_tolerance;
+    let slack = if event.node == other.node {
+        0
+    } else {
+        max_shift
+    };
+    event.time > other.time + other.resolution.min(crate::time::SECOND) + slack
+        && (event.stream != other.stream || event.position > other.position)
+}
+
+/// Whether a timeline can have `event` after `other`.
+fn may_follow(event: &Occurrence, other: &Occurrence, query: &Query, timing: &Timing) -> bool {
+    match event.stream == other.stream {
+        true => event.position > other.position,
+        false => !is_later_by_clocks(other, event, query, timing),
+    }
+}
+
 /// Those of `errors`, each with whether it is required, that can be the first error.
 ///
 /// That is the earliest by corrected time, or an error of its callee that the clocks do not prove to be later.
@@ -90,18 +136,8 @@ pub fn list_first_errors<'a>(
     query: &Query,
     timing: &Timing,
 ) -> Vec<&'a KnownEvent> {
-    let skew = query.clock_skew.unwrap_or(DEFAULT_CLOCK_SKEW);
-    // Each of two nodes may be shifted by the skew bound, or by its measured offset.
-    let max_shift = 2 * skew + timing.get_clock_spread() + timing.clock_tolerance;
     let is_proven_later = |event: &KnownEvent, other: &KnownEvent| {
-        let (event, other) = (event.occurrence, other.occurrence);
-        let slack = if event.node == other.node {
-            0
-        } else {
-            max_shift
-        };
-        event.time > other.time + other.resolution.min(crate::time::SECOND) + slack
-            && (event.stream != other.stream || event.position > other.position)
+        is_later_by_clocks(&event.occurrence, &other.occurrence, query, timing)
     };
     let list_required = || {
         errors

@@ -1,5 +1,7 @@
 //! Checks the timelines of an answer.
 
+mod recovery;
+
 use super::claims::Inclusion;
 use super::groups::list_first_errors;
 use super::matches::{KnownTrace, Member};
@@ -7,6 +9,7 @@ use super::{Case, KnownEvent, TraceKey, require, timeline_order, violation};
 use crate::answer::{Line, Marks, Trace};
 use crate::linking::get_low_half;
 use anyhow::Result;
+use recovery::Recoveries;
 use std::collections::{HashMap, HashSet};
 
 /// A trace record with the event of each of its lines.
@@ -246,8 +249,25 @@ impl Case<'_> {
 
     fn check_first_error(&self, timeline: &Timeline<'_>) -> Result<()> {
         let events = timeline.events.iter();
-        let errors = events.clone().filter(|(event, _)| event.error.is_some());
-        let errors: Vec<_> = errors.map(|(event, _)| (event, true)).collect();
+        let recoveries = Recoveries {
+            events: (timeline.lines.iter().copied())
+                .zip(events.clone().map(|(_, marks)| *marks))
+                .collect(),
+            spans: &timeline.record.spans,
+        };
+        let recovered = recoveries.list_possible();
+        let errors = events
+            .clone()
+            .enumerate()
+            .filter(|(_, (event, _))| event.error.is_some());
+        let errors =
+            Vec::from_iter(errors.map(|(index, (event, _))| (event, !recovered.contains(&index))));
+        let marked_index = events.clone().position(|(_, marks)| marks.first_error);
+        require!(
+            marked_index.is_none_or(|index| !recoveries.is_certain(index, &recovered)),
+            Order,
+            "first_error is on event {marked_index:?}, which the request recovered from"
+        );
         let marked = events.filter(|(_, marks)| marks.first_error);
         let marked: Vec<_> = marked.map(|(event, _)| event.get_position()).collect();
         let candidates = list_first_errors(&errors, &self.query, &self.timing);

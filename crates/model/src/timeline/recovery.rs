@@ -1,0 +1,172 @@
+//! Finds the errors that a request recovered from before it failed for another reason.
+
+use super::clocks::Schedule;
+use super::is_error;
+use super::spans::SpanTree;
+use crate::record::Line;
+use foldhash::HashMap;
+use insitu_query::time::MILLISECOND;
+use insitu_query::{Level, Micros};
+use regex::bytes::Regex;
+use std::sync::LazyLock;
+
+/// A word for a failure, or a status of 400 or higher. The group `empty` is a value that denies it, as in `err=null`.
+static FAILURE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(
+        r#"(?ix-u)
+        \b(?: fail(?:ed|ing|ures?)? | err(?:ors?)? | exception | roll(?:ed|ing)?\x20?back | abort(?:ed|ing)?
+            | cancell?(?:ed|ing) | timed\x20out | deadline\x20?exceeded | denied | declined | refused | rejected | unavailable
+        )\b (?<empty> "?[:=]\x20?(?: (?:null|nil|none|false|0)\b | <nil> | "" | \[\] ) )?
+        | (?: status | code | completed | responded | returned | HTTP/[0-9.]+ ) \W{1,4} (?: [45][0-9]{2} | internal | unknown )\b"#,
+    )
+    .expect("the regex is valid")
+});
+
+/// Whether `line` shows that its service worked normally. Access logs report a failed request below the level `warn`.
+pub fn shows_progress(line: &Line) -> bool {
+    let mut failures = FAILURE.captures_iter(line.content.get_fields().text);
+    line.level < Some(Level::Warn) && failures.all(|failure| failure.name("empty").is_some())
+}
+
+/// A stitched trace. `order` is its timeline, as indexes into `lines`.
+#[derive(Clone, Copy)]
+pub(super) struct Timeline<'a> {
+    pub lines: &'a [Line],
+    pub order: &'a [usize],
+    pub tree: &'a SpanTree,
+    pub schedule: &'a Schedule,
+}
+
+/// The lines of the errors that belong to the error at line `origin`, if the request recovered from it and has a later
+/// one of the ascending `errors`. They are those of its service, and those of its callers before the recovery.
+///
+/// A request has recovered if the service made progress, in that span or in a retry, and then another service did.
+/// It also has if a caller made progress without an error of its own, and then a new call failed.
+pub(super) fn find_recovered_errors(
+    timeline: Timeline<'_>,
+    origin: usize,
+    errors: &[usize],
+) -> Option<Vec<usize>> {
+    let Timeline {
+        lines,
+        order,
+        tree,
+        schedule,
+    } = timeline;
+    let service = lines[origin].content.get_service();
+    let is_other_error = |index: &usize| {
+        errors.binary_search(index).is_ok() && lines[*index].content.get_service() != service
+    };
+    let start = order.iter().position(|index| *index == origin)? + 1;
+    let following = order.get(start..=order.iter().rposition(is_other_error)?)?;
+    let origin_span = tree.line_spans[origin];
+    let path = CallPath::new(tree, origin_span);
+
+    let mut recovered = vec![origin];
+    let mut attempt = Attempt::default();
+    // The position on the path of the innermost caller that has logged an error.
+    let mut failed_caller: Option<usize> = None;
+    for &index in following {
+        let line = &lines[index];
+        let span = tree.line_spans[index];
+        let time = schedule.times[index];
+        let path_position = path.positions[span];
+        let is_on_path = path_position.is_some_and(|position| path.spans[position] == span);
+        let is_own = line.content.get_service() == service;
+        if !is_error(line) {
+            if !shows_progress(line) {
+                continue;
+            }
+            if is_own {
+                // A caller's next event can have the timestamp of its callee's last, and then precedes it.
+                attempt.has_later_progress |= span == origin_span
+                    && (attempt.other_progress_time)
+                        .is_some_and(|other| time - other <= MILLISECOND);
+                attempt.has_succeeded = true;
+            } else {
+                attempt.has_later_progress |= attempt.has_succeeded;
+                attempt.other_progress_time = Some(time);
+            }
+            if is_on_path {
+                attempt.resumption_times.entry(span).or_insert(time);
+            }
+        } else if is_own {
+            recovered.push(index);
+            attempt = Attempt::default();
+        } else if errors.binary_search(&index).is_ok() {
+            let caller = path_position.filter(|_| !is_on_path);
+            let caller = caller.map(|position| path.spans[position]);
+            let is_new_call = (caller.and_then(|caller| attempt.resumption_times.get(&caller)))
+                .is_some_and(|time| *time <= path.get_call_start(span, schedule));
+            let is_logged_call = caller.is_some() && !tree.spans[span].is_inferred;
+            let has_recovered =
+                attempt.has_succeeded && (attempt.has_later_progress || is_logged_call);
+            let is_within_failed_caller = failed_caller
+                .is_none_or(|failed| path_position.is_some_and(|position| position <= failed));
+            if has_recovered && is_within_failed_caller || is_new_call && failed_caller.is_none() {
+                return Some(recovered);
+            }
+            if is_on_path {
+                if attempt.has_succeeded {
+                    return None;
+                }
+                failed_caller = failed_caller.into_iter().chain(path_position).min();
+                recovered.push(index);
+            }
+        }
+    }
+    None
+}
+
+/// What has happened since the latest error of the origin's service.
+#[derive(Default)]
+struct Attempt {
+    /// That service has made progress.
+    has_succeeded: bool,
+    /// Another service has made progress after that.
+    has_later_progress: bool,
+    /// Of the latest progress of another service.
+    other_progress_time: Option<Micros>,
+    /// By span of the path: the time of its first progress.
+    resumption_times: HashMap<usize, Micros>,
+}
+
+/// A span and its ancestors.
+struct CallPath {
+    /// The innermost first.
+    spans: Vec<usize>,
+    /// By span of the tree: the index into `spans` of itself, or of its nearest ancestor there.
+    positions: Vec<Option<usize>>,
+    /// By span of the tree: itself or its ancestor whose parent is on the path.
+    calls: Vec<usize>,
+}
+
+impl CallPath {
+    fn new(tree: &SpanTree, innermost: usize) -> CallPath {
+        let get_parent = |span: &usize| tree.spans[*span].parent;
+        let spans = Vec::from_iter(std::iter::successors(Some(innermost), get_parent));
+        let mut positions = vec![None; tree.spans.len()];
+        for (position, span) in spans.iter().enumerate() {
+            positions[*span] = Some(position);
+        }
+        let mut calls = Vec::from_iter(0..tree.spans.len());
+        for span in tree.list_top_down() {
+            if let (None, Some(parent)) = (positions[span], get_parent(&span)) {
+                positions[span] = positions[parent];
+                if positions[parent].is_none_or(|position| spans[position] != parent) {
+                    calls[span] = calls[parent];
+                }
+            }
+        }
+        CallPath {
+            spans,
+            positions,
+            calls,
+        }
+    }
+
+    /// When the call began that leads from the path to `span`.
+    fn get_call_start(&self, span: usize, schedule: &Schedule) -> Micros {
+        schedule.extents[self.calls[span]].0
+    }
+}

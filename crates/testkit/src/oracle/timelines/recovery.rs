@@ -1,0 +1,115 @@
+//! The errors that a request has recovered from, by the order and the spans of its timeline, which other checks verify.
+
+use crate::answer::{Line, Marks, Span};
+use regex::Regex;
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+/// Occurs in every line that reports a failure below the level `warn`, and in some others.
+static FAILURE_HINT: LazyLock<Regex> = LazyLock::new(|| {
+    let words = "fail|err|exception|roll|abort|cancel|timed|deadline|denied|declined|refused|rejected|unavailable";
+    Regex::new(&format!(r"(?i){words}|internal|unknown|\b[45]\d\d\b")).expect("the regex is valid")
+});
+
+/// A timeline's events in order, each with what the timeline says of it.
+pub(super) struct Recoveries<'a> {
+    pub events: Vec<(&'a Line, Marks)>,
+    pub spans: &'a [Span],
+}
+
+impl Recoveries<'_> {
+    /// The indexes of the errors that the request may have recovered from.
+    pub fn list_possible(&self) -> BTreeSet<usize> {
+        let mut recovered = BTreeSet::new();
+        for origin in self.list_errors(0) {
+            let path = self.list_path(self.events[origin].1.span);
+            let mut failures = self.list_foreign_errors(origin).rev();
+            if let Some(failure) =
+                failures.find(|failure| self.has_recovered(origin, *failure, false))
+            {
+                let belongs_to_origin = |error: &usize| {
+                    self.is_same_service(origin, *error)
+                        || path.contains(&self.events[*error].1.span)
+                };
+                let errors = self
+                    .list_errors(origin)
+                    .take_while(|error| *error < failure);
+                recovered.extend(errors.filter(belongs_to_origin));
+            }
+        }
+        recovered
+    }
+
+    /// Whether the request has recovered from the error at `origin`. `possible` is [`Self::list_possible`].
+    pub fn is_certain(&self, origin: usize, possible: &BTreeSet<usize>) -> bool {
+        let failure = self.list_foreign_errors(origin).next();
+        failure.is_some_and(|failure| {
+            !possible.contains(&failure) && self.has_recovered(origin, failure, true)
+        })
+    }
+
+    fn list_errors(&self, start: usize) -> impl DoubleEndedIterator<Item = usize> {
+        let is_error = |index: &usize| {
+            matches!(
+                self.events[*index].0.level.as_deref(),
+                Some("error" | "fatal")
+            )
+        };
+        (start..self.events.len()).filter(is_error)
+    }
+
+    /// The errors after `origin` in other services.
+    fn list_foreign_errors(&self, origin: usize) -> impl DoubleEndedIterator<Item = usize> {
+        (self.list_errors(origin)).filter(move |error| !self.is_same_service(origin, *error))
+    }
+
+    fn is_same_service(&self, left: usize, right: usize) -> bool {
+        self.events[left].0.service == self.events[right].0.service
+    }
+
+    /// `span` and its ancestors, the innermost first.
+    fn list_path(&self, span: usize) -> Vec<usize> {
+        let find_parent = |span: &usize| {
+            (self.spans[..*span].iter()).rposition(|other| other.depth < self.spans[*span].depth)
+        };
+        std::iter::successors(Some(span), find_parent).collect()
+    }
+
+    /// Without `is_strict`, ties of time and doubtful texts count as a recovery.
+    fn has_recovered(&self, origin: usize, failure: usize, is_strict: bool) -> bool {
+        let own_errors = (self.list_errors(origin))
+            .filter(|error| *error < failure && self.is_same_service(origin, *error));
+        let start = if is_strict {
+            own_errors.max().unwrap_or(origin)
+        } else {
+            origin
+        };
+        let progress = Vec::from_iter((start..failure).filter(|index| {
+            let line = self.events[*index].0;
+            let has_failure_hint =
+                || (line.text.as_ref()).is_none_or(|text| FAILURE_HINT.is_match(text));
+            let is_ordinary = !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"));
+            is_ordinary && !(is_strict && has_failure_hint())
+        }));
+        let path = self.list_path(self.events[origin].1.span);
+        let failure_path = self.list_path(self.events[failure].1.span);
+        // The spans between the failure and the innermost span that it shares with the origin.
+        let call_length = failure_path.iter().position(|span| path.contains(span));
+        let call_length = call_length.filter(|length| *length > 0);
+
+        let success = (progress.iter()).find(|index| self.is_same_service(origin, **index));
+        let has_succeeded = success.is_some_and(|success| {
+            let has_later_progress = (progress.iter()).any(|index| {
+                !self.is_same_service(origin, *index) && (index > success || !is_strict)
+            });
+            has_later_progress || call_length.is_some() && !self.spans[failure_path[0]].inferred
+        });
+        let has_new_call = call_length.is_some_and(|length| {
+            let call_start = self.spans[failure_path[length - 1]].offset_ms;
+            (progress.iter().map(|index| self.events[*index])).any(|(_, marks)| {
+                marks.span == failure_path[length] && (!is_strict || marks.offset_ms.0 < call_start)
+            })
+        });
+        has_succeeded || has_new_call
+    }
+}
