@@ -92,6 +92,7 @@ pub struct UncoveredNode {
 #[derive(Clone, Debug)]
 pub struct TraceDigest {
     pub trace_id: String,
+    pub match_time: Micros,
     pub is_truncated: bool,
     pub lines: Vec<LineDigest>,
     /// For each of `lines`: a hash of its node, and its corrected time since the trace's start.
@@ -148,6 +149,7 @@ impl Observation {
                     max_timeline_node_count = max_timeline_node_count.max(node_count);
                     traces.push(TraceDigest {
                         lines: trace.events.iter().map(&mut digest).collect(),
+                        match_time: trace.match_time,
                         is_truncated: trace.is_truncated,
                         placements: (trace.events.iter())
                             .map(|line| (xxh3_64(line.key.node.as_bytes()), line.placement.offset))
@@ -285,6 +287,7 @@ impl Observation {
                 .iter()
                 .map(|trace| TraceDigest {
                     trace_id: trace.trace_id.clone(),
+                    match_time: trace.match_time,
                     is_truncated: trace.truncated,
                     placements: (trace.events.iter())
                         .map(|line| {
@@ -365,6 +368,7 @@ mod tests {
     fn only_near_lines_of_different_nodes_may_swap() {
         let build_trace = |lines: [LineDigest; 4]| TraceDigest {
             trace_id: String::new(),
+            match_time: 0,
             is_truncated: false,
             lines: lines.into(),
             placements: vec![(1, 0), (2, 900), (2, 1_000), (1, 50_000)],

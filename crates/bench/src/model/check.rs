@@ -141,17 +141,9 @@ impl Checker<'_> {
         self.identify_results(&matches, &observation.lines, |found| {
             Some(self.digest_event(&mut renderer, &found.event?))
         })?;
-        let trace_ids: Vec<String> = observation
-            .traces
-            .iter()
-            .map(|trace| trace.trace_id.clone())
-            .collect();
-        let identified = self.identify_results(&matches, &trace_ids, |found| {
-            Some(match found.is_unlinked {
-                true => model.format_request_id(&found.request),
-                false => model.format_trace_id(&found.request),
-            })
-        })?;
+        let trace_ids = self.list_trace_ids(&observation.traces, &matches)?;
+        let identified =
+            self.identify_results(&matches, &trace_ids, |found| Some(self.format_id(found)))?;
         for (trace, found) in observation.traces.iter().zip(identified) {
             ensure!(
                 !trace.is_truncated || observation.status == Status::Truncated,
@@ -163,6 +155,51 @@ impl Checker<'_> {
                 .with_context(|| format!("trace {}", trace.trace_id))?;
         }
         Ok(())
+    }
+
+    fn format_id(&self, found: &Match) -> String {
+        match found.is_unlinked {
+            true => self.upper.model.format_request_id(&found.request),
+            false => self.upper.model.format_trace_id(&found.request),
+        }
+    }
+
+    /// The ID of each of `traces`. An `unknown-` one gets that of another match which it can be.
+    fn list_trace_ids(&self, traces: &[TraceDigest], matches: &Matches) -> Result<Vec<String>> {
+        let mut ids = Vec::from_iter(traces.iter().map(|trace| trace.trace_id.clone()));
+        for (index, trace) in traces.iter().enumerate() {
+            if trace.trace_id.starts_with("unknown-") {
+                let found = matches.newest.iter().find(|found| {
+                    found.time == trace.match_time
+                        && !ids.contains(&self.format_id(found))
+                        && self.has_lost_its_id(trace, found)
+                });
+                let found = found.with_context(|| {
+                    format!("result {index} has no ID, and no match of its time has lost the events with its ID")
+                })?;
+                ids[index] = self.format_id(found);
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Whether `trace` can be the timeline of `found` after the fetch round lost each node that logs its ID.
+    fn has_lost_its_id(&self, trace: &TraceDigest, found: &Match) -> bool {
+        let mut renderer = Renderer::new(&self.upper.model.fleet);
+        let has_id = |event: &&Event| {
+            let role = self
+                .upper
+                .get_proxy_role(&found.request, event.line as usize);
+            found.is_unlinked || role != ProxyRole::Proxy
+        };
+        let events = self.upper.list_timeline(&found.request, found.is_unlinked);
+        let is_lost = |event: &Event| {
+            !self.fetched.is_visible(event, &(Micros::MIN..Micros::MAX))
+                && !trace
+                    .lines
+                    .contains(&self.digest_event(&mut renderer, event))
+        };
+        events.iter().filter(has_id).all(is_lost) && self.check_timeline(trace, found).is_ok()
     }
 
     fn digest_event(&self, renderer: &mut Renderer, event: &Event) -> LineDigest {

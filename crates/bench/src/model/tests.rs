@@ -3,7 +3,7 @@
 use super::{Claim, Model, ModelQuery};
 use crate::commands::load::mix::{QueryClass, QuerySource};
 use crate::commands::load::verdict::{CheckedOutcome, Outcome, SickNodes, Verdict};
-use crate::observation::{Observation, Revisions};
+use crate::observation::{Observation, Revisions, TraceDigest, UncoveredNode};
 use clap::ValueEnum;
 use insitu_generator::{Fleet, FleetConfig, LogWriter, SECOND, Variant};
 use insitu_model::coverage::{self, Gap, GapReason, Round};
@@ -97,6 +97,7 @@ impl Fixture {
             });
             answer.traces.push(Trace {
                 trace_id: events[0].trace_id.clone().unwrap(),
+                match_time: trace.match_time,
                 events,
                 ..Trace::default()
             });
@@ -273,6 +274,42 @@ fn partial_node_may_contribute_any_of_its_events() {
     }
     without_node.count -= 1;
     assert!(fixture.model.check(&query, &without_node).is_err());
+}
+
+#[test]
+fn match_may_lack_its_id_only_if_the_fetch_lost_all_its_nodes() {
+    let fixture = Fixture::new(8, vec![Variant::JsonOnly]);
+    let query = fixture.draw_query(QueryClass::Flagship, 1);
+    let check = |is_lost: fn(&str) -> bool, corrupt: fn(&mut TraceDigest)| {
+        let mut observation = fixture.observe_reference(&query, &[]);
+        observation.status = Status::Partial;
+        let lost_nodes = (fixture.model.fleet.nodes.iter()).filter(|node| is_lost(&node.name));
+        observation.uncovered_nodes = Vec::from_iter(lost_nodes.map(|node| UncoveredNode {
+            name: node.name.clone(),
+            status: NodeStatus::Pending,
+            reason: None,
+            claim: Claim {
+                fetched_since: i64::MAX,
+                ..Claim::COMPLETE
+            },
+        }));
+        observation.traces[0].trace_id = "unknown-0123456789abcdef".into();
+        corrupt(&mut observation.traces[0]);
+        fixture.model.check(&query, &observation).is_ok()
+    };
+    assert!(check(|_| true, |trace| trace.lines.clear()));
+    assert!(!check(|_| true, |_| {}));
+    assert!(!check(
+        |name| !name.starts_with("checkout"),
+        |trace| trace.lines.clear()
+    ));
+    assert!(!check(
+        |_| true,
+        |trace| {
+            trace.lines.clear();
+            trace.match_time += 1;
+        }
+    ));
 }
 
 #[test]
