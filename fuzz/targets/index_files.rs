@@ -29,6 +29,7 @@ fn open(directory: &tempfile::TempDir) -> Arc<dyn LogStore> {
     let source = SourceConfig {
         has_copies: true,
         group: None,
+        identity: Default::default(),
         paths,
         service: None,
         path_pattern: None,

@@ -2,12 +2,15 @@
 
 mod history;
 
-pub(crate) use history::GroupHistory;
+pub(crate) use history::{Doubts, GroupHistory};
 
 use crate::catalog::Listing;
 use crate::error::{Problem, ReadError};
 use crate::generation::Generation;
+use crate::identity::Original;
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -67,6 +70,8 @@ pub(crate) struct PathGroups {
     pub inferred: GroupSet,
     /// The same, unless the file belongs to the log that another source finds in it.
     pub ambiguous: GroupSet,
+    /// A source states the file's group, or spells out its path. A log that only starts like it then adds no group.
+    pub is_exempt: bool,
 }
 
 impl PathGroups {
@@ -74,6 +79,20 @@ impl PathGroups {
         let mut groups = self.matched.clone();
         groups.insert_all(&self.inferred);
         groups
+    }
+
+    pub fn list_possible_groups(&self) -> GroupSet {
+        let mut groups = self.get_named_groups();
+        groups.insert_all(&self.ambiguous);
+        groups
+    }
+
+    /// The part that holds for the content of the file wherever that is.
+    pub fn remove_doubts(self) -> PathGroups {
+        PathGroups {
+            matched: self.get_named_groups(),
+            ..PathGroups::default()
+        }
     }
 
     pub fn insert_all(&mut self, other: &PathGroups) {
@@ -175,6 +194,22 @@ impl Generation {
 }
 
 impl Listing {
+    /// The files that may hold the lines of groups that their paths do not show, each with all the groups that it needs.
+    pub fn list_files_in_doubt(&self) -> Vec<(PathBuf, Vec<String>)> {
+        let files = self.streams.iter().flat_map(|it| &it.generations);
+        let describe = |file: &Arc<Generation>| {
+            let Access { required, affected } = &file.access;
+            let is_in_doubt = required.0.len() > 1 && affected.iter().any(|it| it != required);
+            is_in_doubt.then(|| {
+                (
+                    file.path.clone(),
+                    required.0.iter().map(ToString::to_string).collect(),
+                )
+            })
+        };
+        files.filter_map(describe).collect()
+    }
+
     /// Removes what a user of `groups` may not see. Problems with an empty path stand for the content that is removed
     /// or unreadable, and may be of `groups`.
     pub fn limit_to_groups(&mut self, groups: &[String]) {
@@ -209,5 +244,11 @@ impl Listing {
         self.problems.extend(hidden_problems);
         self.streams.retain(|stream| !stream.generations.is_empty());
         self.skipped.retain(|file| is_allowed(&file.access));
+        let files = self.streams.iter().flat_map(|it| &it.generations);
+        let ids = LazyCell::new(|| HashSet::from_iter(files.map(|file| file.id)));
+        self.repetitions.retain(|it| match it.original {
+            Original::Listed(other_id) => ids.contains(&it.id) && ids.contains(&other_id),
+            Original::Replaced(_) => ids.contains(&it.id),
+        });
     }
 }

@@ -1,13 +1,15 @@
 //! Keeps the state between listings, and lets one thread list at a time.
 
 use crate::cache::Cache;
-use crate::config::CatalogConfig;
+use crate::comparison::Comparer;
+use crate::config::{CatalogConfig, CatalogSource};
 use crate::discovery::report_closed_olddirs;
 use crate::error::{CatalogError, Problem, ReadError, SkippedFile};
 use crate::file::report_unchecked_holes;
 use crate::generation::Generation;
+use crate::identity::{Repetition, SourceRules};
 use crate::mounts::{MountGuard, Mounts};
-use crate::observe::FileObserver;
+use crate::observe::{CONSISTENCY_TIMEOUT, FileObserver};
 use crate::pattern::{Pattern, SourcePaths};
 use crate::reconcile::{CatalogState, ReaderContext, reconcile_observation};
 use crate::sharing::AppearanceTimes;
@@ -37,6 +39,8 @@ pub struct Listing {
     /// Files and directories that could not be listed or identified.
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
+    /// The content that counts although it may be a copy.
+    pub repetitions: Vec<Repetition>,
     /// Of all access groups, so no result may name them.
     pub empty_files: Vec<(PathBuf, Stamp)>,
     pub(crate) appearance_times: Arc<AppearanceTimes>,
@@ -67,6 +71,7 @@ impl Listing {
 pub(crate) struct SharedCatalog {
     config: CatalogConfig,
     patterns: Vec<Pattern>,
+    sources: Vec<SourceRules>,
     cache: Arc<Cache>,
     mounts: Arc<Mounts>,
     /// Never held during a system call on a log or its directory.
@@ -126,7 +131,10 @@ impl Catalog {
         cache_directory: Option<PathBuf>,
     ) -> Result<Catalog, CatalogError> {
         Catalog::open(CatalogConfig {
-            sources: sources.into_iter().map(|paths| (paths, None)).collect(),
+            sources: sources
+                .into_iter()
+                .map(|paths| CatalogSource::new(paths, None))
+                .collect(),
             cache_directory,
             ..CatalogConfig::default()
         })
@@ -149,6 +157,11 @@ impl Catalog {
         predecessor: Option<&SharedCatalog>,
     ) -> Result<Catalog, CatalogError> {
         let patterns = Pattern::parse_sources(&config)?;
+        let sources = config
+            .sources
+            .iter()
+            .map(SourceRules::new)
+            .collect::<Result<_, _>>()?;
         let cache = Arc::new(Cache::open(
             config.cache_directory.clone(),
             config.state_directory.clone(),
@@ -170,6 +183,7 @@ impl Catalog {
             }),
             config,
             patterns,
+            sources,
             cache,
             mounts: predecessor.map_or_else(|| Arc::new(Mounts::open()), |it| it.mounts.clone()),
             listing_ended: Condvar::new(),
@@ -370,7 +384,10 @@ impl SharedCatalog {
 impl Turn {
     /// Lists on a thread of its own if a remote mount may hang meanwhile, and otherwise on this one.
     fn start_listing(self) -> Option<JoinHandle<()>> {
-        if !self.guard.table.has_remote_mount || self.guard.is_local {
+        let is_local = !self.guard.table.has_remote_mount || self.guard.is_local;
+        #[cfg(test)]
+        let is_local = is_local || crate::histories::clock::get_time().is_some();
+        if is_local {
             let _pin = pin_thread();
             self.run_listing();
             return None;
@@ -393,20 +410,11 @@ impl Turn {
         let (previous_listing, previous_start) = (latest.listing.clone(), latest.listing_start);
         drop(latest);
         let start = Instant::now();
-        let observer = FileObserver::new(&catalog.patterns, &previous, &self.guard, &catalog.cache);
-        let observation = observer.observe_sources(&catalog.mounts);
-        if self.guard.is_local && !self.guard.list_mount_points().is_empty() {
+        let Some((mut state, mut listing)) = self.list_files(&previous) else {
             // The caller lists again, on a thread that it can leave behind.
             catalog.latest.lock().is_local = false;
             return;
-        }
-        let context = ReaderContext {
-            cache: catalog.cache.clone(),
-            catalog: Arc::downgrade(catalog),
-            guard: self.guard.clone(),
         };
-        let (mut state, mut listing) =
-            reconcile_observation(&previous, observation, &catalog.cache, &context);
         let earlier = (
             &*previous_listing,
             previous_start.unwrap_or(start).elapsed(),
@@ -421,6 +429,36 @@ impl Turn {
             latest.listing = Arc::new(listing);
             latest.listing_start = Some(start);
             latest.is_local = self.guard.list_mount_points().is_empty();
+        }
+    }
+
+    /// The next state and the listing. It observes again if files move while their contents are compared. `None` if a listing that was to stay local has met a remote mount.
+    fn list_files(&self, previous: &CatalogState) -> Option<(CatalogState, Listing)> {
+        let SharedCatalog {
+            patterns,
+            sources,
+            cache,
+            mounts,
+            ..
+        } = &*self.catalog;
+        let context = ReaderContext {
+            cache: cache.clone(),
+            catalog: Arc::downgrade(&self.catalog),
+            guard: self.guard.clone(),
+        };
+        let mut observer = FileObserver::new(patterns, sources, previous, &self.guard, cache);
+        let mut deadline = None;
+        loop {
+            let observation = observer.observe_sources(mounts);
+            if self.guard.is_local && !self.guard.list_mount_points().is_empty() {
+                return None;
+            }
+            let comparer = Comparer::new(cache);
+            let result = reconcile_observation(previous, observation, &comparer, sources, &context);
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + CONSISTENCY_TIMEOUT);
+            if !comparer.is_outdated() || Instant::now() > deadline {
+                return Some(result);
+            }
         }
     }
 }

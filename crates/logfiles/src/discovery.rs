@@ -5,8 +5,9 @@ mod closed_directories;
 mod counted_files;
 mod directory;
 mod failures;
+mod namesakes;
 mod numbered_files;
-mod possible_rotations;
+mod rivals;
 mod unmatched;
 mod walk;
 
@@ -24,6 +25,7 @@ use closed_directories::ClosedDirectory;
 use directory::ParsedNames;
 use foldhash::HashMap;
 use insitu_streams::order::FileNaming;
+use namesakes::Namesakes;
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::io;
@@ -139,8 +141,15 @@ impl Discovery {
         let skipped = walk.list_skipped_files();
         let (problems, mount_accesses) = walk.failures.into_problems();
         let mut streams: Vec<_> = walk.streams.into_values().collect();
+        let namesakes = Namesakes::new(patterns, &walk.selections);
         for stream in &mut streams {
             walk.claims.assign_groups(stream);
+            if let Some(namesakes) = &namesakes {
+                stream
+                    .members
+                    .iter_mut()
+                    .for_each(|it| namesakes.assign_groups(it));
+            }
             stream
                 .members
                 .sort_by(|a, b| (&a.rank, &a.real_path).cmp(&(&b.rank, &b.real_path)));

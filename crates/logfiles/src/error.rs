@@ -15,6 +15,8 @@ pub struct GlobError {
 pub enum CatalogError {
     #[error(transparent)]
     Glob(#[from] GlobError),
+    #[error(transparent)]
+    Format(#[from] insitu_formats::FormatError),
     #[error("cannot read {}, which has the logs' access groups and write times: {error}; the agent's user must own the state directory and its files", path.display())]
     UnreadableState { path: PathBuf, error: io::Error },
 }

@@ -69,10 +69,6 @@ impl LogFile {
         proxy.run_call(move || open_file.get_stamp())
     }
 
-    pub fn read_birth_time(&self) -> Option<i64> {
-        get_birth_time(&self.open_file.file.metadata().ok()?)
-    }
-
     /// Whether this is still the file of `earlier`, and `touch` may have set its modification time. Unlike a write, that
     /// sets the access time too, as does a later read.
     pub fn may_be_touched_since(&self, earlier: &Stamp) -> bool {
@@ -136,7 +132,7 @@ impl OpenFile {
             result => result,
         };
         let file = File::from(file?);
-        let stamp = Stamp::from(rustix::fs::fstat(&file)?);
+        let stamp = Stamp::read_open_file(&file)?;
         let is_mapped = locks_inode_on_read(&file, stamp.device)?;
         if stamp.is_regular_file {
             // Pages that readahead loads past the end of a read would stay cached, and pass for the application's.
@@ -151,7 +147,7 @@ impl OpenFile {
     }
 
     fn get_stamp(&self) -> io::Result<Stamp> {
-        Ok(rustix::fs::fstat(&self.file)?.into())
+        Stamp::read_open_file(&self.file)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

@@ -1,9 +1,5 @@
 //! Identifies the content of one file from a few short reads.
 
-mod timestamps;
-
-pub(crate) use timestamps::LocalTime;
-
 use crate::decode::{
     Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH, SPACING,
 };
@@ -111,7 +107,7 @@ impl Fingerprint {
             // A restore from a backup can repair an archive, and keep its samples and modification time.
             && (previous.stamp == stamp || previous.get_damage().is_none())
             && previous.has_anchors(file)?
-            && !(previous.may_recur() && previous.is_recreated(&stamp, file.read_birth_time()))
+            && !previous.stamp.is_recreated_as(&stamp)
         {
             if previous.get_used_size() == used_size || previous.prefix_hash.is_some() {
                 let anchors = [previous.anchors[0], end_anchor];
@@ -163,10 +159,12 @@ impl Fingerprint {
         has_grown || (used_size, stamp.modified) == (self.get_used_size(), self.stamp.modified)
     }
 
-    /// Whether the file with `stamp` and `birth_time` was created and written after this one was last changed. A copy
-    /// that keeps its source's modification time was not.
-    pub fn is_recreated(&self, stamp: &Stamp, birth_time: Option<i64>) -> bool {
-        birth_time.is_some_and(|time| self.stamp.changed < time && time <= stamp.modified)
+    /// A copy with `stamp`, which equals the present one.
+    pub fn replace_stamp(&self, stamp: Stamp) -> Fingerprint {
+        Fingerprint {
+            stamp,
+            ..self.clone()
+        }
     }
 
     /// Makes the next listing read the file anew, as if it had been replaced.
@@ -246,32 +244,12 @@ impl Fingerprint {
     pub fn is_short_copy_of(&self, original: &Fingerprint) -> bool {
         (self.prefix_hash.is_some() && self.prefix_hash == original.prefix_hash)
             || original.is_known_to_hold(self)
-            || (self.head.len() < HEAD_LENGTH && !self.may_recur())
-    }
-
-    /// Whether a program may write the same content again: whole lines without dated events, such as a banner, or the
-    /// output of a daily job that has only times of day.
-    pub fn may_recur(&self) -> bool {
-        self.prefix_hash.is_none()
-            && !self.is_fragment()
-            && (!self.has_date() || self.has_only_build_times())
-    }
-
-    /// Whether both may be outputs of a program that writes no date and no final newline, and not the start of a copy.
-    pub fn may_recur_unterminated(&self, other: &Fingerprint) -> bool {
-        [self, other]
-            .iter()
-            .all(|it| it.is_fragment() && !it.has_date() && it.get_damage().is_none())
+            || (self.head.len() < HEAD_LENGTH && original.head.starts_with(&self.head))
     }
 
     /// Whether the content is shorter than a head and ends within a line, as the first bytes of a copy do.
     pub fn is_fragment(&self) -> bool {
         self.head.len() < HEAD_LENGTH && !self.head.ends_with(b"\n")
-    }
-
-    /// Whether the content is a few whole lines, which may be all that a program has written since its start.
-    pub fn is_short_text(&self) -> bool {
-        self.head.len() < HEAD_LENGTH && self.head.ends_with(b"\n")
     }
 
     /// The mark at the end of the readable content, if known.

@@ -9,14 +9,10 @@ use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
 use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::mounts::RemoteMount;
-use crate::names::{list_base_names, strip_compression};
 use crate::reader::ContentReader;
 use insitu_streams::write_history::WriteHistory;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
-
-/// Content that was seen to grow more slowly was not written by a copy.
-const MIN_COPY_BYTES_PER_MICROSECOND: u64 = 1;
 
 /// Holds no descriptor. Its readers follow rotation for as long as its [`Catalog`](crate::Catalog) exists.
 #[derive(Clone, Debug)]
@@ -117,45 +113,6 @@ impl Generation {
     /// Whether the file is on a network or FUSE mount.
     pub fn is_remote(&self) -> bool {
         self.remote_mount.is_some()
-    }
-
-    /// Equal for two generations of one stream if either [`Generation::may_be_copy_of`] the other.
-    pub fn get_start_key(&self) -> impl Ord {
-        (&*self.fingerprint.head, self.fingerprint.prefix_hash)
-    }
-
-    /// Whether this generation and `earlier`, one of its stream, count as the outputs of two runs, although a copy is as
-    /// likely: long text that was written again at once, or equal files of one name in the log's directory and in an `olddir`.
-    pub fn may_be_copy_of(&self, earlier: &Generation) -> bool {
-        let (own, other) = (&self.fingerprint, &earlier.fingerprint);
-        let Some(length) = earlier.fingerprint.get_length() else {
-            return false;
-        };
-        let has_same_name = || {
-            let [name, other_name] =
-                [self, earlier].map(|it| it.real_path.file_name().map(strip_compression));
-            let is_below = |inner: &Generation, outer: &Generation| {
-                (outer.real_path.parent()).is_some_and(|it| inner.real_path.starts_with(it))
-            };
-            name == other_name
-                && self
-                    .real_path
-                    .file_name()
-                    .is_some_and(|it| list_base_names(it).len() > 1)
-                && is_below(self, earlier) != is_below(earlier, self)
-        };
-        let history = &self.write_history;
-        let duration = history.get_write_time(length - 1) - history.get_write_time(0);
-        own.starts_like(other)
-            && own.is_known_to_hold(other)
-            && (own
-                .look_up_content_hash(length)
-                .zip(other.look_up_content_hash(length)))
-            .is_none_or(|(own, other)| own == other)
-            && match other.prefix_hash {
-                Some(_) => duration <= (length / MIN_COPY_BYTES_PER_MICROSECOND) as i64,
-                None => own.get_length() == Some(length) && has_same_name(),
-            }
     }
 
     /// The device and the inode of the file.

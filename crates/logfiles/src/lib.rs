@@ -1,4 +1,5 @@
-//! Finds log files and reads their content across rotation and compression. Knows no log format.
+//! Finds log files and reads their content across rotation and compression. Parses lines only to find the
+//! timestamps in bytes that two files share.
 //!
 //! A *stream* is one log file with its predecessors. A *generation* is the content that was written between
 //! two rotations, wherever it now is. Offsets count uncompressed bytes.
@@ -8,10 +9,11 @@
 //! 1. `discovery` expands each source's `pattern`, and groups the files into streams by their `names`. It stays out
 //!    of the `mounts` that do not respond.
 //! 2. `observe` takes a `fingerprint` of each file whose `stamp` has changed. `screening` drops the files that are no
-//!    logs, and `copies` those whose content another file of the stream holds too.
+//!    logs.
 //! 3. `consistency` repeats both for each stream in which a file was renamed meanwhile.
-//! 4. `reconcile` computes the listing from that observation and the previous state, without a system call of its
-//!    own. `identity` gives each file the ID that its content had before, and `volumes` finds unmounted volumes.
+//! 4. `reconcile` computes the listing from that observation and the previous state. `identity` decides which files hold
+//!    one generation, by `comparison` where samples do not tell, and gives each generation the ID that it had before.
+//!    `volumes` finds unmounted volumes.
 //!    `access` joins the groups that `discovery` gave each path with those that its content had before.
 //!
 //! A `cursor` reads one file, through `decode` if it is compressed, and checks after each read that the file
@@ -21,9 +23,9 @@
 mod access;
 mod cache;
 mod catalog;
+mod comparison;
 mod config;
 mod consistency;
-mod copies;
 mod cursor;
 mod decode;
 mod discovery;
@@ -31,6 +33,9 @@ mod error;
 mod file;
 mod fingerprint;
 mod generation;
+mod hard_links;
+#[cfg(test)]
+mod histories;
 mod identity;
 mod links;
 mod mark;
@@ -50,10 +55,11 @@ mod volumes;
 
 pub use access::Access;
 pub use catalog::{Catalog, Listing};
-pub use config::CatalogConfig;
+pub use config::{CatalogConfig, CatalogSource, IdentityOptions, Repeats};
 pub use discovery::MAX_FILE_COUNT;
 pub use error::{CatalogError, GlobError, Problem, ReadError, SkippedFile};
 pub use generation::Generation;
+pub use identity::{Original, Repetition};
 pub use mark::ContentMark;
 pub use names::may_be_log;
 pub use pattern::SourcePaths;

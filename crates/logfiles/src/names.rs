@@ -59,6 +59,17 @@ pub(crate) fn list_base_names(name: &OsStr) -> Vec<OsString> {
     std::iter::successors(Some(name.to_owned()), strip_suffix).collect()
 }
 
+/// `base_names`, and the last of them without the number in its stem and without any digits.
+pub(crate) fn list_log_names(base_names: &[OsString]) -> Vec<OsString> {
+    static NUMBER: LazyLock<Regex> = LazyLock::new(|| compile_regex(r"^(?:\d+[-_.])+|[-_.]?\d+"));
+    let mut log_names = base_names.to_vec();
+    if let Some(name) = base_names.last() {
+        log_names.extend(StemNumber::parse(name).map(|(stem, _)| stem));
+        log_names.push(OsStr::from_bytes(&NUMBER.replace_all(name.as_bytes(), b"")).into());
+    }
+    log_names
+}
+
 /// `name` without the suffixes that a compressor adds, so `a.log.1` for `a.log.1.gz.tmp`.
 pub(crate) fn strip_compression(name: &OsStr) -> &[u8] {
     static SUFFIX: LazyLock<Regex> =
@@ -67,6 +78,12 @@ pub(crate) fn strip_compression(name: &OsStr) -> &[u8] {
     SUFFIX
         .find(name)
         .map_or(name, |suffix| &name[..suffix.start()])
+}
+
+/// Whether a rotator has given the live file this name, in order to copy or compress it.
+pub(crate) fn is_temporary_name(name: &OsStr) -> bool {
+    (name.as_bytes().strip_suffix(b".tmp"))
+        .is_some_and(|rest| !has_compression_extension(OsStr::from_bytes(rest)))
 }
 
 pub(crate) fn has_compression_extension(name: &OsStr) -> bool {
@@ -142,17 +159,6 @@ pub(crate) fn suggests_archive(name: &OsStr) -> bool {
         )
     });
     WORD.is_match(name.as_bytes())
-}
-
-/// Like [`suggests_archive`], but false for the names that a program can have, such as `order-history` or `bakery`.
-pub(crate) fn is_likely_olddir(name: &OsStr) -> bool {
-    static NAME: LazyLock<Regex> = LazyLock::new(|| {
-        compile_regex(concat!(
-            r"(?i)(?:^|[^a-z])(?:archive[sd]?|attic|rotated|old)(?:logs?)?(?:$|[^a-z])",
-            r"|^(?:logs?)?[-_.]?(?:history|backups?|bak|prev(?:ious)?|past|saved)[-_.]?(?:logs?)?[-_.\d]*$",
-        ))
-    });
-    NAME.is_match(name.as_bytes())
 }
 
 /// Whether a directory is named after a year, month or day. If it `is_nested` in an archive, `03` is a month.
@@ -244,7 +250,7 @@ pub(crate) fn describe_unreadable_log(name: &OsStr) -> Option<&'static str> {
 }
 
 /// Sorts the files of a stream oldest first, by the usual conventions.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum NameRank {
     /// The numbers of the date, and of any sequence number after it.
     Dated(Vec<u64>),

@@ -2,22 +2,21 @@
 
 use crate::access::{Access, PathGroups};
 use crate::cache::Cache;
+use crate::comparison::{ObservedFile, have_same_base_name};
 use crate::consistency::{IMMEDIATE_ATTEMPT_COUNT, Observer, Outcome, observe_streams};
-use crate::copies::{Candidate, ObservedFile, remove_copies};
 use crate::discovery::{Discovery, Member, StreamFiles};
 use crate::error::{Problem, ReadError, SkippedFile};
 use crate::file::{LogFile, has_data_before};
 use crate::fingerprint::Fingerprint;
-use crate::identity::{Identity, find_identity};
+use crate::identity::{Identity, SourceRules};
 use crate::mounts::{MountGuard, MountTable, Mounts};
 use crate::names::{NameRank, strip_compression};
 use crate::pattern::Pattern;
 use crate::reconcile::{CatalogState, StreamState};
 use crate::screening::{FileKind, screen_file};
-use crate::stamp::{FileId, Stamp, get_birth_time};
+use crate::stamp::{FileId, MODIFICATION_TIME_RESOLUTION, Stamp};
 use foldhash::{HashMap, HashSet};
 use rustix::fs::{Mode, OFlags};
-use std::cell::OnceCell;
 use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
@@ -27,7 +26,7 @@ use std::time::{Duration, Instant, SystemTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How long a listing waits for a pause in the renaming of a stream's files.
-const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// From this number of files, opening their directory costs less than walking its path for each.
 const MIN_FILES_PER_OPEN_DIRECTORY: usize = 4;
@@ -57,7 +56,6 @@ pub(crate) struct Observation {
 
 pub(crate) struct HiddenGeneration {
     pub id: u64,
-    pub stream_key: Arc<OsStr>,
     pub problem_index: usize,
     /// Not even the existence of its file is known.
     pub is_unreachable: bool,
@@ -66,7 +64,7 @@ pub(crate) struct HiddenGeneration {
 /// The files of one stream.
 pub(crate) struct StreamObservation {
     pub files: Arc<StreamFiles>,
-    /// The logs with distinct content, each with its index in `files.members`.
+    /// The logs, each with its index in `files.members`. Reconciliation leaves one of each generation.
     pub contents: Vec<(usize, Arc<Fingerprint>)>,
     /// Of all members that have one: also of copies, and of files that are no logs.
     pub fingerprints: Vec<Arc<Fingerprint>>,
@@ -78,8 +76,6 @@ pub(crate) struct StreamObservation {
     pub unidentified_files: Vec<Stamp>,
     /// Each with its index in `files.members`.
     pub empty_files: Vec<(usize, Stamp)>,
-    /// For some of `unreadable_files`, a copy that is listed under its ID meanwhile. It is not in `contents`.
-    pub substitutes: HashMap<FileId, (usize, Arc<Fingerprint>)>,
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
 }
@@ -87,6 +83,7 @@ pub(crate) struct StreamObservation {
 /// Makes one [`Observation`].
 pub(crate) struct FileObserver<'a> {
     patterns: &'a [Pattern],
+    sources: &'a [SourceRules],
     previous: &'a CatalogState,
     guard: &'a MountGuard,
     cache: &'a Arc<Cache>,
@@ -100,12 +97,14 @@ impl<'a> FileObserver<'a> {
     /// Reads only what has changed since `previous`.
     pub fn new(
         patterns: &'a [Pattern],
+        sources: &'a [SourceRules],
         previous: &'a CatalogState,
         guard: &'a MountGuard,
         cache: &'a Arc<Cache>,
     ) -> FileObserver<'a> {
         FileObserver {
             patterns,
+            sources,
             previous,
             guard,
             cache,
@@ -115,8 +114,9 @@ impl<'a> FileObserver<'a> {
         }
     }
 
-    pub fn observe_sources(mut self, mounts: &Mounts) -> Observation {
-        let outcome = observe_streams(&mut self);
+    pub fn observe_sources(&mut self, mounts: &Mounts) -> Observation {
+        self.deadline = Instant::now() + CONSISTENCY_TIMEOUT;
+        let outcome = observe_streams(self);
         let cause = format!(
             "its files were renamed or truncated without a pause for {CONSISTENCY_TIMEOUT:?}"
         );
@@ -160,10 +160,7 @@ impl<'a> FileObserver<'a> {
             every_source,
             removed_mount_points: removed_mount_points.map(PathBuf::from).collect(),
             mount_tables: [self.guard.table.clone(), table],
-            time: SystemTime::UNIX_EPOCH
-                .elapsed()
-                .unwrap_or_default()
-                .as_micros() as i64,
+            time: read_clock(),
         }
     }
 
@@ -174,13 +171,12 @@ impl<'a> FileObserver<'a> {
         };
         let problem_indexes: HashMap<_, _> = problems.iter().map(resolve_path).zip(0..).collect();
         let mut generations = Vec::new();
-        for (key, stream) in (self.previous.streams.iter()).take_while(|_| !problems.is_empty()) {
+        for stream in (self.previous.streams.values()).take_while(|_| !problems.is_empty()) {
             generations.extend(stream.identities.values().filter_map(|identity| {
                 let path = Path::new(&*identity.real_path);
                 Some(HiddenGeneration {
                     problem_index: *path.ancestors().find_map(|it| problem_indexes.get(it))?,
                     id: identity.id,
-                    stream_key: key.clone(),
                     is_unreachable: !self.guard.is_reachable(path)
                         || path
                             .try_exists()
@@ -232,8 +228,14 @@ impl<'a> FileObserver<'a> {
             .or_else(|| previous?.fingerprints.get(&file_id))
             .filter(|known| !has_data_before(file_id, known.start));
         if let Some(known) = known.filter(|known| known.is_settled && known.stamp == stamp) {
-            return Ok(Some(known.clone()));
+            // The state file has no birth times.
+            return Ok(Some(match known.stamp.born == stamp.born {
+                true => known.clone(),
+                false => Arc::new(known.replace_stamp(stamp)),
+            }));
         }
+        let overwrites = self.sources[member.source_index].options.overwrites;
+        let known = known.filter(|known| !overwrites || known.stamp.has_same_write(&stamp));
         let file = LogFile::open(&member.real_path)?;
         let fingerprint = Arc::new(Fingerprint::read(&file, known.map(|known| &**known))?);
         if fingerprint.compression.is_some() || known.is_none() {
@@ -263,17 +265,15 @@ impl Observer for FileObserver<'_> {
         let directory = open_directory(files);
         let mut observation = StreamObservation {
             files: files.clone(),
-            contents: Vec::new(),
+            contents: Vec::with_capacity(files.members.len()),
             fingerprints: Vec::with_capacity(files.members.len()),
             added_groups: HashMap::default(),
             unreadable_files: HashMap::default(),
             unidentified_files: Vec::new(),
             empty_files: Vec::new(),
-            substitutes: HashMap::default(),
             problems: Vec::new(),
             skipped: Vec::new(),
         };
-        let mut candidates = Vec::with_capacity(files.members.len());
         let mut failures = Vec::new();
         // A source has a shorter name than its copy. Examining it first means that if it was already
         // truncated, the copy is complete by the time that it is examined.
@@ -298,34 +298,18 @@ impl Observer for FileObserver<'_> {
             };
             observation.fingerprints.push(fingerprint.clone());
             match screen_file(member, files.get_name(), &fingerprint) {
-                Ok(FileKind::Log) => candidates.push(Candidate {
-                    member_index,
-                    member,
-                    fingerprint,
-                    lacks_event_times: OnceCell::new(),
-                    last_time: OnceCell::new(),
-                }),
+                Ok(FileKind::Log) => observation.contents.push((member_index, fingerprint)),
                 Ok(FileKind::Skipped(cause)) => observation.add_skipped_file(member, cause),
                 Ok(FileKind::Other) => {}
                 Err(error) => failures.push((member, error)),
             }
         }
         for (member, error) in failures {
-            observation.add_failure(member, error, &candidates, previous);
+            observation.add_failure(member, error, previous);
         }
-        match remove_copies(&mut candidates, previous.map(Arc::as_ref), self.cache) {
-            Ok(()) => {}
-            Err(ReadError::Gone) => return None,
-            Err(error) => candidates.drain(..).for_each(|file| {
-                observation.add_failure(file.member, error.clone(), &[], previous)
-            }),
-        }
-        candidates.sort_unstable_by_key(|candidate| candidate.member_index);
-        observation.contents = candidates
-            .into_iter()
-            .map(|file| (file.member_index, file.fingerprint))
-            .collect();
-        previous.inspect(|state| observation.find_substitutes(state, self.cache));
+        observation
+            .contents
+            .sort_unstable_by_key(|content| content.0);
         Some(observation)
     }
 
@@ -346,52 +330,12 @@ impl StreamObservation {
         groups
     }
 
-    /// Moves the copies of unreadable files to `substitutes`: those that `previous` has dropped, and new ones that are no other run's output.
-    fn find_substitutes(&mut self, previous: &StreamState, cache: &Arc<Cache>) {
-        for source_id in self.unreadable_files.keys() {
-            let identity = &previous.identities[source_id];
-            let source = &identity.fingerprint;
-            let members = &self.files.members;
-            let source_member = members.iter().find(|member| member.inode == source_id.1);
-            let source_groups = source_member.map(|member| member.groups.get_named_groups());
-            let is_copy = |(member_index, file): &(usize, Arc<Fingerprint>)| {
-                let member = &members[*member_index];
-                let earlier = previous.fingerprints.get(&file.stamp.get_file_id());
-                // As in `StreamChange::is_later_copy`, which decides this if both files are readable.
-                let is_archived_under_same_name = source_member.is_some_and(|source_member| {
-                    member.is_archived
-                        && !source_member.is_archived
-                        && strip_compression(member.get_name())
-                            == strip_compression(source_member.get_name())
-                        && *source_member.real_path == *identity.real_path
-                        && file.stamp.modified >= source.stamp.modified
-                });
-                let has_same_events = || {
-                    member.rank != NameRank::Live
-                        && (file.is_distinctive()
-                            || file.prefix_hash.is_some()
-                            || is_archived_under_same_name)
-                        && source_groups == Some(member.groups.get_named_groups())
-                };
-                let has_same_end = || {
-                    let end = ObservedFile {
-                        member,
-                        fingerprint: file,
-                    }
-                    .read_end_mark(cache);
-                    end.is_ok_and(|end| source.look_up_mark(&end) == Some(true))
-                };
-                let is_same_archive = file.compression.is_some()
-                    && file.get_archive_key() == source.get_archive_key();
-                find_identity(&previous.identities, file).is_none()
-                    && source.starts_like(file)
-                    && (earlier.is_some_and(|it| it.has_same_lineage(file)) || has_same_events())
-                    && (is_same_archive || has_same_end())
-            };
-            let copies = self.contents.extract_if(.., |content| is_copy(content));
-            let longest = copies.max_by_key(|(_, file)| file.get_length());
-            self.substitutes
-                .extend(longest.map(|copy| (*source_id, copy)));
+    pub fn add_groups(&mut self, member_index: usize, groups: &PathGroups) {
+        if *groups != self.files.members[member_index].groups {
+            self.added_groups
+                .entry(member_index)
+                .or_default()
+                .insert_all(groups);
         }
     }
 
@@ -404,24 +348,31 @@ impl StreamObservation {
         });
     }
 
-    /// A compressor's output is unreadable at first, and adds nothing while its source is among `logs`.
+    /// A compressor's output is unreadable at first, and adds nothing while its source is among the `contents`.
     fn add_failure(
         &mut self,
         member: &Member,
         error: ReadError,
-        logs: &[Candidate<'_>],
         previous: Option<&Arc<StreamState>>,
     ) {
         let is_output = strip_compression(member.get_name()).len() < member.get_name().len();
-        let is_source = |log: &Candidate<'_>| log.may_be_source_of(member);
-        if !(is_output && logs.iter().any(is_source)) {
+        let is_source = |(index, fingerprint): &(usize, Arc<Fingerprint>)| {
+            let source = &self.files.members[*index];
+            may_be_source_of(
+                ObservedFile {
+                    member: source,
+                    fingerprint,
+                },
+                member,
+            )
+        };
+        let has_source = is_output && self.contents.iter().any(is_source);
+        if !has_source {
             let stamp = Stamp::read(&member.real_path).ok();
             let identity = stamp.and_then(|stamp| previous?.identities.get(&stamp.get_file_id()));
             if let Some((stamp, identity)) = stamp.zip(identity)
                 && stamp.size >= identity.fingerprint.stamp.size
-                && member.real_path.metadata().is_ok_and(|file| {
-                    get_birth_time(&file) <= Some(identity.fingerprint.stamp.changed)
-                })
+                && !identity.fingerprint.stamp.is_recreated_as(&stamp)
             {
                 self.unreadable_files
                     .insert(stamp.get_file_id(), self.problems.len());
@@ -437,6 +388,31 @@ impl StreamObservation {
             });
         }
     }
+}
+
+/// Microseconds since the Unix epoch.
+fn read_clock() -> i64 {
+    #[cfg(test)]
+    if let Some(time) = crate::histories::clock::get_time() {
+        return time;
+    }
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_micros() as i64
+}
+
+/// Whether a compressor may have written `archive` from `source`. It is then no older than that content, and a live file is
+/// not left beside its finished archive.
+fn may_be_source_of(source: ObservedFile<'_>, archive: &Member) -> bool {
+    let source_stamp = source.fingerprint.stamp;
+    have_same_base_name(&source.member.real_path, &archive.real_path)
+        && Stamp::read(&archive.real_path).is_ok_and(|stamp| {
+            (source_stamp.born.zip(stamp.born)).is_none_or(|(source, archive)| source <= archive)
+                && source_stamp.modified
+                    <= stamp.modified.saturating_add(MODIFICATION_TIME_RESOLUTION)
+                && (source.member.rank != NameRank::Live || stamp.is_recent())
+        })
 }
 
 fn open_directory(files: &StreamFiles) -> Option<OwnedFd> {

@@ -23,6 +23,8 @@ pub(crate) struct Pattern {
     pub source_index: usize,
     /// The source's named access group, if it has one.
     pub groups: GroupSet,
+    /// The source states `group = "default"`.
+    pub has_default_group: bool,
     pub root: PathBuf,
     pub directories: Vec<Component>,
     pub file: Component,
@@ -119,14 +121,15 @@ impl SourcePaths {
 impl Pattern {
     pub fn parse_sources(config: &CatalogConfig) -> Result<Vec<Pattern>, GlobError> {
         let mut patterns = Vec::new();
-        for (source_index, (source, group)) in config.sources.iter().cloned().enumerate() {
-            let groups = GroupSet::from_iter(group);
-            match source {
+        for (source_index, source) in config.sources.iter().cloned().enumerate() {
+            let groups = GroupSet::from_iter(source.group);
+            match source.paths {
                 SourcePaths::Directory(root) => {
                     let directories = vec![Component::Recursive];
                     patterns.push(Pattern {
                         source_index,
                         groups,
+                        has_default_group: false,
                         root,
                         directories,
                         file: Component::Any,
@@ -148,6 +151,11 @@ impl Pattern {
                     }
                 }
             }
+        }
+        for pattern in &mut patterns {
+            pattern.has_default_group = config.sources[pattern.source_index]
+                .identity
+                .has_default_group;
         }
         if let Some(directory) = &config.private_directory {
             let real_path = directory
@@ -177,6 +185,7 @@ impl Pattern {
         Ok(Pattern {
             source_index,
             groups,
+            has_default_group: false,
             root: "/".into(),
             directories,
             file: file.unwrap_or(Component::Any),

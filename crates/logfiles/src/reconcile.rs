@@ -1,17 +1,16 @@
 //! Computes a listing and the catalog's next state from the previous state and an observation.
-//!
-//! It makes no system call. Where samples do not tell whether one file continues another, it asks a
-//! [`ContentComparer`].
 
 use crate::access::{Access, GroupHistory};
 use crate::cache::Cache;
 use crate::catalog::{Listing, SharedCatalog};
-use crate::copies::{ContentComparer, remove_copies_between_streams};
+use crate::comparison::Comparer;
 use crate::discovery::{Discovery, Member};
 use crate::fingerprint::Fingerprint;
 use crate::generation::Generation;
+use crate::hard_links::remove_hard_links;
 use crate::identity::{
-    AbsentIdentities, Identities, Identity, RetiredIds, find_identity, update_identities,
+    AbsentIdentities, Identities, Identity, RetiredIds, SourceRules, Verdicts, find_identity,
+    has_dated_head, update_identities,
 };
 use crate::mounts::MountGuard;
 use crate::observe::{Observation, StreamObservation};
@@ -44,6 +43,11 @@ pub(crate) struct CatalogState {
     pub discovery: Arc<Discovery>,
     #[serde(skip)]
     pub absent_identities: AbsentIdentities,
+    #[serde(skip)]
+    pub verdicts: Arc<Verdicts>,
+    /// Of the last listing since the agent's start, in microseconds since the Unix epoch.
+    #[serde(skip)]
+    pub listing_time: Option<i64>,
     /// Increases with each listing after which a crash could make a file lose a named group, unless the state is saved.
     #[serde(skip)]
     pub access_version: u64,
@@ -105,7 +109,8 @@ pub(crate) struct ReaderContext {
 pub(crate) fn reconcile_observation(
     previous: &CatalogState,
     mut observation: Observation,
-    comparer: &impl ContentComparer,
+    comparer: &Comparer<'_>,
+    sources: &[SourceRules],
     context: &ReaderContext,
 ) -> (CatalogState, Listing) {
     let mut state = previous.clone();
@@ -122,47 +127,28 @@ pub(crate) fn reconcile_observation(
     }
     listing.problems.append(&mut observation.unsupported_files);
     update_volumes(&mut state, &observation, &mut listing);
-    remove_copies_between_streams(&mut observation.streams, &previous.streams, comparer);
-    if update_identities(&mut state, &observation, comparer) {
+    remove_hard_links(&mut observation.streams);
+    let update = update_identities(&mut state, previous, &observation, comparer, sources);
+    if update.has_changed {
         context.cache.mark_dirty();
     }
+    remove_copies(&mut observation.streams, &update.copies);
+    listing.repetitions = update.repetitions;
+    state.listing_time = Some(observation.time);
     for observed in &observation.streams {
         let Some(stream_state) = state.streams.get_mut(observed.files.get_key()) else {
             unreachable!("`update_identities` adds a state for each observed stream");
         };
-        let mut stream = create_stream(stream_state, &mut state.group_history, observed, context);
+        let stream = create_stream(stream_state, &mut state.group_history, observed, context);
         let previous_stream = previous.streams.get(observed.files.get_key());
         if !(stream.generations.iter()).all(|file| has_recorded_groups(file, previous_stream)) {
             state.access_version = previous.access_version + 1;
         }
-        for (source_id, (member_index, fingerprint)) in &observed.substitutes {
-            let Some(source) = stream_state.identities.get(source_id) else {
-                continue;
-            };
-            let identity = Identity {
-                fingerprint: fingerprint.clone(),
-                ..source.clone()
-            };
-            let history = &mut state.group_history;
-            let access = update_access(history, source.id, observed, *member_index, &context.cache);
-            let member = &observed.files.members[*member_index];
-            let index = stream.generations.partition_point(|file| {
-                observed.files.members[..*member_index]
-                    .iter()
-                    .any(|it| it.path == file.path)
-            });
-            stream
-                .generations
-                .insert(index, create_generation(&identity, member, access, context));
-        }
         listing.streams.extend(split_stream(stream));
         let mut problems = observed.problems.clone();
         for (file_id, &index) in &observed.unreadable_files {
-            let identity = stream_state.identities.get(file_id);
-            if let Some(identity) = identity {
-                state
-                    .group_history
-                    .add_known_groups(identity.id, &mut problems[index].access);
+            if let Some(identity) = previous_stream.and_then(|it| it.identities.get(file_id)) {
+                (state.group_history).add_known_groups(identity.id, &mut problems[index].access);
             }
         }
         listing.problems.extend(problems);
@@ -185,6 +171,18 @@ pub(crate) fn reconcile_observation(
     (state, listing)
 }
 
+/// Leaves only the holder of each generation in the `contents`, and gives it the groups of the others. Each of `copies` has the
+/// stream and member indexes of a file and of its holder.
+fn remove_copies(streams: &mut [StreamObservation], copies: &[[(usize, usize); 2]]) {
+    for &[copy, holder] in copies {
+        let groups = streams[copy.0].get_groups(copy.1).remove_doubts();
+        streams[holder.0].add_groups(holder.1, &groups);
+        streams[copy.0]
+            .contents
+            .retain(|content| content.0 != copy.1);
+    }
+}
+
 /// Whether the previous listing of `stream` had the named groups of `file`, and enough of its content to recognise it
 /// under another name.
 fn has_recorded_groups(file: &Generation, stream: Option<&Arc<StreamState>>) -> bool {
@@ -196,7 +194,7 @@ fn has_recorded_groups(file: &Generation, stream: Option<&Arc<StreamState>>) -> 
     known.is_some_and(|known| {
         known.access == file.access
             && (known.fingerprint.head == file.fingerprint.head
-                || known.fingerprint.is_distinctive() == file.fingerprint.is_distinctive())
+                || has_dated_head(&known.fingerprint) == has_dated_head(&file.fingerprint))
     })
 }
 
@@ -309,7 +307,9 @@ fn create_stream(
     let get_generation = |(member_index, fingerprint): &(usize, Arc<Fingerprint>)| {
         let member = &files.members[*member_index];
         let file_id = fingerprint.stamp.get_file_id();
-        let identity = state.identities.get(&file_id)?;
+        let identity = state.identities.get(&file_id);
+        debug_assert!(identity.is_some(), "{member:?} has no identity");
+        let identity = identity?;
         let access = update_access(
             history,
             identity.id,

@@ -1,21 +1,25 @@
 //! File metadata that proves, without a read, that a file has not changed.
 
-use rustix::fs::{AtFlags, CWD, FileType, Stat, Statx, StatxFlags, makedev};
+use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, makedev};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-const SECOND_NANOS: i64 = 1_000_000_000;
+pub(crate) const SECOND_NANOS: i64 = 1_000_000_000;
+/// The coarsest resolution of a modification time, in nanoseconds.
+pub(crate) const MODIFICATION_TIME_RESOLUTION: i64 = 2 * SECOND_NANOS;
 /// Twice the longest kernel tick, which is the step of file timestamps before Linux 6.13.
 const TICK_MARGIN_NANOS: i64 = 20_000_000;
+
+const STATX_FIELDS: StatxFlags = StatxFlags::BASIC_STATS.union(StatxFlags::BTIME);
 
 /// A device and an inode number. Two files that exist at the same time have different ones.
 pub(crate) type FileId = (u64, u64);
 
 /// Times are nanoseconds since the Unix epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub device: u64,
     pub inode: u64,
@@ -23,6 +27,18 @@ pub struct Stamp {
     pub modified: i64,
     pub changed: i64,
     pub is_regular_file: bool,
+    /// `None` if the file system does not record it, and in a stamp from the state file.
+    #[serde(skip)]
+    pub born: Option<i64>,
+}
+
+/// A new file has a new change time, so the birth time adds nothing.
+impl PartialEq for Stamp {
+    fn eq(&self, other: &Stamp) -> bool {
+        self.has_same_write(other)
+            && (self.get_file_id(), self.changed, self.is_regular_file)
+                == (other.get_file_id(), other.changed, other.is_regular_file)
+    }
 }
 
 fn to_nanos(seconds: i64, nanos: i64) -> i64 {
@@ -42,27 +58,21 @@ pub(crate) fn get_birth_time(file: &std::fs::Metadata) -> Option<i64> {
 
 impl From<Statx> for Stamp {
     fn from(stat: Statx) -> Stamp {
-        Stamp {
+        let has_birth_time =
+            stat.stx_mask & StatxFlags::BTIME.bits() != 0 && stat.stx_btime.tv_sec > 0;
+        let stamp = Stamp {
             device: makedev(stat.stx_dev_major, stat.stx_dev_minor),
             inode: stat.stx_ino,
             size: stat.stx_size,
             modified: to_nanos(stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec.into()),
             changed: to_nanos(stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec.into()),
             is_regular_file: FileType::from_raw_mode(stat.stx_mode.into()).is_file(),
-        }
-    }
-}
-
-impl From<Stat> for Stamp {
-    fn from(stat: Stat) -> Stamp {
-        Stamp {
-            device: stat.st_dev as _,
-            inode: stat.st_ino as _,
-            size: stat.st_size as _,
-            modified: to_nanos(stat.st_mtime as _, stat.st_mtime_nsec as _),
-            changed: to_nanos(stat.st_ctime as _, stat.st_ctime_nsec as _),
-            is_regular_file: FileType::from_raw_mode(stat.st_mode).is_file(),
-        }
+            born: has_birth_time
+                .then(|| to_nanos(stat.stx_btime.tv_sec, stat.stx_btime.tv_nsec.into())),
+        };
+        #[cfg(test)]
+        let stamp = crate::histories::clock::replace_times(stamp);
+        stamp
     }
 }
 
@@ -77,7 +87,27 @@ impl Stamp {
     /// directory has changed, that also invalidates its cached entries.
     pub fn read_at(directory: impl AsFd, path: &Path) -> io::Result<Stamp> {
         let flags = AtFlags::STATX_FORCE_SYNC;
-        Ok(rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS)?.into())
+        Ok(rustix::fs::statx(directory, path, flags, STATX_FIELDS)?.into())
+    }
+
+    pub(crate) fn read_open_file(file: impl AsFd) -> io::Result<Stamp> {
+        Ok(rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH, STATX_FIELDS)?.into())
+    }
+
+    /// When the content can have begun. A copy can keep a modification time from before its birth.
+    pub(crate) fn get_start_time(&self) -> i64 {
+        self.born
+            .map_or(self.modified, |born| born.min(self.modified))
+    }
+
+    /// Whether neither has seen a write that the other has not.
+    pub(crate) fn has_same_write(&self, other: &Stamp) -> bool {
+        (self.size, self.modified) == (other.size, other.modified)
+    }
+
+    /// Whether `later`, which has the same inode, is known to be of another file.
+    pub(crate) fn is_recreated_as(&self, later: &Stamp) -> bool {
+        (later.born).is_some_and(|born| self.born.map_or(born > self.changed, |own| own != born))
     }
 
     /// Whether any change from now on gives another stamp. A second change within one step of the file

@@ -2,12 +2,12 @@
 
 mod earlier_release;
 
-use crate::access::GroupHistory;
+use crate::access::{Doubts, GroupHistory};
 use crate::cache::Cache;
-use crate::config::CatalogConfig;
+use crate::config::{CatalogConfig, CatalogSource};
 use crate::discovery::Discovery;
 use crate::error::CatalogError;
-use crate::identity::AbsentIdentities;
+use crate::identity::{AbsentIdentities, Verdicts};
 use crate::pattern::Pattern;
 use crate::reconcile::{CatalogState, find_last_change_time};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -25,6 +25,11 @@ pub(crate) struct StoredState {
     path_hashes: BTreeSet<u64>,
     #[serde(deserialize_with = "deserialize_or_default")]
     absent_identities: AbsentIdentities,
+    /// The state file of 0.3.0 ends before these.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    verdicts: Verdicts,
+    #[serde(deserialize_with = "deserialize_or_default")]
+    doubts: foldhash::HashMap<u64, Doubts>,
 }
 
 /// For a last field, before which an older state file ends.
@@ -42,6 +47,8 @@ impl StoredState {
             olddirs: state.discovery.olddirs.clone(),
             path_hashes: BTreeSet::clone(&state.path_hashes),
             absent_identities: state.absent_identities.clone(),
+            verdicts: Verdicts::clone(&state.verdicts),
+            doubts: state.group_history.doubts.clone(),
         }
     }
 
@@ -74,9 +81,9 @@ impl StoredState {
     /// The state of a catalog of `config`, whose sources are `patterns`.
     pub fn restore(mut self, config: &CatalogConfig, patterns: &[Pattern]) -> CatalogState {
         let mut hasher = DefaultHasher::new();
-        Vec::from_iter(config.sources.iter().map(|(paths, _)| paths)).hash(&mut hasher);
+        Vec::from_iter(config.sources.iter().map(|source| &source.paths)).hash(&mut hasher);
         let (mut path_hashes, mut group_paths) = (BTreeSet::new(), BTreeSet::new());
-        for (paths, group) in &config.sources {
+        for CatalogSource { paths, group, .. } in &config.sources {
             for hash in paths.list_hashes() {
                 path_hashes.insert(hash);
                 group_paths.extend(group.as_deref().map(|name| (name.into(), hash)));
@@ -87,6 +94,7 @@ impl StoredState {
         self.state.volumes.remove_volumes(|mount_point| {
             !has_every_path && !patterns.iter().any(|it| it.may_enter(mount_point))
         });
+        self.group_history.doubts = self.doubts;
         self.group_history.apply_config(group_paths);
         CatalogState {
             sources_hash: hasher.finish(),
@@ -94,6 +102,7 @@ impl StoredState {
             group_history: Arc::new(self.group_history),
             discovery: Arc::new(Discovery::restore(self.olddirs, &self.state.streams)),
             absent_identities: self.absent_identities,
+            verdicts: Arc::new(self.verdicts),
             ..self.state
         }
     }

@@ -5,13 +5,10 @@ use crate::error::{Problem, ReadError};
 use crate::identity::Identity;
 use crate::mounts::MountTable;
 use crate::observe::StreamObservation;
-use crate::reconcile::StreamStates;
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::path::Path;
-use std::sync::Arc;
 
 /// How long a volume is reported after it was first missed, in microseconds, if its mount point holds logs again.
 const MISSING_VOLUME_TIMEOUT: i64 = 7 * 86_400_000_000;
@@ -32,24 +29,14 @@ impl Volumes {
         self.0.keys().map(Path::new)
     }
 
-    /// The key of the stream of each generation whose file is on a missing volume, by the generation's ID.
-    pub fn find_unmounted_generations(&self, streams: &StreamStates) -> HashMap<u64, Arc<OsStr>> {
-        let mut stream_keys = HashMap::default();
-        for (mount_point, volume) in &self.0 {
-            let Some(missing_since) = volume.missing_since else {
-                continue;
-            };
-            // A later file is in the directory that the mount had hidden.
-            let is_unmounted = |identity: &&Identity| {
-                Path::new(&identity.real_path).starts_with(mount_point)
-                    && identity.fingerprint.stamp.changed / 1000 <= missing_since
-            };
-            for (key, stream) in streams {
-                let identities = stream.identities.values().filter(is_unmounted);
-                stream_keys.extend(identities.map(|identity| (identity.id, key.clone())));
-            }
-        }
-        stream_keys
+    /// Whether the file of `identity` is on a missing volume. A later file is in the directory that the mount had hidden.
+    pub fn is_unmounted(&self, identity: &Identity) -> bool {
+        self.0.iter().any(|(mount_point, volume)| {
+            volume
+                .missing_since
+                .is_some_and(|time| identity.fingerprint.stamp.changed / 1000 <= time)
+                && Path::new(&identity.real_path).starts_with(mount_point)
+        })
     }
 
     /// Forgets the volumes for which `is_obsolete` holds.

@@ -52,6 +52,7 @@ fn create_config(log_directory: &Path, index_directory: &Path) -> StoreConfig {
     let source = SourceConfig {
         has_copies: true,
         group: None,
+        identity: Default::default(),
         paths: SourcePaths::Directory(log_directory.into()),
         service: None,
         path_pattern: None,

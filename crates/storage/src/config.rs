@@ -1,7 +1,7 @@
 //! What [`open_store`](crate::open_store) needs to know.
 
 use insitu_formats::FormatConfig;
-use insitu_logfiles::SourcePaths;
+use insitu_logfiles::{CatalogSource, IdentityOptions, SourcePaths};
 use insitu_scheduler::Scheduler;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -28,6 +28,18 @@ pub struct SourceConfig {
     pub has_copies: bool,
     /// `None` is the default access group.
     pub group: Option<String>,
+    pub identity: IdentityOptions,
+}
+
+impl SourceConfig {
+    pub fn to_catalog_source(&self) -> CatalogSource {
+        CatalogSource {
+            paths: self.paths.clone(),
+            group: self.group.clone(),
+            format: self.format.clone(),
+            identity: self.identity,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

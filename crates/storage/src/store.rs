@@ -83,7 +83,7 @@ impl Store {
                 config
                     .sources
                     .iter()
-                    .map(|source| (source.paths.clone(), source.group.clone())),
+                    .map(|source| source.to_catalog_source()),
             ),
             cache_directory: (config.index.as_ref()).map(|index| index.directory.join("files")),
             state_directory: directories.file_state.clone(),

@@ -273,6 +273,7 @@ mod tests {
             let source = SourceConfig {
                 has_copies: true,
                 group: None,
+                identity: Default::default(),
                 paths,
                 service: None,
                 path_pattern: None,

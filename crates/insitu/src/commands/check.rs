@@ -89,9 +89,7 @@ fn list_competing_sources(
     audit_directory: Option<PathBuf>,
 ) -> anyhow::Result<Vec<(SourceConfig, SourceListing)>> {
     let open_catalog = |sources: &[SourceConfig]| {
-        let sources = sources
-            .iter()
-            .map(|it| (it.paths.clone(), it.group.clone()));
+        let sources = sources.iter().map(SourceConfig::to_catalog_source);
         Catalog::open(CatalogConfig {
             sources: sources.collect(),
             cache_directory: None,
@@ -154,6 +152,7 @@ fn create_path_sources(path: &Path) -> anyhow::Result<Vec<SourceConfig>> {
     Ok(vec![SourceConfig {
         has_copies: true,
         group: None,
+        identity: Default::default(),
         paths,
         service: None,
         path_pattern: None,
@@ -176,6 +175,7 @@ fn examine_source(
         scheduler: insitu_storage::Scheduler::new(1, 0)?,
     };
     let source = Source::new(&store, &config)?;
+    let files_in_doubt = listing.listing.list_files_in_doubt();
     let Listing {
         streams,
         problems,
@@ -189,6 +189,7 @@ fn examine_source(
         samples: samples.collect(),
         problems,
         skipped,
+        files_in_doubt,
         shadowed_streams: listing.shadowed_streams,
         config,
         source,

@@ -3,6 +3,7 @@
 use super::Name;
 use anyhow::Context;
 use insitu_formats::{Format, FormatConfig};
+use insitu_logfiles::{IdentityOptions, Repeats};
 use insitu_storage::{SourceConfig, SourcePaths};
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -22,6 +23,9 @@ struct SourceKeys {
     date_order: Option<String>,
     has_copies: Option<bool>,
     group: Option<Name>,
+    repeats: Option<Repeats>,
+    #[serde(default)]
+    overwrites: bool,
 }
 
 /// A source whose globs, patterns, format and time zone are valid. The default is every log file, in any format.
@@ -35,6 +39,7 @@ pub struct SourceTable {
     format: FormatConfig,
     has_copies: Option<bool>,
     group: Option<String>,
+    identity: IdentityOptions,
 }
 
 impl TryFrom<SourceKeys> for SourceTable {
@@ -52,6 +57,8 @@ impl TryFrom<SourceKeys> for SourceTable {
             date_order,
             has_copies,
             group,
+            repeats,
+            overwrites,
         } = keys;
         if paths
             .as_ref()
@@ -93,6 +100,11 @@ impl TryFrom<SourceKeys> for SourceTable {
             path_pattern,
             format,
             has_copies,
+            identity: IdentityOptions {
+                repeats,
+                overwrites,
+                has_default_group: group.as_ref().is_some_and(|name| name.0 == "default"),
+            },
             group: group.map(|name| name.0).filter(|name| name != "default"),
         })
     }
@@ -142,6 +154,7 @@ impl SourceTable {
         } = self.clone();
         Ok(SourceConfig {
             has_copies: self.has_copies.unwrap_or(true),
+            identity: self.identity,
             group,
             paths,
             service,

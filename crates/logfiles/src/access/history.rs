@@ -16,9 +16,9 @@ pub(crate) struct GroupHistory {
     generations: HashMap<u64, KnownGroups>,
     /// By mount point.
     volumes: BTreeMap<OsString, Access>,
-    /// By ID, the groups of the live files that a generation may be a copy of. Each listing finds them again.
+    /// By ID. It is stored by [`crate::stored_state`].
     #[serde(skip)]
-    pub possible_copies: HashMap<u64, GroupSet>,
+    pub doubts: HashMap<u64, Doubts>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,15 @@ pub(crate) struct KnownGroups {
     named_sets: Vec<GroupSet>,
     /// The generation has been seen beside its live file, and no other log could have been its origin.
     has_known_origin: bool,
+}
+
+/// The groups of earlier content that a generation starts, extends or replaces. It needs them besides its own.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Doubts {
+    /// The generation may be a copy of that content.
+    ambiguous: GroupSet,
+    /// It counts as another log's output. These do not apply to an exempt path.
+    distinct: GroupSet,
 }
 
 impl GroupHistory {
@@ -44,8 +53,17 @@ impl GroupHistory {
             }
             known.named_sets.retain(|set| !set.is_empty());
         }
+        for doubts in self.doubts.values_mut() {
+            for set in [&mut doubts.ambiguous, &mut doubts.distinct] {
+                set.0.retain(|name| !narrowed.0.contains(name));
+            }
+        }
         self.volumes.clear();
         self.group_paths = group_paths;
+    }
+
+    pub fn get_group_paths(&self) -> &BTreeSet<(Arc<str>, u64)> {
+        &self.group_paths
     }
 
     pub fn has_named_group(&self) -> bool {
@@ -75,9 +93,7 @@ impl GroupHistory {
             && groups.ambiguous.is_subset(&groups.matched);
         let mut access = Access::for_sources(&known.named_sets);
         access.add_ambiguous_groups(ambiguous);
-        if let Some(source_groups) = self.possible_copies.get(&id) {
-            access.add_ambiguous_groups(source_groups);
-        }
+        access.add_ambiguous_groups(&self.list_doubts(id, groups.is_exempt));
         (access, (previous != Some(&known)).then_some(known))
     }
 
@@ -87,6 +103,7 @@ impl GroupHistory {
         for groups in known.into_iter().flat_map(|known| &known.named_sets) {
             access.add_source(groups);
         }
+        access.add_ambiguous_groups(&self.list_doubts(id, false));
     }
 
     /// Makes the problem with `access` a gap for the groups of the generation `id`.
@@ -118,14 +135,67 @@ impl GroupHistory {
         let known = earlier.generations.get(&earlier_id);
         self.generations
             .extend(known.map(|known| (id, known.clone())));
+        self.doubts.extend(
+            earlier
+                .doubts
+                .get(&earlier_id)
+                .map(|doubts| (id, doubts.clone())),
+        );
     }
 
     pub fn is_in_named_group(&self, id: u64) -> bool {
-        (self.generations.get(&id)).is_some_and(|known| !known.named_sets.is_empty())
+        !self.list_recorded_groups(id).is_empty()
     }
 
-    pub fn has_known_origin(&self, id: u64) -> bool {
-        (self.generations.get(&id)).is_some_and(|known| known.has_known_origin)
+    /// Those that the paths of the generation `id` have had.
+    pub fn list_named_groups(&self, id: u64) -> GroupSet {
+        let sets = self
+            .generations
+            .get(&id)
+            .into_iter()
+            .flat_map(|known| &known.named_sets);
+        sets.flat_map(|set| &set.0).cloned().collect()
+    }
+
+    fn list_doubts(&self, id: u64, is_exempt: bool) -> GroupSet {
+        let Some(doubts) = self.doubts.get(&id) else {
+            return GroupSet::default();
+        };
+        let distinct = doubts.distinct.0.iter().filter(|_| !is_exempt);
+        doubts.ambiguous.0.iter().chain(distinct).cloned().collect()
+    }
+
+    /// The named groups and the doubts of the generation `id`.
+    pub fn list_recorded_groups(&self, id: u64) -> GroupSet {
+        let mut groups = self.list_named_groups(id);
+        groups.insert_all(&self.list_doubts(id, false));
+        groups
+    }
+
+    /// The named groups that the generation `id` needs at a path with `path_groups`.
+    pub fn list_possible_groups(&self, id: u64, path_groups: &PathGroups) -> GroupSet {
+        let (access, _) = self.resolve_access(id, path_groups, false);
+        access
+            .required
+            .0
+            .into_iter()
+            .filter(|name| &**name != super::DEFAULT_GROUP)
+            .collect()
+    }
+
+    /// Whether [`GroupHistory::add_doubts`] would change nothing.
+    pub fn has_doubts(&self, id: u64, groups: &GroupSet, is_distinct: bool) -> bool {
+        groups.is_subset(&self.list_doubts(id, !is_distinct))
+    }
+
+    pub fn add_doubts(&mut self, id: u64, groups: &GroupSet, is_distinct: bool) {
+        if !groups.is_empty() {
+            let doubts = self.doubts.entry(id).or_default();
+            match is_distinct {
+                true => doubts.distinct.insert_all(groups),
+                false => doubts.ambiguous.insert_all(groups),
+            }
+        }
     }
 
     /// Adds the groups of the generation `source_id` to those of `id`.
@@ -138,6 +208,7 @@ impl GroupHistory {
         let named_sets = &mut self.generations.entry(id).or_default().named_sets;
         named_sets.retain(|set| !source.named_sets.contains(set));
         named_sets.extend(source.named_sets);
+        self.add_doubts(id, &self.list_doubts(source_id, false), true);
     }
 
     pub fn get_generation_count(&self) -> usize {
@@ -146,6 +217,7 @@ impl GroupHistory {
 
     pub fn retain_generations(&mut self, is_kept: impl Fn(u64) -> bool) {
         self.generations.retain(|id, _| is_kept(*id));
+        self.doubts.retain(|id, _| is_kept(*id));
     }
 
     /// The access to the files that were last seen on the volume at `mount_point`.

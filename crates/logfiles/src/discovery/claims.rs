@@ -14,8 +14,6 @@ pub(super) enum Evidence {
     /// The directory has the name of an archive, and no live file of that log.
     Strong,
     Weak,
-    /// Too weak for the source to read the file. It only adds the source's groups.
-    Possible,
 }
 
 /// By the real path of a file.
@@ -83,12 +81,12 @@ impl Claims {
             };
             member.groups = PathGroups {
                 matched: claims.matched.clone(),
+                is_exempt: claims.is_named,
                 ..PathGroups::default()
             };
             for rotation in &claims.rotations {
                 let is_own_stream = rotation.stream_path == stream.real_path;
                 if is_own_stream
-                    && rotation.evidence != Evidence::Possible
                     && !claims.is_named
                     && (source_indexes.contains(&rotation.source_index)
                         || (rotation.names_live_file && rotation.evidence == Evidence::Strong))
@@ -96,21 +94,17 @@ impl Claims {
                 {
                     member.source_index = member.source_index.min(rotation.source_index);
                 }
-                let is_other_log = |other: &RotationClaim| {
-                    other.evidence != Evidence::Possible
-                        && other.stream_path != rotation.stream_path
-                };
+                let is_other_log =
+                    |other: &RotationClaim| other.stream_path != rotation.stream_path;
                 let is_contested = !is_own_stream || claims.rotations.iter().any(is_other_log);
                 let groups = match (claims.is_named, rotation.evidence) {
-                    (true, Evidence::Weak | Evidence::Possible) => continue,
+                    (true, Evidence::Weak) => continue,
                     (true, Evidence::Strong) => &mut member.groups.ambiguous,
-                    (false, Evidence::Weak | Evidence::Possible) if is_contested => {
-                        &mut member.groups.ambiguous
-                    }
+                    (false, Evidence::Weak) if is_contested => &mut member.groups.ambiguous,
                     (false, _) => &mut member.groups.inferred,
                 };
                 groups.insert_all(&rotation.groups);
-                if !is_own_stream && rotation.evidence != Evidence::Possible {
+                if !is_own_stream {
                     member.parent_stream = Some(rotation.stream_path.clone());
                 }
             }

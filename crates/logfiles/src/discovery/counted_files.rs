@@ -2,8 +2,8 @@
 
 use super::Discovery;
 use super::directory::{Directory, Entry};
-use crate::copies::MODIFICATION_TIME_RESOLUTION;
 use crate::names::{StemNumber, list_base_names};
+use crate::stamp::MODIFICATION_TIME_RESOLUTION;
 use crate::stamp::{Stamp, get_birth_time};
 use foldhash::{HashMap, HashSet};
 use std::ffi::OsStr;

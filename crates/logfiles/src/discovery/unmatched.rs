@@ -33,7 +33,6 @@ impl<'a> Walk<'a> {
             self.search_archives(selector, &parent, &parent, 1, previous);
             self.search_olddirs(selector, &parent, previous);
         }
-        self.claim_possible_olddirs(previous);
     }
 
     /// Searches the archive directories in `current`, which are `depth` levels below `parent`.
@@ -54,13 +53,6 @@ impl<'a> Walk<'a> {
                 && let Some(child) = self.read_directory(selector, &path)
             {
                 self.add_archived_files(selector, parent, &child, true, previous);
-                self.claim_possible_rotations(
-                    selector,
-                    &parent.directory,
-                    &child.directory,
-                    true,
-                    previous,
-                );
                 if depth < MAX_ARCHIVE_DEPTH {
                     self.search_archives(selector, parent, &child, depth + 1, previous);
                 }
@@ -458,7 +450,10 @@ mod tests {
         let globs =
             ["a.log", "b*.log", "*.log"].map(|glob| format!("{}/{glob}", root.path().display()));
         let config = CatalogConfig {
-            sources: vec![(SourcePaths::Globs(globs.into()), None)],
+            sources: vec![crate::CatalogSource::new(
+                SourcePaths::Globs(globs.into()),
+                None,
+            )],
             ..CatalogConfig::default()
         };
         let guard = MountGuard::new(&Mounts::open().into(), false);
@@ -486,7 +481,7 @@ mod tests {
         }
         let paths = SourcePaths::Globs(vec![format!("{}/export.log", root.path().display())]);
         let config = CatalogConfig {
-            sources: vec![(paths, None)],
+            sources: vec![crate::CatalogSource::new(paths, None)],
             ..CatalogConfig::default()
         };
         let guard = MountGuard::new(&Mounts::open().into(), false);

@@ -478,14 +478,6 @@ impl<'a> Walk<'a> {
         Ok(self.read_directory(selector, path))
     }
 
-    /// The directories that have been read, by real path.
-    pub fn index_directories(&self) -> HashMap<PathBuf, Rc<Directory>> {
-        let directories = self.directories.values().flatten();
-        directories
-            .map(|it| (it.real_path.clone(), it.clone()))
-            .collect()
-    }
-
     /// Whether a pattern has tried to list `path`.
     pub fn has_tried_directory(&self, path: &Path) -> bool {
         self.directories.contains_key(path)

@@ -1,13 +1,12 @@
 //! Keeps the identities of content that no listing has, but that can return: a file that has left all sources, and content
 //! that may have moved to a file that the agent may not read.
 
-use super::{Identity, take_orphan};
+use super::succession::{Loss, Orphan};
+use super::{Identity, has_dated_head};
 use crate::access::GroupHistory;
-use crate::copies::{ContentComparer, MODIFICATION_TIME_RESOLUTION, ObservedFile};
-use crate::discovery::StreamFiles;
-use crate::names::NameRank;
+use crate::fingerprint::Fingerprint;
 use crate::observe::Observation;
-use crate::stamp::{FileId, Stamp};
+use crate::stamp::{FileId, MODIFICATION_TIME_RESOLUTION, Stamp};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use std::cell::LazyCell;
@@ -60,65 +59,53 @@ impl AbsentIdentities {
         indexes
     }
 
-    /// The identity outside `taken_ids` whose content `file` of `stream` has. `indexes` is from [`Self::index_files`].
-    pub fn find_identity(
+    /// Those that had the inode of `file`, with its head. `indexes` is from [`Self::index_files`].
+    pub(super) fn list_unlisted(
         &self,
         indexes: &HashMap<FileId, Vec<usize>>,
-        taken_ids: &HashSet<u64>,
-        file: ObservedFile<'_>,
-        stream: &StreamFiles,
-        comparer: &impl ContentComparer,
-    ) -> Option<Identity> {
-        let stamp = file.fingerprint.stamp;
+        file: &Fingerprint,
+    ) -> impl Iterator<Item = Identity> {
+        let indexes = indexes.get(&file.stamp.get_file_id()).into_iter().flatten();
+        // A file that is created within the clock tick of the last change can reuse the inode.
         let is_same_file = |identity: &&Identity| {
             let earlier = &identity.fingerprint;
-            // A file that is created within the clock tick of the last change can reuse the inode.
-            let is_older =
-                |birth_time| birth_time < earlier.stamp.changed + i64::from(earlier.is_settled);
-            earlier.get_used_size() <= file.fingerprint.get_used_size()
-                && (comparer.read_birth_time(&file.member.real_path))
-                    .map_or(earlier.stamp.modified == stamp.modified, is_older)
+            let is_older = |born| born < earlier.stamp.changed + i64::from(earlier.is_settled);
+            file.stamp
+                .born
+                .map_or(earlier.stamp.modified == file.stamp.modified, is_older)
         };
-        // A compressor keeps the modification time.
-        let is_candidate = |candidate: &Stamp| {
-            candidate.get_file_id() == stamp.get_file_id()
-                || (candidate.modified == stamp.modified && file.member.rank != NameRank::Live)
-        };
-        let indexes = indexes.get(&stamp.get_file_id()).into_iter().flatten();
-        let unlisted = indexes
+        indexes
             .map(|&index| &self.unlisted[index])
             .filter(is_same_file)
             .map(|identity| {
                 let mut identity = identity.clone();
-                Arc::make_mut(&mut identity.fingerprint).restore_head(file.fingerprint);
+                Arc::make_mut(&mut identity.fingerprint).restore_head(file);
                 identity
-            });
-        let unreadable = (self.unreadable.iter())
-            .filter(|entry| entry.candidates.iter().any(is_candidate))
-            .map(|entry| entry.identity.clone());
-        let may_have_moved = |it: &Identity| {
-            !taken_ids.contains(&it.id) && it.may_have_moved_to(file, stream, comparer)
-        };
-        take_orphan(
-            &mut unlisted.chain(unreadable).collect(),
-            file,
-            may_have_moved,
-            comparer,
-        )
+            })
     }
 
-    pub fn remove_identities(&mut self, ids: &HashSet<u64>) {
-        if !ids.is_empty() {
-            Arc::make_mut(&mut self.unlisted).retain(|identity| !ids.contains(&identity.id));
-            Arc::make_mut(&mut self.unreadable).retain(|entry| !ids.contains(&entry.identity.id));
+    pub(super) fn list_unreadable(&self) -> impl Iterator<Item = Orphan<'_>> {
+        (self.unreadable.iter()).map(|it| {
+            Orphan::new(
+                &it.identity,
+                &it.stream_key,
+                Loss::MaybeMoved(&it.candidates),
+            )
+        })
+    }
+
+    pub fn remove_identities(&mut self, is_listed: impl Fn(u64) -> bool) {
+        if self.list_ids().any(&is_listed) {
+            Arc::make_mut(&mut self.unlisted).retain(|identity| !is_listed(identity.id));
+            Arc::make_mut(&mut self.unreadable).retain(|entry| !is_listed(entry.identity.id));
         }
     }
 
     /// Adds those `orphans` whose inode `observation` lacks or cannot read, unless their content alone gives them the same ID, times
     /// and groups again.
-    pub fn add_unlisted(
+    pub(super) fn add_unlisted(
         &mut self,
-        orphans: &[Identity],
+        orphans: &[&Orphan<'_>],
         observation: &Observation,
         groups: &GroupHistory,
     ) {
@@ -131,8 +118,8 @@ impl AbsentIdentities {
         let max_count = EVICTION_THRESHOLD
             .max(self.unlisted.len())
             .max(orphans.len());
-        for orphan in orphans {
-            if (groups.is_in_named_group(orphan.id) || !orphan.fingerprint.is_distinctive())
+        for orphan in orphans.iter().map(|it| it.identity) {
+            if (groups.is_in_named_group(orphan.id) || !has_dated_head(&orphan.fingerprint))
                 && !inodes.contains(&orphan.fingerprint.stamp.inode)
             {
                 Arc::make_mut(&mut self.unlisted).push(Identity {
@@ -148,13 +135,8 @@ impl AbsentIdentities {
     }
 
     /// Keeps those of the earlier entries and of `orphans` whose stream, or one of its name, has an unreadable file that may have their
-    /// content. `stream_keys` is by the ID of an orphan.
-    pub fn update_unreadable(
-        &mut self,
-        orphans: &[Identity],
-        stream_keys: &HashMap<u64, Arc<OsStr>>,
-        observation: &Observation,
-    ) {
+    /// content.
+    pub(super) fn update_unreadable(&mut self, orphans: &[&Orphan<'_>], observation: &Observation) {
         if self.unreadable.is_empty() && orphans.is_empty() {
             return;
         }
@@ -169,12 +151,10 @@ impl AbsentIdentities {
             }
         }
         let entries = Arc::make_mut(&mut self.unreadable);
-        entries.extend(orphans.iter().filter_map(|orphan| {
-            Some(UnreadableIdentity {
-                stream_key: stream_keys.get(&orphan.id)?.clone(),
-                identity: orphan.clone(),
-                candidates: Vec::new(),
-            })
+        entries.extend(orphans.iter().map(|orphan| UnreadableIdentity {
+            stream_key: orphan.stream_key.clone(),
+            identity: orphan.identity.clone(),
+            candidates: Vec::new(),
         }));
         entries.retain_mut(|entry| {
             let modified = entry.identity.fingerprint.stamp.modified;

@@ -2,7 +2,7 @@
 
 use super::StoredState;
 use crate::fingerprint::Fingerprint;
-use crate::identity::{Identity, hash_first_events};
+use crate::identity::{Identity, Verdicts, has_dated_head, hash_first_events};
 use crate::reconcile::CatalogState;
 use foldhash::{HashMap, HashSet};
 use std::sync::Arc;
@@ -12,12 +12,13 @@ const MIN_SAMPLED_OFFSET: u64 = 64 << 20;
 
 impl StoredState {
     /// `state`, which an earlier release has written after this one, with what only this one knows.
-    pub(super) fn merge_earlier_release(self, mut state: CatalogState) -> StoredState {
+    pub(super) fn merge_earlier_release(mut self, mut state: CatalogState) -> StoredState {
+        self.group_history.doubts = std::mem::take(&mut self.doubts);
         let own_identities = (self.state.streams.values()).flat_map(|stream| &stream.identities);
         let by_id = HashMap::from_iter(own_identities.clone().map(|(_, it)| (it.id, it)));
         let distinctive = own_identities
             .clone()
-            .filter(|(_, it)| it.fingerprint.is_distinctive());
+            .filter(|(_, it)| has_dated_head(&it.fingerprint));
         let by_events = HashMap::from_iter(
             distinctive.map(|(_, it)| (hash_first_events(0, &it.fingerprint), it)),
         );
@@ -48,7 +49,7 @@ impl StoredState {
                     continue;
                 };
                 // Without an index, the earlier release has derived another ID for a file that had been renamed.
-                let is_same_content = own.fingerprint.is_distinctive()
+                let is_same_content = has_dated_head(&own.fingerprint)
                     || own.fingerprint.stamp.modified == identity.fingerprint.stamp.modified;
                 if is_same_content && listed_ids.insert(own.id) {
                     (identity.id, identity.revision) = (own.id, own.revision);
@@ -59,7 +60,9 @@ impl StoredState {
         }
         StoredState {
             state,
+            doubts: group_history.doubts.clone(),
             group_history,
+            verdicts: Verdicts::default(),
             ..self
         }
     }
@@ -91,7 +94,7 @@ mod tests {
     fn list_file(root: &Path, is_this_release: bool) -> Arc<Generation> {
         let create_source = |glob: &str, group: Option<&str>| {
             let paths = SourcePaths::Globs(vec![format!("{}/{glob}", root.display())]);
-            (paths, group.map(str::to_owned))
+            crate::CatalogSource::new(paths, group)
         };
         let config = CatalogConfig {
             sources: vec![

@@ -14,7 +14,11 @@ pub fn create_config(directory: &LogDirectory, sources: &[&str]) -> CatalogConfi
         let mut words = source.split(' ');
         let glob = directory.get_path(words.next().unwrap());
         let paths = SourcePaths::Globs(vec![glob.to_str().unwrap().to_owned()]);
-        (paths, words.next().map(str::to_owned))
+        let group = words.next();
+        let mut source =
+            insitu_logfiles::CatalogSource::new(paths, group.filter(|name| *name != "default"));
+        source.identity.has_default_group = group == Some("default");
+        source
     };
     let sources = sources.iter().map(parse_source).collect();
     CatalogConfig {
@@ -229,7 +233,10 @@ fn a_wildcard_does_not_enter_lost_and_found() {
 /// As by `mv` to another file system.
 #[test]
 fn a_file_keeps_its_group_if_a_listing_sees_it_beside_its_copy() {
-    for (name, expected_count) in [("kept/a.log.1", 2), ("kept/saved.log", 3)] {
+    for (name, expected_count, expected) in [
+        ("kept/a.log.1", 2, ["kept/a.log.1 p/a.log", ""]),
+        ("kept/saved.log", 3, ["p/a.log gap:", "gap:"]),
+    ] {
         let directory = create_logs("p/a.log.1 p/a.log");
         let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
         catalog.list();
@@ -238,18 +245,18 @@ fn a_file_keeps_its_group_if_a_listing_sees_it_beside_its_copy() {
         assert_eq!(list_ids(&catalog).len(), expected_count);
         directory.append(name, generate_lines(15..20));
         directory.remove("p/a.log.1");
-        assert_views(&directory, &catalog, [&format!("{name} p/a.log"), ""]);
+        assert_views(&directory, &catalog, expected);
     }
 }
 
 #[test]
-fn a_moved_file_keeps_its_group_if_it_is_edited_but_not_if_it_is_replaced() {
+fn a_moved_file_keeps_its_group_if_it_is_edited_and_needs_both_if_it_is_replaced() {
     for (content, expected) in [
         (
             generate_lines(0..20).replace("line=", "x="),
             ["saved.log", ""],
         ),
-        (generate_lines(20..40), ["", "saved.log"]),
+        (generate_lines(20..40), ["gap:", "gap:"]),
     ] {
         let directory = create_logs("a.log");
         let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
@@ -267,7 +274,7 @@ fn a_file_that_is_written_with_another_does_not_take_its_group() {
     directory.write("all.log", "");
     directory.write("a.log", generate_lines(0..20));
     directory.append("all.log", generate_lines(0..20));
-    let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
+    let catalog = open_catalog(&directory, &["a.log partner", "*.log default"]);
     catalog.list();
     directory.remove("a.log");
     assert_views(&directory, &catalog, ["", "all.log"]);
@@ -275,7 +282,10 @@ fn a_file_that_is_written_with_another_does_not_take_its_group() {
 
 #[test]
 fn an_archived_copy_gets_the_group_of_its_deleted_source() {
-    for content in [generate_lines(0..20), "card declined\n".repeat(5000)] {
+    for (content, expected) in [
+        (generate_lines(0..20), ["kept/b.log.gz", ""]),
+        ("card declined\n".repeat(5000), ["gap:", "gap:"]),
+    ] {
         let directory = LogDirectory::new();
         directory.write("p/a.log.1", &content);
         let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
@@ -284,7 +294,7 @@ fn an_archived_copy_gets_the_group_of_its_deleted_source() {
         directory.write("kept/b.log.gz", compress_gzip(content));
         catalog.list();
         directory.remove("p/a.log.1");
-        assert_views(&directory, &catalog, ["kept/b.log.gz", ""]);
+        assert_views(&directory, &catalog, expected);
     }
 }
 
@@ -292,7 +302,7 @@ fn an_archived_copy_gets_the_group_of_its_deleted_source() {
 fn a_rotation_does_not_take_the_group_of_an_equal_one_that_is_deleted() {
     let directory = create_logs("a.log");
     directory.copy("a.log", "all.log");
-    let catalog = open_catalog(&directory, &["a.log partner", "*.log"]);
+    let catalog = open_catalog(&directory, &["a.log partner", "*.log default"]);
     for name in ["a.log", "all.log"] {
         catalog.list();
         directory.wait_for_settled_stamps();
@@ -305,43 +315,18 @@ fn a_rotation_does_not_take_the_group_of_an_equal_one_that_is_deleted() {
 }
 
 #[test]
-fn a_file_without_a_rotations_name_inherits_a_group_only_for_dated_events() {
-    for (content, expected) in [
-        (generate_lines(0..20), ["us/job.log", ""]),
-        (
-            "09.01.27 12:00:00 order 55512345\n".repeat(2),
-            ["us/job.log", ""],
-        ),
-        (
-            "2027-01-09 12:00 card 5551234567890\n".repeat(2),
-            ["us/job.log", ""],
-        ),
-        (
-            "@400000006b40d2c012345abc card 5551234567890\n".repeat(2),
-            ["us/job.log", ""],
-        ),
-        (
-            "INFO 2027-01-09T12:00:00Z a\nWARN 2027-01-09T12:00:01Z b\n".to_owned(),
-            ["us/job.log", ""],
-        ),
-        (
-            "20270109T120000123Z card declined\n".repeat(2),
-            ["us/job.log", ""],
-        ),
-        (
-            "msg=paid time=2027-01-09T12:00:00Z\nmsg=declined time=2027-01-09T12:00:01Z\n"
-                .to_owned(),
-            ["us/job.log", ""],
-        ),
-        ("card declined\n".repeat(5000), ["", "us/job.log"]),
-        (
-            "cannot map 4294967296 bytes\n".repeat(2),
-            ["", "us/job.log"],
-        ),
-        (
-            "Build: 2026-12-01 10:00:00\nCommit: 2026-11-30 09:00:00\n".to_owned(),
-            ["", "us/job.log"],
-        ),
+fn a_file_without_a_rotations_name_needs_the_group_of_equal_content_that_is_deleted() {
+    for content in [
+        generate_lines(0..20),
+        "09.01.27 12:00:00 order 55512345\n".repeat(2),
+        "2027-01-09 12:00 card 5551234567890\n".repeat(2),
+        "@400000006b40d2c012345abc card 5551234567890\n".repeat(2),
+        "INFO 2027-01-09T12:00:00Z a\nWARN 2027-01-09T12:00:01Z b\n".to_owned(),
+        "20270109T120000123Z card declined\n".repeat(2),
+        "msg=paid time=2027-01-09T12:00:00Z\nmsg=declined time=2027-01-09T12:00:01Z\n".to_owned(),
+        "card declined\n".repeat(5000),
+        "cannot map 4294967296 bytes\n".repeat(2),
+        "Build: 2026-12-01 10:00:00\nCommit: 2026-11-30 09:00:00\n".to_owned(),
     ] {
         let directory = LogDirectory::new();
         directory.write("eu/a.log", &content);
@@ -352,14 +337,14 @@ fn a_file_without_a_rotations_name_inherits_a_group_only_for_dated_events() {
         directory.rename("eu/a.log", "eu/a.log.1");
         catalog.list();
         directory.remove("eu/a.log.1");
-        assert_views(&directory, &catalog, expected);
+        assert_views(&directory, &catalog, ["gap:", "gap:"]);
     }
 }
 
 #[test]
 fn an_undated_live_log_does_not_take_the_group_of_an_equal_one_that_is_deleted() {
     let directory = LogDirectory::new();
-    let catalog = open_catalog(&directory, &["eu/*.log partner", "us/*.log"]);
+    let catalog = open_catalog(&directory, &["eu/*.log partner", "us/*.log default"]);
     for name in ["eu/job.log", "us/job.log"] {
         directory.write(name, "card declined\n".repeat(5000));
         directory.wait_for_settled_stamps();
@@ -397,7 +382,7 @@ fn a_link_puts_its_target_in_its_group() {
 #[test]
 fn a_generation_keeps_its_groups_until_the_group_loses_a_path() {
     let directory = create_logs("a.log admin/a.log");
-    let sources = ["a.log partner", "**/*.log"];
+    let sources = ["a.log partner", "**/*.log default"];
     let catalog = open_catalog(&directory, &sources);
     assert_views(&directory, &catalog, ["a.log", "admin/a.log"]);
     directory.rename("admin/a.log", "admin/a.log.1");
@@ -435,6 +420,7 @@ fn an_archive_in_a_date_directory_is_a_copy_within_its_group() {
 #[test]
 fn equal_content_in_another_group_hides_no_file() {
     let directory = create_logs("t.1.log");
+    directory.wait_for_settled_stamps();
     directory.copy("t.1.log", "t.2.log");
     let catalog = open_catalog(&directory, &["*.log", "t.2.log partner"]);
     assert_views(&directory, &catalog, ["t.2.log", "t.1.log"]);
@@ -472,7 +458,7 @@ fn random_rotations_keep_each_line_in_its_group() {
         let mut random = SmallRng::seed_from_u64(seed);
         let directory = LogDirectory::new();
         let groups = LOGS.map(|_| *GROUPS.choose(&mut random).unwrap());
-        let mut sources = vec!["**/*.log".to_owned()];
+        let mut sources = vec!["**/*.log default".to_owned()];
         let named = LOGS.iter().zip(groups).filter(|it| it.1 != "default");
         sources.extend(named.map(|(log, group)| format!("{log} {group}")));
         sources.shuffle(&mut random);
@@ -542,7 +528,7 @@ fn a_small_undated_copy_of_a_live_file_needs_its_group_before_the_truncation() {
 #[test]
 fn another_instances_rotation_needs_no_group_of_an_equal_live_file() {
     let directory = LogDirectory::new();
-    let catalog = open_catalog(&directory, &["eu/*.log partner", "us/*.log"]);
+    let catalog = open_catalog(&directory, &["eu/*.log partner", "us/*.log default"]);
     for name in ["eu/job.log", "us/job.log"] {
         directory.write(name, "done\n");
         directory.wait_for_settled_stamps();
@@ -550,19 +536,6 @@ fn another_instances_rotation_needs_no_group_of_an_equal_live_file() {
     }
     directory.compress("us/job.log", "us/job.log.1.gz");
     assert_views(&directory, &catalog, ["eu/job.log", "us/job.log.1.gz"]);
-}
-
-#[test]
-#[should_panic(expected = "the copy has left its source's group")]
-fn known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group() {
-    let directory = LogDirectory::new();
-    directory.write("p/a.log.1", "card declined\n");
-    let catalog = open_catalog(&directory, &["p/*.log partner", "**/*.log"]);
-    catalog.list();
-    directory.wait_for_settled_stamps();
-    directory.copy("p/a.log.1", "kept/a.log.1");
-    let view = describe_view(&directory, &catalog, "default");
-    assert_ne!(view, "kept/a.log.1", "the copy has left its source's group");
 }
 
 #[test]
@@ -673,16 +646,6 @@ fn sources_of_one_group_contest_no_archive() {
 }
 
 #[test]
-#[should_panic(expected = "the live log needs the group of its namesake")]
-fn known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group() {
-    let directory = create_logs("a.log jobs/a1.log");
-    let catalog = open_catalog(&directory, &["*.log partner", "jobs/*.log"]);
-    let view = describe_view(&directory, &catalog, "default");
-    assert_ne!(view, "gap:", "the live log needs the group of its namesake");
-    assert_eq!(view, "jobs/a1.log");
-}
-
-#[test]
 fn a_possible_rotation_needs_its_group_although_only_another_source_reads_it() {
     for names in [
         "archive/a-1.log",
@@ -719,7 +682,7 @@ fn a_rotation_that_only_a_literal_source_reads_has_the_group_of_its_absent_live_
 }
 
 #[test]
-fn a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation() {
+fn a_log_below_a_grouped_glob_needs_its_group_unless_its_source_states_one_or_names_it() {
     for (names, source) in [
         ("jobs/b-1.log jobs/b-20270107.log", ""),
         ("jobs/a-1.log jobs/a.log jobs/a.log.1", ""),
@@ -734,17 +697,14 @@ fn a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation() {
     ] {
         let directory = create_logs(&format!("a.log {names}"));
         let catalog = open_catalog(&directory, &["*.log partner", source]);
+        match source == names {
+            true => assert_views(&directory, &catalog, ["a.log", names]),
+            false => assert_views(&directory, &catalog, ["a.log gap:", "gap:"]),
+        }
+        drop(catalog);
+        let catalog = open_catalog(&directory, &["*.log partner", &format!("{source} default")]);
         assert_views(&directory, &catalog, ["a.log", names]);
     }
-}
-
-#[test]
-#[should_panic(expected = "the archive has no group")]
-fn known_issue_1230_rotation_in_a_neutral_directory_without_its_live_file_keeps_its_group() {
-    let directory = create_logs("kept/a-1.log");
-    let catalog = open_catalog(&directory, &["*.log partner", "**/*.log"]);
-    let view = describe_view(&directory, &catalog, "default");
-    assert_ne!(view, "kept/a-1.log", "the archive has no group");
 }
 
 #[test]
@@ -804,8 +764,8 @@ fn the_copy_of_the_state_is_used_only_if_it_has_later_changes() {
 fn a_small_undated_copy_gets_the_group_of_a_live_file_that_is_then_truncated() {
     for (name, expected) in [
         ("p/a.log", ["kept/a.log.1", ""]),
-        ("p/a.log.1", ["", "kept/a.log.1"]),
-        ("p/b.log", ["", "kept/a.log.1"]),
+        ("p/a.log.1", ["gap:", "gap:"]),
+        ("p/b.log", ["gap:", "gap:"]),
     ] {
         let directory = LogDirectory::new();
         directory.write(name, "card declined\n");
@@ -838,13 +798,4 @@ fn a_rotation_that_was_seen_without_recording_groups_needs_only_that_of_its_log(
             ["a.log attic/a.log.1 b.log gap:", "gap:"],
         );
     }
-}
-
-#[test]
-#[should_panic(expected = "the rotation needs two groups")]
-fn known_issue_1316_rotation_without_a_recorded_group_needs_only_that_of_its_log() {
-    let directory = create_logs("a.log attic/a.log.1");
-    let catalog = open_catalog(&directory, &["*.log partner", ""]);
-    let view = describe_view(&directory, &catalog, "partner");
-    assert_eq!(view, "a.log attic/a.log.1", "the rotation needs two groups");
 }

@@ -88,7 +88,8 @@ fn check_listing(catalog: &Catalog, content: &str, written_length: &AtomicU64) {
     );
     assert!(
         content.starts_with(&actual),
-        "lines are lost or repeated in {summary:?}"
+        "lines are lost or repeated, with {:?}, in {summary:?}",
+        listing.repetitions
     );
 }
 
@@ -224,9 +225,11 @@ fn run_shared_rotations(directory: &str) {
         });
         while !writer.is_finished() {
             let line_count = (finished_count.load(SeqCst) + 1) * STREAM_COUNT;
-            let mut lines = Vec::from_iter(list_generations(&catalog).iter().map(read_generation));
+            let files = list_generations(&catalog);
+            let mut lines = Vec::from_iter(files.iter().map(|it| (read_generation(it), &it.path)));
             lines.sort();
-            assert!(lines.is_sorted_by(|first, second| first < second));
+            assert_eq!(lines.windows(2).find(|pair| pair[0].0 == pair[1].0), None);
+            let lines = Vec::from_iter(lines.into_iter().map(|it| it.0));
             assert!(lines.concat().starts_with(&generate_lines(0..line_count)));
         }
     });

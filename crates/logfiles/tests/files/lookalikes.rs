@@ -7,10 +7,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-/// Longer than the delay after which equal content can be a copy.
-const COPY_DELAY: Duration = Duration::from_millis(1100);
-
-fn list_settled_ids(logs: &LogDirectory, catalog: &Catalog) -> Vec<u64> {
+pub fn list_settled_ids(logs: &LogDirectory, catalog: &Catalog) -> Vec<u64> {
     logs.wait_for_settled_stamps();
     list_ids(catalog)
 }
@@ -128,29 +125,6 @@ fn copy_that_another_source_reads_takes_over_the_id() {
 }
 
 #[test]
-fn copy_adds_nothing_after_it_or_its_source_is_compressed() {
-    for names in [
-        &["app.log"][..],
-        &["incident.log"],
-        &["app.log", "incident.log"],
-    ] {
-        let logs = LogDirectory::new();
-        logs.write("app.log", generate_lines(0..20));
-        let catalog = logs.open_catalog();
-        let ids = list_ids(&catalog);
-        std::thread::sleep(COPY_DELAY);
-        logs.copy("app.log", "incident.log");
-        assert_eq!(list_ids(&catalog), ids);
-        names
-            .iter()
-            .for_each(|name| logs.compress(name, &format!("{name}.1.gz")));
-        for _ in 0..2 {
-            assert_eq!(list_ids(&catalog), ids, "{names:?}");
-        }
-    }
-}
-
-#[test]
 fn large_new_file_that_differs_between_the_samples_is_no_copy() {
     let (logs, content) = (LogDirectory::new(), generate_lines(0..450_000));
     logs.write("a.log", &content);
@@ -180,25 +154,6 @@ fn restart_with_a_dated_banner_gets_a_new_id_but_a_returned_file_does_not() {
     let first_ids = list_run_ids(0..3);
     assert_eq!(list_run_ids(0..4), first_ids);
     assert_ne!(list_run_ids(10..13), first_ids);
-}
-
-#[test]
-#[should_panic(expected = "the rewritten line has its old time")]
-fn known_issue_309_longer_output_that_is_rewritten_in_place_has_a_new_time() {
-    let logs = LogDirectory::new();
-    logs.write("job.log", "backup failed\n");
-    let file = File::open(logs.get_path("job.log")).unwrap();
-    file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1_700_000_000))
-        .unwrap();
-    let catalog = logs.open_catalog();
-    list_settled_ids(&logs, &catalog);
-    logs.write("job.log", "backup failed\nretry failed\n");
-    let file = list_generations(&catalog).remove(0);
-    let write_time = file.write_history.get_write_time(0);
-    assert_eq!(
-        write_time, file.modified,
-        "the rewritten line has its old time"
-    );
 }
 
 #[test]
@@ -235,30 +190,6 @@ fn equal_outputs_that_are_shifted_together_by_copying_keep_their_ids() {
         logs.copy("job.log", "job.log.1");
         logs.remove("job.log");
         assert_eq!(list_settled_ids(&logs, &catalog), ids);
-    }
-}
-
-#[test]
-fn copies_count_once_after_their_source_is_deleted_or_all_are_renamed() {
-    for is_deleted in [true, false] {
-        let logs = LogDirectory::new();
-        logs.write("app.log", generate_lines(0..20));
-        let catalog = logs.open_catalog();
-        let ids = list_ids(&catalog);
-        std::thread::sleep(COPY_DELAY);
-        logs.copy("app.log", "incident.log");
-        logs.copy("app.log", "saved.log");
-        assert_eq!(list_ids(&catalog), ids);
-        if is_deleted {
-            logs.remove("app.log");
-        } else {
-            for name in ["app.log", "incident.log", "saved.log"] {
-                logs.rename(name, &format!("kept-{name}"));
-            }
-        }
-        for _ in 0..2 {
-            assert_eq!(list_ids(&catalog), ids, "{is_deleted}");
-        }
     }
 }
 
@@ -332,33 +263,6 @@ fn rotation_with_only_a_banner_does_not_take_the_id_of_the_next() {
     assert_eq!(list_ids(&catalog).pop(), id);
 }
 
-/// The number of generations once a second file repeats 2 KB of undated text and `dated_lines`.
-fn count_equal_logs(dated_lines: &str) -> usize {
-    let logs = LogDirectory::new();
-    logs.write(
-        "app.log",
-        "option = default value\n".repeat(80) + dated_lines,
-    );
-    let catalog = logs.open_catalog();
-    catalog.list();
-    std::thread::sleep(COPY_DELAY);
-    logs.copy("app.log", "other.log");
-    list_ids(&catalog).len()
-}
-
-#[test]
-fn equal_output_that_mentions_dates_is_no_copy() {
-    let listing = "2026-03-01 10:00:00 4096 first.csv\n2026-03-02 10:00:00 4096 second.csv\n";
-    assert_eq!(count_equal_logs(listing), 2);
-}
-
-#[test]
-#[should_panic(expected = "a copy with a long banner counts twice")]
-fn known_issue_1071_dated_lines_after_a_long_banner_prove_a_copy() {
-    let count = count_equal_logs(&generate_lines(0..50));
-    assert_eq!(count, 1, "a copy with a long banner counts twice");
-}
-
 #[test]
 fn brotli_archive_with_a_number_in_its_stem_is_a_problem() {
     let logs = LogDirectory::new();
@@ -426,8 +330,11 @@ fn undated_rotation_that_was_never_listed_is_no_copy_of_another_instances_log() 
 #[test]
 fn small_copy_in_an_olddir_elsewhere_adds_nothing() {
     for (content, name) in [
-        ("10:00:01.123 INFO served\n".repeat(200), "kept/app.log.1"),
-        (generate_lines(0..1), "kept/app.log.1"),
+        ("10:00:01.123 INFO served\n".repeat(200), "attic/app.log.1"),
+        (
+            format!("{} started\n", jiff::Timestamp::now()),
+            "kept/app.log.1",
+        ),
         ("job failed\n".to_owned(), "archive/app/app.log.1"),
     ] {
         let logs = LogDirectory::new();
@@ -454,55 +361,6 @@ fn large_copy_in_an_olddir_elsewhere_adds_nothing_although_its_start_was_listed(
     catalog.list();
     logs.append("kept/app.log.1", lines);
     assert_eq!(list_ids(&catalog), ids);
-}
-
-#[test]
-fn instances_with_equal_output_count_unless_it_has_dated_events() {
-    for (text, expected_count) in [
-        (
-            "commit_memory(0x0000000700000000) failed\ncannot map 4294967296 bytes\n",
-            2,
-        ),
-        (
-            "cannot map 1610612736 bytes\ncannot map 2147483648 bytes\n",
-            2,
-        ),
-        ("{\"msg\":\"no memory\",\"bytes\":4294967296}\n", 2),
-        (
-            "Build: 2026-12-01 10:00:00\nCommit: 2026-11-30 09:00:00\nno memory\n",
-            2,
-        ),
-        ("{\"msg\":\"no memory\",\"time\":1799316061123}\n", 1),
-        (
-            "cannot map 1431830528 bytes\ncannot map 1431830528 bytes\n",
-            2,
-        ),
-        ("1799316061.123 started\n1799316062.456 no memory\n", 1),
-        ("20270107100101 started\n20270107100102 no memory\n", 1),
-        ("Jan  7 10:01:01 started\nJan  7 10:01:02 no memory\n", 1),
-    ] {
-        assert_eq!(count_equal_instances(text), expected_count, "{text}");
-    }
-}
-
-#[test]
-fn unfinished_copy_of_a_long_undated_log_in_an_olddir_adds_nothing() {
-    let content = "job failed\n".repeat(10_000);
-    // A copy counts as unfinished for 5 s after a write, which a busy machine may take to list it.
-    let list_copy = || {
-        let logs = LogDirectory::new();
-        logs.write("live/app.log", &content);
-        let catalog = logs.open_catalog();
-        list_settled_ids(&logs, &catalog);
-        let start = std::time::Instant::now();
-        logs.write("store/app.log.1", &content[..4096]);
-        catalog.list();
-        logs.append("store/app.log.1", &content[4096..]);
-        let names = list_names(&catalog);
-        (start.elapsed() < Duration::from_secs(4)).then_some(names)
-    };
-    let names = std::iter::repeat_with(list_copy).take(50).flatten().next();
-    assert_eq!(names.unwrap(), ["app.log"]);
 }
 
 #[test]
@@ -545,35 +403,12 @@ fn unchanged_runs_with_one_banner_are_not_compared_again() {
     assert_eq!(list_ids(&catalog).len(), 19);
 }
 
-const BANNERS: [&str; 4] = [
+pub const BANNERS: [&str; 4] = [
     "server 4.2, built 2026-11-03 10:15:00\n",
     "server 4.2 built 03.11.26 10:15:00\nready\n",
     "Build: 2026-12-01 10:00:00\nCommit date: Mon Nov 30 09:00:00 2026\n",
     "Python 3.11.2 (main, Mar 13 2023, 12:18:29) [GCC 12.2.0]\n",
 ];
-
-#[test]
-fn rotation_with_only_a_dated_banner_counts() {
-    let events = [
-        "2026-11-03 10:15:00 INFO built the index\n",
-        "[build] 2026-11-03 10:15:00 started\n",
-        "build 7 failed at 2026-11-03 10:15:00\n",
-        "10.0.0.1 - bob [03/Nov/2026:10:15:00 +0000] \"GET / HTTP/1.1\" 200 5\n",
-    ];
-    for (texts, expected_count) in [(BANNERS, 2), (events, 1)] {
-        for text in texts {
-            let logs = LogDirectory::new();
-            logs.write("a.log.1", text);
-            logs.wait_for_settled_stamps();
-            logs.write("a.log", text.to_owned() + &generate_lines(0..9));
-            assert_eq!(
-                list_ids(&logs.open_catalog()).len(),
-                expected_count,
-                "{text}"
-            );
-        }
-    }
-}
 
 #[test]
 fn copy_of_a_dated_banner_adds_nothing() {
@@ -589,47 +424,6 @@ fn copy_of_a_dated_banner_adds_nothing() {
         logs.compress("a.log.1", "a.log.2.gz");
         assert_eq!(list_ids(&catalog), ids, "{banner}");
     }
-}
-
-/// The number of generations after two instances have written `text`.
-fn count_equal_instances(text: &str) -> usize {
-    let logs = LogDirectory::new();
-    logs.write("checkout/stderr.log", text);
-    let file = File::open(logs.get_path("checkout/stderr.log")).unwrap();
-    file.set_modified(std::time::UNIX_EPOCH).unwrap();
-    let catalog = logs.open_catalog();
-    list_settled_ids(&logs, &catalog);
-    logs.write("payment/stderr.log", text);
-    list_ids(&catalog).len()
-}
-
-#[test]
-fn number_in_the_range_of_epoch_times_proves_a_copy_only_as_a_timestamp() {
-    for (line, expected_count) in [
-        ("cannot load account 1431830529\n", 2),
-        ("{\"account\":1431830529123}\n", 2),
-        ("cannot read backup-20270109T120000Z.tar\n", 2),
-        ("20270109T120000Z no memory\n", 1),
-        ("INFO [1431830529] no memory\n", 1),
-        ("{\"level\":\"info\",\"ts\":1431830529.5}\n", 1),
-        ("type=LOGIN msg=audit(1431830529.123:7): pid=1\n", 1),
-    ] {
-        assert_eq!(
-            count_equal_instances(&line.repeat(2)),
-            expected_count,
-            "{line}"
-        );
-    }
-}
-
-#[test]
-fn recent_epoch_time_inside_a_line_proves_a_copy() {
-    let logs = LogDirectory::new();
-    let seconds = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60) | 1;
-    for name in ["a.log.2", "a.log.1"] {
-        logs.write(name, format!("web1 {seconds} served\n"));
-    }
-    assert_eq!(list_ids(&logs.open_catalog()).len(), 1);
 }
 
 #[test]
@@ -659,78 +453,23 @@ fn read_cpu_clock() -> Duration {
     Duration::try_from(time).unwrap()
 }
 
-#[test]
-fn one_sign_of_an_epoch_time_proves_no_copy() {
-    let recent = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 200_000) | 1;
-    for (text, expected_count) in [
-        ("1431830529: no such account\n".repeat(2), 2),
-        (
-            "1431830529: no such account\n1731830529: no such account\n".to_owned(),
-            2,
-        ),
-        (format!("cannot load snapshot {recent}\n").repeat(2), 2),
-        (format!("{recent} served\n").repeat(2), 1),
-        (
-            format!("web1 {recent} served\nweb1 {} served\n", recent + 2),
-            1,
-        ),
-        ("1431830529 served\n1431830531 served\n".to_owned(), 1),
-    ] {
-        let logs = LogDirectory::new();
-        logs.write("checkout/stderr.log", &text);
-        set_modified(&logs, "checkout/stderr.log", recent + 100_000);
-        let catalog = logs.open_catalog();
-        list_settled_ids(&logs, &catalog);
-        logs.write("payment/stderr.log", &text);
-        assert_eq!(list_ids(&catalog).len(), expected_count, "{text}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "a number passes for a time")]
-fn known_issue_1208_ascending_numbers_at_the_start_of_lines_prove_no_copy() {
-    let count = count_equal_instances("1431830529: no such account\n1431830531: no such account\n");
-    assert_eq!(count, 2, "a number passes for a time");
-}
-
-fn set_modified(logs: &LogDirectory, name: &str, seconds: u64) {
+pub fn set_modified(logs: &LogDirectory, name: &str, seconds: u64) {
     let file = File::open(logs.get_path(name)).unwrap();
     file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(seconds))
         .unwrap();
 }
 
 /// 2023-11-14 22:13:20 UTC.
-const WRITE_SECONDS: u64 = 1_700_000_000;
+pub const WRITE_SECONDS: u64 = 1_700_000_000;
 
 #[test]
-fn earlier_run_that_only_mentions_a_date_counts() {
-    let long_banner = "option = default value\n".repeat(80);
-    for (text, expected_count) in [
-        ("licensed until 2028-11-03 10:15:00\n".to_owned(), 2),
-        ("Release of Nov  3 10:15:00 2022\nready\n".to_owned(), 2),
-        (BANNERS[0].to_owned() + &long_banner, 2),
-        ("started at 2023-11-14 23:13:19\n".to_owned(), 1),
-        ("started on Nov 14 22:13:19\n".to_owned(), 1),
-        ("Nov  3 10:15:00 started\n".to_owned(), 1),
-        (generate_lines(20..21), 1),
-    ] {
-        let logs = LogDirectory::new();
-        logs.write("a.log.1", &text);
-        set_modified(&logs, "a.log.1", WRITE_SECONDS);
-        logs.write("a.log", text.clone() + &generate_lines(0..9));
-        assert_eq!(
-            list_ids(&logs.open_catalog()).len(),
-            expected_count,
-            "{text}"
-        );
-    }
-}
-
-#[test]
-fn compressed_copy_of_a_log_with_a_banner_adds_nothing_after_that_has_grown() {
-    for text in [
-        "licensed until 2028-11-03 10:15:00\n".to_owned(),
-        "option = default value\n".repeat(80) + "2023-11-14 22:13:19,250 INFO served\n",
+fn compressed_copy_of_a_log_that_has_grown_adds_nothing_or_is_flagged() {
+    for (text, expected) in [
+        ("licensed until 2028-11-03 10:15:00\n".to_owned(), "2?"),
+        (
+            "option = default value\n".repeat(80) + "2023-11-14T22:13:19.250Z INFO served\n",
+            "1",
+        ),
     ] {
         let logs = LogDirectory::new();
         logs.write("a.log", &text);
@@ -740,7 +479,8 @@ fn compressed_copy_of_a_log_with_a_banner_adds_nothing_after_that_has_grown() {
         logs.write("a.log.1.gz", compress_gzip(&text));
         set_modified(&logs, "a.log.1.gz", WRITE_SECONDS + 100);
         logs.append("a.log", "done\n");
-        assert_eq!(list_ids(&catalog), ids, "{text}");
+        assert_eq!(describe_count(&catalog), expected, "{text}");
+        assert_eq!(list_ids(&catalog).last(), ids.last());
     }
 }
 
@@ -754,18 +494,6 @@ fn equal_reports_of_two_jobs_that_end_with_a_recent_time_each_count() {
     list_settled_ids(&logs, &catalog);
     logs.write("west.log", &report);
     assert_eq!(list_ids(&catalog).len(), 2);
-}
-
-#[test]
-#[should_panic(expected = "a run that wrote only its banner is dropped")]
-fn known_issue_1195_rotation_with_another_dated_banner_counts() {
-    let logs = LogDirectory::new();
-    let banner = "2026-11-03 10:15:00 is the date of this release\n";
-    logs.write("a.log.1", banner);
-    logs.wait_for_settled_stamps();
-    logs.write("a.log", banner.to_owned() + &generate_lines(0..9));
-    let ids = list_ids(&logs.open_catalog());
-    assert_eq!(ids.len(), 2, "a run that wrote only its banner is dropped");
 }
 
 #[test]

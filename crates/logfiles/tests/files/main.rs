@@ -2,6 +2,7 @@
 //! written.
 
 mod access;
+mod access_rules;
 mod compression;
 mod concurrency;
 mod discovery;
@@ -10,6 +11,7 @@ mod lookalikes;
 mod mounts;
 mod names;
 mod page_cache;
+mod repeats;
 mod rotation;
 mod state;
 mod support;

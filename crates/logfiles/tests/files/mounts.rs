@@ -341,7 +341,7 @@ fn mount_that_hangs_in_the_first_listing_that_enters_it_is_a_problem() {
         let Some(mut fuse) = FuseMount::new(logs.get_path("remote")) else {
             return;
         };
-        scope.spawn(|| sender.send(catalog.list()));
+        scope.spawn(|| drop(sender.send(catalog.list())));
         let probe_id = fuse.receive_request();
         fuse.send_reply(probe_id, &[0; STATFS_REPLY_LENGTH]);
 

@@ -154,17 +154,25 @@ fn wrapped_archives_and_binary_logs_are_problems() {
 #[test]
 fn equal_files_are_copies_only_if_their_lines_have_dates() {
     let daily_output = "04:00:00 WARN quota exceeded\n";
+    let now = SystemTime::now();
+    let write_time = jiff::Timestamp::try_from(now - Duration::from_secs(2 * 86_400)).unwrap();
     for (content, expected_count) in [
         (daily_output.to_owned(), 3),
         (daily_output.repeat(200), 3),
         ("quota exceeded\n".repeat(200), 3),
-        (format!("Jan  7 {daily_output}"), 1),
-        (generate_lines(0..1), 1),
+        (
+            jiff::tz::TimeZone::system()
+                .to_datetime(write_time)
+                .strftime("%b %e %T WARN quota exceeded\n")
+                .to_string(),
+            1,
+        ),
+        (format!("{write_time} WARN quota exceeded\n"), 1),
     ] {
         let logs = LogDirectory::new();
         for (age_days, name) in (0..).zip(["job.log", "job.log-20270107", "job.log-20270106"]) {
             logs.write(name, &content);
-            let modified = SystemTime::now() - Duration::from_secs(age_days * 86_400);
+            let modified = now - Duration::from_secs(age_days * 86_400);
             let file = File::open(logs.get_path(name)).unwrap();
             file.set_modified(modified).unwrap();
         }

@@ -162,6 +162,17 @@ pub fn list_ids(catalog: &Catalog) -> Vec<u64> {
         .collect()
 }
 
+/// The number of generations, with a `?` if any is flagged as a possible repetition.
+pub fn describe_count(catalog: &Catalog) -> String {
+    let listing = catalog.list();
+    let flag = if listing.repetitions.is_empty() {
+        ""
+    } else {
+        "?"
+    };
+    format!("{}{flag}", get_generations(&listing).len())
+}
+
 pub fn list_names(catalog: &Catalog) -> Vec<String> {
     let get_name = |file: &Arc<Generation>| {
         file.path

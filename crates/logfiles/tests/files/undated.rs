@@ -7,29 +7,32 @@ use std::fs::{File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, UNIX_EPOCH};
 
-const OUTPUT: &str = "job failed\n";
+pub const OUTPUT: &str = "job failed\n";
 const OLD_SECONDS: u64 = 1_700_000_000;
 
-fn write_old_file(logs: &LogDirectory, name: &str, content: impl AsRef<[u8]>) {
+pub fn write_old_file(logs: &LogDirectory, name: &str, content: impl AsRef<[u8]>) {
     logs.write(name, content);
     let file = File::open(logs.get_path(name)).unwrap();
     file.set_modified(UNIX_EPOCH + Duration::from_secs(OLD_SECONDS))
         .unwrap();
 }
 
-/// For each generation, whether its first line has the time of `write_old_file`.
-fn describe_ages(logs: &LogDirectory, catalog: &Catalog) -> String {
+/// For each generation, whether its first line has the time of `write_old_file`. Then `flagged`, if the listing has a
+/// repetition.
+pub fn describe_ages(logs: &LogDirectory, catalog: &Catalog) -> String {
     logs.wait_for_settled_stamps();
-    let files = list_generations(catalog);
+    let listing = catalog.list();
+    let files = get_generations(&listing);
     let times = files.iter().map(|it| it.write_history.get_write_time(0));
     let ages = times.map(|time| match time as u64 / 1_000_000 {
         OLD_SECONDS => "old",
         _ => "new",
     });
-    Vec::from_iter(ages).join(" ")
+    let flag = (!listing.repetitions.is_empty()).then_some("flagged");
+    Vec::from_iter(ages.chain(flag)).join(" ")
 }
 
-fn list_old_log(name: &str) -> (LogDirectory, Catalog) {
+pub fn list_old_log(name: &str) -> (LogDirectory, Catalog) {
     let logs = LogDirectory::new();
     logs.write("job.log", "");
     write_old_file(&logs, name, OUTPUT);
@@ -40,18 +43,18 @@ fn list_old_log(name: &str) -> (LogDirectory, Catalog) {
 
 /// As by `sed -i`, `cp` and `mv`, or `rsync` without `-t`.
 #[test]
-fn copy_that_is_renamed_over_a_log_keeps_its_times() {
+fn copy_that_is_renamed_over_a_log_is_flagged() {
     for added_text in ["", "done\n"] {
         let (logs, catalog) = list_old_log("job.log");
         logs.write(".edited", OUTPUT.to_owned() + added_text);
         logs.wait_for_settled_stamps();
         logs.rename(".edited", "job.log");
-        assert_eq!(describe_ages(&logs, &catalog), "old");
+        assert_eq!(describe_ages(&logs, &catalog), "new flagged");
     }
 }
 
 #[test]
-fn lines_that_are_written_at_their_path_are_a_new_run() {
+fn lines_that_are_written_at_their_path_are_a_flagged_new_run() {
     let logs = LogDirectory::new();
     write_old_file(&logs, "job.log", OUTPUT.repeat(2));
     let catalog = logs.open_catalog();
@@ -62,7 +65,7 @@ fn lines_that_are_written_at_their_path_are_a_new_run() {
     logs.write("job.log", "");
     logs.wait_for_settled_stamps();
     logs.append("job.log", OUTPUT.repeat(2));
-    assert_eq!(describe_ages(&logs, &catalog), "new");
+    assert_eq!(describe_ages(&logs, &catalog), "new flagged");
 }
 
 #[test]
@@ -80,10 +83,10 @@ fn log_of_many_runs_keeps_its_times_if_it_is_rewritten_at_once() {
 }
 
 #[test]
-fn archived_copy_of_a_rotation_adds_nothing_and_takes_over_its_times() {
+fn archived_copy_of_a_rotation_is_flagged_and_then_takes_over_its_times() {
     let (logs, catalog) = list_old_log("job.log.1");
     logs.copy("job.log.1", "old/job.log.1");
-    assert_eq!(describe_ages(&logs, &catalog), "old");
+    assert_eq!(describe_ages(&logs, &catalog), "old new flagged");
     logs.remove("job.log.1");
     assert_eq!(describe_ages(&logs, &catalog), "old");
 }
@@ -120,7 +123,7 @@ fn late_archive_of_an_earlier_run_is_no_copy() {
     logs.append("job.log", OUTPUT);
     assert_eq!(describe_ages(&logs, &catalog), "old new");
     logs.write("job.log.2.gz", compress_gzip(OUTPUT));
-    assert_eq!(describe_ages(&logs, &catalog), "old new");
+    assert_eq!(describe_ages(&logs, &catalog), "new old new flagged");
     logs.remove("job.log.1");
     for _ in 0..2 {
         assert_eq!(describe_ages(&logs, &catalog), "old new");
@@ -152,26 +155,6 @@ fn output_after_a_copytruncate_does_not_hide_the_rotation() {
             assert_eq!(describe_ages(&logs, &catalog), "old new");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "`touch -m` dates the log anew")]
-fn known_issue_1018_new_modification_time_alone_keeps_the_write_times() {
-    let (logs, catalog) = list_old_log("job.log");
-    let file = File::open(logs.get_path("job.log")).unwrap();
-    file.set_modified(std::time::SystemTime::now()).unwrap();
-    let ages = describe_ages(&logs, &catalog);
-    assert_eq!(ages, "old", "`touch -m` dates the log anew");
-}
-
-#[test]
-#[should_panic(expected = "the copy counts as another run")]
-fn known_issue_1023_copy_that_precedes_the_first_listing_adds_nothing() {
-    let logs = LogDirectory::new();
-    write_old_file(&logs, "job.log.1", OUTPUT);
-    logs.copy("job.log.1", "old/job.log.1");
-    let ages = describe_ages(&logs, &logs.open_catalog());
-    assert_eq!(ages, "old", "the copy counts as another run");
 }
 
 fn set_mode(logs: &LogDirectory, name: &str, mode: u32) {
@@ -230,13 +213,19 @@ fn later_run_does_not_take_the_id_of_an_unreadable_rotation() {
 
 #[test]
 fn copy_stands_in_for_its_unreadable_source() {
-    for content in [OUTPUT.to_owned(), generate_lines(0..30)] {
+    for (content, name) in [
+        (OUTPUT.into(), "job.log.1.gz"),
+        (generate_lines(0..30), "old/job.log.1"),
+    ] {
         let logs = LogDirectory::new();
         logs.write("job.log", "");
         write_old_file(&logs, "job.log.1", content);
         let catalog = logs.open_catalog();
         let ids = list_ids(&catalog);
-        logs.copy("job.log.1", "old/job.log.1");
+        match name.ends_with(".gz") {
+            true => logs.write(name, compress_gzip(OUTPUT)),
+            false => logs.copy("job.log.1", name),
+        }
         assert_eq!(describe_ages(&logs, &catalog), "old");
         set_mode(&logs, "job.log.1", 0o000);
         for _ in 0..2 {
@@ -305,7 +294,7 @@ fn state_has_no_text_of_a_deleted_log() {
 
 #[test]
 fn archived_copy_with_the_exact_time_of_its_source_adds_nothing() {
-    for (name, expected_count) in [("old/job.log.1", 1), ("old/job.log.2", 2)] {
+    for name in ["old/job.log.1", "old/job.log.2"] {
         let logs = LogDirectory::new();
         for name in ["job.log.1", name] {
             logs.write(name, OUTPUT);
@@ -315,7 +304,7 @@ fn archived_copy_with_the_exact_time_of_its_source_adds_nothing() {
                 .set_modified(time)
                 .unwrap();
         }
-        assert_eq!(list_ids(&logs.open_catalog()).len(), expected_count);
+        assert_eq!(describe_count(&logs.open_catalog()), "1");
     }
 }
 
@@ -413,7 +402,7 @@ fn long_equal_outputs_that_precede_the_first_listing_each_count() {
 }
 
 #[test]
-fn backup_of_a_long_log_adds_nothing_after_that_is_rewritten() {
+fn backup_of_a_long_log_is_flagged_after_that_is_rewritten() {
     let logs = LogDirectory::new();
     write_old_file(&logs, "job.log", OUTPUT.repeat(10_000));
     logs.copy("job.log", "job.log.1");
@@ -421,20 +410,10 @@ fn backup_of_a_long_log_adds_nothing_after_that_is_rewritten() {
     describe_ages(&logs, &catalog);
     logs.copy("job.log", ".edited");
     logs.rename(".edited", "job.log");
-    assert_eq!(list_ids(&catalog).len(), 1);
+    assert_eq!(describe_count(&catalog), "2?");
     logs.rename("job.log", "job.log.bak");
     logs.copy("job.log.bak", "job.log");
-    assert_eq!(list_ids(&catalog).len(), 1);
-}
-
-#[test]
-#[should_panic(expected = "a run is dropped as a copy")]
-fn known_issue_1296_long_equal_outputs_under_ascending_numbers_each_count() {
-    let logs = LogDirectory::new();
-    write_old_file(&logs, "job.log.1", OUTPUT.repeat(10_000));
-    logs.write("job.log.2", OUTPUT.repeat(10_000));
-    let ids = list_ids(&logs.open_catalog());
-    assert_eq!(ids.len(), 2, "a run is dropped as a copy");
+    assert_eq!(describe_count(&catalog), "3?");
 }
 
 #[test]
@@ -473,6 +452,7 @@ fn copies_of_a_long_log_count_once_also_after_its_truncation() {
     let logs = LogDirectory::new();
     logs.write("job.log", OUTPUT.repeat(10_000));
     let catalog = logs.open_catalog();
+    catalog.list();
     for name in ["job.log-20270101", "job.log-20270102"] {
         logs.append("job.log", OUTPUT);
         logs.copy("job.log", name);
@@ -492,6 +472,7 @@ fn check_edit_with_backup(is_listed_before: bool) {
     if is_listed_before {
         describe_ages(&logs, &catalog);
     }
+    logs.wait_for_settled_stamps();
     logs.copy("job.log", ".edited");
     logs.rename("job.log", "job.log.20270109");
     let backup = insitu_logfiles::Stamp::read(&logs.get_path("job.log.20270109")).unwrap();
@@ -499,16 +480,11 @@ fn check_edit_with_backup(is_listed_before: bool) {
     file.set_modified(UNIX_EPOCH + Duration::from_nanos(backup.changed as u64))
         .unwrap();
     logs.rename(".edited", "job.log");
-    assert_eq!(list_ids(&catalog).len(), 1, "the backup counts as a run");
+    assert_eq!(describe_count(&catalog), "2?", "the backup counts as a run");
 }
 
 #[test]
-fn backup_that_an_editor_makes_of_a_long_log_adds_nothing() {
+fn backup_that_an_editor_makes_is_flagged() {
     check_edit_with_backup(true);
-}
-
-#[test]
-#[should_panic(expected = "the backup counts as a run")]
-fn known_issue_1379_backup_that_precedes_the_first_listing_adds_nothing() {
     check_edit_with_backup(false);
 }

@@ -4,6 +4,7 @@ pub mod duplicates;
 pub mod far_future;
 pub mod findings;
 mod readings;
+mod repetitions;
 pub mod shared_files;
 pub mod snapshot_files;
 mod stem_services;
@@ -17,7 +18,6 @@ use crate::snapshot::stream::zone_check::describe_wrong_zone;
 use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
 use insitu_index::events::{FrameCursor, LocatedEvent, TimeRange};
-use insitu_logfiles::ReadError;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::store::SnapshotReport;
 use insitu_query::Micros;
@@ -133,26 +133,6 @@ impl NodeSnapshot {
         }
     }
 
-    /// Adds one gap for each stream in which the matches of a file may be copies of those in another.
-    fn add_possible_copies(&self) {
-        for files in (self.files).chunk_by(|left, right| left.stream_index == right.stream_index) {
-            let matched = files
-                .iter()
-                .filter(|file| file.has_matches.load(Ordering::Relaxed));
-            let mut generations = Vec::from_iter(matched.map(|file| &file.content.generation));
-            generations.sort_by_key(|generation| generation.get_start_key());
-            let mut pairs = generations.windows(2);
-            if let Some(pair) = pairs.rfind(|pair| pair[1].may_be_copy_of(pair[0])) {
-                let cause = format!(
-                    "it repeats {}, and no timestamp shows whether it is a copy or the output of another run; the lines of both count",
-                    pair[0].path.display()
-                );
-                let path = Some(pair[1].path.to_string_lossy().into_owned());
-                (self.findings.lock()).add_gap(path, Window::ALL, &ReadError::Unreadable(cause));
-            }
-        }
-    }
-
     /// Also those of reads whose callers go on without their result. Such a read may affect any event of its file.
     fn list_read_gaps(&self) -> Vec<Gap> {
         let mut findings = self.findings.lock();
@@ -166,7 +146,7 @@ impl NodeSnapshot {
 
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
         self.check_line_starts();
-        self.add_possible_copies();
+        self.report_repeated_files();
         let mut gaps = self.list_read_gaps();
         let untimed_paths: BTreeSet<&String> = self
             .files

@@ -108,6 +108,7 @@ impl Node {
             sources: vec![SourceConfig {
                 has_copies: true,
                 group: None,
+                identity: Default::default(),
                 paths,
                 service: None,
                 path_pattern: None,

@@ -205,7 +205,8 @@ fn line_that_is_written_under_a_stale_clock_moves_no_earlier_line() {
 #[test]
 fn matches_in_both_a_file_and_its_possible_copy_are_a_gap() {
     for (names, line_count, expected_gap_count) in [
-        (["a.log.1", "a.log"], 8000, 1),
+        (["a.log.1", "a.log"], 8000, 0),
+        (["a.log.1", "a.log.2"], 8000, 1),
         (["a.log.1", "old/a.log.1"], 1, 1),
         (["a.log.1", "a.log"], 1, 0),
         (["2024-03-05/a.log", "a.log"], 1, 0),
@@ -230,5 +231,62 @@ fn matches_in_both_a_file_and_its_possible_copy_are_a_gap() {
             assert_eq!(list_gaps(&*snapshot).len(), expected_gap_count, "{names:?}");
             node.wait_until_indexed();
         }
+    }
+}
+
+fn list_ambiguous_details(node: &mut Node, filter: &str, window: Window) -> Vec<String> {
+    let snapshot = node.open_snapshot();
+    search_lines(&*snapshot, filter, window);
+    let gaps = snapshot.get_report(window).gaps.into_iter();
+    let ambiguous = gaps.filter(|gap| gap.reason == insitu_model::coverage::GapReason::Ambiguous);
+    ambiguous.filter_map(|gap| gap.detail).collect()
+}
+
+fn get_hour(time: Micros) -> Window {
+    Window {
+        since: MIDNIGHT + time,
+        until: MIDNIGHT + time + HOUR,
+    }
+}
+
+#[test]
+fn only_a_match_in_the_shared_bytes_at_either_files_time_is_ambiguous() {
+    let mut node = Node::new(true);
+    write_at(&mut node, "a.log.1", "job failed\n", HOUR);
+    write_at(&mut node, "a.log.2", "job failed\njob done\n", DAY);
+    for _ in 0..2 {
+        for (filter, window, expected_count) in [
+            ("failed", Window::ALL, 1),
+            ("failed", get_hour(HOUR), 1),
+            ("failed", get_hour(DAY), 1),
+            ("failed", get_hour(5 * HOUR), 0),
+            ("done", Window::ALL, 0),
+            ("absent", Window::ALL, 0),
+        ] {
+            let details = list_ambiguous_details(&mut node, filter, window);
+            assert_eq!(details.len(), expected_count, "{filter}, {window:?}");
+            for part in ["a.log.1", "a.log.2", "`repeats"] {
+                assert!(details.iter().all(|it| it.contains(part)), "{details:?}");
+            }
+        }
+        node.wait_until_indexed();
+    }
+}
+
+#[test]
+fn match_in_a_replaced_log_is_ambiguous_at_its_old_time_too() {
+    let mut node = Node::new(true);
+    write_at(&mut node, "a.log", "job failed\n", HOUR);
+    node.open_snapshot();
+    fs::write(node.get_log_path(".edited"), "job failed\njob done\n").unwrap();
+    fs::rename(node.get_log_path(".edited"), node.get_log_path("a.log")).unwrap();
+    for (filter, window, expected_count) in [
+        ("failed", Window::ALL, 1),
+        ("failed", get_hour(HOUR), 1),
+        ("failed", get_hour(DAY), 0),
+        ("done", Window::ALL, 0),
+    ] {
+        let details = list_ambiguous_details(&mut node, filter, window);
+        assert_eq!(details.len(), expected_count, "{filter}, {window:?}");
     }
 }

@@ -372,6 +372,19 @@ fn edit_before_a_compression_is_seen_by_the_next_query() {
 }
 
 #[test]
+fn edit_of_a_large_growing_file_is_seen_by_the_next_query_with_overwrites() {
+    let node = Node::new(500_000);
+    let mut config = create_config(&node.logs, Some(node.index.clone()));
+    config.sources[0].identity.overwrites = true;
+    let store = Store::open(config, Default::default()).unwrap();
+    wait_until_indexed(&store);
+    drop(store.reopen(create_config(&node.logs, None), Default::default()));
+    redact_and_append(&node.logs.join("app.log"));
+    assert_eq!(count_matches(&store, "retrying").0, 9_999);
+}
+
+/// The assumption that a file which keeps its samples and grows was appended to.
+#[test]
 #[should_panic(expected = "the edit is not seen before its recheck")]
 fn known_issue_808_edit_of_a_large_growing_file_is_seen_by_the_next_query() {
     let node = Node::new(500_000);

@@ -49,6 +49,7 @@ pub fn create_config(logs: &Path, index: Option<IndexConfig>) -> StoreConfig {
         sources: vec![SourceConfig {
             has_copies: true,
             group: None,
+            identity: Default::default(),
             paths,
             service: None,
             path_pattern: None,

@@ -18,6 +18,8 @@ pub struct SourceReport {
     /// Files and directories that could not be listed.
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
+    /// Each with the access groups that it needs.
+    pub files_in_doubt: Vec<(PathBuf, Vec<String>)>,
     /// Each stream that another source reads instead, with that source's number.
     pub shadowed_streams: Vec<(PathBuf, usize)>,
 }
@@ -181,6 +183,13 @@ impl Display for SourceReport {
         for SkippedFile { path, cause, .. } in &self.skipped {
             let path = escape_path(path);
             writeln!(output, "  warning: {path} is not read, because {cause}")?;
+        }
+        for (path, groups) in &self.files_in_doubt {
+            let (path, groups) = (escape_path(path), groups.join(", "));
+            writeln!(
+                output,
+                "  warning: {path} may be a rotation or a copy of another group's log, so it needs the groups {groups}; set `group` on its source, also to \"default\", or add it to the `paths` of its log's source"
+            )?;
         }
         for (path, number) in &self.shadowed_streams {
             let path = escape_path(path);

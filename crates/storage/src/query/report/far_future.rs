@@ -40,6 +40,7 @@ impl NodeSnapshot {
         if included.visit.is_none() {
             self.report_undecided_matches(&included);
         }
+        self.report_repeated_matches(&included);
         if let Some((_, window)) = excluded_steps.first()
             && self.has_events_since(window.since)
         {

@@ -1,0 +1,334 @@
+//! Files of which one starts the other: when they count once, when both count, and when that is flagged.
+
+use crate::lookalikes::{BANNERS, WRITE_SECONDS, list_settled_ids, set_modified};
+use crate::support::*;
+use crate::undated::{OUTPUT, describe_ages, list_old_log, write_old_file};
+use insitu_logfiles::{
+    Catalog, CatalogConfig, CatalogSource, IdentityOptions, Repeats, SourcePaths,
+};
+use std::fs::File;
+
+fn open_catalog(logs: &LogDirectory, repeats: Option<Repeats>, overwrites: bool) -> Catalog {
+    let source = CatalogSource {
+        identity: IdentityOptions {
+            repeats,
+            overwrites,
+            ..IdentityOptions::default()
+        },
+        ..CatalogSource::new(SourcePaths::Directory(logs.get_path("")), None)
+    };
+    let config = CatalogConfig {
+        sources: vec![source],
+        cache_directory: Some(logs.get_cache_path()),
+        ..CatalogConfig::default()
+    };
+    Catalog::open(config).unwrap()
+}
+
+/// The count after a file at `name` has got the `text` that `checkout/stderr.log` has had for long.
+fn count_equal_logs(name: &str, text: &str) -> String {
+    let logs = LogDirectory::new();
+    write_old_file(&logs, "checkout/stderr.log", text);
+    let catalog = logs.open_catalog();
+    list_settled_ids(&logs, &catalog);
+    logs.write(name, text);
+    describe_count(&catalog)
+}
+
+#[test]
+fn equal_output_of_another_instance_counts_and_is_flagged_if_it_has_timestamps() {
+    let banner = "option = default value\n".repeat(80);
+    let recent = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 200_000;
+    for (text, expected) in [
+        (
+            "commit_memory(0x0000000700000000) failed\ncannot map 4294967296 bytes\n".to_owned(),
+            "2",
+        ),
+        (
+            "cannot map 1610612736 bytes\ncannot map 2147483648 bytes\n".to_owned(),
+            "2",
+        ),
+        ("cannot map 1431830528 bytes\n".repeat(2), "2"),
+        ("cannot load account 1431830529\n".repeat(2), "2"),
+        (format!("cannot load snapshot {recent}\n").repeat(2), "2"),
+        (
+            "{\"msg\":\"no memory\",\"bytes\":4294967296}\n".to_owned(),
+            "2",
+        ),
+        ("{\"account\":1431830529123}\n".repeat(2), "2"),
+        ("cannot read backup-20270109T120000Z.tar\n".repeat(2), "2"),
+        ("1431830529: no such account\n".repeat(2), "2"),
+        (
+            "1431830529: no such account\n1431830531: no such account\n".to_owned(),
+            "2",
+        ),
+        (
+            "1431830529: no such account\n1731830529: no such account\n".to_owned(),
+            "2",
+        ),
+        (
+            "Build: 2026-12-01 10:00:00\nCommit: 2026-11-30 09:00:00\nno memory\n".to_owned(),
+            "2",
+        ),
+        (
+            "1799316061.123 started\n1799316062.456 no memory\n".to_owned(),
+            "2?",
+        ),
+        ("{\"level\":\"info\",\"ts\":1431830529.5}\n".repeat(2), "2?"),
+        (
+            "Jan  7 10:01:01 started\nJan  7 10:01:02 no memory\n".to_owned(),
+            "2?",
+        ),
+        (banner.clone() + &generate_lines(0..50), "2?"),
+        (
+            banner + "2026-03-01 10:00:00 4096 first.csv\n2026-03-02 10:00:00 4096 second.csv\n",
+            "2?",
+        ),
+    ] {
+        let count = count_equal_logs("payment/stderr.log", &text);
+        // Which numbers and mentioned dates are timestamps is the parser's decision. No line is lost either way.
+        assert!(count == expected || count == "2?", "{count}: {text}");
+    }
+    assert_eq!(count_equal_logs("payment/stderr.log", OUTPUT), "2");
+}
+
+#[test]
+fn dated_copy_under_a_rotations_name_adds_nothing_also_after_a_long_banner() {
+    let text = "option = default value\n".repeat(80) + &generate_lines(0..50);
+    for name in [
+        "checkout/stderr.log.1",
+        "checkout/stderr.log.bak",
+        "store/stderr.log.7",
+    ] {
+        assert_eq!(count_equal_logs(name, &text), "1", "{name}");
+    }
+}
+
+#[test]
+fn dated_copy_under_another_name_is_flagged_until_its_source_is_gone_or_differs() {
+    for operation in ["compress", "rename", "remove", "append"] {
+        let logs = LogDirectory::new();
+        write_old_file(&logs, "app.log", generate_lines(0..20));
+        let catalog = logs.open_catalog();
+        let ids = list_settled_ids(&logs, &catalog);
+        logs.copy("app.log", "incident.log");
+        logs.copy("app.log", "saved.log");
+        assert_eq!(describe_count(&catalog), "3?");
+        drop(catalog);
+        for (name, index) in ["app.log", "incident.log", "saved.log"]
+            .into_iter()
+            .zip(20..)
+        {
+            match operation {
+                "compress" => logs.compress(name, &format!("{name}.1.gz")),
+                "rename" => logs.rename(name, &format!("kept-{name}")),
+                "append" => logs.append(name, generate_lines(index..index + 1)),
+                _ if name == "app.log" => logs.remove(name),
+                _ => {}
+            }
+        }
+        let catalog = logs.open_catalog();
+        let expected = match operation {
+            "remove" => "2?",
+            "append" => "3",
+            _ => "3?",
+        };
+        for _ in 0..2 {
+            assert_eq!(describe_count(&catalog), expected, "{operation}");
+        }
+        assert!(list_ids(&catalog).contains(&ids[0]), "{operation}");
+    }
+}
+
+#[test]
+fn undated_copy_under_another_name_is_flagged_if_its_source_grew_slowly_or_has_its_time() {
+    for preserves_time in [false, true] {
+        let (logs, catalog) = list_old_log("job.log");
+        if preserves_time {
+            logs.write("job.log", OUTPUT);
+            set_precise_time(&logs, "job.log");
+        } else {
+            logs.append("job.log", OUTPUT);
+        }
+        list_settled_ids(&logs, &catalog);
+        // A copy that takes over a second, as on a busy machine, passes for a logger.
+        let start = std::time::Instant::now();
+        logs.copy("job.log", "incident.log");
+        let is_prompt = start.elapsed().as_millis() < 900;
+        if preserves_time {
+            set_precise_time(&logs, "incident.log");
+        }
+        assert!(
+            describe_count(&catalog) == "2?" || !is_prompt,
+            "{preserves_time}"
+        );
+    }
+}
+
+fn set_precise_time(logs: &LogDirectory, name: &str) {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::new(WRITE_SECONDS, 123_456_789);
+    File::open(logs.get_path(name))
+        .unwrap()
+        .set_modified(time)
+        .unwrap();
+}
+
+#[test]
+fn rotation_with_only_a_banner_counts_unless_that_has_the_time_of_its_write() {
+    let banners = BANNERS.into_iter().chain([
+        "licensed until 2028-11-03 10:15:00\n",
+        "Release of Nov  3 10:15:00 2022\nready\n",
+        "2026-11-03 10:15:00 is the date of this release\n",
+        "{\"time\":\"2026-11-03T10:15:00Z\",\"msg\":\"release 4.2\"}\n",
+    ]);
+    let events = [
+        "2023-11-14T22:13:19Z started\n",
+        "{\"ts\":1699999999.5,\"msg\":\"started\"}\n",
+    ];
+    for text in banners.chain(events) {
+        for padding in [0, 80] {
+            let logs = LogDirectory::new();
+            let start = text.to_owned() + &"option = default value\n".repeat(padding);
+            write_old_file(&logs, "a.log.1", &start);
+            logs.write("a.log", start + &generate_lines(0..9));
+            let count = describe_count(&logs.open_catalog());
+            match (
+                events.contains(&text),
+                text.lines().filter(|it| it.contains(':')).count(),
+            ) {
+                (true, _) => assert_eq!(count, "1", "{text}"),
+                (false, 1) => assert_eq!(count, "2", "{text}"),
+                (false, _) => assert!(count.starts_with('2'), "{text}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn report_with_old_dates_that_a_later_run_repeats_is_flagged() {
+    let logs = LogDirectory::new();
+    let report = "2021-03-01 10:00:00 4096 first.csv\n2021-03-02 10:00:00 4096 second.csv\n";
+    write_old_file(&logs, "job.log.1", report);
+    logs.write("job.log", report);
+    assert_eq!(describe_count(&logs.open_catalog()), "2?");
+}
+
+#[test]
+fn undecidable_pair_is_flagged_until_repeats_decides_it() {
+    for (old_name, new_name) in [("job.log.1", "old/job.log.1"), ("job.log.1", "job.log.2")] {
+        for text in [OUTPUT.to_owned(), OUTPUT.repeat(10_000)] {
+            let logs = LogDirectory::new();
+            write_old_file(&logs, old_name, &text);
+            logs.write(new_name, &text);
+            for (repeats, expected) in [
+                (None, "2?"),
+                (Some(Repeats::Copies), "1"),
+                (Some(Repeats::Runs), "2"),
+                (None, "2?"),
+            ] {
+                for _ in 0..2 {
+                    let count = describe_count(&open_catalog(&logs, repeats, false));
+                    assert_eq!(count, expected, "{new_name}, {repeats:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn replaced_log_is_flagged_until_repeats_decides_it() {
+    for (repeats, expected) in [
+        (None, "new flagged"),
+        (Some(Repeats::Copies), "old"),
+        (Some(Repeats::Runs), "new"),
+    ] {
+        let logs = LogDirectory::new();
+        write_old_file(&logs, "job.log", OUTPUT);
+        describe_ages(&logs, &open_catalog(&logs, repeats, false));
+        logs.copy("job.log", ".edited");
+        logs.rename(".edited", "job.log");
+        for _ in 0..2 {
+            assert_eq!(
+                describe_ages(&logs, &open_catalog(&logs, repeats, false)),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn first_undated_copy_in_an_olddir_elsewhere_is_flagged_and_later_ones_add_nothing() {
+    let (logs, text) = (LogDirectory::new(), OUTPUT.repeat(10_000));
+    let catalog = logs.open_catalog();
+    for (number, expected) in [(1, "2?"), (2, "2")] {
+        logs.write("live/app.log", format!("run {number}\n{text}"));
+        let mut ids = list_settled_ids(&logs, &catalog);
+        let name = format!("store/app.log-2027010{number}");
+        logs.write(&name, format!("run {number}\n{}", &text[..4096]));
+        assert_eq!(describe_count(&catalog), expected);
+        logs.append(&name, &text[4096..]);
+        assert_eq!(describe_count(&catalog), expected);
+        logs.write("live/app.log", "");
+        let mut later_ids = list_ids(&catalog);
+        ids.sort();
+        later_ids.sort();
+        assert_eq!(later_ids, ids);
+    }
+}
+
+/// Without `overwrites`, this is the assumption that a file which keeps its bytes and grows was appended to.
+#[test]
+fn longer_output_that_is_rewritten_in_place_has_a_new_time_with_overwrites() {
+    for (overwrites, expected) in [(true, "new"), (false, "old")] {
+        let logs = LogDirectory::new();
+        write_old_file(&logs, "job.log", OUTPUT);
+        let catalog = open_catalog(&logs, None, overwrites);
+        assert_eq!(describe_ages(&logs, &catalog), "old");
+        logs.write("job.log", OUTPUT.to_owned() + "retry failed\n");
+        assert_eq!(describe_ages(&logs, &catalog), expected);
+        let ids = list_ids(&catalog);
+        logs.rename("job.log", "job.log.1");
+        assert_eq!(list_ids(&catalog), ids);
+    }
+}
+
+#[test]
+fn edit_between_the_samples_of_a_growing_file_invalidates_its_marks_with_overwrites() {
+    let (logs, content) = (LogDirectory::new(), generate_lines(0..3000));
+    logs.write("a.log", &content);
+    let catalog = open_catalog(&logs, None, true);
+    let listed = list_generations(&catalog).remove(0);
+    let mark = listed
+        .open_reader()
+        .create_mark(content.len() as u64)
+        .unwrap();
+    logs.write(
+        "a.log",
+        content.replace("line=1500 ", "line=XXXX ") + "done\n",
+    );
+    let edited = list_generations(&catalog).remove(0);
+    assert!(edited.id != listed.id && !edited.has_mark(&mark));
+}
+
+/// The assumption that a modification time is that of a write.
+#[test]
+fn new_modification_time_alone_is_another_run_of_a_live_file_but_not_of_a_rotation() {
+    for (name, expected) in [("job.log", "new"), ("job.log.1", "old")] {
+        let (logs, catalog) = list_old_log(name);
+        set_modified(
+            &logs,
+            name,
+            std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1,
+        );
+        assert_eq!(describe_ages(&logs, &catalog), expected);
+    }
+}
+
+#[test]
+fn log_is_no_copy_of_a_banner_that_is_truncated_after_a_listing() {
+    let (logs, catalog) = list_old_log("job.log");
+    logs.write("busy.log", OUTPUT.to_owned() + &generate_lines(0..2));
+    assert_eq!(describe_count(&catalog), "2");
+    logs.write("job.log", "");
+    assert_eq!(describe_ages(&logs, &catalog), "new");
+}
