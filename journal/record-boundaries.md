@@ -49,3 +49,13 @@ every interleaving of two records, in both envelopes.
 
 The first attempt took every inner record without a level and with another time for a payload. Two older tests showed a logger without levels
 whose output waits in a buffer for minutes. So it takes another day, or the name of an event in place of a message.
+
+## Cost
+
+Instructions of the read loop on the samples, by callgrind, against the commit before these changes:
+
+| Step | Change |
+| --- | --- |
+| The first version | +4.3%. Searching each line for a stack frame was most of it: Kafka ends every line in `)` |
+| Deciding by the line's end whether to search | -1.1% |
+| Parsing a first line's header once instead of twice, and building the tables' masks by row instead of by byte | -6.5% |

@@ -35,6 +35,7 @@ use crate::time::suffix::SuffixRules;
 use crate::time::timestamp::{MICROS_PER_SECOND, Timestamp};
 use crate::{Format, Level, Micros};
 use bumpalo::Bump;
+use std::cell::LazyCell;
 use std::sync::{Arc, LazyLock};
 
 /// How much of an event's first line is kept for comparisons with later lines.
@@ -384,6 +385,11 @@ fn is_object_context(line: &[u8]) -> bool {
     matches!(line[end..], [b':', b' ', b'<', .., b'>'])
 }
 
+/// Whether `line` starts as a JSON or logfmt record does.
+fn is_structured(line: &[u8]) -> bool {
+    line.starts_with(b"{") || logfmt::find_first_key(line).is_some()
+}
+
 fn measure_indent(line: &[u8]) -> usize {
     skip_while(line, 0, is_blank)
 }
@@ -433,6 +439,8 @@ impl<'a> Trial<'a> {
         let (mut time_start, mut header_time, mut has_value_time) = (None, None, false);
         let spaced_head = replace_unicode_spaces(head, self.arena).unwrap_or(head);
         let is_pattern_match = self.matches_pattern(head);
+        let rules = self.file.header_rules;
+        let header = LazyCell::new(|| Header::parse(spaced_head, rules));
         let mut awaits_second_line = head.starts_with(BLOCK_STARTS[0].as_bytes());
         let kind = match head.trim_ascii() {
             _ if is_pattern_match => HeadKind::Timestamped {
@@ -456,36 +464,37 @@ impl<'a> Trial<'a> {
             _ if self.is_listed_start(head) => HeadKind::Timestamped {
                 is_time_leading: true,
             },
-            _ => match Header::parse(spaced_head, self.file.header_rules) {
+            _ => match &*header {
                 // A banner's date says nothing about the timestamps of the lines below it.
                 Header { time: Some(_), .. } if matches!(head[0], b'#' | b'=' | b'-' | b'*') => {
                     HeadKind::Timestamped {
                         is_time_leading: false,
                     }
                 }
-                header @ Header {
-                    time: Some(_),
-                    is_time_leading,
-                    ..
-                } => {
+                header @ Header { time: Some(_), .. } => {
                     time_start = header.time.as_ref().map(|(_, range)| range.start);
-                    header_time = time_prefix::find_header_time(spaced_head, &header);
+                    header_time = time_prefix::find_header_time(spaced_head, header);
                     has_value_time =
-                        PrefixedLine::new(spaced_head, &header).is_some_and(|line| line.is_value());
+                        PrefixedLine::new(spaced_head, header).is_some_and(|line| line.is_value());
                     // A name such as `web-1` is no word, but the next line's name may be one.
                     let follows_name = !header.is_level_leading
                         && head[0].is_ascii_alphabetic()
                         && time_start == Some(find_any(head, 0, [b' ']) + 1);
-                    let is_time_leading = is_time_leading && !follows_name;
+                    let is_time_leading = header.is_time_leading && !follows_name;
                     awaits_second_line = header.awaits_level(spaced_head);
                     HeadKind::Timestamped { is_time_leading }
                 }
                 _ => HeadKind::Other,
             },
         };
-        let is_crash = kind == HeadKind::Other && self.is_crash_head(head);
+        let level = match is_structured(head) {
+            true => self.find_level(head),
+            false => header.level.map(|(level, _)| level),
+        };
+        let is_crash = kind == HeadKind::Other
+            && level.is_none_or(|level| level >= Level::Error)
+            && self.is_crash_head(head);
         let is_in_trace = is_crash || stack_trace::is_trace_start(head);
-        let level = self.find_level(head);
         let announces_body =
             matches!(kind, HeadKind::Timestamped { .. }) && head.trim_ascii_end().ends_with(b":");
         MultilineState {
@@ -505,7 +514,7 @@ impl<'a> Trial<'a> {
             is_in_trace,
             has_timestamp: matches!(kind, HeadKind::Timestamped { .. }),
             has_frame: stack_trace::is_any_frame(head),
-            has_whole_message: head.starts_with(b"{") || logfmt::find_first_key(head).is_some(),
+            has_whole_message: is_structured(head),
             has_line_times: false,
             has_exception: is_in_trace || stack_trace::mentions_exception(head),
             has_python_traceback: head == TRACEBACK.as_bytes(),
@@ -526,7 +535,7 @@ impl<'a> Trial<'a> {
     }
 
     fn find_level(&mut self, line: &[u8]) -> Option<Level> {
-        if !line.starts_with(b"{") && logfmt::find_first_key(line).is_none() {
+        if !is_structured(line) {
             return self.parse_header(line).level.map(|(level, _)| level);
         }
         let mut record = Record::new(self.arena, self.names);

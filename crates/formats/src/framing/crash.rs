@@ -10,6 +10,7 @@ use bumpalo::Bump;
 
 /// The level of the report that starts with `line`. Such a report is no part of the event before it.
 pub fn find_report_level(line: &[u8], arena: &Bump) -> Option<Level> {
+    let line = line.trim_ascii_end();
     CRASH_ROWS.find_level(line, arena).or_else(|| {
         let is_crash = match line.last()? {
             b'0'..=b'9' => is_script_location(line),
@@ -38,6 +39,7 @@ pub fn find_message_level(line: &[u8], arena: &Bump) -> Option<Level> {
 
 /// Whether the line after `head`, which starts a report, belongs to it in any form: a panic's message, or source code.
 pub fn has_second_line(head: &[u8]) -> bool {
+    let head = head.trim_ascii_end();
     head.ends_with(b":") || is_script_location(head)
 }
 

@@ -56,16 +56,20 @@ pub fn has_exception_after_header(line: &[u8]) -> bool {
 /// Whether the message of `line` is a stack frame, which has a header of its own.
 #[inline]
 pub fn is_frame_with_header(line: &[u8], rules: HeaderRules) -> bool {
-    let start = match may_open(line) {
-        true => {
-            find_sequence(line, *b"at ").filter(|&start| is_call(line[start..].trim_ascii_end()))
+    let is_call_end = || match line.trim_ascii_end() {
+        // A group after a space is a location, which ends in a number. Some loggers end each line with their name.
+        [text @ .., last, b')'] if !last.is_ascii_digit() => {
+            memchr::memrchr2(b'(', b' ', text).is_some_and(|index| !text[..=index].ends_with(b" ("))
         }
-        false => None,
+        _ => may_open(line),
     };
-    let start = start.or_else(|| {
-        find_sequence(line, *b"File \"")
-            .filter(|&start| find_sequence(&line[start..], *b"\", line ").is_some())
-    });
+    let start = if is_call_end() {
+        find_sequence(line, *b"at ").filter(|&start| is_call(line[start..].trim_ascii_end()))
+    } else {
+        let function =
+            memchr::memrchr(b' ', line).filter(|&space| line[..space].ends_with(b", in"));
+        function.and_then(|_| find_sequence(line, *b"File \""))
+    };
     start.is_some_and(|start| is_indented_header(&line[..start], rules))
 }
 

@@ -120,17 +120,18 @@ pub fn is_trace_line(line: &[u8]) -> bool {
         let name = line.split(|&byte| byte == b'(').next().unwrap_or(line);
         name.contains(&b'.') && !name.contains(&b' ') && line[0].is_ascii_lowercase()
     };
-    // Go prints the registers as `rax    0x0`.
-    let is_register = || {
+    // Go prints the registers as `rax    0x0`, and Node its native frames as `10: 0xee8300 name`.
+    let has_address = || {
         let rest = &line[skip_while(line, 0, |byte| byte.is_ascii_alphanumeric())..];
         let value = rest.trim_ascii_start().strip_prefix(b"0x");
         value.is_some_and(|digits| digits.iter().all(u8::is_ascii_hexdigit))
+            || line[0].is_ascii_digit() && rest.starts_with(b": 0x")
     };
     line.first().is_none_or(|&byte| is_blank(byte))
         || starts_with_any(line, &TRACE_LINES)
         || find_type_name(line).is_some_and(is_class)
         || is_function()
-        || is_register()
+        || has_address()
 }
 
 /// A cheap test that is true whenever [`PrefixedTraceback::open`] may accept `head` or `line`.

@@ -180,8 +180,10 @@ impl TimePrefixes {
 #[inline]
 pub fn may_be_continuation(record: &mut Record<'_>, file: &FileLayout, line: &[u8]) -> bool {
     let has_prefix = || {
-        (record.get_field(Role::Time))
-            .is_some_and(|time| time.name.is_empty() && time.value.as_ptr() != line.as_ptr())
+        (record.get_field(Role::Time)).is_some_and(|time| {
+            time.name.is_empty()
+                && time.value.as_ptr() != line.strip_prefix(b"[").unwrap_or(line).as_ptr()
+        })
     };
     if !(file.time_prefixes.are_unusual && is_unknown_layout(record) && has_prefix()) {
         return false;

@@ -36,6 +36,7 @@ pub const CRASH_ROWS: &[Row] = &[
     create_level_row(Fatal, "Stack overflow. {:end}"),
     // Node.
     create_level_row(Fatal, "<--- Last few GCs"),
+    create_level_row(Fatal, "FATAL ERROR:"),
     // PHP.
     create_level_row(Fatal, "PHP Fatal error:"),
     create_level_row(Fatal, "PHP Parse error:"),

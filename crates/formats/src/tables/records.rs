@@ -99,7 +99,7 @@ pub const TRACE_STARTS: [&str; 6] = [
 ];
 
 /// Lines that continue a stack trace or a crash report of Python, Go, .NET, Rust or Node.
-pub const TRACE_LINES: [&str; 16] = [
+pub const TRACE_LINES: [&str; 17] = [
     CHAIN_LINES[0],
     CHAIN_LINES[1],
     "created by ",
@@ -116,6 +116,7 @@ pub const TRACE_LINES: [&str; 16] = [
     "^",
     "Emitted 'error' event ",
     "Node.js v",
+    "----- Native stack trace",
 ];
 
 /// The last function of a stack that Go's pkg/errors prints.

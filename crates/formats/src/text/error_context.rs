@@ -28,7 +28,7 @@ fn add_labelled_values<'a>(record: &mut Record<'a>, message: &'a [u8]) {
     let Some(start) = memmem::find(message, CONTEXT_LABELS[0].0.as_bytes()) else {
         return;
     };
-    let mut rest = &message[start..];
+    let mut rest = message[start..].trim_ascii_end();
     for (label, name) in CONTEXT_LABELS {
         let Some(text) = rest.strip_prefix(label.as_bytes()) else {
             continue;

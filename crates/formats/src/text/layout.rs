@@ -40,17 +40,20 @@ impl RowSet {
             .iter()
             .map(|row| (row, Template::compile(row.columns)))
             .collect();
-        let create_masks = |accepts: fn(&Template, u8) -> bool| {
-            std::array::from_fn(|byte| {
-                rows.iter().rev().fold(0, |mask, (_, template)| {
-                    mask << 1 | u64::from(accepts(template, byte as u8))
-                })
-            })
-        };
+        let (mut first_byte_masks, mut last_byte_masks) = ([0; 256], [0; 256]);
+        for (index, (_, template)) in rows.iter().enumerate() {
+            template.visit_first_bytes(|byte| first_byte_masks[usize::from(byte)] |= 1 << index);
+            match template.get_first_word_end() {
+                Some(byte) => last_byte_masks[usize::from(byte)] |= 1 << index,
+                None => last_byte_masks
+                    .iter_mut()
+                    .for_each(|mask| *mask |= 1 << index),
+            }
+        }
         RowSet {
-            first_byte_masks: create_masks(Template::may_start_with),
-            last_byte_masks: create_masks(Template::may_end_first_word_with),
             rows,
+            first_byte_masks,
+            last_byte_masks,
         }
     }
 

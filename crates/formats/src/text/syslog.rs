@@ -119,6 +119,19 @@ impl<'a> SyslogHeader<'a> {
 /// Whether most of the dated `lines` have a host and a tag, although some of those could also start a sentence. Two
 /// lines must have the same host, and that must be no plain word or have a line that is no sentence.
 pub fn has_tagged_lines(lines: &[&[u8]], rules: HeaderRules) -> bool {
+    // Only a timestamp with an offset such as `+01:00` or `-0500` leaves a header in doubt.
+    let has_offset = |line: &&[u8]| {
+        let start = &line[..line.len().min(DAEMON_TIME_LENGTH + 8)];
+        memchr::memchr2_iter(b'+', b'-', start).any(|index| {
+            matches!(
+                start[index + 1..],
+                [_, _, b':', _, _, b' ', ..] | [_, _, b'0'..=b'9', _, b' ', ..]
+            )
+        })
+    };
+    if !lines.iter().any(has_offset) {
+        return false;
+    }
     let lenient_rules = HeaderRules {
         has_syslog_tags: true,
         ..rules

@@ -244,26 +244,28 @@ impl Template {
         }
     }
 
-    /// Whether a match can start with `byte`.
-    pub fn may_start_with(&self, byte: u8) -> bool {
-        let may_start = |column: &Column| match (column.prefix.first(), column.slots.first()) {
-            (Some(&first), _) => first == byte,
-            (None, slot) => slot.is_some_and(|slot| slot.class.may_start_with(byte)),
-        };
-        let required = self.columns.iter().position(|column| !column.is_optional);
-        required.is_none_or(|required| self.columns[..=required].iter().any(may_start))
+    /// Passes each byte with which a match can start to `visit`.
+    pub fn visit_first_bytes(&self, mut visit: impl FnMut(u8)) {
+        for column in &self.columns {
+            match (column.prefix.first(), column.slots.first()) {
+                (Some(&first), _) => visit(first),
+                (None, slot) => (0..=u8::MAX)
+                    .filter(|&byte| slot.is_some_and(|slot| slot.class.may_start_with(byte)))
+                    .for_each(&mut visit),
+            }
+            if !column.is_optional {
+                return;
+            }
+        }
+        (0..=u8::MAX).for_each(visit)
     }
 
-    /// Whether the first word of a match can end with `byte`.
-    pub fn may_end_first_word_with(&self, byte: u8) -> bool {
+    /// The last byte of the first word of every match, if it is fixed.
+    pub fn get_first_word_end(&self) -> Option<u8> {
         let is_word = |column: &&Column| {
             !column.is_optional && column.slots.iter().all(|slot| slot.class != Class::Span)
         };
-        self.columns
-            .first()
-            .filter(is_word)
-            .and_then(|column| column.last_byte)
-            .is_none_or(|last| last == byte)
+        self.columns.first().filter(is_word)?.last_byte
     }
 
     /// Matches the columns from `start` on, and returns their end. After a mismatch, `captures` is as before.

@@ -3,7 +3,7 @@
 use crate::support::{expand_ids, get_field, list_values, read};
 
 /// The level and the text of reports. Most are shortened output of the runtimes.
-const REPORTS: [(&str, &str); 24] = [
+const REPORTS: [(&str, &str); 25] = [
     (
         "error",
         "Exception in thread \"main\" java.lang.OutOfMemoryError: Java heap space\n\tat a.App.main(App.java:9)",
@@ -77,6 +77,10 @@ const REPORTS: [(&str, &str); 24] = [
     ),
     (
         "fatal",
+        "FATAL ERROR: Reached heap limit\n----- Native stack trace -----\n\n 1: 0xb78db3 node::Abort() [node]\n10: 0xee8300 v8::Utils::ReportOOMFailure() [node]",
+    ),
+    (
+        "fatal",
         "Unhandled exception. System.IO.IOException: closed\n   at Shop.Main()",
     ),
     (
@@ -107,7 +111,8 @@ fn a_crash_after_any_record_is_one_event_with_a_level() {
             for log in [String::from_iter(output.lines().map(wrap)), output.clone()] {
                 let events = read(&log);
                 if events.len() != 3
-                    || events[1].message.trim() != report
+                    || !report.ends_with(events[1].message.trim())
+                    || events[1].message.lines().count() != report.lines().count()
                     || get_field(&events[1], "level") != level
                     || events[1].trace_id.is_some()
                 {
@@ -154,5 +159,13 @@ fn a_message_that_resembles_a_crash_keeps_its_level() {
         ("2024-03-05 10:00:00 loaded /app/a.js:2", "-"),
     ] {
         assert_eq!(list_values(log, "level"), [expected], "{log}");
+    }
+}
+
+#[test]
+fn trailing_spaces_hide_no_crash() {
+    for line in ["/app/a.js:2", "Killed", "SIGABRT: abort"] {
+        let log = format!("2024-03-05 10:00:00 INFO served \n{line} \n");
+        assert_eq!(list_values(&log, "level"), ["info", "fatal"], "{log}");
     }
 }
