@@ -10,4 +10,8 @@
 
 **Second fix.** Beside a span ID, a `parentId` of 13 to 15 hex digits with a letter is the parent. So is the span in `req.headers.traceparent` or `http_traceparent`, which a server has received, if the trace is the same and the span is another. Test: `a_received_traceparent_or_an_unpadded_id_is_the_parent`.
 
-**Partly open.** Under any other name, the header that a server received and the one that a client sends give the same record. The second names a child, so taking it would reverse a right order. Test: `known_issue_1309_traceparent_beside_a_trace_id_supplies_no_parent`.
+**Third fix.** Under any other name, the header that a server received and the one that a client sends give the same record. The second names a child, so taking it would reverse a right order. A node cannot tell whether it matters,
+and flagging every such line would flag ordinary request logs. So the client, which has the stitched trace, adds an `ambiguous` gap if the named span starts later on another node and does not name this span as its parent.
+It finds the header in the line's text, so the format of lines is unchanged. Test: `a_traceparent_is_a_gap_if_its_span_starts_later_on_another_node`.
+
+A sent header whose child precedes its caller only by clock skew is not flagged: that is the same order as that of an ordinary received header, and no log has named either span a parent.

@@ -34,6 +34,11 @@ traces, so a join on owners in a mixed fleet leaves out the nodes with candidate
 
 **Cost.** One request can count as two possible matches. A query by service reads every row of a file whose lines all have an undecided service.
 
+## Certainty beside a gap
+
+Other gaps only hide events, so a match of the rest stays certain. An `ambiguous` gap is different: the result has its events, under a reading that may be wrong. Making every match of the fleet `possible` would
+lose too much. So a node names the log and the window of each such gap, and only traces with an event there lose their certainty. A number that a comparison has skipped is in no result, and costs none.
+
 ## Wrong guesses
 
 - The event before an undecided boundary seemed to be in the same block nearly always. A file's last frame is a range of its own, so every query of a file that ended with such a line had a gap. The scan now starts one range earlier.

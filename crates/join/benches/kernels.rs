@@ -95,6 +95,7 @@ fn measure_join(
         deleted_times: &[],
         has_gaps: false,
         copies: Default::default(),
+        ambiguous_logs: &[],
         clocks: &clocks,
     };
     let histogram = AggregateSpec {

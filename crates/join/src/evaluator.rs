@@ -7,6 +7,7 @@ use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
 use insitu_model::record::Certainty;
+use insitu_model::store::get_log_id;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
@@ -50,6 +51,8 @@ pub struct MatchContext<'a> {
     pub deleted_times: &'a [Window],
     pub clocks: &'a Clocks,
     pub copies: CopyEvidence<'a>,
+    /// By node and log ID, in increasing order: the times of the events that may match other steps than they seem to.
+    pub ambiguous_logs: &'a [((u32, u32), Window)],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,6 +125,8 @@ pub(crate) enum Outcome {
     PossibleCopies,
     /// One of the trace's events may be in another trace, or may link other events to it.
     UndecidedIds,
+    /// One of the trace's events is in an `ambiguous` gap.
+    AmbiguousEvent,
     /// The events, by index, on which a test passes only under the best error.
     UncertainPair(u32, u32),
     /// The search reached its step limit, so the trace may not match at all.
@@ -159,6 +164,7 @@ impl Outcome {
                 "events within 500 ms in two files may be one record; if no file repeats another, set `has_copies = false`".into()
             }
             Outcome::UndecidedIds => "an event has several candidates for its trace or request ID".into(),
+            Outcome::AmbiguousEvent => "an event lies in an ambiguous gap".into(),
             Outcome::Undecided => "too many combinations of events to test them all".into(),
             Outcome::UncertainPair(first, second) => {
                 describe_pair(&events[first as usize], &events[second as usize], clocks)
@@ -221,8 +227,8 @@ pub(crate) struct Evaluator<'a> {
     positive_steps: StepMask,
     /// See [`Pattern::get_undecided_mask`].
     undecided_mask: StepMask,
-    /// The trace that is being evaluated has an event of that step.
-    has_undecided_ids: bool,
+    /// The trace that is being evaluated has an event that may not be what it seems, so no negation excludes it.
+    is_in_doubt: bool,
     max_skew: Micros,
     has_lagging_clock: bool,
     /// The clocks without their measurements.
@@ -245,7 +251,7 @@ impl<'a> Evaluator<'a> {
             context,
             positive_steps,
             undecided_mask: context.pattern.get_undecided_mask(),
-            has_undecided_ids: false,
+            is_in_doubt: false,
             max_skew: context.clocks.get_max_skew(),
             has_lagging_clock: context.clocks.has_lagging_clock(),
             bound: Clocks {
@@ -270,11 +276,11 @@ impl<'a> Evaluator<'a> {
         self.witness.clear();
         let is_settled = match_time <= self.context.settled_until
             && (!self.has_lagging_clock || self.is_settled_with_lag(events));
-        self.has_undecided_ids =
-            (events.iter()).any(|event| event.steps & self.undecided_mask != 0);
+        let doubt = self.find_doubt(events);
+        self.is_in_doubt = doubt.is_some();
         let outcome = self.evaluate_expression(&self.context.pattern.root, events, is_settled)?;
-        if self.has_undecided_ids && outcome != Outcome::Undecided {
-            return Some((Outcome::UndecidedIds, match_time));
+        if let Some(doubt) = doubt.filter(|_| outcome != Outcome::Undecided) {
+            return Some((doubt, match_time));
         }
         if outcome == Outcome::Certain
             && (self.has_unpaired_duration || events.iter().any(|event| event.is_unpaired))
@@ -282,6 +288,20 @@ impl<'a> Evaluator<'a> {
             return Some((Outcome::UnpairedRequest, match_time));
         }
         Some((outcome, match_time))
+    }
+
+    #[inline(always)]
+    fn find_doubt(&self, events: &[TraceEvent]) -> Option<Outcome> {
+        let logs = self.context.ambiguous_logs;
+        let is_ambiguous = |event: &TraceEvent| {
+            let index =
+                logs.binary_search_by_key(&(event.node, get_log_id(event.stream)), |log| log.0);
+            index.is_ok_and(|index| logs[index].1.contains(event.time))
+        };
+        if (events.iter()).any(|event| event.steps & self.undecided_mask != 0) {
+            return Some(Outcome::UndecidedIds);
+        }
+        (!logs.is_empty() && events.iter().any(is_ambiguous)).then_some(Outcome::AmbiguousEvent)
     }
 
     #[inline]
@@ -421,7 +441,7 @@ impl<'a> Evaluator<'a> {
             }
             Expression::AndNot(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;
-                if self.has_undecided_ids {
+                if self.is_in_doubt {
                     return Some(left);
                 }
                 let witness_length = self.witness.len();

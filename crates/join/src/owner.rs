@@ -167,7 +167,8 @@ impl<'a> Joiner<'a> {
             context,
             work: request.work,
             evaluator: Evaluator::new(context),
-            column_search: ColumnSearch::new(context.pattern),
+            column_search: ColumnSearch::new(context.pattern)
+                .filter(|_| context.ambiguous_logs.is_empty()),
             collector: Collector::new(request),
             facts: FactSpec::new(context.pattern, request.aggregate),
             pattern_steps: !StepMask::MAX.unbounded_shl(context.pattern.steps.len() as u32)

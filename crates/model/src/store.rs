@@ -481,6 +481,8 @@ pub struct SnapshotReport {
     pub assumed: Vec<String>,
     /// The `ambiguous` gaps are about values, and do not change which events a timeline has.
     pub has_only_ambiguous_values: bool,
+    /// The [log ID](get_log_id) and the window of each `ambiguous` gap whose events a result may have wrongly.
+    pub ambiguous_logs: Vec<(u32, Window)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -321,6 +321,7 @@ mod tests {
                 },
                 copy_free_nodes: Vec::new(),
                 logs_with_copies: Vec::new(),
+                ambiguous_logs: Vec::new(),
             },
             is_whole: false,
             deleted_times: Vec::new(),

@@ -75,6 +75,8 @@ struct NodeState {
     gaps: Vec<Gap>,
     /// Some ambiguous gap may change which events a timeline has.
     has_ambiguous_events: bool,
+    /// By log ID, from the reports before the count was frozen.
+    ambiguous_logs: BTreeMap<u32, Window>,
     /// Those of the records from earlier coordinators.
     earlier_gaps: Vec<Gap>,
     assumed: BTreeSet<String>,
@@ -380,6 +382,11 @@ impl Manifest {
         let state = &mut self.nodes[node as usize];
         state.has_ambiguous_events |= !report.store.has_only_ambiguous_values
             && (report.store.gaps.iter()).any(|gap| gap.reason == GapReason::Ambiguous);
+        for &(log, window) in (report.store.ambiguous_logs.iter()).filter(|_| !self.is_count_frozen)
+        {
+            let known = state.ambiguous_logs.entry(log).or_insert(window);
+            *known = known.unite(window);
+        }
         state.add_reported_gaps(report.store.gaps, round);
         state.assumed.extend(report.store.assumed);
         for notice in report.store.notices {
@@ -490,6 +497,16 @@ impl Manifest {
             && has_doubtful_matches
             && !self.has_hidden_tuples
             && self.has_tuple_gaps()
+    }
+
+    /// See [`insitu_join::MatchContext::ambiguous_logs`].
+    pub fn list_ambiguous_logs(&self) -> Vec<((NodeIndex, u32), Window)> {
+        let list_logs = |(node, state): (NodeIndex, &NodeState)| {
+            Vec::from_iter(
+                (state.ambiguous_logs.iter()).map(|(&log, &window)| ((node, log), window)),
+            )
+        };
+        (0..).zip(&self.nodes).flat_map(list_logs).collect()
     }
 
     /// Whether every loss and gap came after the matches were counted, or is on a node that can have none.

@@ -282,12 +282,13 @@ impl<'a> Record<'a> {
                 && let Some(carrier) = Carrier::parse_traceparent(field.value)
             {
                 self.depends_on_digits = true;
+                let parent = (carrier.parent_span_id).and_then(|id| spell_id(id, self.arena));
+                let trim_zeros =
+                    |id: &'a [u8]| &id[id.iter().take_while(|&&byte| byte == b'0').count()..];
                 if Some(carrier.trace_id) == self.canonical.trace_id
-                    && carrier.parent_span_id != self.canonical.span_id
+                    && parent.map(trim_zeros) != self.canonical.span_id.map(trim_zeros)
                 {
-                    self.canonical.parent_span_id = carrier
-                        .parent_span_id
-                        .and_then(|id| spell_id(id, self.arena));
+                    self.canonical.parent_span_id = parent;
                 }
             }
         }

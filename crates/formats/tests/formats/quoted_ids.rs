@@ -87,10 +87,13 @@ fn a_parent_id_may_be_a_traceparent() {
 }
 
 #[test]
-#[should_panic(expected = "left: \"-\"")]
-fn known_issue_1309_traceparent_beside_a_trace_id_supplies_no_parent() {
-    let log = r#"{"trace_id":"TRACE_ID","traceparent":"00-TRACE_ID-SPAN_ID-01"}"#;
-    check_values("parent_span_id", SPAN, &[log]);
+fn a_traceparent_supplies_no_parent_if_it_may_be_sent_or_names_its_own_span() {
+    let logs = [
+        r#"{"trace_id":"TRACE_ID","traceparent":"00-TRACE_ID-SPAN_ID-01"}"#,
+        r#"{"trace_id":"TRACE_ID","span_id":"f067aa0ba902b7","req":{"headers":{"traceparent":"00-TRACE_ID-00f067aa0ba902b7-01"}}}"#,
+        r#"{"trace_id":"TRACE_ID","span_id":"B7AD6B7169203331","req":{"headers":{"traceparent":"00-TRACE_ID-b7ad6b7169203331-01"}}}"#,
+    ];
+    check_values("parent_span_id", "-", &logs);
 }
 
 /// Checks the field `name` of each line after three copies of its head line.

@@ -46,4 +46,5 @@ mod terminal;
 mod timelines;
 mod tutorial;
 mod undecided;
+mod undecided_fleet;
 mod upgrades;

@@ -322,3 +322,87 @@ fn a_trace_whose_only_ids_are_undecided_is_possible() {
         &[("{received} and {failed}", &expected)],
     );
 }
+
+#[test]
+fn a_traceparent_is_a_gap_if_its_span_starts_later_on_another_node() {
+    let format_line = |time: &str, members: &str| {
+        format!(
+            "{{\"time\":\"2024-03-05T10:00:00.{time}Z\",\"msg\":\"served\",\"trace_id\":\"{TRACE}\",{members}}}\n"
+        )
+    };
+    let members =
+        format!(r#""span_id":"b7ad6b7169203331","traceparent":"00-{TRACE}-00f067aa0ba902b7-01""#);
+    let naming = format_line("200", &members);
+    let (named, child) = (
+        r#""span_id":"00f067aa0ba902b7""#,
+        r#""span_id":"00f067aa0ba902b7","parent_span_id":"b7ad6b7169203331""#,
+    );
+    for (time, members, source, status, first_node) in [
+        ("300", named, "", Status::Partial, "naming"),
+        (
+            "300",
+            named,
+            "fields = { parent_span_id = 'traceparent' }",
+            Status::Complete,
+            "named",
+        ),
+        ("100", named, "", Status::Complete, "named"),
+        ("300", child, "", Status::Complete, "naming"),
+    ] {
+        let logs = [("naming", &*naming), ("named", &format_line(time, members))];
+        check_with_and_without_index(&logs, source, |run_query| {
+            let Answer {
+                traces, summary, ..
+            } = run_query(&["trace", TRACE]);
+            let has_notice =
+                (summary.notices.iter()).any(|notice| notice.contains("`fields.parent_span_id`"));
+            assert_eq!(
+                (summary.status, has_notice, &*traces[0].events[0].node),
+                (status, status == Status::Partial, first_node),
+                "{time} {members} {source}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_sum_beyond_the_limit_is_truncated() {
+    let log = "2024-03-05T10:00:00Z INFO paid small=1e28 large=1e29\n".repeat(2);
+    check_with_and_without_index(&[("node", &log)], "", |run_query| {
+        for (value, status) in [
+            ("--value=small", Status::Complete),
+            ("--value=large", Status::Truncated),
+        ] {
+            assert_eq!(
+                run_query(&["stats", value]).summary.status,
+                status,
+                "{value}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_match_that_rests_on_an_ambiguous_event_is_possible() {
+    let line = format!(
+        "2024-03-05T10:00:00Z  INFO 7 --- [pay] [billing] [           main] c.e.A : charged took=1,250ms trace_id={TRACE}\n"
+    );
+    let other = "2024-03-05T10:00:00Z INFO charged trace_id=0af7651916cd43dd8448eb211c80319c\n";
+    check_with_and_without_index(&[("pay", &line), ("shop", other)], "", |run_query| {
+        for (pattern, expected) in [
+            ("{charged not service:pay}", (1, 1)),
+            ("{charged not took>1s}", (1, 1)),
+            ("{charged} and not {service:pay}", (0, 2)),
+            ("{charged not service:bank}", (2, 0)),
+        ] {
+            for plan in ["--plan-owner-count=1", "--plan-owner-count=2"] {
+                let count = run_query(&["traces", pattern, plan]).summary.count;
+                assert_eq!(
+                    (count.certain, count.possible),
+                    expected,
+                    "{pattern} {plan}"
+                );
+            }
+        }
+    });
+}

@@ -35,6 +35,7 @@ fn create_context<'a>(pattern: &'a Pattern, clocks: &'a Clocks) -> MatchContext<
         deleted_times: &[],
         has_gaps: false,
         copies: Default::default(),
+        ambiguous_logs: &[],
         clocks,
     }
 }

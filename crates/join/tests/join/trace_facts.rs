@@ -69,6 +69,7 @@ fn join_events(question: &Question, events: &[Event]) -> (JoinResult, Option<Agg
         context: MatchContext {
             has_gaps: question.has_gaps,
             copies: Default::default(),
+            ambiguous_logs: &[],
             ..create_context(&pattern, &clocks)
         },
         limit: 1,

@@ -37,6 +37,13 @@ pub struct ValueSummary {
     pub p99: f64,
 }
 
+impl ValueSummary {
+    /// Whether the sum, or a part of it, may have reached its limit of about 1.7e29.
+    pub fn may_have_saturated(&self) -> bool {
+        self.count as f64 * self.max.abs().max(self.min.abs()) >= (i128::MAX / SUM_SCALE) as f64
+    }
+}
+
 impl Default for Sketch {
     fn default() -> Sketch {
         Sketch {

@@ -251,7 +251,8 @@ tag_struct!(SnapshotReport {
     2: gaps,
     3: notices,
     4: assumed,
-    5: has_only_ambiguous_values
+    5: has_only_ambiguous_values,
+    6: ambiguous_logs
 });
 tag_struct!(StoreStatus {
     1: file_count,

@@ -15,6 +15,7 @@ pub struct Matcher {
     pub clocks: Clocks,
     pub copy_free_nodes: Vec<u32>,
     pub logs_with_copies: Vec<(u32, u32)>,
+    pub ambiguous_logs: Vec<((u32, u32), Window)>,
     pub deleted_times: Vec<Window>,
 }
 tag_struct!(Matcher {
@@ -24,7 +25,8 @@ tag_struct!(Matcher {
     4: clocks,
     5: copy_free_nodes,
     6: deleted_times,
-    7: logs_with_copies
+    7: logs_with_copies,
+    8: ambiguous_logs
 });
 
 impl Matcher {
@@ -36,6 +38,7 @@ impl Matcher {
             has_gaps: self.has_gaps,
             deleted_times: &self.deleted_times,
             clocks: &self.clocks,
+            ambiguous_logs: &self.ambiguous_logs,
             copies: CopyEvidence {
                 copy_free_nodes: &self.copy_free_nodes,
                 logs_with_copies: &self.logs_with_copies,

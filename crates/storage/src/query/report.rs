@@ -19,11 +19,12 @@ use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
 use insitu_index::events::{FrameCursor, LocatedEvent, TimeRange};
 use insitu_model::coverage::{Gap, GapReason};
-use insitu_model::store::SnapshotReport;
+use insitu_model::store::{SnapshotReport, get_log_id};
 use insitu_query::Micros;
 use insitu_query::ids::IdKinds;
 use insitu_query::time::Window;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 
 const EXCESS_NOTICE: &str = "an event reaches the field limit of 90,000 array elements or 100,000 fields: only bare words match its further values, and aggregates lack them";
@@ -144,6 +145,14 @@ impl NodeSnapshot {
         findings.gaps.clone()
     }
 
+    /// The ID of the log that `gap` names, if the snapshot has it, and the gap's window.
+    fn find_ambiguous_log(&self, gap: &Gap) -> Option<(u32, Window)> {
+        let path = gap.path.as_deref()?;
+        let file = (self.files.iter())
+            .find(|file| file.get_path() == path || file.get_stream().path == Path::new(path))?;
+        Some((get_log_id(file.get_ordered_stream()), gap.window))
+    }
+
     pub(super) fn create_report(&self, window: Window) -> SnapshotReport {
         self.check_line_starts();
         self.report_repeated_files();
@@ -217,9 +226,17 @@ impl NodeSnapshot {
             .chain(self.findings.lock().notices.clone())
             .collect();
         let assumed_files = Vec::from_iter(self.findings.lock().assumed_files.clone());
-        let has_only_ambiguous_values = !self.findings.lock().has_ambiguous_events
-            && gaps.iter().any(|gap| gap.reason == GapReason::Ambiguous);
+        let ambiguous_gaps = gaps.iter().filter(|gap| gap.reason == GapReason::Ambiguous);
+        let value_gaps = Vec::from_iter(
+            ambiguous_gaps.map(|gap| (gap, self.findings.lock().find_value_gap(gap))),
+        );
+        let has_only_ambiguous_values =
+            !value_gaps.is_empty() && value_gaps.iter().all(|entry| entry.1.is_some());
+        let doubtful_gaps = value_gaps.iter().filter(|entry| entry.1 != Some(false));
         SnapshotReport {
+            ambiguous_logs: Vec::from_iter(
+                doubtful_gaps.filter_map(|(gap, _)| self.find_ambiguous_log(gap)),
+            ),
             has_only_ambiguous_values,
             assumed: self.list_assumed_paths(assumed_files, window),
             snapshot_time: self.time,

@@ -119,6 +119,11 @@ pub(super) async fn emit_rows(pass: &mut Pass<'_>, aggregate: Aggregate, spec: &
     {
         Ok((rows, notice)) => {
             pass.summary.notices.extend(notice);
+            if (rows.iter().flat_map(|row| &row.value)).any(|value| value.may_have_saturated()) {
+                pass.truncate(
+                    "a sum may exceed the limit of 1.7e29; filter out the largest values",
+                );
+            }
             pass.emit(rows.into_iter().map(Record::Row)).await
         }
         Err(reason) => pass.truncate_for(reason),

@@ -158,10 +158,11 @@ async fn join_page(
             );
             continue;
         }
-        let presence_steps = match undecided_nodes.is_empty() {
-            true => plan_presence(pass, selections, shuffle, winner_count),
-            false => 0,
-        };
+        let presence_steps =
+            match undecided_nodes.is_empty() && pass.manifest.list_ambiguous_logs().is_empty() {
+                true => plan_presence(pass, selections, shuffle, winner_count),
+                false => 0,
+            };
         (pass.summary.decisions).extend((presence_steps != 0).then_some(Decision::PresenceSets));
         if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle, presence_steps).await
         {
@@ -374,6 +375,7 @@ pub(super) fn build_matcher(
         deleted_times: pass.manifest.list_deleted_times(),
         copy_free_nodes: pass.copy_free_nodes.clone(),
         logs_with_copies: pass.logs_with_copies.clone(),
+        ambiguous_logs: pass.manifest.list_ambiguous_logs(),
         clocks: Clocks {
             skew: options
                 .clock_skew

@@ -18,8 +18,8 @@ pub struct Findings {
     pub notices: BTreeSet<String>,
     /// Some listed file could not be read.
     pub has_read_error: bool,
-    /// Some ambiguous gap is not from [`Findings::add_value_gap`].
-    pub has_ambiguous_events: bool,
+    /// By the path and the detail of each gap of [`Findings::add_value_gap`]: whether a result has one of its events.
+    value_gaps: BTreeMap<(Option<String>, Option<String>), bool>,
     /// A selection has given the join the events with undecided IDs, so that their traces need no gap.
     pub has_candidate_step: bool,
     /// The indexes of the files whose unread content a call has skipped.
@@ -62,11 +62,21 @@ impl Findings {
         self.add_gap(Some(file.get_path().into_owned()), window, error);
     }
 
-    /// Records that a value of the events of `path` in `window` has several readings.
-    pub fn add_value_gap(&mut self, path: String, window: Window, detail: String) {
-        let has_ambiguous_events = self.has_ambiguous_events;
-        self.add_gap(Some(path), window, &ReadError::Ambiguous(detail));
-        self.has_ambiguous_events = has_ambiguous_events;
+    /// Records that a value of an event of `path` in `window` has several readings. `is_match` says that the result has the event.
+    pub fn add_value_gap(&mut self, path: String, window: Window, detail: String, is_match: bool) {
+        let error = ReadError::Ambiguous(detail);
+        *self
+            .value_gaps
+            .entry((Some(path.clone()), Some(error.to_string())))
+            .or_default() |= is_match;
+        self.add_gap(Some(path), window, &error);
+    }
+
+    /// `None` unless `gap` is from [`Findings::add_value_gap`]. Otherwise whether a result has one of its events.
+    pub fn find_value_gap(&self, gap: &Gap) -> Option<bool> {
+        self.value_gaps
+            .get(&(gap.path.clone(), gap.detail.clone()))
+            .copied()
     }
 
     /// The gaps with one [key](Gap::get_key) become one, which spans all their windows.
@@ -84,7 +94,6 @@ impl Findings {
             round: None,
             detail: Some(error.to_string()),
         };
-        self.has_ambiguous_events |= reason == GapReason::Ambiguous;
         let key = gap.get_key();
         let is_same_kind = |known: &&mut Gap| known.path == gap.path && known.get_key() == key;
         match self.gaps.iter_mut().find(is_same_kind) {

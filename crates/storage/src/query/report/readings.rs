@@ -49,7 +49,7 @@ impl NodeSnapshot {
         let (path, mut findings) = (file.get_path().into_owned(), self.findings.lock());
         match alternative.reading {
             Reading::Level(_) | Reading::Service(_) if !question.is_lookup() => {
-                findings.add_value_gap(path, window, alternative.describe());
+                findings.add_value_gap(path, window, alternative.describe(), true);
             }
             _ => findings.add_gap(
                 Some(path),

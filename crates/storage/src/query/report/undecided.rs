@@ -41,7 +41,9 @@ impl NodeSnapshot {
                 conditions.extend(id_filter);
                 self.check_once(key, window, || {
                     self.report_ambiguous_events(conditions, window, |file, located| {
-                        filter.decide(located.event, file.get_fields()).is_none()
+                        let (event, source) = (located.event, file.get_fields());
+                        (filter.decide(event, source).is_none())
+                            .then(|| filter.matches(event, source))
                     })
                 });
             }
@@ -74,7 +76,9 @@ impl NodeSnapshot {
         let window = window.exclude_far_future(self.time);
         self.report_ambiguous_events(conditions, window, |file, located| {
             let values = target.list_elements(located.event, file.get_fields());
-            (values.flat_map(split_list)).any(|value| meaning.remove_grouping(value).is_none())
+            (values.flat_map(split_list))
+                .any(|value| meaning.remove_grouping(value).is_none())
+                .then_some(false)
         });
     }
 
@@ -93,24 +97,30 @@ impl NodeSnapshot {
             && (values[values.len() - projection.get_width()].as_deref()).is_some_and(is_packed)
             && projection.targets[0].has_repeated_key(located.event, file.get_fields())
         {
-            self.add_value_gap(file, located, REPEATED_KEY_DETAIL);
+            self.add_value_gap(file, located, REPEATED_KEY_DETAIL, true);
         }
         if let Some(spec) = projection.facts.filter(|spec| spec.needs_durations)
             && let Some([shorter, longer]) = find_duration_readings(located.event)
             && (spec.duration_bounds.iter()).any(|&bound| shorter < bound && bound <= longer)
         {
-            self.add_value_gap(file, located, COMMA_DETAIL);
+            self.add_value_gap(file, located, COMMA_DETAIL, false);
         }
     }
 
-    fn add_value_gap(&self, file: &LogFile, located: &LocatedEvent<'_, '_>, detail: &str) {
+    fn add_value_gap(
+        &self,
+        file: &LogFile,
+        located: &LocatedEvent<'_, '_>,
+        detail: &str,
+        is_match: bool,
+    ) {
         let (path, window) = (
             file.get_path().into_owned(),
             Window::at(located.locator.time),
         );
         self.findings
             .lock()
-            .add_value_gap(path, window, detail.into());
+            .add_value_gap(path, window, detail.into(), is_match);
     }
 
     /// Runs `check` unless it has run for `key` and all of `window`, as it has for the later pages of an export.
@@ -124,16 +134,17 @@ impl NodeSnapshot {
         }
     }
 
+    /// For an undecided event, `test_event` returns whether it is taken for a match.
     fn report_ambiguous_events(
         &self,
         conditions: Vec<Filter>,
         window: Window,
-        is_undecided: impl Fn(&LogFile, &LocatedEvent<'_, '_>) -> bool + Sync,
+        test_event: impl Fn(&LogFile, &LocatedEvent<'_, '_>) -> Option<bool> + Sync,
     ) {
         let filter = Filter::And(conditions);
         let visit = |file: &LogFile, located: &LocatedEvent<'_, '_>| {
-            if is_undecided(file, located) {
-                self.add_value_gap(file, located, COMMA_DETAIL);
+            if let Some(is_match) = test_event(file, located) {
+                self.add_value_gap(file, located, COMMA_DETAIL, is_match);
             }
         };
         self.visit_matches(&filter, 0, window, &visit);
