@@ -6,6 +6,11 @@
 
 **Cause.** A jump back counts as a pause only among four or more short runs, and not if it is the first jump or another cancels it.
 
-**It is open.** Accepting three runs was tried, and undone because it caused bug 1200. The bytes equal those of a host whose clock was stale at a boot.
+**Failed attempt.** Accepting three runs was tried, and undone because it caused bug 1200. The bytes equal those of a host whose clock was stale at a boot.
 
-**Test.** `known_issue_1163_sparse_file_without_years_starts_with_a_long_pause`.
+**Two readings.** The choice stays. If it assumes a stale clock that does not return to within a day of where it left, the lines before the jump are an `ambiguous` gap over
+both years. Selecting them by time also flagged the newest line, which a misdated one can follow, so they are selected by offset. The first line's date in the file's name decides.
+
+**What is left.** Pauses that add up to a year, to within a day, read as a stale clock.
+
+**Test.** `a_pause_of_months_without_years_gives_the_right_date_or_a_gap`.

@@ -12,8 +12,4 @@
 
 **Cost and attempts.** More matches with such lines are `possible`, and the index is built again.
 
-**What is left.** Tests: `known_issue_1241_*`.
-
-- A line that the agent did not see arrive can be over 10 s later. Only the file's next timestamp bounds it, which a tuple has no room for.
-- An inherited fraction of a second keeps its resolution. A tuple's two bits for resolutions are used up, and treating it as a second would move the first error.
-- A write time only bounds a line's time from above, which the searches' intervals cannot express. No code was tried for this; the finder's `--undated` case still fails.
+**What was left,** and its fix, is in [bounds-of-undated-events.md](bounds-of-undated-events.md).

@@ -12,4 +12,5 @@
 
 **Failed attempt.** Inferring from the index of the usual time that its logger writes it before any payload caused bug 1376, and was undone.
 
-**Partly open.** Otherwise the second logger's record has the bytes of the first's with a payload `time`, which is bug 603 and needs only one logger. No rule can date both. Test: `known_issue_1310_payload_has_the_time_name_of_a_logger_that_writes_it_last`.
+**Two readings.** Otherwise the second logger's record has the bytes of the first's with a payload `time`, which is bug 603 and needs only one logger. No rule can date both,
+so the event is undecided: see [choice-of-a-time.md](choice-of-a-time.md).

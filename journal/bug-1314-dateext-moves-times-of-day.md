@@ -6,4 +6,5 @@
 - **Fix.** A name cannot put the last event after the last write.
 - **Test.** `date_in_a_name_moves_no_time_of_day_past_the_last_write` in crates/storage/tests/rotation/times.rs.
 
-**What is left.** A last write over 10 hours after the last timestamp looks like another zone (bug 1320). Test: `known_issue_1314_date_in_a_name_moves_times_of_day_after_a_late_write`.
+**Two readings.** A last write over 10 hours after the last timestamp looks like another zone (bug 1320). That is an `ambiguous` gap on both days. With a `timezone` no other zone
+is possible, so the last write decides. Test: `a_date_in_a_name_that_may_be_the_rotations_is_a_gap_on_both_days`.

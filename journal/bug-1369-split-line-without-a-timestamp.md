@@ -5,4 +5,4 @@
 - **Cause.** The fix of bug 1040 required a timestamp in the older file.
 - **Fix.** Without one, the halves join if the older file has a whole line, its last write was within a minute, and the files start differently. That keeps the runs of a job that writes no final newline apart.
 - **Cost.** If such a job writes several lines, and runs again within a minute with another start, two lines join, as they would in one file.
-- **Test.** `split_line_without_a_timestamp_is_one_event_unless_a_run_ends_there` in crates/storage/tests/rotation/framing.rs.
+- **Replaced.** That cost was bug 1390: see [its entry](bug-1390-run-without-a-newline.md).

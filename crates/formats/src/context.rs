@@ -14,6 +14,7 @@ use crate::tables::layouts::SERVICE_MARKER;
 use crate::tables::names::LOCAL_TIME_DIRECTIVE;
 use crate::text::context_objects::ContextMembers;
 use crate::text::header::{Header, HeaderRules, hash_application};
+use crate::time::review::{TimeEvidence, TimeSample};
 use crate::time::suffix::{
     Evidence, SuffixRules, find_ambiguous_abbreviation, find_next_word, is_civil_offset,
 };
@@ -66,6 +67,7 @@ pub(crate) struct FileLayout {
     pub may_have_winston_objects: bool,
     pub time_prefixes: TimePrefixes,
     pub prevalent_names: PrevalentNames,
+    pub time_evidence: TimeEvidence,
     pub context_members: ContextMembers,
     /// The offset in seconds, if the zone of the timestamps is a number that could also start their messages.
     pub offset_before_message: Option<i32>,
@@ -252,6 +254,7 @@ impl FileLayout {
 
         let mut names = NameTable::new(Vec::new());
         let mut name_counts = NameCounts::default();
+        let mut time_sample = TimeSample::default();
         for line in other_lines {
             let mut record = Record::new(arena, &mut names);
             let is_whole = json::add_object(&mut record, line, false).is_some() && line[0] == b'{'
@@ -260,9 +263,11 @@ impl FileLayout {
                 && (record.is_log_record()
                     || headers.iter().all(|(_, header)| header.time.is_none()))
             {
+                time_sample.add_record(&mut record);
                 name_counts.add_record(&record);
             }
         }
+        self.time_evidence = time_sample.finish(headers);
         let is_event = |header: &Header<'_>| header.time.is_some() || header.is_level_leading;
         let event_count = headers
             .iter()

@@ -1,54 +1,13 @@
 //! The parsed form of one event.
 
 use crate::limits::{MAX_ARRAY_FIELD_COUNT, MAX_FRAME_BYTES, MIN_CUT_BYTES};
-use crate::{Alternative, Columns, Level, Skeleton};
+use crate::{Alternative, Columns, Level, Resolution, Skeleton};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 
 /// Microseconds: since the Unix epoch for a time, or the length of a duration.
 pub type Micros = i64;
-
-/// A timestamp stands for the interval `[time, time + resolution)`.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub enum Resolution {
-    #[default]
-    Microsecond,
-    Millisecond,
-    Second,
-    /// The whole-second timestamp of an earlier event, as in each line of a Rails request after `Started`.
-    InheritedSecond,
-}
-
-impl Resolution {
-    /// An event without a timestamp keeps the previous timestamp unless it was written more than this much later.
-    pub const MAX_INHERITED_AGE: Micros = 10_000_000;
-
-    #[inline]
-    pub fn is_whole_second(self) -> bool {
-        self >= Resolution::Second
-    }
-
-    /// The event happened less than this much after its time.
-    #[inline]
-    pub fn get_max_delay(self) -> Micros {
-        match self {
-            Resolution::InheritedSecond => self.as_micros() + Resolution::MAX_INHERITED_AGE,
-            _ => self.as_micros(),
-        }
-    }
-
-    #[inline]
-    pub fn as_micros(self) -> Micros {
-        match self {
-            Resolution::Microsecond => 1,
-            Resolution::Millisecond => 1_000,
-            Resolution::Second | Resolution::InheritedSecond => 1_000_000,
-        }
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TimeSource {

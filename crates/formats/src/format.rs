@@ -66,6 +66,7 @@ pub struct Format {
     /// The source's `fields` say that it has none of these.
     pub(crate) absent_roles: Vec<Role>,
     pub(crate) zone: TimeZone,
+    has_configured_zone: bool,
     pub(crate) date_order: Option<DateOrder>,
     pub(crate) has_configured_service: bool,
     pub(crate) file_date: Option<jiff::civil::Date>,
@@ -114,6 +115,7 @@ impl Format {
             configured_names,
             absent_roles,
             zone,
+            has_configured_zone: config.timezone.is_some(),
             date_order,
             has_configured_service: false,
             file_date: None,
@@ -242,6 +244,16 @@ impl Format {
     pub fn get_zone_offset(&self, time: Micros) -> Micros {
         let instant = jiff::Timestamp::from_microsecond(time).unwrap_or_default();
         Micros::from(self.get_zone().to_offset(instant).seconds()) * MICROS_PER_SECOND
+    }
+
+    /// Whether the source has a `timezone`.
+    pub fn has_configured_zone(&self) -> bool {
+        self.has_configured_zone
+    }
+
+    /// Whether one of the file's first lines has a timestamp without a zone or, unless `is_zone_assumed`, with one.
+    pub fn has_sampled_times(&self, is_zone_assumed: bool) -> bool {
+        self.context.layout.time_evidence.has_zone_kinds[usize::from(is_zone_assumed)]
     }
 
     /// The name of the zone of timestamps that state none.

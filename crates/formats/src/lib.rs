@@ -58,8 +58,7 @@ mod undecided;
 pub use context::{CONTEXT_BYTES, FileContext};
 pub use escape::{strip_color, strip_escaped_color, unescape};
 pub use event::{
-    EnvelopeFormat, Event, Field, LineFormat, Micros, Nesting, Resolution, Role, SparseArray,
-    TimeSource,
+    EnvelopeFormat, Event, Field, LineFormat, Micros, Nesting, Role, SparseArray, TimeSource,
 };
 pub use format::{Format, FormatConfig, FormatError, PARSER_VERSION};
 pub use framing::stack_trace::{has_exception_name, is_exception_head};
@@ -72,4 +71,5 @@ pub use record_summary::RecordSummary;
 pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
 pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};
+pub use time::resolution::{Resolution, TimeBounds};
 pub use undecided::{Alternative, Aspects, Reading};

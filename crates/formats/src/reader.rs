@@ -13,6 +13,7 @@ use crate::structured::delimited::Columns;
 use crate::structured::{json, otlp};
 use crate::time::clock::{Clock, ReadState};
 use crate::time::layout::TimeLayout;
+use crate::time::review::review_time;
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -108,6 +109,13 @@ impl EventReader {
     /// The state after the last frame that was read.
     pub fn get_state(&self) -> ReadState {
         self.clock.state.clone()
+    }
+
+    /// Continues at another frame of the file, whose previous timestamp is `time`. `state` is of a frame near it.
+    pub fn set_state(&mut self, state: ReadState, time: Micros) {
+        self.set_columns(state.columns.as_ref());
+        self.clock.state = state;
+        self.clock.set_reference_time(time);
     }
 
     /// Finds a position near the end of `sample`, which may start anywhere in a file, at which a reader that
@@ -411,6 +419,12 @@ fn emit_event(
     visit: &mut impl FnMut(&Event<'_>),
 ) {
     record.canonical.finish(record.arena);
+    let mut own_time = (record.canonical.timestamp).and_then(|timestamp| clock.convert(timestamp));
+    let mut reference_time = None;
+    if let Some(converted) = own_time.filter(|(_, time)| clock.needs_review(*time)) {
+        let reviewed = review_time(record, text, clock, converted);
+        (own_time, reference_time) = (reviewed.own, reviewed.reference);
+    }
     let canonical = &record.canonical;
     let fields = if record.fields.is_empty() {
         record.skeleton_fields
@@ -418,7 +432,10 @@ fn emit_event(
         &record.fields
     };
     let layout = TimeLayout::from_fields(record.format, fields, text);
-    let (time, resolution, time_source) = clock.advance(canonical.timestamp, layout);
+    let (time, resolution, time_source) = clock.advance(own_time, layout);
+    if let Some(reference_time) = reference_time {
+        clock.set_reference_time(reference_time);
+    }
     visit(&Event {
         frame: location.frame.range.clone(),
         index_in_frame: location.index_in_frame as u32,

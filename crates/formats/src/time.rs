@@ -4,5 +4,8 @@ pub mod clock;
 pub mod fast;
 mod forms;
 pub mod layout;
+mod repeated_hour;
+pub mod resolution;
+pub mod review;
 pub mod suffix;
 pub mod timestamp;

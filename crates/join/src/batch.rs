@@ -19,7 +19,7 @@ use insitu_model::varint::write_varint;
 use insitu_query::ids::is_unpaired_request;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::MILLISECOND;
-use insitu_query::{Micros, Resolution};
+use insitu_query::{Micros, Resolution, TimeBounds};
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -32,6 +32,9 @@ const MAX_HEADER_BYTES: usize = 64;
 const RESOLUTION_BITS: u32 = 2;
 /// The position of the steps in the attributes.
 const STEPS_SHIFT: u32 = RESOLUTION_BITS + 1;
+/// The position of the [`TimeBounds`] in the attributes. 0.3.0 ignores these bits.
+const BOUNDS_SHIFT: u32 = STEPS_SHIFT + StepMask::BITS;
+const _: () = assert!(BOUNDS_SHIFT + TimeBounds::BIT_COUNT <= u32::BITS);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -56,13 +59,19 @@ pub(crate) struct FieldLayout {
     attribute_bits: u8,
 }
 
-/// A tuple's *attributes* are, from the highest bit, its steps, whether its ID is unpaired, and its resolution.
+/// A tuple's *attributes* are, from the highest bit, the bounds of its time if it has no timestamp, its steps,
+/// whether its ID is unpaired, and its resolution.
 #[inline]
 fn get_attributes(tuple: &Tuple) -> u32 {
     let is_unpaired = is_unpaired_request(tuple.origin.rank);
     u32::from(tuple.steps) << STEPS_SHIFT
         | u32::from(is_unpaired) << RESOLUTION_BITS
-        | tuple.resolution as u32
+        | match tuple.resolution {
+            Resolution::Microsecond => 0,
+            Resolution::Millisecond => 1,
+            Resolution::Second => 2,
+            Resolution::Undated(bounds) => u32::from(bounds.get_bits()) << BOUNDS_SHIFT | 3,
+        }
 }
 
 #[inline]
@@ -148,7 +157,7 @@ impl FieldLayout {
             0 => Resolution::Microsecond,
             1 => Resolution::Millisecond,
             2 => Resolution::Second,
-            _ => Resolution::InheritedSecond,
+            _ => Resolution::Undated(TimeBounds::from_bits((attributes >> BOUNDS_SHIFT) as u16)),
         };
         (
             self.min_time.wrapping_add_unsigned(time),

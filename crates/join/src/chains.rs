@@ -183,8 +183,9 @@ impl ChainSearch<'_> {
 
     fn is_consistent(&self) -> bool {
         // Where a file's order contradicts its timestamps, those say nothing about the other events.
-        let has_inversion = (self.list_pairs(|distance| distance == 1))
-            .any(|(first, second)| is_one_file(first, second) && second.get_end() < first.time);
+        let has_inversion = (self.list_pairs(|distance| distance == 1)).any(|(first, second)| {
+            is_one_file(first, second) && second.get_end() < first.get_start()
+        });
         has_inversion
             || (self.list_pairs(|distance| distance > 1))
                 .all(|(first, second)| self.may_precede(first, second))

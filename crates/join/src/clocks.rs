@@ -28,6 +28,11 @@ impl TraceEvent {
         self.steps >> step & 1 == 1
     }
 
+    /// The first microsecond that the timestamp can stand for.
+    pub(crate) fn get_start(&self) -> Micros {
+        self.time.saturating_sub(self.resolution.get_max_lead())
+    }
+
     /// The last microsecond that the timestamp can stand for.
     pub(crate) fn get_end(&self) -> Micros {
         self.time
@@ -123,6 +128,7 @@ pub(crate) struct ResolvedEvent {
     node: u32,
     stream: u32,
     position: u64,
+    time: Micros,
     /// The first and the last microsecond that the timestamp can stand for.
     logged: (Micros, Micros),
     /// The same on the reference clock, if the node's offset was measured at that time.
@@ -165,14 +171,15 @@ impl Clocks {
     #[inline(always)]
     pub(crate) fn resolve_event(&self, event: &TraceEvent) -> ResolvedEvent {
         let TraceEvent {
-            time: start,
+            time,
             node,
             stream,
             position,
             resolution,
             ..
         } = *event;
-        let end = start.wrapping_add(resolution.get_max_delay() - 1);
+        let start = time.wrapping_sub(resolution.get_max_lead());
+        let end = time.wrapping_add(resolution.get_max_delay() - 1);
         let offset = self.get_offset(event);
         let measured = offset.map(|offset| {
             (
@@ -184,6 +191,7 @@ impl Clocks {
             node,
             stream,
             position,
+            time,
             logged: (start, end),
             measured,
             is_near_step: offset.is_some_and(|offset| self.spans_step(offset)),
@@ -353,7 +361,7 @@ impl Clocks {
         other: &ResolvedEvent,
     ) -> Option<(Micros, Micros)> {
         let offset = (self.get_node_offset(event.node)).filter(|offset| !offset.is_reference())?;
-        let own = offset.find_period(event.logged.0)?;
+        let own = offset.find_period(event.time)?;
         let (low, high) = find_offset_range(offset.list_periods_at(other.measured?))?;
         Some((
             low.saturating_sub(own.low).min(0),

@@ -200,8 +200,11 @@ fn describe_pair(first: &TraceEvent, second: &TraceEvent, clocks: &Clocks) -> St
             to_milliseconds(clocks.skew)
         ),
     };
-    if resolution == Resolution::InheritedSecond {
-        reason += ", and an event has only an earlier line's timestamp";
+    if [first, second]
+        .iter()
+        .any(|event| matches!(event.resolution, Resolution::Undated(_)))
+    {
+        reason += ", and an event has no timestamp of its own";
     } else if resolution > Resolution::Microsecond {
         reason += &format!(
             ", timestamp resolution {} ms",

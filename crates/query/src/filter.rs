@@ -165,6 +165,12 @@ impl Predicate {
 }
 
 impl Filter {
+    /// Matches the events whose `target` is `value`, in any letter case.
+    pub fn from_value(target: Target, value: &str) -> Filter {
+        let test = Test::Equals(Equals::new(&[value.to_owned()]));
+        Filter::Predicate(Predicate { target, test })
+    }
+
     /// A notice for each comparison that has so far rejected a value whose commas have several readings.
     pub fn describe_skipped_values(&self) -> impl Iterator<Item = String> {
         self.get_predicates().into_iter().filter_map(|predicate| {

@@ -17,5 +17,5 @@ pub mod time;
 pub mod words;
 
 pub use insitu_formats::{
-    Level, Micros, RecordSummary, Resolution, fingerprint_trace_id, normalize_trace_id,
+    Level, Micros, RecordSummary, Resolution, TimeBounds, fingerprint_trace_id, normalize_trace_id,
 };

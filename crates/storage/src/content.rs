@@ -4,6 +4,9 @@ pub mod boundary;
 pub mod located;
 pub mod long_frames;
 
+use crate::snapshot::stream::ambiguous_times::AmbiguousTimes;
+use crate::snapshot::stream::next_timestamp::Pending;
+use crate::snapshot::stream::split_line::PossibleSplit;
 use crate::snapshot::stream::undated::EventDater;
 use crate::source::Source;
 use insitu_formats::limits::MAX_FRAME_BYTES;
@@ -77,6 +80,10 @@ pub struct Content {
     pub year_start: Option<YearStart>,
     /// See [`crate::snapshot::stream::repeated_hour`].
     pub starts_in_second_pass: bool,
+    /// Set if the assumed dates, years or pass have a second reading.
+    pub ambiguous_times: Option<AmbiguousTimes>,
+    /// Set if the last line is not joined with the next generation's first, but may belong to it.
+    pub possible_split: Option<Arc<PossibleSplit>>,
     /// The first timestamp, which the events before it cannot be later than.
     pub first_time: Option<Micros>,
     /// Why a read has failed. The format, the dates or the order of the file may then be wrong, also if later reads succeed.
@@ -106,6 +113,8 @@ impl Content {
             assumed_start: None,
             year_start: None,
             starts_in_second_pass: false,
+            ambiguous_times: None,
+            possible_split: None,
             first_time: None,
             read_error: Arc::default(),
         }
@@ -367,10 +376,12 @@ impl EventStream {
     }
 
     fn parse_pending(&mut self, is_end: bool, visit: impl FnMut(LocatedEvent<'_, '_>)) {
-        let pending = &self.buffer[..self.pending_length];
-        let parsed_length =
-            self.dater
-                .parse_events(&mut self.parser, pending, self.offset, is_end, visit);
+        let pending = Pending {
+            bytes: &self.buffer[..self.pending_length],
+            offset: self.offset,
+            is_extended_later: !is_end && self.stage == Stage::Reading,
+        };
+        let parsed_length = (self.dater).parse_events(&mut self.parser, pending, is_end, visit);
         let length = if is_end {
             self.pending_length
         } else {

@@ -135,6 +135,36 @@ impl WriteHistory {
         self.find_span(offset).time
     }
 
+    /// The earliest and the latest time at which `bytes`, one event, can have been written. `modified` is the file's
+    /// present modification time, which alone dates the bytes that no listing has seen in a plain file.
+    pub fn bound_write_time(&self, bytes: Range<u64>, modified: Micros) -> (Micros, Micros) {
+        let index = self.spans.partition_point(|span| span.start <= bytes.start) - 1;
+        let span = &self.spans[index];
+        if bytes.start >= self.length {
+            let earliest = if self.length == 0 {
+                Micros::MIN
+            } else {
+                span.time
+            };
+            return (earliest, modified.max(span.time));
+        }
+        // A modification time is that of the last write, unless the file is new and may be a copy.
+        let is_last =
+            bytes.start >= span.listed_length || bytes.end >= span.listed_length && index > 0;
+        let earliest = if is_last {
+            span.time
+        } else {
+            span.previous_time
+        };
+        let latest = match self.spans.get(index + 1) {
+            _ if bytes.start < span.listed_length => span.time,
+            // The next span may follow some that were merged into this one.
+            Some(next) => next.previous_time.max(span.time + SPAN_DURATION),
+            None => span.time + SPAN_DURATION,
+        };
+        (earliest, latest)
+    }
+
     /// The write time of the event at `offset`, which has no timestamp, if that is known to be well after
     /// `previous_timestamp`, the last one before it.
     ///
@@ -214,6 +244,26 @@ mod tests {
             let error = second - (history.get_write_time(second) / SECOND) as u64;
             assert!(error <= (DURATION_SECONDS - second) / 10, "{second}");
         }
+    }
+
+    #[test]
+    fn bounds_contain_the_true_write_time_also_in_merged_spans() {
+        let mut history = WriteHistory::new(3, 2 * MINUTE);
+        for length in (6..=300).step_by(3) {
+            history.add_listing(length, (length as Micros - 1) * MINUTE, 16);
+        }
+        for offset in 0..300 {
+            let (earliest, latest) = history.bound_write_time(offset..offset + 1, 299 * MINUTE);
+            assert!(
+                (earliest..=latest).contains(&(offset as Micros * MINUTE)),
+                "{offset}"
+            );
+        }
+        let bound_minutes = |offset| {
+            let (earliest, latest) = history.bound_write_time(offset..offset + 1, 299 * MINUTE);
+            (earliest / MINUTE, latest / MINUTE)
+        };
+        assert_eq!([298, 299].map(bound_minutes), [(296, 299), (299, 299)]);
     }
 
     #[test]

@@ -20,6 +20,11 @@ pub struct PrevalentNames {
 }
 
 impl PrevalentNames {
+    /// Whether the file has two loggers that both start their records with their time.
+    pub fn has_second_leading_time(&self) -> bool {
+        self.second_time_hash.is_some()
+    }
+
     /// Makes the prevalent fields of `record` supply their roles. Call it after the last field.
     #[inline]
     pub fn apply(&self, record: &mut Record<'_>) {

@@ -74,15 +74,18 @@ pub const AMBIGUOUS_ABBREVIATIONS: [(&str, i32); 27] = [
 ];
 
 /// The first parts of IANA zone names.
-pub const ZONE_AREAS: [&str; 8] = [
-    "Africa",
-    "America",
-    "Asia",
-    "Atlantic",
-    "Australia",
-    "Europe",
-    "Indian",
-    "Pacific",
+#[rustfmt::skip]
+pub const ZONE_AREAS: [&str; 16] = [
+    "Africa", "America", "Antarctica", "Arctic", "Asia", "Atlantic", "Australia", "Brazil", "Canada", "Chile", "Etc",
+    "Europe", "Indian", "Mexico", "Pacific", "US",
+];
+
+/// The IANA names that have no area, and that are not in [`ABBREVIATIONS`].
+#[rustfmt::skip]
+pub const ZONES_WITHOUT_AREA: [&str; 32] = [
+    "CST6CDT", "Cuba", "EST5EDT", "Egypt", "Eire", "GB", "GB-Eire", "Greenwich", "Hongkong", "Iceland", "Iran", "Israel",
+    "Jamaica", "Japan", "Kwajalein", "Libya", "MST7MDT", "NZ", "NZ-CHAT", "Navajo", "PRC", "PST8PDT", "Poland",
+    "Portugal", "ROC", "ROK", "Singapore", "Turkey", "UCT", "Universal", "W-SU", "Zulu",
 ];
 
 /// The time units that belong to the number of a pair although a space precedes them.

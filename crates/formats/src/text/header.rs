@@ -8,7 +8,7 @@ use crate::tables::layouts::{
 };
 use crate::tables::levels::{LETTERS, LEVEL_PREFIX_WORDS};
 use crate::tables::{ends_with_any, equals_any};
-use crate::text::inner_time::find_inner_time;
+use crate::text::inner_time::{find_inner_time, is_mentioned_column};
 use crate::text::syslog::{self, SyslogHeader};
 use crate::text::tokens::{Column, IdColumn, LevelColumn, skip_separators};
 use crate::time::suffix::SuffixRules;
@@ -185,6 +185,12 @@ impl<'a> Header<'a> {
             if let Some((timestamp, length)) =
                 parse_timestamp_column(&line[start..], column_index, self.rules.suffixes)
             {
+                if column_index > first_column
+                    && start == index
+                    && is_mentioned_column(line, start..start + length, level.is_some())
+                {
+                    return false;
+                }
                 // An access log has up to three words before its timestamp. Otherwise, one word may be a
                 // host name, but more words, or one after the level, are a sentence that mentions a time.
                 let is_cell = level.is_some()

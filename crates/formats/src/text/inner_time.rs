@@ -57,14 +57,30 @@ pub fn find_inner_time(
         .rsplit(|byte| b" \t|".contains(byte))
         .next()
         .is_some_and(|column| column.contains(&b'='));
-    let word_end = before
-        .iter()
-        .rposition(|byte| !b" :([<".contains(byte))
-        .map_or(0, |index| index + 1);
-    let word =
-        &before[word_end - measure_alphanumeric_suffix(&before[..word_end], 16, [])..word_end];
-    (!is_value
-        && !matches!(before, [.., b'"' | b'\'' | b'/' | b'_'])
-        && !MENTION_WORDS.contains(word))
-    .then_some((timestamp, range))
+    (!is_value && !matches!(before, [.., b'"' | b'\'' | b'/' | b'_']) && !ends_with_mention(before))
+        .then_some((timestamp, range))
+}
+
+/// Whether the last word of `text` is one after which a sentence mentions a timestamp.
+fn ends_with_mention(text: &[u8]) -> bool {
+    let end = (text.iter().rposition(|byte| !b" :([<".contains(byte))).map_or(0, |index| index + 1);
+    MENTION_WORDS.contains(&text[end - measure_alphanumeric_suffix(&text[..end], 16, [])..end])
+}
+
+/// Whether the timestamp at `range`, which starts a column of `line`, is part of the message: it is the value of a
+/// label such as `Last-Modified:`, or follows the first word of a message as in `WARNING:logger:word`.
+#[inline(never)]
+pub fn is_mentioned_column(line: &[u8], range: Range<usize>, has_level: bool) -> bool {
+    let before = &line[..range.start];
+    if !has_level {
+        return !line[range.end..].iter().any(|&byte| is_word_byte(byte))
+            && ends_with_mention(before);
+    }
+    let mut parts = before.splitn(3, |&byte| byte == b':');
+    let is_name = |part: &[u8]| !part.is_empty() && !part.contains(&b' ');
+    parts.by_ref().take(2).all(is_name)
+        && parts
+            .next()
+            .and_then(<[u8]>::first)
+            .is_some_and(u8::is_ascii_alphabetic)
 }

@@ -3,6 +3,8 @@
 use crate::structured::delimited::Columns;
 use crate::tables::times::ABBREVIATIONS;
 use crate::time::layout::TimeLayout;
+use crate::time::repeated_hour::{FirstPass, Readings};
+use crate::time::review::TimeEvidence;
 use crate::time::timestamp::{
     Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days,
 };
@@ -18,9 +20,6 @@ const FUTURE_TOLERANCE_DAYS: i32 = 7;
 const STALE_MODIFIED_DAYS: i32 = 90;
 /// How far a line's date may be from the date in the name of its file, which may be a monthly one.
 const MAX_FILE_DATE_DISTANCE: u32 = 32;
-/// In the hour that daylight saving repeats, a larger step back starts the second pass. A smaller one is
-/// taken for threads that wrote out of order.
-const REORDER_TOLERANCE: Micros = 5 * MICROS_PER_SECOND;
 /// In a file with long pauses and without years, a date that is further before the previous one is in the next year.
 pub const MAX_DAYS_BACK: i32 = 32;
 const CACHED_DATE_COUNT: usize = 32;
@@ -60,6 +59,7 @@ impl ReadState {
             is_date_assumed,
             is_zone_assumed: false,
             is_year_assumed: false,
+            first_pass: FirstPass::Decided,
         };
         ReadState {
             previous: assumed_start.map(create),
@@ -126,6 +126,7 @@ struct PreviousTime {
     is_date_assumed: bool,
     is_zone_assumed: bool,
     is_year_assumed: bool,
+    first_pass: FirstPass,
 }
 
 /// The order of the numbers in a date such as `03/04/05`.
@@ -149,11 +150,22 @@ pub struct Clock {
     pub has_used_context: bool,
     /// A local minute, and the zone's offsets for its first and second occurrence.
     cached_offsets: (Micros, [Micros; 2]),
+    pub(super) evidence: TimeEvidence,
+    /// The file has two loggers, and both start their records with their time.
+    pub(super) loggers_start_with_time: bool,
+    review_distance: u64,
+    /// For the next event: its [`PreviousTime::first_pass`], and its time in the second pass if it may be in that.
+    pass: (FirstPass, Option<Micros>),
 }
 
 impl Clock {
     pub fn new(format: &Format, modified: Micros, state: ReadState) -> Clock {
+        let layout = &format.context.layout;
         Clock {
+            evidence: layout.time_evidence.clone(),
+            loggers_start_with_time: layout.prevalent_names.has_second_leading_time(),
+            review_distance: layout.time_evidence.get_review_distance(),
+            pass: Default::default(),
             zone: format.get_zone(),
             date_order: format.date_order,
             modified,
@@ -167,43 +179,72 @@ impl Clock {
         }
     }
 
-    /// The time of the next event, which has `timestamp`.
+    /// `timestamp` of the next event, with its time in UTC.
+    #[inline]
+    pub fn convert(&mut self, timestamp: Timestamp) -> Option<(Timestamp, Micros)> {
+        self.pass = Default::default();
+        Some((timestamp, self.convert_to_utc(timestamp)?))
+    }
+
+    /// The time of `timestamp`, which is not the next event's own.
+    pub(super) fn peek_time(&mut self, timestamp: Timestamp) -> Option<Micros> {
+        let pass = self.pass;
+        let time = self.convert_to_utc(timestamp);
+        self.pass = pass;
+        time
+    }
+
+    /// Whether `time`, the result of [`Self::convert`], needs [`crate::time::review::review_time`].
+    #[inline]
+    pub fn needs_review(&self, time: Micros) -> bool {
+        let is_near = |previous: Micros| previous.abs_diff(time) < self.review_distance;
+        !self.state.get_time().is_some_and(is_near) || self.pass.1.is_some()
+    }
+
+    /// The other reading of the result of [`Self::convert`], if that may be in either pass of a repeated hour.
+    pub(super) fn get_other_pass(&self) -> Option<Micros> {
+        self.pass.1
+    }
+
+    /// Replaces the time that the next events inherit and are compared with.
+    pub fn set_reference_time(&mut self, time: Micros) {
+        if let Some(previous) = &mut self.state.previous {
+            previous.time = time;
+        }
+    }
+
+    /// The time of the next event, whose timestamp [`Self::convert`] has turned into `own`.
     #[inline]
     pub fn advance(
         &mut self,
-        timestamp: Option<Timestamp>,
+        own: Option<(Timestamp, Micros)>,
         layout: Option<TimeLayout>,
     ) -> (Micros, Resolution, TimeSource) {
-        let own = timestamp
-            .and_then(|timestamp| Some((self.convert_to_utc(timestamp)?, timestamp.resolution)));
         match (own, self.state.previous) {
-            (Some((time, written_resolution)), previous) => {
+            (Some((timestamp, time)), previous) => {
                 // Loggers trim trailing zeros, so one timestamp alone can understate the resolution.
                 // Another logger's fraction says nothing about this one.
-                let resolution = previous
-                    .filter(|other| layout.is_some() && other.layout == layout)
-                    .map_or(written_resolution, |other| {
-                        other.written_resolution.min(written_resolution)
-                    });
-                let is_date_assumed = self.state.is_date_assumed()
-                    && timestamp.is_some_and(|own| own.date == Date::Absent);
+                let other = previous.filter(|other| layout.is_some() && other.layout == layout);
+                let resolution = match (timestamp.resolution, other.map(|it| it.written_resolution))
+                {
+                    (Resolution::Second, Some(other))
+                    | (_, Some(other @ Resolution::Microsecond)) => other,
+                    (written, _) => written,
+                };
                 self.state.previous = Some(PreviousTime {
                     time,
-                    written_resolution,
+                    written_resolution: timestamp.resolution,
                     layout,
                     resolution,
-                    is_date_assumed,
-                    is_zone_assumed: timestamp.is_some_and(|own| own.zone == Zone::Absent),
-                    is_year_assumed: timestamp
-                        .is_some_and(|own| matches!(own.date, Date::WithoutYear { .. })),
+                    is_date_assumed: self.state.is_date_assumed() && timestamp.date == Date::Absent,
+                    is_zone_assumed: timestamp.zone == Zone::Absent,
+                    is_year_assumed: matches!(timestamp.date, Date::WithoutYear { .. }),
+                    first_pass: self.pass.0,
                 });
                 (time, resolution, TimeSource::Own)
             }
             (None, Some(previous)) => {
-                let resolution = match previous.resolution {
-                    Resolution::Second => Resolution::InheritedSecond,
-                    finer => finer,
-                };
+                let resolution = previous.resolution.widen(0, Resolution::MAX_INHERITED_AGE);
                 (previous.time, resolution, TimeSource::Previous)
             }
             (None, None) => (self.modified, Resolution::Second, TimeSource::Modified),
@@ -308,13 +349,36 @@ impl Clock {
 
     fn apply_zone(&mut self, local: Micros) -> Micros {
         let [first, second] = self.get_offsets(local).map(|offset| local - offset);
-        self.has_used_context |= first != second;
-        let second_pass = first + REORDER_TOLERANCE..second + (second - first);
-        match self.state.previous {
-            Some(previous) if second_pass.contains(&previous.time) => second,
-            None if self.state.starts_in_second_pass => second,
-            _ => first,
+        match first == second {
+            true => first,
+            false => self.choose_pass(first, second),
         }
+    }
+
+    /// Chooses between the two readings of a time in the hour that daylight saving repeats.
+    #[cold]
+    fn choose_pass(&mut self, first: Micros, second: Micros) -> Micros {
+        self.has_used_context = true;
+        let Some(previous) = self.state.previous else {
+            return [first, second][usize::from(self.state.starts_in_second_pass)];
+        };
+        let get_offset = |time| self.zone.to_offset(to_instant(time));
+        let readings = Readings {
+            first,
+            second,
+            previous_time: previous.time,
+            is_previous_in_second_pass: get_offset(previous.time) == get_offset(second),
+            starts_in_second_pass: self.state.starts_in_second_pass,
+        };
+        let Some(first_pass) = readings.choose_first(previous.first_pass) else {
+            return second;
+        };
+        // No line is later than the file's last write, and an assumed start is no event.
+        let is_undecided = matches!(first_pass, FirstPass::Undecided(_))
+            && second <= self.modified + MICROS_PER_MINUTE
+            && !previous.is_date_assumed;
+        self.pass = (first_pass, is_undecided.then_some(second));
+        first
     }
 
     fn apply_abbreviation(&mut self, local: Micros, index: usize) -> Micros {

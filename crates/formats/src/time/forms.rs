@@ -3,7 +3,7 @@
 use crate::scan::{is_word_byte, skip_while};
 use crate::tables::times::{DATE_UNITS, MONTHS, WEEKDAYS};
 use crate::time::fast::parse_named_month_seconds;
-use crate::time::suffix::{Certainty, SuffixRules, parse_half_day, parse_zone};
+use crate::time::suffix::{SuffixRules, parse_half_day, parse_zone, weigh_half_day};
 use crate::time::timestamp::{Date, MICROS_PER_SECOND, Timestamp, Zone, count_days, count_seconds};
 use crate::{Micros, Resolution};
 
@@ -208,11 +208,7 @@ impl<'a> Cursor<'a> {
         if let Some((is_afternoon, length)) = parse_half_day(&self.text[self.index..])
             && (3600..13 * 3600).contains(&seconds)
         {
-            let certainty = if self.text.get(4) == Some(&b'-') {
-                Certainty::Doubtful
-            } else {
-                Certainty::Likely
-            };
+            let certainty = weigh_half_day(self.text, self.index + length, date);
             if self
                 .rules
                 .half_day

@@ -5,7 +5,7 @@ use crate::framing::prefixed::split_severity;
 use crate::scan::{parse_decimal, skip_alphanumeric, skip_while};
 use crate::tables::equals_any;
 use crate::tables::times::{
-    ABBREVIATIONS, AMBIGUOUS_ABBREVIATIONS, WORD_ABBREVIATIONS, ZONE_AREAS,
+    ABBREVIATIONS, AMBIGUOUS_ABBREVIATIONS, WORD_ABBREVIATIONS, ZONE_AREAS, ZONES_WITHOUT_AREA,
 };
 use crate::time::timestamp::{Date, Zone};
 use jiff::tz::{Offset, TimeZone};
@@ -115,13 +115,18 @@ pub fn parse_ambiguous_abbreviation(text: &[u8]) -> Option<(Zone, &[u8])> {
     Some((Zone::Offset(minutes * 60), &text[1 + name.len()..]))
 }
 
-/// Like [`parse_zone`], for an ambiguous abbreviation that is enclosed in the timestamp or in a database's header.
-fn parse_enclosed_abbreviation(
+/// Like [`parse_zone`], for a name or an ambiguous abbreviation that is enclosed in the timestamp or in a database's header.
+fn parse_enclosed_zone(
     text: &[u8],
     start: usize,
     date: Date,
+    seconds: u32,
 ) -> Option<(Zone, usize, Certainty)> {
-    let (zone, rest) = parse_ambiguous_abbreviation(&text[start..])?;
+    let (zone, rest) = match text[skip_alphanumeric(text, start + 1, *b"_") - 1..] {
+        [_, b']' | b'/' | b'-', ..] => return look_up_zone(text, start + 1, date, seconds),
+        [b'T', ..] => parse_ambiguous_abbreviation(&text[start..])?,
+        _ => return None,
+    };
     let is_enclosed = match rest {
         [b' ', b'2', b'0', b'0'..=b'9', b'0'..=b'9', ..] => {
             matches!(date, Date::WithoutYear { .. })
@@ -158,6 +163,31 @@ pub fn parse_half_day(text: &[u8]) -> Option<(bool, usize)> {
         .then_some((half | 0x20 == b'p', text.len() - rest.len()))
 }
 
+/// How surely the AM or PM that ends at `end` of `text` is one. `text` starts with the timestamp of `date`.
+pub fn weigh_half_day(text: &[u8], end: usize, date: Date) -> Certainty {
+    let is_iso = text.get(4) == Some(&b'-');
+    let is_inside_timestamp = match text[end..] {
+        [b' ', b'2', b'0', b'0'..=b'9', b'0'..=b'9', ..] => {
+            matches!(date, Date::WithoutYear { .. })
+        }
+        _ => parse_zone(text, end, date, 0).is_some_and(|zone| zone.2 != Certainty::Doubtful),
+    };
+    // Dates of this kind come from a locale, which also chooses the clock. Before a colon, `PM` is a component.
+    let is_year =
+        |bytes: &[u8]| matches!(bytes, [b'2', b'0', b'0'..=b'9', b'0'..=b'9', b' ' | b',']);
+    let has_year =
+        matches!(date, Date::Days(_) | Date::Ambiguous(_)) || text[..end].windows(5).any(is_year);
+    let is_localized = has_year
+        && text.iter().take(4).any(|byte| !byte.is_ascii_digit())
+        && text[end - 1] == b'M'
+        && text.get(end) != Some(&b':');
+    match is_iso {
+        _ if is_inside_timestamp || is_localized => Certainty::Certain,
+        true => Certainty::Doubtful,
+        false => Certainty::Likely,
+    }
+}
+
 /// Parses the zone at `start` of `text`, which starts with the timestamp of `seconds` on `date`. Returns its end too.
 #[inline(always)]
 pub fn parse_zone(
@@ -168,31 +198,44 @@ pub fn parse_zone(
 ) -> Option<(Zone, usize, Certainty)> {
     match (&text[start..], date) {
         ([b'Z' | b'z', ..], _) => Some((Zone::Offset(0), start + 1, Certainty::Certain)),
-        ([b' ', b'A' | b'E' | b'I' | b'P', b'a'..=b'z', ..], Date::Days(days)) => look_up_zone(
-            text,
-            start + 1,
-            i64::from(days) * 86_400 + i64::from(seconds),
-        ),
+        ([b' ', b'A'..=b'Z', b'a'..=b'g' | b'i'..=b'z', ..] | [b' ', b'U', b'S', b'/', ..], _) => {
+            look_up_zone(text, start + 1, date, seconds)
+        }
         ([b' ', b'(', ..], _) => {
             let (zone, end, _) = parse_offset_or_abbreviation(text, start + 2)?;
             (text.get(end) == Some(&b')')).then_some((zone, end + 1, Certainty::Likely))
         }
-        ([b' ', b'+' | b'-', b'0'..=b'9', ..] | [b' ', b'A'..=b'Z', b'A'..=b'Z' | b'h', ..], _) => {
-            parse_offset_or_abbreviation(text, start + 1)
-                .or_else(|| parse_enclosed_abbreviation(text, start, date))
-        }
+        (
+            [b' ', b'+' | b'-', b'0'..=b'9', ..]
+            | [b' ', b'A'..=b'Z', b'A'..=b'Z' | b'h' | b'-', ..],
+            _,
+        ) => parse_offset_or_abbreviation(text, start + 1)
+            .or_else(|| parse_enclosed_zone(text, start, date, seconds)),
         ([b'+' | b'-' | b'A'..=b'Z', ..], _) => parse_offset_or_abbreviation(text, start),
         _ => None,
     }
 }
 
-/// Converts the IANA name at `start` into its offset at `local_seconds`.
+/// Converts the IANA name at `start` into its offset at `seconds` on `date`. A name without an area is also a word, so
+/// it must end the timestamp's brackets.
 #[inline(never)]
-fn look_up_zone(text: &[u8], start: usize, local_seconds: i64) -> Option<(Zone, usize, Certainty)> {
-    let end = skip_alphanumeric(text, start, *b"/_-");
+fn look_up_zone(
+    text: &[u8],
+    start: usize,
+    date: Date,
+    seconds: u32,
+) -> Option<(Zone, usize, Certainty)> {
+    let Date::Days(days) = date else {
+        return None;
+    };
+    let end = skip_alphanumeric(text, start, *b"/_-+");
     let name = str::from_utf8(&text[start..end]).ok()?;
-    name.split_once('/')
-        .filter(|(area, _)| ZONE_AREAS.contains(area))?;
+    let is_name = match name.split_once('/') {
+        Some((area, _)) => ZONE_AREAS.contains(&area),
+        None => text.get(end) == Some(&b']') && ZONES_WITHOUT_AREA.contains(&name),
+    };
+    is_name.then_some(())?;
+    let local_seconds = i64::from(days) * 86_400 + i64::from(seconds);
     let zone = TimeZone::get(name).ok()?;
     let local = Offset::UTC.to_datetime(jiff::Timestamp::from_second(local_seconds).ok()?);
     let offset = local_seconds - zone.to_timestamp(local).ok()?.as_second();

@@ -18,6 +18,7 @@ mod quoted_ids;
 mod second_loggers;
 mod skeletons;
 mod support;
+mod time_choices;
 mod times;
 mod trace_ids;
 mod whole_records;

@@ -441,14 +441,3 @@ fn a_logger_that_writes_plain_lowercase_lines_has_no_time_in_an_object() {
     let log = "info: idle\n".repeat(30) + r#"info: got {"timestamp":"2020-01-01T00:00:00Z"}"#;
     assert_eq!(list_values(&log, "time")[30], MODIFIED);
 }
-
-#[test]
-#[should_panic(expected = "2020-01-01")]
-fn known_issue_1310_payload_has_the_time_name_of_a_logger_that_writes_it_last() {
-    let head = "{\"level\":\"info\",\"time\":1709632800,\"message\":\"a\"}\n".repeat(5);
-    let line = r#"{"level":"info","ts":1709632800,"time":"2020-01-01T00:00:00Z","message":"b"}"#;
-    assert_eq!(
-        list_values(&(head + line), "time")[5],
-        "2024-03-05T10:00:00Z"
-    );
-}

@@ -93,10 +93,10 @@ fn start_request_cluster(web_log: &str, delay: i64) -> (ScriptedLogs, LocalClust
     (logs, cluster)
 }
 
-/// Only `Started` has a time. The next request starts 30 s later.
-fn format_rails_log() -> String {
-    let [start, next_start] =
-        [0, 30].map(|second| format_time(FLEET_START + second * SECOND)[..19].replace('T', " "));
+/// Only `Started` has a time. The next request starts `next_second` later.
+fn format_rails_log(next_second: i64) -> String {
+    let [start, next_start] = [0, next_second]
+        .map(|second| format_time(FLEET_START + second * SECOND)[..19].replace('T', " "));
     format!(
         "[{REQUEST_ID}] Started POST \"/checkout\" for 10.0.0.7 at {start} +0000\n\
          [{REQUEST_ID}] Processing by CheckoutController#create as JSON\n\
@@ -115,7 +115,7 @@ fn count_matches(cluster: &LocalCluster, pattern: &str) -> (u64, u64) {
 #[test]
 fn inherited_timestamp_is_only_a_lower_bound() {
     let _machine = share_machine();
-    let (_logs, cluster) = start_request_cluster(&format_rails_log(), 4 * SECOND);
+    let (_logs, cluster) = start_request_cluster(&format_rails_log(8), 4 * SECOND);
     for is_indexed in [false, true] {
         if is_indexed {
             cluster.client.wait_until_indexed().unwrap();
@@ -135,24 +135,53 @@ fn inherited_timestamp_is_only_a_lower_bound() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the true order has no match")]
-fn known_issue_1241_old_line_inherits_a_much_earlier_timestamp() {
-    let _machine = share_machine();
-    let (_logs, cluster) = start_request_cluster(&format_rails_log(), 20 * SECOND);
-    let (total, _) = count_matches(&cluster, "{declined} then {Completed}");
-    assert_eq!(total, 1, "the true order has no match");
+/// Checks the total and the certain count of each pattern, before and after the logs are indexed.
+fn check_counts(cluster: &LocalCluster, cases: &[(&str, (u64, u64))]) {
+    for _ in 0..2 {
+        for &(pattern, expected) in cases {
+            assert_eq!(count_matches(cluster, pattern), expected, "{pattern}");
+        }
+        cluster.client.wait_until_indexed().unwrap();
+    }
 }
 
 #[test]
-#[should_panic(expected = "the true order has no match")]
-fn known_issue_1241_write_time_is_only_an_upper_bound() {
+fn old_line_without_a_timestamp_lies_anywhere_up_to_the_next_one() {
+    let _machine = share_machine();
+    for (delay, expected) in [(20, [(1, 0), (1, 0)]), (60, [(0, 0), (1, 1)])] {
+        let (_logs, cluster) = start_request_cluster(&format_rails_log(30), delay * SECOND);
+        let patterns = ["{declined} then {Completed}", "{Completed} then {declined}"];
+        check_counts(
+            &cluster,
+            &Vec::from_iter(patterns.into_iter().zip(expected)),
+        );
+    }
+}
+
+#[test]
+fn inherited_fraction_of_a_second_is_only_a_lower_bound() {
+    let _machine = share_machine();
+    let web_log = format_rails_log(8).replace(" +0000", ".000 +0000");
+    let (_logs, cluster) = start_request_cluster(&web_log, 4 * SECOND);
+    let cases = [
+        ("{declined} then {Completed}", (1, 0)),
+        ("{Completed} then {declined}", (1, 0)),
+    ];
+    check_counts(&cluster, &cases);
+}
+
+#[test]
+fn write_time_is_only_an_upper_bound() {
     let _machine = share_machine();
     let web_log = format!("Started checkout request_id={REQUEST_ID}\nHealth check\n");
-    let (_logs, cluster) = start_request_cluster(&web_log, 4 * SECOND);
-    assert_eq!(count_matches(&cluster, "{Started} and {declined}"), (1, 1));
-    let (total, _) = count_matches(&cluster, "{Started} then {declined}");
-    assert_eq!(total, 1, "the true order has no match");
+    for (delay, expected) in [(4, [(1, 0), (1, 0)]), (60, [(1, 1), (0, 0)])] {
+        let (_logs, cluster) = start_request_cluster(&web_log, delay * SECOND);
+        let patterns = ["{Started} then {declined}", "{declined} then {Started}"];
+        check_counts(
+            &cluster,
+            &Vec::from_iter(patterns.into_iter().zip(expected)),
+        );
+    }
 }
 
 #[test]

@@ -27,7 +27,7 @@ fn check_outputs(logs: &Path, cases: &[(&[&str], &str)]) {
 }
 
 #[test]
-fn a_growing_file_in_another_zone_has_a_notice() {
+fn a_growing_file_in_another_zone_is_ambiguous() {
     let logs = tempfile::tempdir().unwrap();
     write_log(
         logs.path(),
@@ -42,7 +42,7 @@ fn a_growing_file_in_another_zone_has_a_notice() {
     };
     write_log(logs.path(), "east.log", &format_line(330));
     write_log(logs.path(), "idle.log", &format_line(-310));
-    let notices = "east.log, timestamps without a time zone are read as UTC, which puts the newest line 5.5 h after it was written; set the source's `timezone`\"]";
+    let notices = "east.log is ambiguous: timestamps without a time zone are read as UTC, which puts the newest line 5.5 h after it was written; set the source's `timezone`\"]";
     check_outputs(logs.path(), &[(&["search", "served"], notices)]);
 }
 

@@ -1,6 +1,6 @@
 //! Finds a *burst*: `count` events of which every two may lie within `duration`.
 //!
-//! Give each event the interval from its timestamp to its end plus `duration`. Events of one node are pairwise
+//! Give each event the interval from its start to its end plus `duration`. Events of one node are pairwise
 //! close enough exactly if their intervals share a point, and those of several nodes if the nodes' points lie
 //! within the skew. So the largest burst at time `x` has, from each node, as many events as cover its best point
 //! in `x - skew..=x`. One sweep over `x` replaces a search over subsets.
@@ -37,7 +37,7 @@ pub(super) fn find_burst(
         let event = &events[index as usize];
         (
             event.node,
-            event.time,
+            event.get_start(),
             event.get_end().saturating_add(duration).saturating_add(1),
         )
     };

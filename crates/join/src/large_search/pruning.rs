@@ -48,10 +48,10 @@ pub(super) fn retain_predecessors(
     }
     earlier.retain(|&index| {
         let event = &events[index as usize];
-        nodes.has_end_from(event.time.saturating_sub(max_skew), event.node)
+        nodes.has_end_from(event.get_start().saturating_sub(max_skew), event.node)
             || streams_by_node
                 .get(&event.node)
-                .is_some_and(|streams| streams.has_end_from(event.time, event.stream))
+                .is_some_and(|streams| streams.has_end_from(event.get_start(), event.stream))
             || last_position_by_stream
                 .get(&(event.node, event.stream))
                 .is_some_and(|&last| last > event.position)

@@ -2,8 +2,8 @@
 //! into time ranges, so that the search in a large trace looks only near the events that it has chosen.
 
 use crate::clocks::TraceEvent;
-use insitu_query::Micros;
 use insitu_query::pattern::Sequence;
+use insitu_query::{Micros, Resolution};
 
 #[derive(Clone, Copy)]
 pub(super) struct Slack {
@@ -34,11 +34,11 @@ pub(super) struct TraceSlack {
 impl TraceSlack {
     /// `events` are in time order.
     pub fn new(sequence: &Sequence, events: &[TraceEvent], max_skew: Micros) -> TraceSlack {
-        let resolution = events
-            .iter()
-            .map(|event| event.resolution.get_max_delay())
-            .max()
-            .unwrap_or(0);
+        let find_max = |get_distance: fn(Resolution) -> Micros| {
+            let distances = events.iter().map(|event| get_distance(event.resolution));
+            distances.max().unwrap_or(0)
+        };
+        let resolution = find_max(Resolution::get_max_lead) + find_max(Resolution::get_max_delay);
         let disorder = measure_disorder(events);
         let create_slack = |distance: Micros| Slack {
             distance,

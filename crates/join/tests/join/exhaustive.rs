@@ -38,8 +38,8 @@ fn get_elapsed(
     }
     let logged = second.time - first.time;
     (
-        logged - (get_interval_length(first) - 1) + low_error,
-        logged + get_interval_length(second) - 1 + high_error,
+        logged - get_interval(second).0 - (get_interval(first).1 - 1) + low_error,
+        logged + get_interval(first).0 + get_interval(second).1 - 1 + high_error,
     )
 }
 
@@ -184,10 +184,16 @@ fn generate_sequence(random: &mut StdRng, group_count: usize) -> String {
     }
 }
 
-fn get_interval_length(event: &TraceEvent) -> i64 {
+const INHERITED_AGE: i64 = 10 * SECOND;
+const WRITE_LEAD: i64 = 2500 * MILLISECOND;
+
+/// How far before its time an event can lie, and the exclusive bound after it.
+fn get_interval(event: &TraceEvent) -> (i64, i64) {
+    let length = event.resolution.as_micros();
     match event.resolution {
-        Resolution::InheritedSecond => 11 * SECOND,
-        resolution => resolution.as_micros(),
+        resolution if resolution == Resolution::Second.widen(WRITE_LEAD, 0) => (WRITE_LEAD, length),
+        Resolution::Undated(_) => (0, length + INHERITED_AGE),
+        _ => (0, length),
     }
 }
 
@@ -224,7 +230,20 @@ fn sequences_with_inherited_seconds_equal_an_exhaustive_search() {
     compare_with_exhaustive_search(|event| TraceEvent {
         time: event.time * 4,
         resolution: match event.resolution {
-            Resolution::Millisecond => Resolution::InheritedSecond,
+            Resolution::Millisecond => Resolution::Second.widen(0, INHERITED_AGE),
+            other => other,
+        },
+        ..event
+    });
+}
+
+#[test]
+fn sequences_with_write_times_and_inherited_fractions_equal_an_exhaustive_search() {
+    compare_with_exhaustive_search(|event| TraceEvent {
+        time: event.time * 4,
+        resolution: match event.resolution {
+            Resolution::Millisecond => Resolution::Second.widen(WRITE_LEAD, 0),
+            Resolution::Second => Resolution::Millisecond.widen(0, INHERITED_AGE),
             other => other,
         },
         ..event

@@ -3,7 +3,9 @@
 
 use crate::content::{Content, EventStream, parse_events};
 use crate::snapshot::stream::assumed_years::YearCheck;
-use crate::snapshot::stream::split_line::may_start_inside_line;
+use crate::snapshot::stream::repeated_hour::Pass;
+use crate::snapshot::stream::split_line::{PossibleSplit, may_start_inside_line};
+use crate::snapshot::stream::zone_check::WrongZone;
 use foldhash::{HashMap, HashSet};
 use insitu_formats::{CONTEXT_BYTES, Format, Micros, ReadState, TimeSource};
 use insitu_index::SegmentSet;
@@ -100,11 +102,14 @@ struct Entry {
     format: Option<Arc<Format>>,
     assumed_start: Option<Micros>,
     year_check: Option<YearCheck>,
-    /// See [`crate::snapshot::stream::repeated_hour`].
-    starts_in_second_pass: Option<bool>,
+    pass_choice: Option<Pass>,
+    /// Set once the tail has been checked.
+    zone_check: Option<Option<WrongZone>>,
     end_time: EndTime,
     /// The ID and length of a generation whose last frame does not continue in this one.
     unrelated_predecessor: Option<(u64, Option<u64>)>,
+    /// Of that generation's last line.
+    possible_split: Option<Arc<PossibleSplit>>,
     /// By start offset.
     chunks: BTreeMap<u64, Chunk>,
 }
@@ -163,9 +168,11 @@ impl ScanCache {
             format: None,
             assumed_start: None,
             year_check: None,
-            starts_in_second_pass: None,
+            pass_choice: None,
+            zone_check: None,
             end_time: EndTime::default(),
             unrelated_predecessor: None,
+            possible_split: None,
             chunks: BTreeMap::new(),
         };
         let mut entries = self.0.lock();
@@ -185,6 +192,7 @@ impl ScanCache {
             }
             entry.generation = generation.clone();
             entry.end_time = EndTime::default();
+            entry.zone_check = None;
             entry.head = entry.head.filter(|head| head.is_final);
             entry.chunks.retain(|_, chunk| is_listed(&&*chunk));
         }
@@ -255,14 +263,20 @@ impl ScanCache {
         self.access(generation, |entry| entry.assumed_start = Some(time));
     }
 
-    pub fn get_pass_choice(&self, generation: &Arc<Generation>) -> Option<bool> {
-        self.access(generation, |entry| entry.starts_in_second_pass)
+    pub fn get_pass_choice(&self, generation: &Arc<Generation>) -> Option<Pass> {
+        self.access(generation, |entry| entry.pass_choice)
     }
 
-    pub fn set_pass_choice(&self, generation: &Arc<Generation>, is_second: bool) {
-        self.access(generation, |entry| {
-            entry.starts_in_second_pass = Some(is_second)
-        });
+    pub fn set_pass_choice(&self, generation: &Arc<Generation>, pass: Pass) {
+        self.access(generation, |entry| entry.pass_choice = Some(pass));
+    }
+
+    pub fn get_zone_check(&self, generation: &Arc<Generation>) -> Option<Option<WrongZone>> {
+        self.access(generation, |entry| entry.zone_check.clone())
+    }
+
+    pub fn set_zone_check(&self, generation: &Arc<Generation>, result: Option<WrongZone>) {
+        self.access(generation, |entry| entry.zone_check = Some(result));
     }
 
     pub fn get_year_check(&self, generation: &Arc<Generation>) -> Option<YearCheck> {
@@ -273,16 +287,27 @@ impl ScanCache {
         self.access(generation, |entry| entry.year_check = Some(check));
     }
 
-    /// Whether `generation` is known not to continue the last frame of `previous`.
-    pub fn is_unrelated(&self, previous: &Generation, generation: &Arc<Generation>) -> bool {
+    /// `Some` if `generation` is known not to continue the last frame of `previous`, with the line that it may complete.
+    pub fn find_unrelated(
+        &self,
+        previous: &Generation,
+        generation: &Arc<Generation>,
+    ) -> Option<Option<Arc<PossibleSplit>>> {
         self.access(generation, |entry| {
-            entry.unrelated_predecessor == Some((previous.id, previous.length))
+            (entry.unrelated_predecessor == Some((previous.id, previous.length)))
+                .then(|| entry.possible_split.clone())
         })
     }
 
-    pub fn set_unrelated(&self, previous: &Generation, generation: &Arc<Generation>) {
+    pub fn set_unrelated(
+        &self,
+        previous: &Generation,
+        generation: &Arc<Generation>,
+        possible_split: Option<Arc<PossibleSplit>>,
+    ) {
         self.access(generation, |entry| {
-            entry.unrelated_predecessor = Some((previous.id, previous.length))
+            entry.unrelated_predecessor = Some((previous.id, previous.length));
+            entry.possible_split = possible_split;
         });
     }
 

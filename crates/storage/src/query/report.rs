@@ -1,5 +1,6 @@
 //! What a snapshot could not cover, and the node's status.
 
+mod ambiguous_files;
 pub mod duplicates;
 pub mod far_future;
 pub mod findings;
@@ -43,6 +44,7 @@ impl NodeSnapshot {
     /// Adds a notice if a returned event may be incomplete or its date is a guess, and a gap if it is surely incomplete.
     pub(super) fn add_event_notices(&self, file: &LogFile, located: &LocatedEvent<'_, '_>) {
         let event = located.event;
+        self.report_ambiguous_time(file, &located.locator);
         let is_rest = self.is_rest_of_cut_line(file, located);
         if is_rest || event.is_cut() && event.raw.len() >= MIN_CUT_BYTES {
             self.findings.lock().add_cut_gap(file, located.locator.time);

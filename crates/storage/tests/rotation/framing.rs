@@ -485,15 +485,8 @@ fn line_that_a_rotation_splits_is_one_event() {
 }
 
 #[test]
-fn split_line_without_a_timestamp_is_one_event_unless_a_run_ends_there() {
-    let later_lines = "payment accepted\n".repeat(600);
+fn run_without_a_timestamp_and_a_final_newline_ends_its_last_line() {
     for (older, newer, expected) in [
-        ("started\nit was dec", "lined\n", "it was declined\n"),
-        (
-            "started\nit was de",
-            &format!("clined\n{later_lines}"),
-            "it was declined\n",
-        ),
         ("run 1\nfailed", "run 2\nfailed", "run 2\n"),
         ("failed", "started\n", "started\n"),
     ] {

@@ -1,5 +1,6 @@
 //! A store's answers while its log files grow, rotate and are compressed, with and without an index.
 
+mod ambiguous;
 mod damage;
 mod duplicates;
 mod framing;
@@ -7,6 +8,7 @@ mod model;
 mod model_log;
 mod order;
 mod support;
+mod time_bounds;
 mod times;
 mod undated;
 mod zones;

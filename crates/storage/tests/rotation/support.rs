@@ -27,6 +27,7 @@ pub struct Node {
     is_indexed: bool,
     /// The number of threads that query the store while it is open.
     pub load_thread_count: usize,
+    /// Empty for the host's.
     pub timezone: &'static str,
 }
 
@@ -98,7 +99,7 @@ impl Node {
     /// Opens the store, unless it is open.
     pub fn get_store(&mut self) -> Arc<dyn LogStore> {
         let format = FormatConfig {
-            timezone: Some(self.timezone.to_owned()),
+            timezone: Some(self.timezone.to_owned()).filter(|name| !name.is_empty()),
             ..FormatConfig::default()
         };
         let paths = SourcePaths::Directory(self.get_log_path(""));

@@ -227,12 +227,6 @@ fn a_long_file_without_years_ends_at_its_modification_time() {
     check_years(&offset_lists);
 }
 
-#[test]
-#[should_panic(expected = "offset: 43")]
-fn known_issue_1163_sparse_file_without_years_starts_with_a_long_pause() {
-    check_years(&[vec![0, 250 * DAY, 320 * DAY, 400 * DAY]]);
-}
-
 /// Each list has the offsets of one file's lines from its first.
 fn check_years(offset_lists: &[Vec<Micros>]) {
     for offsets in offset_lists {
@@ -365,21 +359,11 @@ fn date_in_a_name_moves_no_time_of_day_past_the_last_write() {
 #[test]
 fn times_of_day_from_an_eastern_zone_keep_the_date_in_their_name() {
     let mut node = Node::new(false);
-    let (path, times) = (
-        node.get_log_path("a.2024-03-05.log"),
-        [MIDNIGHT + 12 * HOUR],
-    );
-    append_times_of_day(&path, &times);
-    set_modified(&path, MIDNIGHT + 3 * HOUR);
-    check_times(&mut node, &times);
-}
-
-#[test]
-#[should_panic(expected = "time: 1709686800000000")]
-fn known_issue_1314_date_in_a_name_moves_times_of_day_after_a_late_write() {
-    let mut node = Node::new(false);
-    let (path, times) = (node.get_log_path("a.log-20240306"), [MIDNIGHT + HOUR]);
-    append_times_of_day(&path, &times);
-    set_modified(&path, MIDNIGHT + 13 * HOUR);
-    check_times(&mut node, &times);
+    node.timezone = "";
+    let path = node.get_log_path("a.2024-03-05.log");
+    append_times_of_day(&path, &[MIDNIGHT + 12 * HOUR]);
+    let noon = jiff::civil::date(2024, 3, 5).at(12, 0, 0, 0);
+    let time = jiff::tz::TimeZone::system().to_timestamp(noon).unwrap();
+    set_modified(&path, time.as_microsecond() - 9 * HOUR);
+    check_times(&mut node, &[time.as_microsecond()]);
 }

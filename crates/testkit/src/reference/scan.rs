@@ -64,10 +64,10 @@ impl Reference {
             source.visit_events(|event, offset, written| {
                 occurrence.position += 1;
                 occurrence.time = event.time;
-                occurrence.resolution = match event.resolution {
-                    insitu_formats::Resolution::InheritedSecond => 11 * crate::time::SECOND,
-                    resolution => resolution.as_micros(),
-                };
+                // The reference has no write times, so it knows only the bound of a line that follows its timestamp closely.
+                let is_inherited = event.time_source == insitu_formats::TimeSource::Previous;
+                occurrence.resolution =
+                    event.resolution.as_micros() + 10 * SECOND * Micros::from(is_inherited);
                 if window.contains(&event.time) {
                     let fields = extractor.as_ref().map(|regex| extract_fields(regex, event));
                     let event = &Event {

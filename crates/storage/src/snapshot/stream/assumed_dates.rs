@@ -4,8 +4,10 @@
 //! modification time. Together these fix the time of the first event, which parsing starts from. It changes only
 //! after a pause of a whole day, and then the chunks that were parsed from another time no longer apply.
 //! A recorded time of the last write replaces the modification time, which may be that of a compression.
-//! If neither is that of the last event, a date in the file's name is that of the first event.
+//! If neither is that of the last event, a date in the file's name is that of the first event. If that
+//! puts the last event after the last write, the name may also be that of the rotation, and the file has both readings.
 
+use super::ambiguous_times::AmbiguousTimes;
 use crate::cache::scans::{ScanCache, read_head};
 use crate::content::{Content, EventStream};
 use crate::snapshot::log_file::{Part, split_content};
@@ -15,16 +17,19 @@ use insitu_index::chunk::Head;
 use insitu_index::events::EventSource;
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
-use insitu_query::time::{DAY, HOUR, MINUTE};
+use insitu_query::time::{DAY, HOUR, MINUTE, Window};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 /// How far after its file's modification time the last event may be.
 const CLOCK_TOLERANCE: Micros = HOUR;
-/// The same if the file's name has a date, since its writer may be in a zone further east.
+/// The same if the file's name has a date, since its writer may be in a zone further east than the host.
 const MAX_ZONE_OFFSET: Micros = 14 * HOUR;
 /// A modification time this near the last time of day is that of the last write, and not that of a copy.
 const MAX_WRITE_DELAY: Micros = 5 * MINUTE;
+
+const UNDECIDED_DETAIL: &str = "it has only times of day, and the date in its name puts the last one after the last write, \
+     so that date may be the rotation's; set the source's `timezone`";
 
 /// Sets the assumed time of `content`, and moves the times of `head` to it.
 pub fn assume_dates(
@@ -58,9 +63,10 @@ pub fn assume_dates(
     head.move_to(start);
 }
 
-/// The time of the first event, if the assumed one puts the last event on another day than the file's time.
+/// The time of the first event, if the assumed one puts the last event on another day than the file's time. Sets
+/// `ambiguous_times` of `content`.
 fn correct_start(
-    content: &Content,
+    content: &mut Content,
     segments: &SegmentSet,
     scan_cache: &ScanCache,
     work: &Arc<Work>,
@@ -76,18 +82,31 @@ fn correct_start(
         .and_then(|length| generation.write_history.find_last_write_time(length))
         .filter(|time| is_last_write(time) || !is_last_write(&generation.modified))
         .unwrap_or(generation.modified);
-    // logrotate's `dateext` names the day after the events.
-    let max_day_count = (modified + MAX_ZONE_OFFSET - last_time).div_euclid(DAY);
-    let day_count = match content
-        .format
-        .get_file_day_start()
-        .zip(content.assumed_start)
+    let count_days = |tolerance: Micros| (modified + tolerance - last_time).div_euclid(DAY);
+    let mut day_count = count_days(CLOCK_TOLERANCE);
+    if let Some((day_start, first_time)) =
+        (content.format.get_file_day_start()).zip(content.assumed_start)
+        && !is_last_write(&modified)
     {
-        Some((day_start, first_time)) if !is_last_write(&modified) => {
-            max_day_count.min(-(first_time - day_start).div_euclid(DAY))
+        // logrotate's `dateext` names the day after the events.
+        let max_day_count = match content.format.has_configured_zone() {
+            true => day_count,
+            false => count_days(MAX_ZONE_OFFSET),
+        };
+        let named_day_count = max_day_count.min(-(first_time - day_start).div_euclid(DAY));
+        if named_day_count > day_count {
+            let shift = named_day_count * DAY;
+            let times = Window {
+                since: first_time + shift,
+                until: last_time + shift,
+            };
+            // The lines may be out of order, and daylight saving changes the length of a day.
+            let assumed = times.widen(2 * HOUR, 2 * HOUR);
+            content.ambiguous_times =
+                Some(AmbiguousTimes::from_shift(assumed, -DAY, UNDECIDED_DETAIL));
         }
-        _ => (modified + CLOCK_TOLERANCE - last_time).div_euclid(DAY),
-    };
+        day_count = named_day_count;
+    }
     if day_count == 0 {
         return Ok(None);
     }

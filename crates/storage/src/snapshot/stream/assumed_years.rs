@@ -2,17 +2,19 @@
 //!
 //! The parser gives each date the year that is nearest to the file's modification time, which is right for the last
 //! months of a file. Here samples of the file measure its span. If that puts the first event in another year, parsing
-//! starts from that time, and each date follows from the one before it.
+//! starts from that time, and each date follows from the one before it. A jump back is a long pause or a stale clock.
+//! Where it is taken for a stale clock that does not return to where it left, the lines before it have both readings.
 
+use super::ambiguous_times::AmbiguousTimes;
 use crate::cache::scans::{HEAD_BYTES, ScanCache};
 use crate::content::{Content, parse_events};
 use insitu_formats::{MAX_DAYS_BACK, Micros, ReadState, TimeSource, YearStart};
 use insitu_index::SegmentSet;
-use insitu_index::chunk::Head;
+use insitu_index::chunk::{Chunk, Head};
 use insitu_index::events::LocatedEvent;
 use insitu_logfiles::ReadError;
 use insitu_model::store::Work;
-use insitu_query::time::{DAY, HOUR};
+use insitu_query::time::{DAY, HOUR, Window};
 use jiff::{Timestamp, ToSpan, tz::TimeZone};
 use std::sync::Arc;
 
@@ -31,12 +33,26 @@ const SAMPLE_BYTES: u64 = 8 << 10;
 const SAMPLE_COUNT: u64 = 64;
 /// The samples that show whether a large plain file needs more.
 const FIRST_SAMPLE_COUNT: u64 = 3;
+/// A stale clock may jump this many times before it returns.
+const MAX_STALE_RUNS: usize = 8;
+
+const UNDECIDED_DETAIL: &str = "its timestamps have no year, and a jump back in them is either a stale clock or a pause of months, \
+     which puts the lines before it in an earlier year; put the date of its first line in its name";
 
 /// The result of sampling a file at one modification time.
 #[derive(Clone, Copy)]
 pub struct YearCheck {
     modified: Micros,
     year_start: Option<YearStart>,
+    /// Contains both readings of the events whose year is undecided, and the offset before which those start.
+    ambiguous_events: Option<(Window, u64)>,
+}
+
+/// The times of some events without a year in file order, and the offsets of their lines.
+#[derive(Default)]
+struct Samples {
+    times: Vec<Micros>,
+    offsets: Vec<u64>,
 }
 
 /// Sets the `year_start` of `content` if it needs one, and moves the times of `head` to it.
@@ -53,46 +69,56 @@ pub fn assume_years(
     let generation = &content.generation;
     let modified = generation.modified;
     let extents = segments.get_extents(generation.id).iter();
-    let indexed_start = extents
+    let indexed_start = (extents.clone())
         .max_by_key(|extent| extent.segment.id)
         .map(|extent| extent.chunk.start.state.get_year_start());
-    // A start stays right as the file grows, but a file without one may come to need it.
-    let is_current = |check: &YearCheck| {
-        check.year_start.is_some() || check.modified.abs_diff(modified) < DAY as u64
+    let may_have_jump = |chunk: &Chunk| {
+        let start = chunk.start.state.get_time().unwrap_or(chunk.times.min);
+        chunk
+            .times
+            .max
+            .max(start)
+            .saturating_sub(chunk.times.min.min(start))
+            > MAX_STEP_BACK
     };
-    let known_start = indexed_start
-        .filter(|start| start.is_some() || generation.is_compressed)
-        .or_else(|| {
-            Some(
-                scan_cache
-                    .get_year_check(generation)
-                    .filter(is_current)?
-                    .year_start,
-            )
-        });
-    content.year_start = known_start.unwrap_or_else(|| {
+    let cached = scan_cache.get_year_check(generation);
+    let check = match (cached, indexed_start) {
+        (Some(check), _) if check.modified.abs_diff(modified) < DAY as u64 => Some(check),
+        // Sampling an archive takes a pass over it.
+        (_, Some(_))
+            if generation.is_compressed
+                && !extents.clone().any(|extent| may_have_jump(&extent.chunk)) =>
+        {
+            None
+        }
         // A read error becomes a gap when the file is scanned.
-        let year_start = find_year_start(content, first_time, work).ok()?;
-        scan_cache.set_year_check(
-            generation,
-            YearCheck {
-                modified,
-                year_start,
-            },
-        );
-        year_start
-    });
+        _ => sample_years(content, first_time, work).ok().map(|samples| {
+            // A start stays right as the file grows, but a file without one may come to need it.
+            let known_start =
+                (indexed_start.flatten()).or(cached.and_then(|check| check.year_start));
+            let check = check_years(content, &samples, known_start);
+            scan_cache.set_year_check(generation, check);
+            check
+        }),
+    };
+    content.year_start = (indexed_start
+        .filter(|start| start.is_some() || generation.is_compressed))
+    .unwrap_or(check.or(cached).and_then(|check| check.year_start));
+    content.ambiguous_times =
+        (check.and_then(|check| check.ambiguous_events)).map(|(window, end_offset)| {
+            AmbiguousTimes::from_window(window, end_offset, UNDECIDED_DETAIL)
+        });
     if let Some(start) = content.year_start {
         head.move_to(start.time);
     }
 }
 
-/// The time of the first event, if the modification time alone would put it in another year.
-fn find_year_start(
+/// The result of [`sample_times`], or nothing if the file evidently spans only days.
+fn sample_years(
     content: &Content,
     first_time: Micros,
     work: &Arc<Work>,
-) -> Result<Option<YearStart>, ReadError> {
+) -> Result<Samples, ReadError> {
     let generation = &content.generation;
     let max_span = match generation.is_compressed {
         true => MAX_ROTATION_PERIOD,
@@ -110,19 +136,78 @@ fn find_year_start(
                     && estimate_span(content, first_time, work)? < MAX_ESTIMATED_SPAN
             }
             false => sample_times(content, FIRST_SAMPLE_COUNT, work)?
+                .times
                 .into_iter()
                 .all(is_recent),
         }
     {
-        return Ok(None);
+        return Ok(Samples::default());
     }
-    let times = sample_times(content, SAMPLE_COUNT, work)?;
-    let (Some(&first), Some(&last)) = (times.first(), times.last()) else {
-        return Ok(None);
+    sample_times(content, SAMPLE_COUNT, work)
+}
+
+/// Chooses the start of `content` from its `samples`, unless that is `known_start`.
+fn check_years(content: &Content, samples: &Samples, known_start: Option<YearStart>) -> YearCheck {
+    let (times, modified) = (&samples.times[..], content.generation.modified);
+    let mut check = YearCheck {
+        modified,
+        year_start: known_start,
+        ambiguous_events: None,
     };
-    // A copy may be a concatenation in any order.
-    let has_long_pauses =
-        last.abs_diff(generation.modified) <= TOLERANCE as u64 && has_long_pauses(&times);
+    let (Some(&first), Some(&last)) = (times.first(), times.last()) else {
+        return check;
+    };
+    let [start_without_pauses, start_with_pauses] =
+        [false, true].map(|has_long_pauses| find_year_start(times, modified, has_long_pauses));
+    let get_time = |start: Option<YearStart>| start.map_or(first, |start| start.time);
+    let is_named = |start: Option<YearStart>| {
+        let day_start = content.format.get_file_day_start();
+        day_start
+            .is_some_and(|day_start| day_start.abs_diff(get_time(start)) <= MAX_STEP_BACK as u64)
+    };
+    let has_long_pauses = match [start_without_pauses, start_with_pauses].map(is_named) {
+        [false, true] => true,
+        // A copy may be a concatenation in any order.
+        _ => last.abs_diff(modified) <= TOLERANCE as u64 && has_long_pauses(times),
+    };
+    let start = if has_long_pauses {
+        start_with_pauses
+    } else {
+        start_without_pauses
+    };
+    check.year_start = known_start.or(start);
+    let earliest = get_time(start_with_pauses);
+    if get_time(check.year_start) - earliest > YEAR / 2
+        && !is_named(check.year_start)
+        && let Some(index) = find_last_unexplained_jump(times)
+    {
+        // The parser gives a line the year nearest to the modification time, or to the previous line.
+        let steps = times[..=index].array_windows().scan(
+            get_time(check.year_start),
+            |time, &[from, to]| {
+                *time += measure_step(from, to, YEAR / 2);
+                Some(*time + DAY * Micros::from(check.year_start.is_some()))
+            },
+        );
+        let latest = times[..=index]
+            .iter()
+            .copied()
+            .chain(steps)
+            .fold(first, Micros::max);
+        check.ambiguous_events = Some((
+            Window {
+                since: earliest - DAY,
+                until: latest + measure_sample_distance(times) + 1,
+            },
+            samples.offsets[index + 1],
+        ));
+    }
+    check
+}
+
+/// The time of the first event, if the modification time alone would put it in another year. `times` is not empty.
+fn find_year_start(times: &[Micros], modified: Micros, has_long_pauses: bool) -> Option<YearStart> {
+    let (first, last) = (times[0], times[times.len() - 1]);
     let max_step_back = if has_long_pauses {
         MAX_STEP_BACK
     } else {
@@ -133,7 +218,7 @@ fn find_year_start(
         .map(|&[from, to]| measure_step(from, to, max_step_back));
     let mut start = last - steps.sum::<Micros>();
     // A long pause reads as a step back.
-    if start > last.max(generation.modified) + TOLERANCE {
+    if start > last.max(modified) + TOLERANCE {
         start -= YEAR;
     }
     let year_count = (first - start + YEAR / 2).div_euclid(YEAR);
@@ -141,11 +226,42 @@ fn find_year_start(
         let time = TimeZone::UTC.to_datetime(Timestamp::from_microsecond(first)?);
         TimeZone::UTC.to_timestamp(time.checked_sub(year_count.years())?)
     };
-    let start = subtract_years().ok().filter(|_| year_count > 0);
-    Ok(start.map(|start| YearStart {
+    let start = subtract_years().ok().filter(|_| year_count > 0)?;
+    Some(YearStart {
         time: start.as_microsecond(),
         has_long_pauses,
-    }))
+    })
+}
+
+/// The longest step between two of `times` that is no jump. The lines between two samples can span that much.
+fn measure_sample_distance(times: &[Micros]) -> Micros {
+    let steps = (times.array_windows()).map(|&[from, to]| measure_step(from, to, YEAR / 2));
+    steps
+        .filter(|&step| step <= MAX_STEP_BACK)
+        .fold(0, Micros::max)
+}
+
+/// The index in `times` of the time before the last jump back after which the clock does not return to where it left.
+fn find_last_unexplained_jump(times: &[Micros]) -> Option<usize> {
+    let measure = |from: usize, to: usize| measure_step(times[from], times[to], YEAR / 2);
+    let jumps = Vec::from_iter(
+        (1..times.len()).filter(|&index| measure(index - 1, index).abs() > MAX_STEP_BACK),
+    );
+    // Each of the two jumps also has the time between two samples, unless the samples are all lines.
+    let tolerance = DAY
+        + 2 * measure_sample_distance(times) * Micros::from(times.len() > SAMPLE_COUNT as usize);
+    let has_return = |position: usize| {
+        let mut departures = jumps[..=position].iter().rev().take(MAX_STALE_RUNS);
+        departures.any(|&departure| {
+            let mut returns = jumps[position..].iter().take(MAX_STALE_RUNS);
+            returns
+                .any(|&index| index > departure && measure(departure - 1, index).abs() <= tolerance)
+        })
+    };
+    let is_back = |position: usize| measure(jumps[position] - 1, jumps[position]) < 0;
+    let position =
+        (0..jumps.len()).rfind(|&position| is_back(position) && !has_return(position))?;
+    Some(jumps[position] - 1)
 }
 
 /// The time that the whole file spans if it grows at the rate of its head, whose first event is at `first_time`.
@@ -206,12 +322,12 @@ fn sample_times(
     content: &Content,
     sample_count: u64,
     work: &Arc<Work>,
-) -> Result<Vec<Micros>, ReadError> {
+) -> Result<Samples, ReadError> {
     let generation = &content.generation;
     let mut reader = content.open_reader(work);
     let step = (content.estimate_length(generation.start, None) / sample_count).max(SAMPLE_BYTES);
     let mut parser = content.create_parser(ReadState::default());
-    let mut times = Vec::new();
+    let mut samples = Samples::default();
     let mut sampled_end = generation.start;
     let mut add_sample = |mut offset: u64, bytes: &[u8]| {
         for (index, line) in bytes.split_inclusive(|&byte| byte == b'\n').enumerate() {
@@ -229,7 +345,10 @@ fn sample_times(
                         time = (event.time_source == TimeSource::Own).then_some(event.time);
                     },
                 );
-                times.extend(time.filter(|_| parser.get_state().is_year_assumed()));
+                if let Some(time) = time.filter(|_| parser.get_state().is_year_assumed()) {
+                    samples.times.push(time);
+                    samples.offsets.push(offset - line.len() as u64);
+                }
             }
         }
     };
@@ -239,7 +358,7 @@ fn sample_times(
         for offset in offsets.chain([last_offset]) {
             add_sample(offset, &reader.read_prefix(offset, SAMPLE_BYTES as usize)?);
         }
-        return Ok(times);
+        return Ok(samples);
     }
     // The end of an archive is found only by reading all of it.
     let mut offset = generation.start;
@@ -248,7 +367,7 @@ fn sample_times(
         let bytes = reader.read_prefix(offset, HEAD_BYTES.min(step as usize))?;
         if bytes.is_empty() {
             add_sample(offset - last_bytes.len() as u64, &last_bytes);
-            return Ok(times);
+            return Ok(samples);
         }
         add_sample(offset, &bytes[..bytes.len().min(SAMPLE_BYTES as usize)]);
         offset += bytes.len() as u64;

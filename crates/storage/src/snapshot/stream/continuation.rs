@@ -1,6 +1,8 @@
 //! Gives each frame that a rotation has split to the generation in which it starts.
 
-use super::split_line::{LineRest, complete_timestamp, ends_inside_line, find_line_rest};
+use super::split_line::{
+    LineRest, PossibleSplit, complete_timestamp, ends_inside_line, find_line_rest,
+};
 use crate::cache::scans::{HEAD_BYTES, ScanCache};
 use crate::content::{Content, Continuation, EventStream};
 use crate::snapshot::layout::Layout;
@@ -10,7 +12,7 @@ use insitu_formats::limits::MAX_FRAME_BYTES;
 use insitu_index::events::{EventSource, Stage};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
-use insitu_query::time::MINUTE;
+use insitu_query::time::Window;
 use insitu_streams::continuation::Boundary;
 use std::sync::Arc;
 
@@ -49,11 +51,12 @@ fn join_continuation(
     work: &Arc<Work>,
 ) -> Result<(), ReadError> {
     let generation: &Arc<Generation> = &file.content.generation;
-    if scan_cache.is_unrelated(&owner.content.generation, generation) {
+    if let Some(possible_split) = scan_cache.find_unrelated(&owner.content.generation, generation) {
+        owner.content.possible_split = possible_split;
         return Ok(());
     }
     if !file.head.could_continue && !ends_inside_line(&owner.content) {
-        scan_cache.set_unrelated(&owner.content.generation, generation);
+        scan_cache.set_unrelated(&owner.content.generation, generation, None);
         return Ok(());
     }
     // The last frame is read from the log, since the index has it without its continuation.
@@ -98,19 +101,29 @@ fn join_continuation(
         None => boundary.is_continued_by(&bytes),
         Some(LineRest::Certain) => true,
         Some(LineRest::Possible) if older_last_time.is_some() => boundary.is_continued_by(&bytes),
-        // A job can end each output without a newline. That is then its only line, or the next run starts like the last.
+        // Only the newline was missing.
+        Some(LineRest::Possible) if bytes.trim_ascii_end().is_empty() => true,
+        // A job can end each output without a newline. If the next file starts like the last, that is another run.
         Some(LineRest::Possible) => {
             let older = &owner.content.generation;
-            let last_write_time = older.write_history.get_write_time(u64::MAX);
-            let mut reader = owner.content.open_reader(work);
             let first_bytes = &bytes[..length.min(RUN_START_LENGTH)];
-            (frame_offset > older.start || frame.contains(&b'\n'))
-                && boundary.newer_first_write.abs_diff(last_write_time) <= MINUTE as u64
-                && reader.read_prefix(older.start, first_bytes.len())? != first_bytes
+            if (owner.content.open_reader(work)).read_prefix(older.start, first_bytes.len())?
+                != first_bytes
+            {
+                let last_write = Window::at(older.write_history.get_write_time(u64::MAX));
+                let window = last_write.unite(Window::at(boundary.newer_first_write));
+                owner.content.possible_split =
+                    Some(Arc::new(PossibleSplit::new(&frame, &bytes, window)));
+            }
+            false
         }
     };
     if length == 0 || frame.is_empty() || !is_continued {
-        scan_cache.set_unrelated(&owner.content.generation, generation);
+        scan_cache.set_unrelated(
+            &owner.content.generation,
+            generation,
+            owner.content.possible_split.clone(),
+        );
         return Ok(());
     }
     let empty = || {

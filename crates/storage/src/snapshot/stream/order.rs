@@ -35,7 +35,7 @@ enum Boundary {
     Known(Order),
     /// The order depends on the tail of `older`.
     Unread {
-        older: Content,
+        older: Box<Content>,
         older_end: EndTime,
         newer_start: StartTimes,
     },
@@ -105,7 +105,7 @@ impl Boundary {
             return Boundary::Known(get_order(max_time));
         }
         Boundary::Unread {
-            older: older.content.clone(),
+            older: Box::new(older.content.clone()),
             older_end: scan_cache.get_end_time(&older.content.generation),
             newer_start,
         }

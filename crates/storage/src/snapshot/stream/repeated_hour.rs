@@ -2,8 +2,9 @@
 //!
 //! The parser takes the first pass, and learns of the second from a step back. A file that a rotation starts in the
 //! second pass has no such step, so the last write time of the previous file decides. A compression or a late
-//! writer can give it such a time too, so the lines of both files must agree.
+//! writer can give it such a time too, so the lines of both files must agree. If nothing decides, the file has both readings.
 
+use super::ambiguous_times::AmbiguousTimes;
 use crate::cache::scans::{HEAD_BYTES, ScanCache, read_head};
 use crate::content::{Content, parse_events};
 use insitu_formats::{Micros, ReadState, TimeSource};
@@ -12,10 +13,21 @@ use insitu_index::chunk::Head;
 use insitu_index::events::LocatedEvent;
 use insitu_logfiles::{Generation, ReadError, Stream};
 use insitu_model::store::Work;
-use insitu_query::time::{MINUTE, SECOND};
+use insitu_query::time::{MINUTE, SECOND, Window};
 use std::sync::Arc;
 
-/// Sets `starts_in_second_pass` of `content`, a file of `stream`, and reads `head` again if it does.
+const UNDECIDED_DETAIL: &str = "it starts in the hour that daylight saving repeats, and its lines fit either pass; \
+     no setting decides that, so log the offset with each timestamp";
+
+/// The pass in which a file starts.
+#[derive(Clone, Copy)]
+pub enum Pass {
+    First,
+    Second,
+    Undecided,
+}
+
+/// Sets `starts_in_second_pass` or `ambiguous_times` of `content`, a file of `stream`, and reads `head` again if it moves.
 pub fn choose_pass(
     content: &mut Content,
     head: &mut Head,
@@ -79,44 +91,86 @@ pub fn choose_pass(
         }
         Ok::<_, ReadError>(false)
     };
-    let check_lines = || {
-        if !fits_second_pass(content, second - first, work)? {
-            return Ok(false);
-        }
-        for other in stream.generations.iter().filter(is_rotation) {
-            if !other.is_compressed {
-                return Ok(true);
+    // A later file has lines of the first pass.
+    let precedes_first_pass = || {
+        let later = (stream.generations.iter()).skip_while(|other| other.id != generation.id);
+        for other in later
+            .skip(1)
+            .filter(|other| other.modified >= generation.modified)
+        {
+            let other = open_content(other);
+            let start = find_last_time(&other, |_| true, work)?;
+            if start.is_some_and(|start| content.format.find_second_pass(start).is_none()) {
+                break;
             }
-            if let Some(last) = find_last_time(&open_content(other), |_| false, work)?
-                && (is_near(last) || content.format.find_second_pass(last).is_some_and(is_near))
-            {
-                return Ok(!precedes_step_back()?);
+            if start >= Some(first) && !fits_second_pass(&other, second - first, work)? {
+                return Ok(true);
             }
         }
         Ok::<_, ReadError>(false)
     };
+    let read_moved_head = || {
+        let moved = Content {
+            starts_in_second_pass: true,
+            ..content.clone()
+        };
+        // A timestamp that states its zone does not move.
+        read_head(&moved, work)
+            .map(|head| Some(head).filter(|head| head.first_time == Some(second)))
+    };
+    let check_lines = || {
+        if read_moved_head()?.is_none() || !fits_second_pass(content, second - first, work)? {
+            return Ok(Pass::First);
+        }
+        let mut pass = Pass::Undecided;
+        for other in stream.generations.iter().filter(is_rotation) {
+            if !other.is_compressed {
+                return Ok(Pass::Second);
+            }
+            if let Some(last) = find_last_time(&open_content(other), |_| false, work)?
+                && (is_near(last) || content.format.find_second_pass(last).is_some_and(is_near))
+            {
+                pass = Pass::Second;
+                break;
+            }
+        }
+        Ok::<_, ReadError>(match pass {
+            _ if precedes_step_back()? => Pass::First,
+            Pass::Undecided if precedes_first_pass()? => Pass::First,
+            pass => pass,
+        })
+    };
     // A read error becomes a gap when the file is scanned.
     let make_choice = || {
-        let is_second = check_lines().ok()?;
-        scan_cache.set_pass_choice(generation, is_second);
-        Some(is_second)
-    };
-    let follows_rotation = || {
-        generation.write_history.get_write_time(0) >= second - SECOND
-            && stream.generations.iter().any(|other| is_rotation(&other))
-            && scan_cache.get_pass_choice(generation).or_else(make_choice) == Some(true)
+        let pass = check_lines().ok()?;
+        scan_cache.set_pass_choice(generation, pass);
+        Some(pass)
     };
     // The index remembers the choice after the previous file is deleted.
     let mut extents = segments.get_extents(generation.id).iter();
-    if !extents.any(|extent| extent.chunk.start.state.starts_in_second_pass) && !follows_rotation()
-    {
-        return;
-    }
-    content.starts_in_second_pass = true;
-    // A timestamp that states its zone does not move. A read error becomes a gap when the file is scanned.
-    match read_head(content, work) {
-        Ok(moved) if moved.first_time == Some(second) => *head = moved,
-        _ => content.starts_in_second_pass = false,
+    let pass = if extents.any(|extent| extent.chunk.start.state.starts_in_second_pass) {
+        Some(Pass::Second)
+    } else if generation.write_history.get_write_time(0) >= second - SECOND {
+        scan_cache.get_pass_choice(generation).or_else(make_choice)
+    } else {
+        None
+    };
+    match pass {
+        Some(Pass::Second) if let Ok(Some(moved)) = read_moved_head() => {
+            (*head, content.starts_in_second_pass) = (moved, true);
+        }
+        Some(Pass::Undecided) => {
+            let assumed = Window {
+                since: first,
+                until: second,
+            };
+            content.ambiguous_times = Some(AmbiguousTimes::from_shift(
+                assumed,
+                second - first,
+                UNDECIDED_DETAIL,
+            ));
+        }
+        _ => {}
     }
 }
 

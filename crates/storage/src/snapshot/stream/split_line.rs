@@ -3,17 +3,59 @@
 //! A crash leaves a line without its newline too, but the next file then starts with a whole record.
 
 use crate::content::{Content, parse_events};
+use crate::snapshot::log_file::LogFile;
 use insitu_formats::{Micros, TimeSource};
+use insitu_query::filter::Filter;
+use insitu_query::time::Window;
 use serde::de::IgnoredAny;
 
 /// The number of bytes in which the starts of two lines are compared.
 const SHAPE_LENGTH: usize = 6;
 
 pub enum LineRest {
-    /// Only both parts together are valid JSON, or start like the next line.
+    /// Only both parts together are valid JSON, or have a timestamp and start like the next line.
     Certain,
     /// The part is no record of its own, or only both parts together start like the previous record.
     Possible,
+}
+
+/// The end of a file without timestamps that lacks its last newline, and the start of the next file. They are read
+/// as two events, but may be one.
+pub struct PossibleSplit {
+    bytes: Vec<u8>,
+    /// The length of the older file's part of `bytes`.
+    older_length: usize,
+    /// Contains the write times of both parts.
+    pub window: Window,
+}
+
+impl PossibleSplit {
+    pub fn new(older_frame: &[u8], newer_lines: &[u8], window: Window) -> PossibleSplit {
+        PossibleSplit {
+            bytes: [older_frame, newer_lines].concat(),
+            older_length: older_frame.len(),
+            window,
+        }
+    }
+
+    /// Whether both parts together match `filter`, and neither does alone. With `needs_id`, a part must also be in
+    /// the same trace. `file` is the older file.
+    pub fn matches_only_joined(&self, file: &LogFile, filter: &Filter, needs_id: bool) -> bool {
+        let list_matches = |bytes: &[u8]| {
+            let mut parser = file.content.create_parser(file.content.get_start().state);
+            let mut ids = Vec::new();
+            parse_events(&mut parser, bytes, 0, true, |located| {
+                let id = located.event.trace_id.filter(|_| needs_id);
+                if filter.matches(located.event, file.get_fields()) && id.is_some() == needs_id {
+                    ids.push(id.map(<[u8]>::to_vec));
+                }
+            });
+            ids
+        };
+        let parts = <[&[u8]; 2]>::from(self.bytes.split_at(self.older_length));
+        let part_matches = parts.map(list_matches).concat();
+        (list_matches(&self.bytes).iter()).any(|id| !part_matches.contains(id))
+    }
 }
 
 /// Whether the first line of `head` looks unlike a whole line of its file.
@@ -52,7 +94,7 @@ pub fn find_line_rest(content: &Content, frame: &[u8], head: &[u8]) -> Option<(u
         Some(LineRest::Possible)
     } else if fragment.starts_with(b"{") {
         is_json(&line).then_some(LineRest::Certain)
-    } else if completes_header(next_lines) {
+    } else if completes_header(next_lines) && find_timestamp(content, &line).is_some() {
         Some(LineRest::Certain)
     } else if completes_header(frame) {
         Some(LineRest::Possible)

@@ -1,0 +1,285 @@
+//! Compares an event's timestamp with its other time fields and with the previous event.
+//!
+//! The parsers choose a timestamp from one frame's text. A choice that is far from the previous event may be a date
+//! that the line mentions, a payload's time, or a local time of another zone.
+
+use crate::fields::meaning::Encoding;
+use crate::fields::name_table::NameTable;
+use crate::fields::rank::priority;
+use crate::fields::record::Record;
+use crate::scan::is_word_byte;
+use crate::text::header::Header;
+use crate::time::clock::Clock;
+use crate::time::suffix::is_civil_offset;
+use crate::time::timestamp::{Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone};
+use crate::{Field, LineFormat, Micros, Reading, Resolution, Role};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// A time this far from the previous event's is in doubt if another field's is not.
+const MAX_USUAL_STEP: Micros = 3600 * MICROS_PER_SECOND;
+/// How far apart two fields of a record can be that state the same instant.
+const MAX_FIELD_DISTANCE: Micros = 2 * MICROS_PER_SECOND;
+/// Every civil offset is a multiple of this.
+const ZONE_STEP: Micros = 900 * MICROS_PER_SECOND;
+
+/// What the first lines of a file show about its timestamps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeEvidence {
+    /// The [`hash_time_name`] of each field that is the only time of some record, and so is a logger's.
+    logger_names: BTreeSet<u64>,
+    /// Some record has a time without a zone, and the same instant with one.
+    has_zoned_duplicates: bool,
+    /// At least half of the records do.
+    are_duplicates_usual: bool,
+    /// Most timestamps are a record's field, start their line, or follow a level.
+    has_leading_times: bool,
+    /// Whether some timestamp states its zone, and whether some does not.
+    pub has_zone_kinds: [bool; 2],
+}
+
+/// Collects a [`TimeEvidence`].
+#[derive(Default)]
+pub struct TimeSample {
+    evidence: TimeEvidence,
+    record_count: usize,
+    duplicate_count: usize,
+}
+
+impl TimeSample {
+    /// Adds a JSON or logfmt record.
+    pub fn add_record(&mut self, record: &mut Record<'_>) {
+        let Some((own, field)) = (record.canonical.timestamp).zip(record.get_field(Role::Time))
+        else {
+            return;
+        };
+        let hash = hash_time_name(field, &record.fields);
+        let others = list_other_times(&record.fields, record.names);
+        let zoned = others.iter().find_map(|other| other.supply_zone(own));
+        self.record_count += 1;
+        self.add_zone(zoned.unwrap_or(own));
+        if zoned.is_some() {
+            self.duplicate_count += 1;
+        } else if !others.iter().any(|other| other.has_logger_name) {
+            self.evidence.logger_names.insert(hash);
+        }
+    }
+
+    fn add_zone(&mut self, timestamp: Timestamp) {
+        self.evidence.has_zone_kinds[usize::from(timestamp.zone == Zone::Absent)] = true;
+    }
+
+    /// `text_lines` are the sample's other lines.
+    pub fn finish(mut self, text_lines: &[(&[u8], Header<'_>)]) -> TimeEvidence {
+        let (mut leading_count, mut late_count) = (self.record_count, 0);
+        for (_, header) in text_lines {
+            let Some((timestamp, range)) = &header.time else {
+                continue;
+            };
+            self.add_zone(*timestamp);
+            match range.start <= 1 || header.is_level_leading {
+                true => leading_count += 1,
+                false => late_count += 1,
+            }
+        }
+        TimeEvidence {
+            has_zoned_duplicates: self.duplicate_count > 0,
+            are_duplicates_usual: 2 * self.duplicate_count >= self.record_count.max(1),
+            has_leading_times: leading_count >= late_count.max(1),
+            ..self.evidence
+        }
+    }
+}
+
+impl TimeEvidence {
+    /// An event needs [`review_time`] if it is at least this far from the previous one.
+    pub fn get_review_distance(&self) -> u64 {
+        match self.has_zoned_duplicates || self.logger_names.len() > 1 {
+            true => 0,
+            false => Resolution::MAX_INHERITED_AGE as u64,
+        }
+    }
+}
+
+/// A field with a timestamp and the name of one, which does not supply the event's time.
+struct OtherTime {
+    timestamp: Timestamp,
+    name_hash: u64,
+    /// Loggers use the name for their own time. Other names, such as `created`, are more often a payload's.
+    has_logger_name: bool,
+}
+
+impl OtherTime {
+    /// The finer of this timestamp and `own`, with a zone, if only this one states its zone and both are one instant.
+    fn supply_zone(&self, own: Timestamp) -> Option<Timestamp> {
+        let other = self.timestamp;
+        let (Zone::Absent, Zone::Offset(other_offset), Date::Days(_), Date::Days(_)) =
+            (own.zone, other.zone, own.date, other.date)
+        else {
+            return None;
+        };
+        let lead = own.measure_since(other) + Micros::from(other_offset) * MICROS_PER_SECOND;
+        let offset = (lead + ZONE_STEP / 2).div_euclid(ZONE_STEP) * ZONE_STEP;
+        let max_distance = match own.resolution.max(other.resolution) {
+            _ if self.has_logger_name => MAX_FIELD_DISTANCE,
+            Resolution::Second => return None,
+            resolution => resolution.as_micros(),
+        };
+        let seconds = i32::try_from(offset / MICROS_PER_SECOND).ok()?;
+        let zoned = match own.resolution < other.resolution {
+            true => Timestamp {
+                zone: Zone::Offset(seconds),
+                ..own
+            },
+            false => other,
+        };
+        (is_civil_offset(seconds) && (lead - offset).abs() <= max_distance).then_some(zoned)
+    }
+}
+
+/// Includes the name of the message, which tells many loggers apart.
+fn hash_time_name(time: &Field<'_>, fields: &[Field<'_>]) -> u64 {
+    let message = fields.iter().find(|field| field.role == Role::Message);
+    xxh3_64_with_seed(time.name, xxh3_64(message.map_or(b"", |field| field.name)))
+}
+
+fn list_other_times(fields: &[Field<'_>], names: &mut NameTable) -> Vec<OtherTime> {
+    let parse_field = |field: &Field<'_>| {
+        // Every timestamp with a date has this many bytes.
+        let is_candidate = field.role == Role::Other
+            && !field.is_mention
+            && !field.name.is_empty()
+            && field.value.len() >= 10;
+        let meaning = is_candidate.then(|| names.look_up(field.name).meaning)?;
+        let is_time = meaning.role == Role::Time && meaning.encoding == Encoding::Plain;
+        Some(OtherTime {
+            timestamp: Timestamp::parse_value(is_time.then_some(field.value)?)?,
+            name_hash: hash_time_name(field, fields),
+            has_logger_name: meaning.priority >= priority::ALTERNATIVE,
+        })
+    };
+    Vec::from_iter(fields.iter().filter_map(parse_field))
+}
+
+/// The result of [`review_time`].
+pub struct ReviewedTime {
+    /// `None` if the event has no timestamp of its own.
+    pub own: Option<(Timestamp, Micros)>,
+    /// The time that later events are compared with, if it is not the event's.
+    pub reference: Option<Micros>,
+}
+
+/// Reviews `timestamp` of `record`, which `clock` has converted to `time`, and marks `record` if it has another reading.
+#[cold]
+#[inline(never)]
+pub fn review_time(
+    record: &mut Record<'_>,
+    text: &[u8],
+    clock: &mut Clock,
+    (timestamp, time): (Timestamp, Micros),
+) -> ReviewedTime {
+    let fields: &[Field<'_>] = match record.fields.is_empty() {
+        true => record.skeleton_fields,
+        false => &record.fields,
+    };
+    let mut reviewed = ReviewedTime {
+        own: Some((timestamp, time)),
+        reference: None,
+    };
+    let mut other_reading = clock.get_other_pass().map(|time| (time, None));
+    let previous = clock.state.get_time();
+    match fields.iter().position(|field| field.role == Role::Time) {
+        // A container runtime's time is that of the write.
+        _ if record.envelope.is_some() => {}
+        Some(index) if fields[index].name.is_empty() => {
+            let step = previous.map_or(0, |previous| time - previous);
+            let has_level = record.canonical.level.is_some();
+            if clock.evidence.has_leading_times
+                && record.format == LineFormat::Text
+                && is_mention(text, fields[index].value, step, has_level)
+            {
+                clock.has_used_context = true;
+                (reviewed.own, other_reading) = (None, None);
+            }
+        }
+        Some(index)
+            if record.format != LineFormat::Regex
+                && record.names.look_up(fields[index].name).meaning.priority < priority::HEADER =>
+        {
+            let others = list_other_times(fields, record.names);
+            let name_hash = hash_time_name(&fields[index], fields);
+            let is_usually_alone = !clock.evidence.are_duplicates_usual
+                && clock.evidence.logger_names.contains(&name_hash);
+            if let Some(zoned) = others.iter().find_map(|other| other.supply_zone(timestamp)) {
+                if is_usually_alone {
+                    // It may also be a payload's time that is whole hours away.
+                    let zoned_time = (clock.peek_time(zoned))
+                        .filter(|other| other.abs_diff(time) > MAX_FIELD_DISTANCE as u64);
+                    other_reading = zoned_time.map(|time| (time, Some("fields.time")));
+                } else {
+                    (reviewed.own, other_reading) = (clock.convert(zoned), None);
+                }
+            } else if let Some((other_time, is_nearer)) =
+                find_competing_time(&others, time, index == 0, clock)
+            {
+                clock.has_used_context = true;
+                reviewed.reference = is_nearer.then_some(other_time);
+                other_reading = Some((other_time, Some("fields.time")));
+            }
+        }
+        _ => {}
+    }
+    if let Some((other_time, setting)) = other_reading {
+        record.mark_undecided(Reading::Time(other_time), setting);
+    }
+    reviewed
+}
+
+/// Whether `timestamp`, which is part of `text` and `step` after the previous event, follows a label and not a header. A
+/// record has its message after its timestamp, and is not written days after it.
+fn is_mention(text: &[u8], timestamp: &[u8], step: Micros, has_level: bool) -> bool {
+    let start = timestamp.as_ptr().addr().wrapping_sub(text.as_ptr().addr());
+    let Some((before, after)) = text
+        .get(..start)
+        .zip(text.get(start.wrapping_add(timestamp.len())..))
+    else {
+        return false;
+    };
+    let mut rest_of_line = after.iter().take_while(|&&byte| byte != b'\n');
+    step.abs() > Resolution::MAX_INHERITED_AGE
+        && !has_level
+        && before.iter().any(u8::is_ascii_alphabetic)
+        && (step < -MICROS_PER_DAY || !rest_of_line.any(|&byte| is_word_byte(byte)))
+}
+
+/// The time of one of `others` that is as likely to be the logger's as `time`, and whether it fits the previous event
+/// better. `is_first` tells that `time` is from the record's first field.
+fn find_competing_time(
+    others: &[OtherTime],
+    time: Micros,
+    is_first: bool,
+    clock: &mut Clock,
+) -> Option<(Micros, bool)> {
+    let previous = clock.state.get_time();
+    // A pause explains a step forward, but no step back.
+    let rank_step = |time: Micros| match previous.map_or(0, |previous| time - previous) {
+        step if step.abs() <= MAX_USUAL_STEP => 0,
+        step if step > 0 => 1,
+        _ => 2,
+    };
+    others.iter().find_map(|other| {
+        let loggers = &clock.evidence.logger_names;
+        let is_other_logger = loggers.contains(&other.name_hash);
+        let has_no_evidence = previous.is_none() && loggers.is_empty();
+        let other_time = (other.has_logger_name || is_other_logger)
+            .then(|| clock.peek_time(other.timestamp))??;
+        let is_nearer = rank_step(other_time) < rank_step(time);
+        let is_competing = match (time - other_time).abs() {
+            ..=MAX_FIELD_DISTANCE => false,
+            MAX_USUAL_STEP.. if has_no_evidence => true,
+            _ => is_nearer || is_other_logger && !(is_first && clock.loggers_start_with_time),
+        };
+        is_competing.then_some((other_time, is_nearer))
+    })
+}

@@ -1,0 +1,114 @@
+//! Adds a gap for each file whose dates or last line have two readings, if those can change an answer.
+
+use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::selection::{Batch, Projection, Selection, Sink};
+use crate::snapshot::log_file::LogFile;
+use crate::snapshot::stream::ambiguous_times::AmbiguousTimes;
+use crate::snapshot::stream::split_line::PossibleSplit;
+use crate::snapshot::stream::zone_check::check_zone;
+use insitu_index::events::Locator;
+use insitu_logfiles::ReadError;
+use insitu_query::filter::{Filter, Target};
+use insitu_query::time::Window;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+const SPLIT_DETAIL: &str = "it ends without a newline, and its last line matches only if the next file starts with the rest of it; \
+     no setting decides that, so log timestamps or end each line";
+
+/// Ends a selection at the first match among the events in doubt of one generation.
+struct FirstMatchSink<'a> {
+    generation_id: u64,
+    times: &'a AmbiguousTimes,
+    has_match: AtomicBool,
+}
+
+impl Sink for FirstMatchSink<'_> {
+    fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
+        if file.content.generation.id != self.generation_id
+            || !batch
+                .locators
+                .iter()
+                .any(|locator| self.times.contains(locator))
+        {
+            return ControlFlow::Continue(());
+        }
+        self.has_match.store(true, Relaxed);
+        ControlFlow::Break(())
+    }
+}
+
+impl NodeSnapshot {
+    /// Call it after `selection` has run.
+    pub(super) fn report_ambiguous_files(&self, selection: &Selection<'_>) {
+        for files in (self.files).chunk_by(|left, right| left.stream_index == right.stream_index) {
+            let newest = &files[files.len() - 1];
+            let wrong_zone = check_zone(newest, self.time, &self.shared.scan_cache, &self.work);
+            let zone_times = wrong_zone.and_then(|zone| zone.times);
+            for file in files {
+                for times in file.content.ambiguous_times.iter().chain(&zone_times) {
+                    self.report_ambiguous_times(file, times, selection);
+                }
+                if let Some(split) = &file.content.possible_split {
+                    self.report_possible_split(file, split, selection);
+                }
+            }
+        }
+    }
+
+    /// Adds a gap if the event of `file` at `locator`, which a query returns, has another time by a second reading.
+    pub(super) fn report_ambiguous_time(&self, file: &LogFile, locator: &Locator) {
+        let times = file.content.ambiguous_times.as_ref();
+        if let Some(times) = times.filter(|times| times.contains(locator)) {
+            self.add_ambiguous_gap(file, times.window, &times.detail);
+        }
+    }
+
+    fn report_ambiguous_times(
+        &self,
+        file: &LogFile,
+        times: &AmbiguousTimes,
+        selection: &Selection<'_>,
+    ) {
+        let has_match = |filter: &Filter, window: Window| {
+            let is_in_file = Filter::from_value(Target::Path, &file.get_fields().path);
+            let filter = Filter::And(vec![is_in_file, filter.clone()]);
+            let sink = FirstMatchSink {
+                generation_id: file.content.generation.id,
+                times,
+                has_match: AtomicBool::new(false),
+            };
+            let probe = Selection {
+                ids: selection.ids,
+                needs_locators: true,
+                ..Selection::from_filter(&filter, window, Projection::default())
+            };
+            self.select_in_windows(&probe, &sink);
+            sink.has_match.into_inner()
+        };
+        if (selection.steps.iter()).any(|&(filter, window)| {
+            (times.list_affected_times(window)).any(|window| has_match(filter, window))
+        }) {
+            self.add_ambiguous_gap(file, times.window, &times.detail);
+        }
+    }
+
+    fn report_possible_split(
+        &self,
+        file: &LogFile,
+        split: &PossibleSplit,
+        selection: &Selection<'_>,
+    ) {
+        let needs_id = selection.ids.is_some();
+        if (selection.steps.iter()).any(|&(filter, window)| {
+            window.overlaps(split.window) && split.matches_only_joined(file, filter, needs_id)
+        }) {
+            self.add_ambiguous_gap(file, split.window, SPLIT_DETAIL);
+        }
+    }
+
+    fn add_ambiguous_gap(&self, file: &LogFile, window: Window, detail: &str) {
+        let (path, error) = (file.get_path(), ReadError::Ambiguous(detail.to_owned()));
+        (self.findings.lock()).add_gap(Some(path.into_owned()), window, &error);
+    }
+}
