@@ -43,8 +43,20 @@ impl Leaf {
         }
     }
 
+    /// A lower bound of the time from the first coordinator's start to this one's. Neither their clocks nor the client's
+    /// timer, which includes the wait for admission, gives one alone.
+    fn get_resumption_delay(&self) -> Micros {
+        let parameters = self.start.parameters;
+        let delay = parameters
+            .started
+            .saturating_sub(parameters.get_first_start());
+        (delay.saturating_sub(self.get_max_clock_skew()))
+            .min(parameters.client_elapsed)
+            .max(0)
+    }
+
     fn find_late_lines(&self, snapshot: &dyn Snapshot) -> Option<LateLines> {
-        let query_age = self.measure_query_age();
+        let query_age = (self.measure_query_age()).saturating_add(self.get_resumption_delay());
         let delay = query_age.saturating_sub(self.get_max_clock_skew());
         let now = self.resources.runtime.get_time();
         (self.start.parameters.excludes_late_lines && delay > 0).then(|| LateLines {

@@ -13,6 +13,7 @@ use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, SECOND};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -139,4 +140,34 @@ fn clock_that_is_neither_measured_nor_plausible_is_an_ambiguous_gap() {
             assert_eq!(answer.list_losses(), expected);
         });
     }
+}
+
+/// The simulated agents have no state directory, and so no bounds of their first snapshots.
+#[test]
+fn resumed_query_adds_no_lines_from_after_its_first_start() {
+    const TRACE_COUNT: u32 = 12_000;
+    simulate(async {
+        let mut events = generate_events(4, 4, TRACE_COUNT);
+        events[2].extend((0..50).map(|index| Event {
+            time: START_TIME + Micros::from(5 + index) * SECOND,
+            trace: TRACE_COUNT + index,
+            word: "ok",
+        }));
+        let fleet = Fleet::new(4, events, Limits::default()).with_growing_logs();
+        let fleet = fleet.start_agents().await;
+        let mut request = open_window(build_traces_request("{retry or error or ok}"));
+        request.options.limit = None;
+        let response = fleet.create_client("alice", [0]).run(request.clone());
+        sleep(Duration::from_secs(62)).await;
+        let answer = read_answer(response).await.unwrap();
+        assert!(fleet.get_metrics(0).coordinated_query_count.load(Relaxed) > 1);
+        let summary = &answer.summary;
+        assert_eq!(
+            (summary.status, summary.count.total),
+            (Status::Complete, TRACE_COUNT.into()),
+            "{:?}",
+            summary.reason
+        );
+        check_answer(&fleet, &request, &answer);
+    });
 }
