@@ -1,5 +1,6 @@
 //! Collects an event's fields, and decides which supply the canonical ones.
 
+pub mod added;
 pub mod canonical;
 pub mod conventions;
 mod id_choice;

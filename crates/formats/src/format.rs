@@ -1,6 +1,7 @@
 //! The parsing options of one source.
 
 use crate::context::FileContext;
+use crate::fields::added::AddedFields;
 use crate::path::find_path_date;
 use crate::tables::layouts::RECOGNISED_FORMATS;
 use crate::time::clock::DateOrder;
@@ -35,7 +36,9 @@ pub struct FormatConfig {
     /// `auto` if absent.
     pub format: Option<String>,
     pub pattern: Option<String>,
-    /// Canonical name to name in the log.
+    /// Regexes whose named groups become fields, beside those that the parser finds.
+    pub extract: Vec<String>,
+    /// Canonical name or alias to name in the log.
     pub fields: BTreeMap<String, String>,
     /// The host's zone if absent.
     pub timezone: Option<String>,
@@ -63,6 +66,9 @@ pub(crate) enum Syntax {
 pub struct Format {
     pub(crate) syntax: Syntax,
     pub(crate) configured_names: Vec<(Vec<u8>, Role)>,
+    /// Those of `configured_names` and of the groups of `extract`.
+    pub(crate) configured_roles: Vec<Role>,
+    pub(crate) added_fields: AddedFields,
     /// The source's `fields` say that it has none of these.
     pub(crate) absent_roles: Vec<Role>,
     pub(crate) zone: TimeZone,
@@ -80,19 +86,27 @@ impl Format {
     pub fn new(config: &FormatConfig) -> Result<Format, FormatError> {
         let syntax = compile_syntax(config)?;
         let (mut configured_names, mut absent_roles) = (Vec::new(), Vec::new());
-        for (canonical, logged) in &config.fields {
-            match (parse_role(canonical)?, logged.as_str()) {
-                (Role::Time | Role::Message, "") => {
-                    let cause = format!("the name of \"{canonical}\" cannot be empty");
+        let mut added_fields = AddedFields::new(&config.extract)?;
+        for (name, logged) in &config.fields {
+            match (find_canonical_role(name), logged.as_str()) {
+                (None | Some(Role::Time | Role::Message), "") => {
+                    let cause = format!("the name of \"{name}\" cannot be empty");
                     return Err(FormatError {
                         key: "fields",
                         cause,
                     });
                 }
-                (role, "") => absent_roles.push(role),
-                (role, name) => configured_names.push((name.as_bytes().to_vec(), role)),
+                (Some(role), "") => absent_roles.push(role),
+                (Some(role), _) => configured_names.push((logged.as_bytes().to_vec(), role)),
+                (None, _) if name == logged => {}
+                (None, _) => added_fields.aliases.push((name.clone(), logged.clone())),
             }
         }
+        let named_roles = configured_names.iter().map(|&(_, role)| role);
+        let group_roles = added_fields
+            .list_group_names()
+            .filter_map(find_canonical_role);
+        let configured_roles = named_roles.chain(group_roles).collect();
         let zone = config
             .timezone
             .as_deref()
@@ -105,6 +119,7 @@ impl Format {
         let identity = (
             PARSER_VERSION,
             &syntax,
+            &config.extract,
             &config.fields,
             date_order,
             describe_zone(&zone),
@@ -113,6 +128,8 @@ impl Format {
         Ok(Format {
             syntax,
             configured_names,
+            configured_roles,
+            added_fields,
             absent_roles,
             zone,
             has_configured_zone: config.timezone.is_some(),
@@ -168,11 +185,24 @@ impl Format {
         self.context.layout.profile.list_fields()
     }
 
-    /// Whether the source's `fields` have a name for `role`.
-    pub(crate) fn names_role(&self, role: Role) -> bool {
-        self.configured_names
+    /// The groups of the source's `extract`, and the logged names in its `fields`.
+    pub fn list_configured_names(&self) -> impl Iterator<Item = &[u8]> {
+        let aliased = self
+            .added_fields
+            .aliases
             .iter()
-            .any(|&(_, other)| other == role)
+            .map(|(_, logged)| logged.as_str());
+        let names = self.added_fields.list_group_names().chain(aliased);
+        (names.map(str::as_bytes)).chain(
+            self.configured_names
+                .iter()
+                .map(|(name, _)| name.as_slice()),
+        )
+    }
+
+    /// Whether the source's `fields` have a name for `role`, or its `extract` a group.
+    pub(crate) fn names_role(&self, role: Role) -> bool {
+        self.configured_roles.contains(&role)
     }
 
     /// Whether a line that starts with `{` is read as JSON.
@@ -294,21 +324,16 @@ fn compile_syntax(config: &FormatConfig) -> Result<Syntax, FormatError> {
     }
 }
 
+/// Ignores letter case and separators, as a query does, so that `traceId` is no alias.
 pub(crate) fn find_canonical_role(name: &str) -> Option<Role> {
+    fn fold(name: &str) -> impl Iterator<Item = u8> {
+        let bytes = name.bytes().filter(|byte| !b"_-.".contains(byte));
+        bytes.map(|byte| byte.to_ascii_lowercase())
+    }
     CANONICAL_NAMES
         .iter()
-        .find(|(canonical, _)| canonical.eq_ignore_ascii_case(name))
+        .find(|(canonical, _)| fold(canonical).eq(fold(name)))
         .map(|&(_, role)| role)
-}
-
-fn parse_role(canonical_name: &str) -> Result<Role, FormatError> {
-    find_canonical_role(canonical_name).ok_or_else(|| {
-        let expected = CANONICAL_NAMES.map(|(name, _)| name).join(", ");
-        FormatError {
-            key: "fields",
-            cause: format!("\"{canonical_name}\" is not one of {expected}"),
-        }
-    })
 }
 
 fn parse_date_order(name: &str) -> Result<DateOrder, FormatError> {

@@ -19,14 +19,21 @@ use crate::{Field, Format, LineFormat, Reading, Role, text};
 use regex::bytes::Regex;
 
 /// How many fields of a record are compared with those inside its message.
-const MAX_COMPARED_FIELDS: usize = 64;
+pub const MAX_COMPARED_FIELDS: usize = 64;
 
 /// Adds the fields of `text`, which is an event's decoded lines.
 #[inline]
 pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
+    add_logged_fields(record, format, text);
+    record.add_further_fields(format, text);
+}
+
+#[inline(always)]
+fn add_logged_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
     let (syntax, file) = (&format.syntax, &format.context.layout);
     record.has_service_in_message = file.has_service_in_message && !format.has_configured_service;
-    record.has_configured_service = format.has_configured_service;
+    record.has_configured_service =
+        format.has_configured_service || format.names_role(Role::Service);
     record.is_undated = file.is_undated;
     record.has_id_in_message = file.profile.has_message_slot();
     if matches!(syntax, Syntax::Auto) && add_json(record, text).is_some() {

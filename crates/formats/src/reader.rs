@@ -195,6 +195,8 @@ impl EventReader {
                 self.arena.reset();
                 let mut record = Record::new(&self.arena, &mut self.classifier.names);
                 batch_record.add_fields(&mut record, raw);
+                record
+                    .add_further_fields(&self.classifier.format, &raw[batch_record.range.clone()]);
                 record.resolve_ids(&self.classifier.format);
                 let part =
                     part.start + batch_record.range.start..part.start + batch_record.range.end;

@@ -7,6 +7,7 @@
 use crate::Role;
 use crate::fields::meaning::{MAX_KNOWN_NAME_BYTES, Meaning, find_default_meaning, name_id};
 use crate::fields::rank::priority;
+use crate::tables::conventions::ALIAS_ROWS;
 use foldhash::HashMap;
 use std::ops::Range;
 use wide::u8x32;
@@ -71,6 +72,8 @@ impl Prediction {
 }
 
 pub struct NameTable {
+    /// Some record has had the marker of one of [`ALIAS_ROWS`]. Until then, no record is searched for one.
+    pub has_alias_marker: bool,
     configured: Vec<(Vec<u8>, Role)>,
     /// Direct-mapped by address: the names that the tables supply.
     constants: [(&'static str, Meaning); CONSTANT_COUNT],
@@ -82,6 +85,7 @@ pub struct NameTable {
 impl NameTable {
     pub fn new(configured: Vec<(Vec<u8>, Role)>) -> NameTable {
         NameTable {
+            has_alias_marker: false,
             configured,
             constants: [("", Meaning::NONE); CONSTANT_COUNT],
             known: HashMap::default(),
@@ -112,6 +116,7 @@ impl NameTable {
 
     #[cold]
     fn insert(&mut self, name: &[u8]) -> (Meaning, NameId) {
+        self.has_alias_marker |= ALIAS_ROWS.iter().any(|row| row.marker.as_bytes() == name);
         let mut meaning = match self
             .configured
             .iter()

@@ -70,7 +70,7 @@ impl Sample {
     /// Parses only the records that may have an ID, so that a file without IDs costs little.
     fn add_records(&mut self, format: &Format, bytes: &[u8]) {
         let has_custom_ids =
-            !format.configured_names.is_empty() || matches!(format.syntax, Syntax::Regex(_));
+            !format.configured_roles.is_empty() || matches!(format.syntax, Syntax::Regex(_));
         let find_label = |start| match has_custom_ids {
             true => start,
             false => LABEL_REGEX

@@ -79,6 +79,7 @@ impl SkeletonCache {
     pub fn new(format: &Format) -> SkeletonCache {
         // A regex or a configured name can look for certain digits, and a later header changes the columns of a row.
         let is_enabled = !matches!(format.syntax, Syntax::Regex(_))
+            && !format.added_fields.has_extracts()
             && format.context.layout.columns.is_empty()
             && format
                 .configured_names

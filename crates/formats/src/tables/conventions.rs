@@ -104,3 +104,47 @@ pub const SHIPPER_MARKERS: [Marker; 8] = [
     Marker::Prefix("log.file."),
     Marker::Prefix("kubernetes."),
 ];
+
+/// The JSON access log of a proxy, and the names that its fields have in other access logs.
+pub struct AliasRow {
+    /// A name that identifies the log.
+    pub marker: &'static str,
+    /// Each alias, with the name in the log.
+    pub aliases: &'static [(&'static str, &'static str)],
+}
+
+pub const ALIAS_ROWS: [AliasRow; 3] = [
+    // Traefik.
+    AliasRow {
+        marker: "DownstreamStatus",
+        aliases: &[
+            ("status", "DownstreamStatus"),
+            ("duration_ns", "Duration"),
+            ("client", "ClientHost"),
+            ("method", "RequestMethod"),
+            ("bytes", "DownstreamContentSize"),
+        ],
+    },
+    // Caddy.
+    AliasRow {
+        marker: "request.remote_ip",
+        aliases: &[
+            ("duration_seconds", "duration"),
+            ("client", "request.client_ip"),
+            ("client", "request.remote_ip"),
+            ("method", "request.method"),
+            ("url", "request.uri"),
+            ("bytes", "size"),
+        ],
+    },
+    // Envoy and Istio.
+    AliasRow {
+        marker: "response_flags",
+        aliases: &[
+            ("status", "response_code"),
+            ("duration_ms", "duration"),
+            ("url", "path"),
+            ("bytes", "bytes_sent"),
+        ],
+    },
+];

@@ -35,6 +35,10 @@ pub struct Arguments {
     #[arg(long, value_name = "REGEX")]
     pattern: Option<String>,
 
+    /// Try this regex in the source's `extract`. May be repeated
+    #[arg(long, value_name = "REGEX")]
+    extract: Vec<String>,
+
     /// How many parsed events to show for each stream
     #[arg(long, value_name = "N", default_value_t = 2)]
     events: usize,
@@ -44,6 +48,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let mut status = ExitStatus::Complete;
     for (mut source, listing) in list_sources(&arguments)? {
         source.format.timezone = arguments.timezone.clone().or(source.format.timezone);
+        source.format.extract.extend_from_slice(&arguments.extract);
         if arguments.pattern.is_some() {
             (source.format.format, source.format.pattern) = (None, arguments.pattern.clone());
         }

@@ -18,6 +18,8 @@ struct SourceKeys {
     format: Option<String>,
     pattern: Option<String>,
     #[serde(default)]
+    extract: Vec<String>,
+    #[serde(default)]
     fields: BTreeMap<String, String>,
     timezone: Option<String>,
     date_order: Option<String>,
@@ -52,6 +54,7 @@ impl TryFrom<SourceKeys> for SourceTable {
             path_pattern,
             format,
             pattern,
+            extract,
             fields,
             timezone,
             date_order,
@@ -89,6 +92,7 @@ impl TryFrom<SourceKeys> for SourceTable {
         let format = FormatConfig {
             format,
             pattern,
+            extract,
             fields,
             timezone,
             date_order,

@@ -109,6 +109,21 @@ fn a_config_applies_its_options_and_one_unsearchable_source_fails_it() {
 }
 
 #[test]
+fn extracted_fields_and_aliases_are_shown_and_missing_ones_get_a_warning() {
+    let log = ("app.log", "2024-03-05 10:00:00 INFO paid ORD-7 code=502\n");
+    let config = "[[source]]\nfields = { status = 'code', client = 'peer' }\n";
+    let arguments = [".", r"--extract=(?<order>ORD-\d+)", "--extract=(?<sku>SKU)"];
+    let result = run_check(&[log, ("insitu.toml", config)], &arguments);
+    assert_eq!(
+        result.1.matches("no sampled event has").count(),
+        2,
+        "{}",
+        result.1
+    );
+    assert_output(result, 0, &["order=ORD-7", "status=502", "`sku`", "`peer`"]);
+}
+
+#[test]
 fn an_ambiguous_date_gets_a_warning_unless_its_order_is_set() {
     let log = ("app.log", "03/04/2024 10:00:00 INFO started\n");
     assert_output(run_check(&[log], &["app.log"]), 0, &["set `date_order`"]);

@@ -1,5 +1,6 @@
 //! Tests that drive the `insitu` binary and real agent processes. docs/testing.md describes them.
 
+mod added_fields;
 mod broad;
 mod cause_routes;
 mod causes;

@@ -46,6 +46,7 @@ struct SourceConfig {
     path_pattern: Option<String>,
     format: Option<String>,
     pattern: Option<String>,
+    extract: Vec<String>,
     fields: BTreeMap<String, String>,
     timezone: Option<String>,
     date_order: Option<String>,
@@ -81,6 +82,7 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
         let mut format = Format::new(&FormatConfig {
             format: source.format.clone(),
             pattern: source.pattern.clone(),
+            extract: source.extract.clone(),
             fields: source.fields.clone(),
             timezone: source.timezone.clone(),
             date_order: source.date_order.clone(),

@@ -180,6 +180,16 @@ impl Display for SourceReport {
                 "  warning: the order of day and month is inferred in dates like 03/04/2024; set `date_order`"
             )?;
         }
+        for name in self.source.format.list_configured_names() {
+            let is_missing = |sample: &StreamSample| sample.missing_names.contains(name);
+            if !self.samples.is_empty() && self.samples.iter().all(is_missing) {
+                let name = escape_text(name);
+                writeln!(
+                    output,
+                    "  warning: no sampled event has `{name}`, which `extract` or `fields` names"
+                )?;
+            }
+        }
         for SkippedFile { path, cause, .. } in &self.skipped {
             let path = escape_path(path);
             writeln!(output, "  warning: {path} is not read, because {cause}")?;

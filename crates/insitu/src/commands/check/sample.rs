@@ -29,6 +29,8 @@ pub struct StreamSample {
     pub deciding_settings: BTreeSet<&'static str>,
     /// The source's `fields` that state the profile of the newest file that has one.
     pub profile_fields: Vec<(&'static str, String)>,
+    /// Those of the source's configured names that no event has.
+    pub missing_names: BTreeSet<Vec<u8>>,
     /// The lines that describe each of the first events.
     pub examples: Vec<Vec<String>>,
     pub problems: Vec<Problem>,
@@ -50,6 +52,7 @@ impl StreamSample {
             undecided_count: 0,
             deciding_settings: BTreeSet::new(),
             profile_fields: Vec::new(),
+            missing_names: format.list_configured_names().map(<[u8]>::to_vec).collect(),
             examples: Vec::new(),
             problems: Vec::new(),
         };
@@ -100,6 +103,7 @@ impl StreamSample {
             .format_counts
             .entry((event.envelope, event.format))
             .or_default() += 1;
+        (self.missing_names).retain(|name| event.fields().all(|field| field.name != name));
         if self.examples.len() < example_count {
             self.examples.push(describe_event(event));
         }
