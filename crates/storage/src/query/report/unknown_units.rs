@@ -2,11 +2,11 @@
 
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::select::selection::Selection;
-use insitu_logfiles::ReadError;
 use insitu_query::filter::{Filter, Predicate};
 use insitu_query::ids::RankMask;
 use insitu_query::time::Window;
-use std::collections::BTreeSet;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
 
 impl NodeSnapshot {
     /// `filter` and `window` are those of a step of `selection`.
@@ -21,15 +21,24 @@ impl NodeSnapshot {
             let mut conditions = vec![filter.build_unit_dependence_filter(name)];
             conditions.extend((selection.ids).map(|ids| ids.build_presence_filter(RankMask::MAX)));
             let undecided = Filter::And(conditions);
-            let error = ReadError::Ambiguous(format!(
+            let detail = format!(
                 "`{name}` has numbers without a unit: compare it with a plain number, or state the unit \
                  in the source, as in fields = {{ {name}_ms = \"{name}\" }}"
-            ));
+            );
             self.check_once(format!("{undecided:?}"), window, || {
+                // By path, since threads visit the files in any order: the times, and whether the result has an event.
+                let found = Mutex::new(BTreeMap::new());
                 self.visit_matches(&undecided, 0, window, &|file, located| {
-                    let path = Some(file.get_fields().path.clone());
-                    (self.findings.lock()).add_gap(path, Window::at(located.locator.time), &error);
+                    let (fields, time) = (file.get_fields(), Window::at(located.locator.time));
+                    let is_match = filter.matches(located.event, fields);
+                    let mut found = found.lock();
+                    let (times, has_match) =
+                        found.entry(fields.path.clone()).or_insert((time, false));
+                    (*times, *has_match) = (time.unite(*times), *has_match | is_match);
                 });
+                for (path, (times, has_match)) in found.into_inner() {
+                    (self.findings.lock()).add_value_gap(path, times, detail.clone(), has_match);
+                }
             });
         }
     }
