@@ -1,4 +1,4 @@
-# Bug 1019: two isolated new nodes were ready (partly open)
+# Bug 1019: two isolated new nodes were ready
 
 - **Found by** the independent test of operations, run by a model. Two nodes behind a closed firewall printed `ready`, and `complete` results omitted them.
 - **Cause.** Any peer confirmed a node's inventory, also one that had never met the fleet.
@@ -13,3 +13,9 @@
   `known_issue_1019_isolated_new_nodes_that_are_a_majority_are_not_ready` is expected to fail.
 - **Tests.** In `operations::outdated_state`: `new_nodes_that_reach_only_each_other_are_not_ready`, `majority_that_is_added_to_a_running_fleet_is_ready_only_once_that_knows_it`,
   `moved_node_is_ready_only_once_the_running_fleet_knows_its_address`, and `grown_fleet_starts_without_state_and_without_its_first_node` for bug 1111.
+
+## Closed
+
+Each node that an inventory after the first adds is now pending, also if no agent answered. That is the option rejected above: a first rollout that
+begins with such a node waits until a node of the first inventory runs, or for `node publish`. A wait with a message is cheaper than a `complete` result
+without the node. The tests of isolated nodes used to end the isolation by closing a socket, and now start the old node's agent.

@@ -11,3 +11,9 @@
 - **Left.** A snapshot of the file system, and a copy whose marker is deleted before any command. A snapshot has the bytes and the metadata of the original at that time, and `user add` changes nothing on an agent, so nothing can
   reveal it. Conflicting inventories are flagged in results. `known_issue_811_unrecognised_backup_forks_the_inventory` is expected to fail.
 - **Tests.** `operations::replaced_files::restored_directory_signs_no_inventory_while_no_agent_answers` and `operations::outdated_state::backup_of_an_earlier_release_is_a_copy_but_its_original_is_not`.
+
+## A stated assumption
+
+Requiring `--groups` or `--all-groups` for every `user add`, and a flag for signing while no agent answers, would close this and 1112 without the marker. It would also break each
+script that follows the manual's `insitu user add alice`. Requiring the flags only where the directory knows a group closes less than it seems, since the snapshot may predate the first group,
+and still breaks that command in such fleets. So the marker stays, and docs/promises.md states the assumption.

@@ -15,3 +15,7 @@ Without a peer, the machine has exactly the files of its first start and receive
 
 Requiring `node publish` there breaks the documented first start, and every restart of such a node without a persistent state directory.
 Distrusting an old installed file refuses a machine that is built from an image. A client's inventory proves nothing, since the revoked user can send the old one.
+
+## A stated assumption
+
+Making a lone node without state wait for `node publish` would break the documented first start of a cluster of one node. docs/promises.md states the assumption until nodes enrol.

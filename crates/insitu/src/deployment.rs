@@ -379,7 +379,10 @@ impl Deployment {
                 (signed.inventory.nodes.get(index))
                     .is_some_and(|known| known.name == node.name && known.address == node.address)
             });
-            node.is_pending = !is_known || (node.is_pending && keeps_pending_nodes);
+            // Without an answer, a fleet with the last inventory may be running all the same.
+            let is_added =
+                self.inventory.serial > 0 && index >= self.published.inventory.nodes.len();
+            node.is_pending = is_added || !is_known || (node.is_pending && keeps_pending_nodes);
         }
     }
 

@@ -22,6 +22,8 @@ pub struct Gossip {
     pub is_spread: bool,
     /// See [`insitu_trust::Verifier::is_inventory_confirmed`].
     pub is_unconfirmed: bool,
+    /// In a ping: the inventory has given the sender's name to another address, so its logs are left out on purpose.
+    pub has_moved: bool,
 }
 tag_struct!(Gossip {
     1: instance_id,
@@ -33,4 +35,5 @@ tag_struct!(Gossip {
     7: silent_nodes,
     8: is_spread,
     9: is_unconfirmed,
+    10: has_moved,
 });

@@ -57,6 +57,7 @@ impl<'a> Exchange<'a> {
         let pong = state.pongs.get(&*self.peer);
         Gossip {
             is_cloned: pong.is_some_and(|pong| pong.last_clone_ping.is_some_and(is_recent)),
+            has_moved: self.membership.has_moved(),
             streams: (sent_streams != state.own_streams)
                 .then(|| state.own_streams.keys().copied().collect()),
             ..gossip
@@ -129,7 +130,7 @@ impl<'a> Exchange<'a> {
         let was_cloned = self.is_clone_confirmed();
         self.check_instance(
             &mut state,
-            ping.instance_id,
+            (ping.instance_id, ping.has_moved),
             entry.map(|node| &node.address),
         );
         let silences = state.pongs.iter().filter_map(|(node, pong)| {
@@ -198,7 +199,12 @@ impl<'a> Exchange<'a> {
     }
 
     /// Counts the ping as foreign if another process has answered at the peer's `address` since this channel opened.
-    fn check_instance(&mut self, state: &mut State, instance_id: u64, address: Option<&String>) {
+    fn check_instance(
+        &mut self,
+        state: &mut State,
+        (instance_id, has_moved): (u64, bool),
+        address: Option<&String>,
+    ) {
         let is_other = |pong: &&mut PongRecord| {
             pong.instance_id != instance_id
                 && Some(&pong.address) == address
@@ -210,7 +216,7 @@ impl<'a> Exchange<'a> {
             return;
         };
         self.foreign_ping_count = self.foreign_ping_count.saturating_add(1);
-        if self.is_clone_confirmed() {
+        if self.is_clone_confirmed() && !has_moved {
             pong.last_clone_ping = Some(Instant::now());
         }
     }

@@ -146,9 +146,13 @@ impl Membership {
     /// Whether this node's address may now lead to another machine. This agent must not coordinate then, since it
     /// would answer for the node from its own logs.
     pub fn is_replaced(&self) -> bool {
+        self.has_moved() || self.status.is_clone()
+    }
+
+    fn has_moved(&self) -> bool {
         let inventory = self.verifier.get_inventory();
         let address = inventory.find_node(&self.node).map(|node| &node.address);
-        address != self.installed_address.as_ref() || self.status.is_clone()
+        address != self.installed_address.as_ref()
     }
 
     pub fn is_retired(&self) -> bool {

@@ -25,7 +25,7 @@ impl Finding {
         match self {
             Finding::Clone => {
                 "a second machine runs with this node's credential, and its logs are not searched; \
-                 stop its resources, or give it a name of its own with `insitu node add`"
+                 stop its agent, or give it a name of its own with `insitu node add`"
                     .into()
             }
             Finding::Conflict { node } => format!(
@@ -104,6 +104,9 @@ impl Membership {
                 && inventory.find_node(node).is_none()
             {
                 add_gap(format!("node {node} runs, but is not in the inventory"));
+            }
+            if *finding == Finding::Clone {
+                add_gap("a second machine runs as this node, and its logs are not searched".into());
             }
             let is_hidden = matches!(finding, Finding::SharedStream { path, .. }
                 if readable_paths.is_some_and(|paths| !paths.contains(path)));

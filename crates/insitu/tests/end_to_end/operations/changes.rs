@@ -342,8 +342,7 @@ fn node_moves_with_its_host_name() {
 }
 
 #[test]
-#[should_panic(expected = "a ready node's old machine is read")]
-fn known_issue_1362_node_with_a_cached_dns_answer_does_not_read_the_old_machine() {
+fn node_with_a_cached_dns_answer_flags_the_old_machine() {
     check_host_name_move(true);
 }
 
@@ -388,8 +387,7 @@ fn check_host_name_move(is_cached: bool) {
             error.starts_with("unshare:") || error.starts_with("mount:"),
             "{error}"
         );
-        insitu_testkit::skip_test("namespaces", "cannot create a mount namespace");
-        return assert!(!is_cached, "skipped: a ready node's old machine is read");
+        return insitu_testkit::skip_test("namespaces", "cannot create a mount namespace");
     }
     let (admin, search) = (
         installation.admin.clone(),
@@ -397,8 +395,12 @@ fn check_host_name_move(is_cached: bool) {
     );
     let old_output = admin.run(&search);
     start_machine(&mut installation, "new", new_address);
-    let result = wait_until("node a reads the new machine", TIMEOUT, || {
-        Ok(is_cached || String::from_utf8(admin.run(&search)?.stdout)?.contains("line 0 of new"))
+    let result = wait_until("node a reads or names the new machine", TIMEOUT, || {
+        let output = admin.run(&search)?;
+        Ok(match is_cached {
+            true => output.stderr.contains("a second machine"),
+            false => String::from_utf8(output.stdout)?.contains("line 0 of new"),
+        })
     });
     let new_output = admin.run(&search);
     agent.kill().and_then(|()| agent.wait()).unwrap();

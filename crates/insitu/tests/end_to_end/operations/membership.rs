@@ -188,6 +188,7 @@ fn clone_is_named_in_results_and_in_its_own_health_and_log() {
         Ok(log.contains("another agent") && footer.contains("note: b: a second machine"))
     })
     .unwrap();
+    assert_output(&search_all(&installation.admin), 3, "PARTIAL 1/2 nodes");
     assert!(
         installation
             .fetch_monitoring("clone", "/health")

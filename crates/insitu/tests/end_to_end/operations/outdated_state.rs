@@ -133,7 +133,7 @@ fn init_moves_no_last_running_node() {
     assert_output(&installation.run_init(), 0, "inventory 2 has 2 nodes");
 }
 
-/// The agents of `new_nodes` are ready only once the hosts of `old_nodes` answer.
+/// The agents of `new_nodes` are ready only once the agents of `old_nodes` answer.
 fn check_isolated_nodes(old_nodes: &[&str], new_nodes: &[&str]) {
     let mut installation = Installation::create(old_nodes);
     new_nodes
@@ -151,7 +151,10 @@ fn check_isolated_nodes(old_nodes: &[&str], new_nodes: &[&str]) {
         )
     };
     let sockets = Vec::from_iter(old_nodes.iter().map(block_address));
-    check_readiness(&mut installation, new_nodes, |_| drop(sockets));
+    check_readiness(&mut installation, new_nodes, |installation| {
+        drop(sockets);
+        installation.start_agent(old_nodes[0]);
+    });
 }
 
 /// Installs the files of `node`, and does not wait until its agent is ready.
@@ -260,10 +263,9 @@ fn grown_fleet_starts_without_state_and_without_its_first_node() {
     result.unwrap();
 }
 
-/// No agent answers `node add`, so they cannot tell that from a first start in which one host is down.
+/// No agent answers `node add`.
 #[test]
-#[should_panic(expected = "an isolated node is ready")]
-fn known_issue_1019_isolated_new_nodes_that_are_a_majority_are_not_ready() {
+fn isolated_new_nodes_that_are_a_majority_are_not_ready() {
     check_isolated_nodes(&["a"], &["b", "c"]);
 }
 
