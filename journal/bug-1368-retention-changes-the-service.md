@@ -8,3 +8,5 @@
 - **Cost.** Instances `worker1.log` and `worker2.log` that once lay beside `worker.log` keep the service `worker` after that is deleted. Name them in `paths` to separate them.
 - **Left.** A sequence that the agent first sees without that evidence, as after a copy. Instances leave the same files.
 - **Tests.** `counted_files_keep_their_service_after_the_first_is_deleted`, `counted_files_that_were_written_in_turn_have_one_service` and `known_issue_1368_counted_files_with_unrelated_times_have_one_service` in crates/logfiles/tests/files/names.rs.
+- **Second fix.** The rest is an `ambiguous` gap, only for a `service:` test that passes the stem and not the file's own service, while the file without a number is absent and neither the config nor the first events name a service.
+  Other queries stay `complete`. The test is in crates/storage/tests/store/stem_services.rs, and replaces the expected failure.

@@ -13,3 +13,4 @@
 - **Left.** The third fix caused bugs 1129 and 1134, and is narrowed. Only the counts tell for a file that has appeared at another's path, which may be an edited copy (`follow::known_issue_214_replacement_of_a_file_cancels_its_late_line`), for a line behind 20,000 newer matches in the deleted file's time, and on an agent of an earlier release.
   That test's files are exactly those of `sed -i` on a left-out line. Printing it means printing a whole edited log again.
   An unchanged copy of a left-out line gives the follower the same counts, listings and lines as that test. Only the old text tells them apart, so a fix must fetch or hash every left-out line at the start, and then `--limit` bounds nothing. That was not built.
+- **Closed** by the cursors of follow.md. No count is compared any more, and a file that replaces another without later timestamps is an `ambiguous` gap. The test is `follow::replacement_of_a_file_with_a_late_line_is_a_gap`.

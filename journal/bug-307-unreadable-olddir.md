@@ -7,3 +7,8 @@
 - **Considered, not built.** An unreadable directory shows only its owner, size and times. That it changes when a log is rotated proves nothing, since one logrotate run also changes `/var/log/apache2`. That a rotation vanishes at the same moment is also what retention does. Either rule would make healthy hosts `partial` for good.
 - **Test.** `an_unreadable_olddir_is_a_problem_until_it_is_fixed` in crates/logfiles/tests/files/discovery.rs.
 - **Failed attempt.** A gap for each unreadable subdirectory. `known_issue_307_olddir_that_was_never_readable_is_a_problem` then passed, and the test above failed. An `olddir` and another program's private directory can have the same name, owner, mode and times, and nothing else of them can be read.
+- **Second fix.** The two rejected signs decide together if the file that vanishes is the *live* one, with its content: retention never deletes that, and a rotation in place keeps its ID. The directory must have changed since the
+  previous listing, less the time of a copy at 20 MiB/s. It is then stored as an `olddir`. Comparing inodes in the walk was a wrong first idea: `compress` without `delaycompress` also removes the live inode, and `copytruncate` keeps it.
+  The tests are `closed_directory_that_changes_…` in crates/logfiles/tests/files/unread_logs.rs.
+- **Why the rest is an assumption.** Before the running agent has seen a rotation, an `olddir` and `/var/log/private` have equal metadata. After a reboot, `boot.log` is truncated while `/var/log/sssd` changes, which is the sign above without any `olddir`.
+  Flagging either would flag each Debian host, so such a log only has `before_oldest_log`.

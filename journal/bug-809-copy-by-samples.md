@@ -8,3 +8,5 @@
 - **Left.** Lines inside a hole of over 256 MiB are skipped if they take under 0.1% of the data after it, which is the allowance for metadata. Without that allowance, each file with an extent block would have its whole hole read. That ran at 2.2 GiB/s on ext4, so a hole of 100 GiB, as `copytruncate` without `O_APPEND` leaves, would stop all queries for 45 s at each rotation.
 - **Failed attempt.** Removing the allowance. The line was found, but listing 660 MiB of lines after a hole of 20 GiB took 39 s in place of 0.6 s, on a busy machine. Every query waits for a listing.
 - **Test.** `large_new_file_that_differs_between_the_samples_is_no_copy` in crates/logfiles/tests/files/lookalikes.rs, and `file_that_differs_between_the_samples_is_no_copy` and `lines_between_long_holes_are_listed` in crates/logfiles/tests/files/identity.rs.
+- **Second fix.** A listing still skips the hole. If the file has more allocated blocks than its data needs, one background thread reads the hole, and the file is an `unreadable` gap until then. If it finds a line, the next listing starts the file there.
+  The result is kept in memory, so a restart repeats the read. The test is `short_line_inside_a_long_hole_is_a_problem_until_it_is_listed`.

@@ -50,3 +50,38 @@ fragment with its event. That fails when the cut falls inside a timestamp: the f
 
 The left-out lines of `--limit` are now counted per minute before the last hour, and per node when a missing node returns. Before, both
 cases dropped late lines. A bucket that loses a line to a deletion and gains a late one between two counts still hides it.
+
+## Cursors on the nodes
+
+Counting did not converge. It took 2,500 lines and some thirty fixes, and still had four silent faults: a deletion cancelled a late line (214), an
+edit repeated lines (1177), an unseen rotation was missed (1295), and a follower ended `complete` after retention had deleted lines during an outage.
+Equal counts do not prove equal content, so each fix added a guess. A byte position does prove it. The sections above describe the follower of 0.3.0,
+which agents still serve.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the counts, and add a gap for replaced files | Ends 214 and 1177 as silent faults, but keeps the sweeps of the whole window, and cannot tell whether a deleted file was read to its end |
+| Cursors in each request | 2,000 nodes with 200 files make 6 MB per poll |
+| A token for each node in each request | 16 KB per request, which every node receives: 32 MB per poll |
+| Cursors on the nodes, and a poll number with a list of exceptions in the request | Built. The request is constant while all nodes answer |
+
+A poll is an ordinary search of a snapshot whose earlier bytes are hidden, so it has the failover, admission and paging of any export. The client went from about
+2,950 lines to about 1,050, and the nodes gained about 1,150.
+
+- **Several attempts at one poll.** A hedge, a resumption and a restart for shared files each take their own snapshot, and the node does not learn which one the client has used.
+  Keeping the last snapshot loses the lines that a resumption skips. Taking the minimum for each file fails when a file is replaced between two attempts. So the first attempt sets the cursors,
+  one that raced with it takes its snapshot again, and the first poll after an agent's restart does not advance them.
+- **The last event can grow.** A cursor at its start would return it with each change of the file, also if `--limit` had left it out. So the cursor is the length, and the next poll
+  parses the last frame at the old and at the new length and hides the events that are equal. The parser's state is kept with the cursor, so a poll parses the new bytes about three times and nothing else.
+- **Fragments.** The client printed half a line after 5 s, and all of it later (813). The node now ends a file at its last newline. A crashed program's last words are shown in a notice.
+- **Shared files.** With an owner, the other reader's cursor passes lines that only the owner was to return, and they are lost if ownership changes. So each reader returns them, and the client
+  drops the second copy by the file's identity, the offset and the text.
+- **Deleted files.** A gap for each file that vanishes would make each follower `partial` at midnight. The agent's own listings, about one a second, show whether it had grown past the cursor.
+  If not, only a live file is in doubt, and it is a gap if it was being written, if a rotation appeared that no poll has seen, or if the agent was down or did not list it for 10 s (2 s after a missed poll).
+  What remains is a line that is written to an idle log and deleted before the next listing. That leaves the same disk as the deletion of an idle log, which every finished pod causes, so
+  flagging it would flag each Kubernetes node. It is a stated assumption.
+- **Replaced files.** `sed -i` and a rerun with the same banner both leave a new file whose first timestamp is not after the old one's last. Only its later events are printed, with a gap.
+- **Agents of 0.3.0** have no cursors. Keeping the counting for them would keep all its code and faults, so they are `missing` until they are upgraded, and then start like a node that was down.
+
+Wrong guesses: the client's check that an export returns as many lines as it has counted also runs without a resumption. It truncated each poll in which a late node applied `--limit`, so that node's
+cursors never advanced. And `touch` changes the revision in a content mark, which would have made it a replacement, so a cursor has the plain hash.

@@ -68,6 +68,7 @@ pub async fn wait_until_indexed(
             finished_node_count,
             node_count,
             waiting_for,
+            notices: Vec::new(),
         };
         runner.send(vec![Record::Progress(progress)]).await?;
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -2,7 +2,8 @@
 //!
 //! - **Contracts.** A client sends a [`request`], and gets back [`record`]s that end with their [`coverage`].
 //!   [`store`] is what the cluster asks of one node's logs, and [`links`] the part of that about IDs.
-//!   [`facts`] is what its tuples carry. [`varint`] encodes integers for the index and the join.
+//!   [`facts`] is what its tuples carry, and [`follow`] has a follower's polls and cursors.
+//!   [`varint`] encodes integers for the index and the join.
 //! - **Results.** [`timeline`] stitches a trace's lines, and [`aggregate`] merges counts and percentiles.
 //!   [`causes`] groups messages by template, and ranks differences.
 //!   [`ndjson`] writes and reads records, and [`display`] extracts an event's readable text.
@@ -12,6 +13,7 @@ pub mod causes;
 pub mod coverage;
 pub mod display;
 pub mod facts;
+pub mod follow;
 pub mod late_lines;
 pub mod links;
 pub mod ndjson;

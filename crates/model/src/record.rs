@@ -286,6 +286,9 @@ pub struct Progress {
     pub node_count: u32,
     /// The first few nodes that are still working.
     pub waiting_for: Vec<String>,
+    /// Those of a follower that are new since its last progress.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notices: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -94,6 +94,8 @@ pub struct Options {
     pub lists_files: bool,
     /// Equal for all requests of one follower. `path:` and `service:` test the name under which the first of them saw a file.
     pub follower_id: Option<u64>,
+    /// For a search with a `follower_id`. A follower of 0.3.0 has none, and compares counts.
+    pub follow: Option<Box<crate::follow::FollowPoll>>,
     pub plan: PlanOverrides,
     /// For a search or a pattern query. `limit` then counts its rows.
     pub analysis: Option<Analysis>,
@@ -118,6 +120,7 @@ impl Default for Options {
             min_feature_level: 0,
             lists_files: false,
             follower_id: None,
+            follow: None,
             plan: PlanOverrides::default(),
             analysis: None,
         }

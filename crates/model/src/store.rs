@@ -4,6 +4,7 @@
 use crate::aggregate::{Aggregate, AggregateSpec};
 use crate::causes::templates::Templates;
 use crate::coverage::Gap;
+use crate::follow::{CursorSearch, Cursors};
 use crate::late_lines::LateLines;
 use crate::links::{FoundEvent, LinkSnapshot, TupleOrigin};
 use crate::record::{EventId, Line, LineKey};
@@ -219,6 +220,17 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         _services: &BTreeMap<u64, String>,
     ) -> Option<Arc<dyn Snapshot>> {
         None
+    }
+
+    /// A snapshot that replaces this one and has only the events after the cursors of `search`, and the cursors at its end.
+    /// What was deleted or replaced since those cursors becomes a gap.
+    fn apply_cursors(&self, _search: &CursorSearch<'_>) -> Option<(Arc<dyn Snapshot>, Cursors)> {
+        None
+    }
+
+    /// The generations in which a read has failed that may succeed later.
+    fn list_unread_generations(&self) -> Vec<u64> {
+        Vec::new()
     }
 
     /// In the order of [`Self::list_files`].

@@ -22,12 +22,15 @@ pub const RESUMPTION_LEVEL: FeatureLevel = 2;
 pub const VALUE_LEVEL: FeatureLevel = 2;
 /// From this level on, an owner knows the step of undecided IDs.
 pub const CANDIDATE_LEVEL: FeatureLevel = 3;
+/// From this level on, a node keeps cursors for a follower.
+pub const CURSOR_LEVEL: FeatureLevel = 3;
 /// That of the first release with tagged messages.
 pub const BASE_LEVEL: FeatureLevel = 1;
 
 /// The lowest level at which a node answers `request` rightly.
 pub fn get_required_level(request: &Request) -> FeatureLevel {
     let level = match &request.operation {
+        _ if request.options.follow.is_some() => CURSOR_LEVEL,
         Operation::Search { filter: text, .. }
         | Operation::Stats { filter: text, .. }
         | Operation::Traces { pattern: text, .. }

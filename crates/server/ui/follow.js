@@ -12,6 +12,7 @@ import { navigate, readUrl } from "./url.js";
 
 const DEFAULT_LIMIT = 100;
 const MAX_FOLLOWED_LINES = 10_000;
+const MAX_LIVE_NOTICES = 10;
 /** Over HTTP/1.1, all tabs of a browser share six connections, and each follower holds one. */
 const MAX_FOLLOWER_COUNT = 4;
 
@@ -48,7 +49,8 @@ async function runWithConnection(follow, signal) {
  */
 async function showNewLines(list, query, signal) {
   const [skippedNote, droppedNote] = [createElement("div", "notice"), createElement("div", "notice")];
-  getElement("summary").replaceChildren(skippedNote, droppedNote);
+  const liveNotes = createElement("div", "");
+  getElement("summary").replaceChildren(skippedNote, droppedNote, liveNotes);
   getElement("progress").textContent = "Following";
   const limit = Number(query.limit ?? DEFAULT_LIMIT);
   const { summary } = await runQuery("search", { ...query, limit: "0", "stall-timeout": "" }, signal);
@@ -71,6 +73,9 @@ async function showNewLines(list, query, signal) {
     if (droppedCount > 0) {
       droppedNote.textContent = `The list holds ${formatCount(MAX_FOLLOWED_LINES)} lines, and has dropped ${formatCount(droppedCount)} earlier ones.`;
     }
+    const notices = batch.flatMap((record) => (record.type === "progress" && record.notices) || []);
+    liveNotes.append(...notices.map((notice) => createElement("div", "notice", notice)));
+    while (liveNotes.childElementCount > MAX_LIVE_NOTICES) liveNotes.firstElementChild?.remove();
     const missing = batch.findLast((record) => record.type === "progress")?.waiting_for;
     if (missing) getElement("progress").textContent = ["Following", ...missing].join(", without ");
     const summary = batch.find((record) => record.type === "summary");

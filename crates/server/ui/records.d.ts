@@ -95,6 +95,7 @@ export interface Progress {
   finished_node_count: number;
   node_count: number;
   waiting_for: string[];
+  notices?: string[];
 }
 
 export interface NodeStatus {

@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod blocks;
+mod follow;
 mod late_lines;
 mod lines;
 mod links;
@@ -19,6 +20,7 @@ use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::causes::templates::Templates;
 use insitu_model::coverage::DeletedContent;
 use insitu_model::facts::FactSpec;
+use insitu_model::follow::{CursorSearch, Cursors};
 use insitu_model::late_lines::LateLines;
 use insitu_model::links::{FoundEvent, IdPresence, LinkSnapshot, Pair, QueryFields};
 use insitu_model::record::{EventId, Line, LineKey};
@@ -198,6 +200,15 @@ impl Snapshot for NodeSnapshot {
             file.followed_service = services.get(&file.content.generation.id).cloned();
         }
         Some(Arc::new(snapshot))
+    }
+
+    fn apply_cursors(&self, search: &CursorSearch<'_>) -> Option<(Arc<dyn Snapshot>, Cursors)> {
+        let (snapshot, cursors) = self.narrow_to_cursors(search);
+        Some((Arc::new(snapshot), cursors))
+    }
+
+    fn list_unread_generations(&self) -> Vec<u64> {
+        self.list_failed_generations()
     }
 
     fn list_named_files(&self) -> Vec<NamedFile> {

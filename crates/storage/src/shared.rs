@@ -9,9 +9,11 @@ use crate::indexer::recheck::CheckedFiles;
 use crate::pool::Pool;
 use crate::snapshot::deleted_logs::DeletedLogs;
 use crate::snapshot::listed_lengths::ListedLengths;
+use crate::snapshot::listing_history::ListingHistory;
 use crate::source::Source;
 use insitu_index::Index;
 use insitu_logfiles::{Catalog, Listing};
+use insitu_query::time::get_current_time;
 use std::sync::Arc;
 
 pub struct Shared {
@@ -26,6 +28,7 @@ pub struct Shared {
     pub index: Index,
     pub checked_files: CheckedFiles,
     pub deleted_logs: DeletedLogs,
+    pub listing_history: ListingHistory,
     pub pool: Pool,
     pub listed_lengths: ListedLengths,
     /// `None` without an index.
@@ -35,8 +38,10 @@ pub struct Shared {
 impl Shared {
     /// All files, or those of `groups`.
     pub fn list_files(&self, groups: Option<&[String]>) -> Listing {
+        let start = get_current_time();
         let mut listing = self.catalog.list();
         self.listed_lengths.record_listing(&listing);
+        self.listing_history.record_listing(&listing, start);
         if self.indexer.is_none() {
             self.catalog.save_state();
         }

@@ -3,5 +3,6 @@
 pub mod deleted_logs;
 pub mod layout;
 pub mod listed_lengths;
+pub mod listing_history;
 pub mod log_file;
 pub mod stream;

@@ -16,6 +16,7 @@ use crate::query::node_snapshot::NodeSnapshot;
 use crate::shared::Shared;
 use crate::snapshot::deleted_logs::DeletedLogs;
 use crate::snapshot::layout::Layout;
+use crate::snapshot::listing_history::ListingHistory;
 use crate::snapshot::log_file::{LogFile, Part};
 use crate::source::Source;
 use insitu_index::Index;
@@ -114,6 +115,7 @@ impl Store {
             checked_files: CheckedFiles::default(),
             deleted_logs: DeletedLogs::open(directories.file_state.as_deref(), &config.sources),
             indexer: config.index.as_ref().map(|_| Arc::new(Control::new())),
+            listing_history: ListingHistory::default(),
             pool: Pool {
                 scheduler: config.scheduler,
             },
@@ -242,7 +244,7 @@ impl LogStore for Store {
 }
 
 /// The newest timestamp near the end of a plain file that the index does not cover up to its end.
-fn read_last_time(file: &LogFile) -> Option<Micros> {
+pub fn read_last_time(file: &LogFile) -> Option<Micros> {
     let generation = &file.content.generation;
     let Some(Part::Unindexed { start, end: None }) =
         file.parts.last().filter(|_| !generation.is_compressed)

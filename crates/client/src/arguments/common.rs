@@ -178,6 +178,7 @@ impl CommonArguments {
             min_feature_level: self.min_feature_level.unwrap_or(0),
             lists_files: false,
             follower_id: None,
+            follow: None,
             analysis: None,
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,

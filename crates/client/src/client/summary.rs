@@ -189,8 +189,10 @@ pub(super) fn amend_summary(
 /// and no file is lost if a line's time moves past the cursor.
 fn has_known_loss(request: &Request, resume: &Resume) -> bool {
     let lost = &resume.lost;
+    let counts_left_out_lines =
+        (request.options.follow.as_ref()).is_some_and(|poll| poll.applies_limit());
     let expected_count = match request.operation {
-        Operation::Search { .. } => {
+        Operation::Search { .. } if !counts_left_out_lines => {
             (lost.first_total).min(request.options.limit.unwrap_or(u64::MAX))
         }
         _ => 0,

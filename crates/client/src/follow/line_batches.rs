@@ -1,4 +1,4 @@
-//! Holds the lines of a first search without a limit, which arrive newest first and are returned oldest first.
+//! Holds the lines of a poll, which arrive newest first and are returned oldest first.
 
 use crate::ClientError;
 use crate::runner::Stop;

@@ -1,23 +1,18 @@
 //! Records how much of each event was returned, so that a fetch returns only new events and new lines of events.
 //!
-//! An ID alone does not tell that. The last event of a file can gain lines, and a file that is truncated and then
-//! starts with the same banner can get the same IDs for other events. So each event has a hash of its text.
-
-mod edited_copies;
+//! A node repeats events after a poll that did not arrive whole, and when they gain lines. A file that is truncated and
+//! then starts with the same banner can get the same IDs for other events. So each event has a hash of its text.
 
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use insitu_model::record::{ContentFields, Line, Part};
 use insitu_query::Micros;
-use insitu_query::time::SECOND;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
-/// How long a line without its newline is held back, because a buffered writer may have flushed only a part.
-const FRAGMENT_TIMEOUT: Micros = 5 * SECOND;
-/// The events of all files that are recorded one by one, in about 60 MB. Past it, each file's older half is
-/// reduced to an offset and a time, once a sweep has shown that no match before that offset is missing.
+/// The events of all files that are recorded one by one, in about 40 MB. Past it, each file's older half is
+/// reduced to an offset and a time.
 const MAX_EVENT_COUNT: usize = 500_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -46,19 +41,9 @@ impl Digest {
 #[derive(Clone, Copy)]
 struct ReturnedEvent {
     time: Micros,
-    /// Its leading lines that had their newlines.
-    whole_lines: Option<Digest>,
-    fragment: Fragment,
+    text: Digest,
     /// Of [`Line::columns`], once some of its text is returned.
     columns_hash: Option<u32>,
-}
-
-/// The line after an event's whole lines, which had no newline.
-#[derive(Clone, Copy)]
-enum Fragment {
-    Absent,
-    HeldSince(Micros),
-    Returned(Digest),
 }
 
 #[derive(Default)]
@@ -67,12 +52,8 @@ struct FileEvents {
     events: BTreeMap<u64, ReturnedEvent>,
     /// An offset and a time: every match before the offset was returned, and none of them is after the time.
     covered: Option<(u64, Micros)>,
-    /// The last offset in `events` when the last sweep began.
-    swept_offset: u64,
-    /// The time of its newest recorded event.
-    max_time: Option<Micros>,
-    /// It has taken over an event of a file that is gone.
-    is_edited_copy: bool,
+    /// The node has sent every match before this offset, and none of them can gain lines.
+    confirmed_offset: u64,
 }
 
 /// The parts of an event that were not returned before.
@@ -96,18 +77,6 @@ pub fn get_file_key(line: &Line) -> FileKey {
 }
 
 impl ReturnedLines {
-    /// Whether some event with the ID of `line` was returned or is held back.
-    pub fn contains(&self, line: &Line) -> bool {
-        let file = self.0.get(&get_file_key(line));
-        file.is_some_and(|file| file.events.contains_key(&line.key.id.offset))
-    }
-
-    /// Whether `line` is recorded, alone or as a part of its file's covered range.
-    pub fn is_known(&self, line: &Line) -> bool {
-        self.contains(line)
-            || (self.0.get(&get_file_key(line))).is_some_and(|file| file.covers(line))
-    }
-
     /// Takes what was returned of `line` as a line of the file `alias` for returned under its own file too.
     pub fn copy_from_alias(&mut self, line: &Line, alias: &FileKey) {
         let Some(other) = self.0.get(alias) else {
@@ -117,70 +86,53 @@ impl ReturnedLines {
         let event = match other.covers(line) {
             true => Some(ReturnedEvent {
                 time: line.key.time,
-                whole_lines: Some(Digest::new(text)),
-                fragment: Fragment::Absent,
+                text: Digest::new(text),
                 columns_hash: None,
             }),
             false => other.events.get(&offset).copied(),
         };
+        // The other reader's snapshot may have had further lines of the event.
         let measure_returned_text = |event: &ReturnedEvent| {
-            let (start, fragment) = event.find_rest(text)?;
-            Some((start, matches!(fragment, Fragment::Returned(_))))
+            let is_longer = event.text.length > text.len()
+                && event.time == line.key.time
+                && line.is_last_in_file;
+            (event.text.skip_lines(text, 0)).or(is_longer.then_some(event.text.length))
         };
         let events = &mut self.0.entry(get_file_key(line)).or_default().events;
         if let Some(event) = event
             && measure_returned_text(&event) > events.get(&offset).and_then(measure_returned_text)
         {
-            events.insert(offset, event);
+            let text = if event.text.length > text.len() {
+                Digest::new(text)
+            } else {
+                event.text
+            };
+            events.insert(offset, ReturnedEvent { text, ..event });
         }
     }
 
-    /// Records `line`, which was fetched at `now`, and returns its lines that are new. A line without its newline
-    /// counts as written at `fragment_time`, unless it was fetched before.
-    pub fn take_new_text(
-        &mut self,
-        line: Line,
-        fragment_time: Micros,
-        now: Micros,
-    ) -> Option<NewText> {
+    /// Records `line`, and returns its lines that are new. `is_confirmed` says that its poll has all earlier matches of its file.
+    pub fn take_new_text(&mut self, line: Line, is_confirmed: bool) -> Option<NewText> {
         let file = self.0.entry(get_file_key(&line)).or_default();
         let offset = line.key.id.offset;
         if file.covers(&line) {
             return None;
         }
-        let text = line.content.get_text();
-        let (mut start, fragment) = file
-            .events
-            .get(&offset)
-            .and_then(|known| known.find_rest(text))
-            .unwrap_or((0, Fragment::Absent));
-        let is_new_event = start == 0 && !matches!(fragment, Fragment::Returned(_));
-        let whole_length = match line.is_unterminated && line.is_last_in_file {
-            true => find_whole_length(text, start),
-            false => Some(text.len()),
-        };
-        let fragment_start = whole_length.map_or(0, |length| length + 1);
-        let mut held_since = fragment_time;
-        match fragment {
-            Fragment::Returned(digest) => start = digest.skip_lines(text, start).unwrap_or(start),
-            Fragment::HeldSince(time) if start == fragment_start => held_since = time,
-            _ => {}
+        if is_confirmed && !line.is_last_in_file {
+            file.confirmed_offset = file.confirmed_offset.max(offset);
         }
-        let (end, fragment) = match text.get(fragment_start..) {
-            None => (text.len(), Fragment::Absent),
-            Some(rest) if start > fragment_start || now - held_since >= FRAGMENT_TIMEOUT => {
-                (text.len(), Fragment::Returned(Digest::new(rest)))
-            }
-            Some(_) => (whole_length.unwrap_or(0), Fragment::HeldSince(held_since)),
-        };
-        let (ranges, absorbed_count) = file.list_new_ranges(&line, start..end);
+        let text = line.content.get_text();
+        let known = file.events.get(&offset);
+        let start = known
+            .and_then(|known| known.text.skip_lines(text, 0))
+            .unwrap_or(0);
+        let is_new_event = start == 0;
+        let previous_hash = known.and_then(|known| known.columns_hash.filter(|_| !is_new_event));
+        let (ranges, absorbed_count) = file.list_new_ranges(&line, start..text.len());
         let columns_hash = Some(FixedState::default().hash_one(&line.columns) as u32);
-        let previous_hash = (file.events.get(&offset))
-            .and_then(|known| known.columns_hash.filter(|_| !is_new_event));
         let event = ReturnedEvent {
             time: line.key.time,
-            whole_lines: whole_length.map(|length| Digest::new(&text[..length])),
-            fragment,
+            text: Digest::new(text),
             columns_hash: if ranges.is_empty() {
                 previous_hash
             } else {
@@ -188,7 +140,7 @@ impl ReturnedLines {
             },
         };
         file.events.insert(offset, event);
-        file.max_time = file.max_time.max(Some(event.time));
+        let has_new_text = start < text.len();
         let copies = std::iter::repeat_n(line, ranges.len()).zip(ranges);
         let mut lines =
             Vec::from_iter(copies.map(|(line, range)| slice_line(line, range.start, range.end)));
@@ -197,36 +149,18 @@ impl ReturnedLines {
             .iter_mut()
             .skip(usize::from(columns_hash != previous_hash)))
         .for_each(|line| line.columns.clear());
-        (start < end).then_some(NewText {
+        has_new_text.then_some(NewText {
             lines,
             is_new_event,
             absorbed_count,
         })
     }
 
-    pub fn begin_sweep(&mut self) {
-        for file in self.0.values_mut() {
-            file.swept_offset = file
-                .events
-                .last_key_value()
-                .map_or(0, |(&offset, _)| offset);
-        }
-    }
-
-    /// Call it if the sweep has returned every match. Files only grow, so that includes all before an offset that
-    /// was returned before it began.
-    pub fn finish_sweep(&mut self) {
+    /// Call it after all lines of a poll.
+    pub fn limit_memory(&mut self) {
         if self.0.values().map(|file| file.events.len()).sum::<usize>() > MAX_EVENT_COUNT {
             self.0.values_mut().for_each(FileEvents::cover_older_half);
         }
-    }
-}
-
-impl ReturnedEvent {
-    /// The offset in `text` after the returned whole lines, and the fragment there. `None` if `text` is another event.
-    fn find_rest(&self, text: &[u8]) -> Option<(usize, Fragment)> {
-        let start = (self.whole_lines).map_or(Some(0), |lines| lines.skip_lines(text, 0))?;
-        Some((start, self.fragment))
     }
 }
 
@@ -253,8 +187,7 @@ impl FileEvents {
                 let index = (part_start + other_offset - part.offset) as usize;
                 if other_offset != offset
                     && (start..range.end).contains(&index)
-                    && let Some(next) =
-                        (other.whole_lines).and_then(|lines| lines.skip_lines(text, index))
+                    && let Some(next) = other.text.skip_lines(text, index)
                 {
                     ranges.extend((start < index).then(|| start..index - 1));
                     (start, absorbed_count) = (next, absorbed_count + 1);
@@ -274,26 +207,12 @@ impl FileEvents {
         let Some(&middle) = self.events.keys().nth(self.events.len() / 2) else {
             return;
         };
-        let end = middle.min(self.swept_offset);
+        let end = middle.min(self.confirmed_offset);
         for (_, event) in self.events.extract_if(..end, |_, _| true) {
             let (covered_end, time) = self.covered.unwrap_or((end, event.time));
             self.covered = Some((covered_end.max(end), time.max(event.time)));
         }
     }
-}
-
-/// The length of the lines of `text` before its last, which is a fragment. It leaves out trailing blank lines from the
-/// offset `start` on, since the event loses them if the fragment begins the next one.
-fn find_whole_length(text: &[u8], start: usize) -> Option<usize> {
-    let find_newline = |end: usize| text[..end].iter().rposition(|&byte| byte == b'\n');
-    let mut length = find_newline(text.len())?;
-    while let Some(newline) = find_newline(length)
-        && newline + 1 >= start
-        && text[newline..length].trim_ascii().is_empty()
-    {
-        length = newline;
-    }
-    Some(length)
 }
 
 /// The lines of `line` from the offset `start` to `end` of its text, with their own ID and location.
@@ -357,115 +276,58 @@ pub(crate) mod tests {
         }
     }
 
-    /// Each step has the second of a fetch, the event's bytes then, and the text to return.
+    /// Each step has the event's bytes in a poll, and the text to return.
     #[track_caller]
-    fn check_fetches(steps: &[(Micros, &str, &str)]) {
+    fn check_polls(steps: &[(&str, &str)]) {
         let mut lines = ReturnedLines::default();
-        for &(second, text, expected) in steps {
-            let now = second * SECOND;
-            let new_text = lines.take_new_text(create_line(0, 0, text), now, now);
+        for &(text, expected) in steps {
+            let new_text = lines.take_new_text(create_line(0, 0, text), true);
             let returned = new_text
                 .as_ref()
                 .map_or(&[][..], |new| new.lines[0].content.get_text());
-            assert_eq!(
-                str::from_utf8(returned).unwrap(),
-                expected,
-                "in {text:?} at {second} s"
-            );
+            assert_eq!(str::from_utf8(returned).unwrap(), expected, "in {text:?}");
         }
     }
 
     #[test]
-    fn cut_line_is_returned_once_it_is_whole() {
-        check_fetches(&[
-            (0, "requ", ""),
-            (3, "requ", ""),
-            (4, "request\n", "request"),
-            (9, "request\n", ""),
-        ]);
-    }
-
-    #[test]
-    fn line_without_newline_is_returned_after_the_timeout() {
-        check_fetches(&[
-            (0, "panic", ""),
-            (5, "panic", "panic"),
-            (6, "panic", ""),
-            (7, "panic\n", ""),
-        ]);
-        check_fetches(&[
-            (0, "requ", ""),
-            (5, "requ", "requ"),
-            (60, "request\n", "request"),
-        ]);
-    }
-
-    #[test]
-    #[should_panic(expected = "the start of the line is returned twice")]
-    fn known_issue_813_line_that_is_completed_late_is_returned_once() {
-        let mut lines = ReturnedLines::default();
-        let fetches = [
-            (0, "requ"),
-            (FRAGMENT_TIMEOUT, "requ"),
-            (2 * FRAGMENT_TIMEOUT, "request\n"),
-        ];
-        let returned = fetches
-            .into_iter()
-            .filter_map(|(now, text)| lines.take_new_text(create_line(0, 0, text), now, now));
-        let starts = returned
-            .flat_map(|new| new.lines)
-            .filter(|line| line.key.id.offset == 0);
-        assert_eq!(starts.count(), 1, "the start of the line is returned twice");
-    }
-
-    #[test]
     fn late_lines_of_an_event_are_returned_once() {
-        check_fetches(&[
-            (0, "failed\n", "failed"),
-            (2, "failed\n at a\n at", " at a"),
-            (3, "failed\n at a\n", ""),
-            (4, "failed\n at a\n at b\n at c\n", " at b\n at c"),
-            (5, "failed\n at a\n at b\n at c\n", ""),
-        ]);
-    }
-
-    #[test]
-    fn event_is_returned_once_although_a_cut_line_had_joined_it_after_a_blank_line() {
-        let first_fetch = (0, "failed\n at a\n\n\n2027-01", "failed\n at a");
-        check_fetches(&[first_fetch, (1, "failed\n at a\n", "")]);
-        check_fetches(&[
-            first_fetch,
-            (1, "failed\n at a\n\n\n2027-01 rows\n", "\n\n2027-01 rows"),
+        check_polls(&[
+            ("failed\n", "failed"),
+            ("failed\n at a\n", " at a"),
+            ("failed\n at a\n", ""),
+            ("failed\n at a\n at b\n at c\n", " at b\n at c"),
+            ("failed\n at a\n at b\n at c\n", ""),
         ]);
     }
 
     #[test]
     fn other_content_under_a_known_id_is_new() {
-        check_fetches(&[
-            (0, "first run\n", "first run"),
-            (1, "first\n", "first"),
-            (2, "first runs\n", "first runs"),
+        check_polls(&[
+            ("first run\n", "first run"),
+            ("first\n", "first"),
+            ("first runs\n", "first runs"),
         ]);
     }
 
     #[test]
-    fn sweep_covers_only_older_lines_before_those_returned_when_it_began() {
+    fn only_older_lines_before_a_confirmed_one_are_covered() {
         let mut lines = ReturnedLines::default();
-        let is_new = |lines: &mut ReturnedLines, offset, time| {
-            lines
-                .take_new_text(create_line(offset, time, "line\n"), 0, 0)
-                .is_some()
+        let is_new = |lines: &mut ReturnedLines, offset, time, is_confirmed| {
+            let line = Line {
+                is_last_in_file: false,
+                ..create_line(offset, time, "line\n")
+            };
+            lines.take_new_text(line, is_confirmed).is_some()
         };
-        assert!(is_new(&mut lines, 5, 1) && is_new(&mut lines, 10, 2));
-        lines.begin_sweep();
-        assert!((0..MAX_EVENT_COUNT as u64).all(|index| is_new(&mut lines, 30 + index, 3)));
-        lines.finish_sweep();
+        assert!(is_new(&mut lines, 5, 1, true) && is_new(&mut lines, 10, 2, true));
+        assert!((0..MAX_EVENT_COUNT as u64).all(|index| is_new(&mut lines, 30 + index, 3, false)));
+        lines.limit_memory();
         assert_eq!(
             lines.0[&("a".to_owned(), 1)].events.len(),
             MAX_EVENT_COUNT + 1
         );
         let results = [(5, 1), (10, 2), (20, 2), (30, 3), (5, 9)]
-            .map(|(offset, time)| is_new(&mut lines, offset, time));
+            .map(|(offset, time)| is_new(&mut lines, offset, time, false));
         assert_eq!(results, [false, false, true, false, true]);
     }
 }

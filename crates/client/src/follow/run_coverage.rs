@@ -1,276 +1,288 @@
-//! Combines the coverage of a follower's requests into that of its whole window.
+//! Records which poll the follower has last received from each node, and combines the coverage of all polls.
+//!
+//! A poll's coverage is that of the whole window, but for the gaps in content that the node's cursors have passed.
 
 use insitu_model::coverage::{Coverage, Gap, GapReason, NodeCoverage, NodeStatus, Round};
-use insitu_query::time::{Window, get_current_time};
-use std::collections::{BTreeMap, BTreeSet};
+use insitu_model::follow::{DelayedNode, ReceivedPoll};
+use insitu_model::record::{Line, Progress, Status, Summary};
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use std::collections::{BTreeMap, HashSet};
 
-/// Replaces what `coverage` says about `window` for each node of `updates`.
-pub fn replace_window<'a>(
-    coverage: &mut Coverage,
-    window: Window,
-    updates: impl Iterator<Item = &'a NodeCoverage>,
-) {
-    let mut updates = BTreeMap::from_iter(updates.map(|update| (update.node.as_str(), update)));
-    for node in &mut coverage.nodes {
-        if let Some(update) = updates.remove(node.node.as_str()) {
-            update_node(node, window, update);
-        }
-    }
-    for update in updates.into_values() {
-        let reason = GapReason::Inventory;
-        let gap = Gap {
-            window: coverage.window,
-            reason,
-            path: None,
-            round: None,
-            detail: None,
-        };
-        let mut joined = update.clone();
-        if update.status != NodeStatus::Excluded {
-            (joined.reason, joined.ranges, joined.gaps) = (Some(reason), Vec::new(), vec![gap]);
-            update_node(&mut joined, window, update);
-        }
-        coverage.nodes.push(joined);
-    }
-}
+/// The summary has this many notices. Further ones are only sent as progress.
+const MAX_SUMMARY_NOTICE_COUNT: usize = 100;
+/// Past this, a notice may be sent again.
+const MAX_KNOWN_NOTICE_COUNT: usize = 10_000;
+/// Past this, a node's further gaps lose their paths, and so become one for each reason.
+const MAX_GAP_COUNT: usize = 100;
 
-/// Makes those of `returned_nodes` that are `missing` partial. A node's lines may come from a sweep that did not finish,
-/// or from a fetch whose count it has missed.
-pub fn mark_returned_nodes(coverage: &mut Coverage, returned_nodes: &BTreeSet<String>) {
-    for node in &mut coverage.nodes {
-        if node.status == NodeStatus::Missing && returned_nodes.contains(&node.node) {
-            node.status = NodeStatus::Partial;
-            (node.gaps.iter_mut()).for_each(|gap| gap.round = Some(Round::Fetch));
-        }
-    }
-}
-
-/// The `gone` gaps of a follower's searches, by node and path. No later request can return their lines.
 #[derive(Default)]
-pub struct LostContent(BTreeMap<(String, Option<String>), Gap>);
+struct NodeState {
+    received: Option<ReceivedPoll>,
+    /// As of the last received poll.
+    ranges: Vec<Window>,
+    /// See [`is_permanent`].
+    permanent_gaps: Vec<Gap>,
+    /// The files that the last poll could not read whole.
+    unread_paths: Vec<String>,
+    has_returned_line: bool,
+    /// It has joined since the previous poll, and so has taken the others' last received poll for its own.
+    is_new: bool,
+}
 
-impl LostContent {
-    pub fn add_gaps(&mut self, coverage: &Coverage) {
-        for node in &coverage.nodes {
-            for gap in node.gaps.iter().filter(|gap| gap.reason == GapReason::Gone) {
-                let known = self
-                    .0
-                    .entry((node.node.clone(), gap.path.clone()))
-                    .or_insert_with(|| gap.clone());
-                known.window = known.window.unite(gap.window);
-            }
+pub struct RunCoverage {
+    nodes: BTreeMap<String, NodeState>,
+    /// Of the last poll, which began at `poll.time`.
+    coverage: Coverage,
+    status: Status,
+    reason: Option<String>,
+    poll: ReceivedPoll,
+    /// Those that the first search has lacked.
+    notices: Vec<String>,
+    unsent_notices: Vec<String>,
+    known_notices: HashSet<String>,
+}
+
+/// Whether all lines that `node` has found have arrived.
+pub fn has_answered(node: &NodeCoverage) -> bool {
+    use GapReason::*;
+    let is_own_gap = |gap: &Gap| match gap.reason {
+        Unreadable | Damaged | Gone | Ambiguous | Deleted | BeforeOldestLog | Retired => true,
+        Inventory => gap.round != Some(Round::Fetch),
+        _ => false,
+    };
+    node.status != NodeStatus::Missing && node.gaps.iter().all(is_own_gap)
+}
+
+/// Whether no later poll closes `gap`, or reports it again. A file that cannot be read has a gap from the start of `window`
+/// in each poll, and keeps its cursor.
+fn is_permanent(gap: &Gap, window: Window) -> bool {
+    match gap.reason {
+        GapReason::Gone | GapReason::Damaged | GapReason::Ambiguous => true,
+        GapReason::Unreadable => gap.window.since > window.since,
+        _ => false,
+    }
+}
+
+/// Returns whether `gaps` had none with the reason and the path of `gap`.
+fn merge_gap(gaps: &mut Vec<Gap>, gap: Gap) -> bool {
+    let known = gaps
+        .iter_mut()
+        .find(|it| (it.reason, &it.path) == (gap.reason, &gap.path));
+    match known {
+        Some(known) => {
+            known.window = known.window.unite(gap.window);
+            false
+        }
+        None => {
+            gaps.push(gap);
+            true
         }
     }
+}
 
-    pub fn amend_coverage(&self, coverage: &mut Coverage) {
-        for ((name, path), gap) in &self.0 {
-            let Some(node) = coverage.nodes.iter_mut().find(|node| node.node == *name) else {
+impl RunCoverage {
+    /// `first` is the summary of the first search, which began at `start`.
+    pub fn new(first: &Summary, start: Micros) -> RunCoverage {
+        let poll = ReceivedPoll {
+            number: 0,
+            time: start,
+        };
+        let names = first.coverage.nodes.iter().map(|node| node.node.clone());
+        let mut coverage = RunCoverage {
+            nodes: names.map(|name| (name, NodeState::default())).collect(),
+            coverage: first.coverage.clone(),
+            status: first.status,
+            reason: None,
+            poll,
+            notices: Vec::new(),
+            unsent_notices: Vec::new(),
+            known_notices: first.notices.iter().cloned().collect(),
+        };
+        coverage.add_poll(first, poll);
+        coverage
+    }
+
+    /// The last received poll of most nodes, and the nodes that have another.
+    pub fn list_received_polls(&self) -> (Option<ReceivedPoll>, Vec<DelayedNode>) {
+        let polls = self.nodes.values().filter_map(|node| node.received);
+        let latest = polls.max_by_key(|poll| poll.number);
+        let delayed = self
+            .nodes
+            .iter()
+            .filter(|(_, node)| node.received != latest);
+        let describe_node = |(name, node): (&String, &NodeState)| DelayedNode {
+            node: name.clone(),
+            received: node.received,
+        };
+        (latest, delayed.map(describe_node).collect())
+    }
+
+    /// Returns whether it is the first poll that was received from some node.
+    pub fn add_poll(&mut self, summary: &Summary, poll: ReceivedPoll) -> bool {
+        let mut has_first_poll = false;
+        let mut notices = summary.notices.clone();
+        for node in &summary.coverage.nodes {
+            let is_new = !self.nodes.contains_key(&node.node);
+            let state = self.nodes.entry(node.node.clone()).or_default();
+            state.is_new = is_new;
+            if is_new {
                 continue;
-            };
-            let mut gap = gap.clone();
-            for same in node.gaps.extract_if(.., |other| {
-                other.reason == GapReason::Gone && other.path == *path
-            }) {
-                gap.window = gap.window.unite(same.window);
             }
-            node.gaps.push(gap);
-            if !node.status.is_failed() {
-                (node.status, node.reason) = (NodeStatus::Partial, Some(GapReason::Gone));
+            if summary.status <= Status::Partial && has_answered(node) {
+                has_first_poll |= state.received.replace(poll).is_none();
+                if !node.ranges.is_empty() {
+                    state.ranges.clone_from(&node.ranges);
+                }
+            }
+            let unread = node
+                .gaps
+                .iter()
+                .filter(|gap| gap.reason == GapReason::Unreadable);
+            state.unread_paths = unread.filter_map(|gap| gap.path.clone()).collect();
+            for gap in node
+                .gaps
+                .iter()
+                .filter(|gap| is_permanent(gap, summary.coverage.window))
+            {
+                let path =
+                    (gap.path.clone()).filter(|_| state.permanent_gaps.len() < MAX_GAP_COUNT);
+                // The node explains an ambiguous gap itself.
+                if merge_gap(
+                    &mut state.permanent_gaps,
+                    Gap {
+                        path,
+                        ..gap.clone()
+                    },
+                ) && gap.reason != GapReason::Ambiguous
+                {
+                    notices.push(format!(
+                        "on {}, lines of {} may be missing: {}",
+                        node.node,
+                        gap.path.as_deref().unwrap_or("its logs"),
+                        gap.detail.as_deref().unwrap_or("they could not be read")
+                    ));
+                }
+            }
+        }
+        if !summary.coverage.nodes.is_empty() {
+            self.coverage.clone_from(&summary.coverage);
+        }
+        (self.status, self.reason, self.poll) = (summary.status, summary.reason.clone(), poll);
+        self.add_notices(notices);
+        has_first_poll
+    }
+
+    fn add_notices(&mut self, notices: Vec<String>) {
+        if self.known_notices.len() > MAX_KNOWN_NOTICE_COUNT {
+            self.known_notices.clear();
+        }
+        for notice in notices {
+            if self.known_notices.insert(notice.clone()) {
+                (self.notices).extend(
+                    (self.notices.len() < MAX_SUMMARY_NOTICE_COUNT).then(|| notice.clone()),
+                );
+                self.unsent_notices.push(notice);
             }
         }
     }
-}
 
-/// The parts of `range` before and after `removed`.
-fn subtract_window(range: Window, removed: Window) -> impl Iterator<Item = Window> {
-    let before = Window {
-        until: range.until.min(removed.since),
-        ..range
-    };
-    let after = Window {
-        since: range.since.max(removed.until),
-        ..range
-    };
-    [before, after]
-        .into_iter()
-        .filter(|part| part.since < part.until)
-}
-
-/// Extends `merged` by `next`, which does not start before it, if they touch.
-fn merge_windows(next: &mut Window, merged: &mut Window) -> bool {
-    let is_adjacent = next.since <= merged.until;
-    if is_adjacent {
-        merged.until = merged.until.max(next.until);
+    /// Records that `line` is returned. False if its node has to start again first.
+    pub fn accept_line(&mut self, line: &Line) -> bool {
+        let node = self.nodes.get_mut(line.key.node.as_str());
+        node.filter(|node| !node.is_new)
+            .map(|node| node.has_returned_line = true)
+            .is_some()
     }
-    is_adjacent
-}
 
-/// `missing` as a loss after the count, since the lines that `node` has returned in `window` stay in the result.
-fn keep_counted_ranges(
-    node: &NodeCoverage,
-    window: Window,
-    missing: &NodeCoverage,
-) -> NodeCoverage {
-    let ranges = node.ranges.iter().filter(|range| range.overlaps(window));
-    let ranges = Vec::from_iter(ranges.map(|range| range.intersect(window)));
-    let mut gaps = Vec::new();
-    for gap in &missing.gaps {
-        let mut rest = vec![gap.window];
-        for &range in ranges.iter().filter(|range| range.overlaps(gap.window)) {
-            gaps.push(Gap {
-                window: gap.window.intersect(range),
-                round: Some(Round::Fetch),
-                ..gap.clone()
-            });
-            rest = Vec::from_iter(
-                rest.into_iter()
-                    .flat_map(|part| subtract_window(part, range)),
-            );
-        }
-        gaps.extend(rest.into_iter().map(|window| Gap {
-            window,
-            ..gap.clone()
-        }));
-    }
-    NodeCoverage {
-        ranges,
-        gaps,
-        ..missing.clone()
-    }
-}
-
-fn update_node(node: &mut NodeCoverage, window: Window, update: &NodeCoverage) {
-    // A node that a window's lack of matches excludes keeps the matches of other times.
-    let covered_update;
-    let update = if update.status == NodeStatus::Excluded
-        && update.reason.is_none()
-        && !node.ranges.is_empty()
-    {
-        let until = window.until.min(get_current_time());
-        covered_update = NodeCoverage {
-            status: NodeStatus::Complete,
-            ranges: Vec::from_iter((window.since < until).then_some(Window { until, ..window })),
-            ..update.clone()
-        };
-        &covered_update
-    } else if update.status == NodeStatus::Missing && !node.ranges.is_empty() {
-        covered_update = keep_counted_ranges(node, window, update);
-        &covered_update
-    } else {
-        update
-    };
-    let kept_ranges = node
-        .ranges
-        .iter()
-        .flat_map(|&range| subtract_window(range, window));
-    let mut ranges = Vec::from_iter(kept_ranges.chain(update.ranges.iter().copied()));
-    ranges.sort_by_key(|range| range.since);
-    ranges.dedup_by(merge_windows);
-
-    let kept_gaps = node.gaps.iter().flat_map(|gap| {
-        subtract_window(gap.window, window).map(|window| Gap {
-            window,
-            ..gap.clone()
+    /// Whether the last poll has every new match in the file of `line`.
+    pub fn has_whole_file(&self, line: &Line) -> bool {
+        self.nodes.get(line.key.node.as_str()).is_some_and(|node| {
+            node.received == Some(self.poll)
+                && !(node.unread_paths.iter()).any(|path| path == line.content.get_fields().path)
         })
-    });
-    let mut gaps = Vec::from_iter(kept_gaps.chain(update.gaps.iter().cloned()));
-    gaps.sort_by(|left, right| {
-        (&left.path, left.window.since).cmp(&(&right.path, right.window.since))
-    });
-    gaps.dedup_by(|next, merged| {
-        (&next.path, next.reason, next.round) == (&merged.path, merged.reason, merged.round)
-            && merge_windows(&mut next.window, &mut merged.window)
-    });
+    }
 
-    let has_failure = gaps
-        .iter()
-        .any(|gap| gap.reason != GapReason::BeforeOldestLog);
-    if update.status.is_failed() || !has_failure {
-        node.clone_from(update);
+    /// Names the nodes whose lines are delayed, and has the notices that are new since the last call.
+    pub fn take_progress(&mut self) -> Progress {
+        let is_delayed = |node: &&NodeCoverage| {
+            let is_temporary = |gap: &Gap| {
+                gap.reason != GapReason::BeforeOldestLog && !is_permanent(gap, self.coverage.window)
+            };
+            node.status.is_failed() && node.gaps.iter().any(is_temporary)
+        };
+        let delayed = self.coverage.nodes.iter().filter(is_delayed);
+        let waiting_for = Vec::from_iter(delayed.map(|node| node.node.clone()));
+        let node_count = self.coverage.nodes.len() as u32;
+        Progress {
+            round: Round::Fetch,
+            finished_node_count: node_count - waiting_for.len() as u32,
+            node_count,
+            waiting_for,
+            notices: std::mem::take(&mut self.unsent_notices),
+        }
     }
-    if node.status == NodeStatus::Missing && !ranges.is_empty() {
-        node.status = NodeStatus::Partial;
+
+    /// The progress while no coordinator answers.
+    pub fn describe_outage(&self) -> Progress {
+        Progress {
+            round: Round::Fetch,
+            finished_node_count: 0,
+            node_count: self.nodes.len() as u32,
+            waiting_for: self.nodes.keys().cloned().collect(),
+            notices: Vec::new(),
+        }
     }
-    (node.ranges, node.gaps) = (ranges, gaps);
+
+    /// Turns the summary of the first search into that of all polls, but for its count.
+    pub fn update_summary(&self, summary: &mut Summary) {
+        summary.coverage.clone_from(&self.coverage);
+        for node in &mut summary.coverage.nodes {
+            if let Some(state) = self.nodes.get(&node.node) {
+                state.amend_coverage(node, self.coverage.window, self.poll.time);
+            }
+        }
+        summary.status = self.status.min(Status::Truncated);
+        summary.reason.clone_from(&self.reason);
+        if !summary.coverage.list_failed_nodes().is_empty() {
+            summary.status = summary.status.max(Status::Partial);
+        }
+        summary.notices.extend(self.notices.iter().cloned());
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn gone_gap_of_a_search_outlasts_a_complete_count() {
-        let window = Window {
-            since: 0,
-            until: 50,
-        };
-        let build_coverage = |status, gaps: Vec<Gap>| Coverage {
-            window,
-            timeline_window: None,
-            nodes: vec![NodeCoverage {
-                node: "web".to_owned(),
-                status,
-                reason: gaps.first().map(|gap| gap.reason),
-                ranges: vec![window],
-                gaps,
-                services: Vec::new(),
-                assumed: Vec::new(),
-                deleted: Vec::new(),
-                last_seen: None,
-            }],
-        };
-        let gap = Gap {
-            window,
-            reason: GapReason::Gone,
-            path: Some("app.log.1".into()),
-            round: None,
-            detail: None,
-        };
-        let search = build_coverage(NodeStatus::Partial, vec![gap]);
-        let mut lost_content = LostContent::default();
-        lost_content.add_gaps(&search);
-        let mut count = build_coverage(NodeStatus::Complete, Vec::new());
-        lost_content.amend_coverage(&mut count);
-        assert_eq!(count, search);
-    }
-
-    #[test]
-    fn a_poll_after_a_nodes_retirement_keeps_its_earlier_gap() {
-        let gap = Gap {
-            window: Window {
-                since: 0,
-                until: 50,
-            },
-            reason: GapReason::Retired,
-            path: None,
-            round: None,
-            detail: None,
-        };
-        let retired = NodeCoverage {
-            node: "old".to_owned(),
-            status: NodeStatus::Missing,
-            reason: Some(GapReason::Retired),
-            ranges: Vec::new(),
-            gaps: vec![gap],
-            services: Vec::new(),
-            assumed: Vec::new(),
-            deleted: Vec::new(),
-            last_seen: None,
-        };
-        let excluded = NodeCoverage {
-            status: NodeStatus::Excluded,
-            gaps: Vec::new(),
-            ..retired.clone()
-        };
-        let mut node = retired.clone();
-        update_node(
-            &mut node,
-            Window {
-                since: 90,
-                until: 100,
-            },
-            &excluded,
-        );
-        assert_eq!(node, retired);
+impl NodeState {
+    /// `node` is the coverage of `window` in the last poll, which began at `poll_time`.
+    fn amend_coverage(&self, node: &mut NodeCoverage, window: Window, poll_time: Micros) {
+        let is_in_result = self.has_returned_line || !self.ranges.is_empty();
+        if self.is_new && node.status != NodeStatus::Excluded {
+            (node.status, node.reason) = (NodeStatus::Missing, Some(GapReason::Inventory));
+            node.ranges.clear();
+            node.gaps = vec![Gap {
+                window,
+                reason: GapReason::Inventory,
+                path: None,
+                round: None,
+                detail: Some("it has joined since the previous poll".into()),
+            }];
+        } else if is_in_result && node.status == NodeStatus::Missing {
+            // It may have got a late line of any time, as if it had been lost after a count.
+            node.status = NodeStatus::Partial;
+            node.ranges.clone_from(&self.ranges);
+            (node.gaps.iter_mut()).for_each(|gap| gap.round = Some(Round::Fetch));
+        } else if is_in_result && node.status == NodeStatus::Excluded && node.reason.is_none() {
+            // Its labels exclude it from a poll in which it has no match.
+            node.status = NodeStatus::Complete;
+            node.ranges = vec![Window {
+                until: poll_time.max(window.since),
+                ..window
+            }];
+        }
+        for gap in &self.permanent_gaps {
+            merge_gap(&mut node.gaps, gap.clone());
+            if !node.status.is_failed() {
+                (node.status, node.reason) = (NodeStatus::Partial, Some(gap.reason));
+            }
+        }
     }
 }

@@ -174,6 +174,7 @@ impl<'a> Context<'a> {
         let get_name = |&node: &NodeIndex| self.session.get_nodes()[node as usize].name.clone();
         let progress = Progress {
             round,
+            notices: Vec::new(),
             finished_node_count: node_count.saturating_sub(nodes.len()) as u32,
             node_count: node_count as u32,
             waiting_for: nodes

@@ -10,6 +10,7 @@
 //! | `deleted_logs` | The content that the node had listed and no longer has |
 //! | `snapshot_bounds` | Where that snapshot ended |
 //! | `late_lines` | What a node that the query reaches late leaves out |
+//! | `cursors`, `path_filters` | What a follower has read, and under which names |
 //! | `sharing` | The files that other nodes read too |
 //! | `pull` | An owner's call to the senders of its partition |
 //! | `scan_state`, `selection`, `link_state`, `partition_scan` | The state that the calls of one query share |
@@ -17,6 +18,7 @@
 mod call;
 mod candidates;
 mod copies;
+mod cursors;
 mod deleted_logs;
 mod encoding;
 mod file_lists;
@@ -88,6 +90,8 @@ pub(crate) struct Leaf {
     snapshot: Mutex<Option<Arc<dyn Snapshot>>>,
     /// Set when the snapshot is opened.
     late_lines: OnceLock<Option<LateLines>>,
+    /// Set with `snapshot`, if the request is a follower's poll.
+    poll: OnceLock<cursors::OpenPoll>,
     /// The result of [`Leaf::save_bounds`].
     bounds_hash: OnceLock<Option<u64>>,
     /// The paths of a limited user's streams. It is set only if another node reads one of this node's streams too.
@@ -149,6 +153,7 @@ impl Leaf {
             statement,
             work: Arc::new(work),
             snapshot: Mutex::default(),
+            poll: OnceLock::new(),
             bounds_hash: OnceLock::new(),
             late_lines: OnceLock::new(),
             readable_paths: OnceLock::new(),
@@ -220,7 +225,7 @@ impl Leaf {
         };
         self.snapshot
             .lock()
-            .get_or_insert_with(open_snapshot)
+            .get_or_insert_with(|| self.open_poll(open_snapshot))
             .clone()
     }
 
@@ -286,6 +291,7 @@ impl Leaf {
         mut store: SnapshotReport,
     ) -> Block {
         let mut report = LeafReport::default();
+        self.amend_poll_report(&mut store);
         for filter in self.statement.list_filters() {
             store.notices.extend(filter.describe_skipped_values());
         }

@@ -7,7 +7,6 @@ use insitu_model::store::{EmptyFiles, NamedFile, Snapshot};
 use insitu_query::filter::{Filter, Target, Test};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A follower keeps the paths of this many absent files, which may be unreadable only for a while.
 const MAX_ABSENT_PATH_COUNT: usize = 1_024;
@@ -45,7 +44,7 @@ impl Leaf {
         if follower_id.is_none() || (path_tests.is_empty() && service_tests.is_empty()) {
             return snapshot;
         }
-        let key = xxh3_64(&encode_state_file(&(follower_id, &self.statement.groups)));
+        let key = self.get_follower_key();
         let cached_names = self.resources.followed_paths.0.lock().get(&key).cloned();
         let previous_names =
             (cached_names.clone()).unwrap_or_else(|| Arc::new(self.load_first_names(key)));

@@ -9,6 +9,17 @@ use insitu_query::time::Window;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+fn describe_listed_file(file: &SnapshotFile, identity: u64) -> ListedFile {
+    ListedFile {
+        generation: file.generation,
+        identity,
+        length: file.length,
+        window: file.window,
+        has_matches: file.has_matches,
+        path_hash: xxhash_rust::xxh3::xxh3_64(file.path.as_bytes()),
+    }
+}
+
 impl Leaf {
     pub(super) fn exclude_shared_files(&self, snapshot: Arc<dyn Snapshot>) -> Arc<dyn Snapshot> {
         if self.file_owners.is_empty() {
@@ -28,14 +39,8 @@ impl Leaf {
             HashMap::<u64, _>::from_iter(identified.iter().map(|file| (file.generation, file)));
         let describe_file = |file: SnapshotFile| {
             let identified = by_generation.get(&file.generation)?;
-            (file.has_matches || identified.is_shared).then_some(ListedFile {
-                generation: file.generation,
-                identity: identified.identity,
-                length: file.length,
-                window: file.window,
-                has_matches: file.has_matches,
-                path_hash: xxhash_rust::xxh3::xxh3_64(file.path.as_bytes()),
-            })
+            (file.has_matches || identified.is_shared)
+                .then(|| describe_listed_file(&file, identified.identity))
         };
         Vec::from_iter(
             self.get_snapshot()
@@ -45,8 +50,33 @@ impl Leaf {
         )
     }
 
+    /// The files of a later poll that have a match, or another identity than in the previous one. The follower drops the
+    /// lines of a file's second reader, since an owner's cursors would not be those of its successor.
+    fn list_polled_files(&self) -> Option<Vec<ListedFile>> {
+        let number = self.request.options.follow.as_ref()?.number;
+        let poll = self.poll.get().filter(|_| number > 0)?;
+        let describe_file = |file: SnapshotFile| {
+            let identity = poll.end.files.get(&file.generation)?.identity;
+            let previous = poll
+                .start
+                .as_ref()
+                .and_then(|it| it.files.get(&file.generation));
+            (file.has_matches || previous.is_some_and(|it| it.identity != identity))
+                .then(|| describe_listed_file(&file, identity))
+        };
+        let files = self.get_snapshot().list_files().into_iter();
+        Some(files.filter_map(describe_file).collect())
+    }
+
     /// Only a store call may use it.
     pub(super) fn build_file_report(&self, window: Window) -> FileReport {
+        if let Some(listed_files) = self.list_polled_files() {
+            return FileReport {
+                has_listing: true,
+                listed_files,
+                ..FileReport::default()
+            };
+        }
         let owned = HashSet::<u64>::from_iter(self.file_owners.iter().map(|owner| owner.identity));
         let filters = self.statement.list_filters();
         let mut files = self.get_snapshot().list_file_identities(window, &filters);

@@ -89,7 +89,7 @@ impl Leaf {
 }
 
 /// Also removes the oldest siblings of `path` that exceed [`MAX_DIRECTORY_BYTES`].
-fn write_bounds(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub(super) fn write_bounds(path: &Path, bytes: &[u8]) -> io::Result<()> {
     write_atomically(path, bytes, Visibility::Private, false).map_err(io::Error::other)?;
     let describe_entry = |entry: fs::DirEntry| {
         let metadata = entry.metadata().ok()?;

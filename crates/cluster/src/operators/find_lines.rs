@@ -97,14 +97,20 @@ pub(super) fn find_keys(
     before: Option<&LineKey>,
     needs_count: bool,
 ) -> Result<(u64, Vec<CompactKey>), GapReason> {
-    let found = leaf.get_snapshot().find_lines(&LineSearch {
+    let snapshot = leaf.get_snapshot();
+    let min_key = leaf.find_min_key();
+    let found = snapshot.find_lines(&LineSearch {
         filter: leaf.statement.get_filter().ok_or(GapReason::Failed)?,
-        window: narrow_window(leaf.request.window, range),
+        window: narrow_window(leaf.get_line_window(), range),
         limit: limit as usize,
         before,
         needs_count,
     });
-    let keys = found.keys.iter().zip(found.sizes);
+    let keys = found
+        .keys
+        .iter()
+        .take_while(|key| Some(*key) >= min_key)
+        .zip(found.sizes);
     let keys = keys.map(|(key, text_bytes)| CompactKey::new(leaf.node, key, text_bytes));
     Ok((found.count, keys.collect()))
 }

@@ -7,6 +7,7 @@ pub(crate) mod clock_history;
 pub(crate) mod clock_steps;
 pub(crate) mod file_lists;
 pub(crate) mod followed_paths;
+pub(crate) mod followers;
 pub(crate) mod overload;
 mod pacer;
 pub(crate) mod served_queries;
@@ -61,6 +62,7 @@ pub(crate) struct Resources {
     pub store_calls: Arc<StoreCalls>,
     pub file_lists: FileLists,
     pub followed_paths: FollowedPaths,
+    pub followers: followers::Followers,
     pub cancelled_queries: cancelled_queries::CancelledQueries,
     pub served_queries: ServedQueries,
     pub clock_history: Mutex<ClockHistory>,
@@ -109,6 +111,7 @@ impl Resources {
             store_calls: Arc::default(),
             file_lists: FileLists::default(),
             followed_paths: FollowedPaths::default(),
+            followers: followers::Followers::default(),
             cancelled_queries: cancelled_queries::CancelledQueries::default(),
             served_queries: ServedQueries::new(config.state_directory.is_some()),
             clock_history: Mutex::new(clock_history),

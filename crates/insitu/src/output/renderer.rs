@@ -5,7 +5,7 @@ mod traces;
 
 use super::causes::CauseRows;
 use super::lines::{LineWriter, MAX_CONTEXT_LINES};
-use super::style::{BOLD, Terminal, escape_json, escape_lines};
+use super::style::{BOLD, Terminal, escape_json, escape_lines, escape_text};
 use super::{Chunk, Format, OutputArguments, chart, folding, footer, reports, rows};
 use crate::ExitStatus;
 use insitu_model::aggregate::Row;
@@ -288,6 +288,9 @@ impl Renderer {
 
     fn render_progress(&mut self, progress: &Progress) {
         let terminal = &self.error_terminal;
+        for notice in &progress.notices {
+            self.chunk.stderr += &format!("note: {}\n", escape_text(notice));
+        }
         if self.is_following && progress.waiting_for != self.missing_nodes {
             // Only the first nodes are named, so those that have just gone missing lead.
             let mut outage = progress.clone();

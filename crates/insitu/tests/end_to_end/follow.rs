@@ -1,5 +1,7 @@
 //! `search --follow` on writers that buffer, restart and lag.
 
+mod cursors;
+
 use crate::output::KillOnDrop;
 use crate::support::{share_machine, start_cluster};
 use insitu_testkit::{LocalCluster, wait_until};
@@ -15,6 +17,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 struct Follower {
     child: KillOnDrop,
     stdout: NamedTempFile,
+    stderr: NamedTempFile,
 }
 
 impl Follower {
@@ -23,37 +26,67 @@ impl Follower {
     }
 
     fn start_with_format(cluster: &LocalCluster, format: &str, arguments: &[&str]) -> Follower {
-        let stdout = NamedTempFile::new().unwrap();
+        let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
         let arguments = [&["search", "--follow", "--output", format], arguments].concat();
         let mut command = cluster.client.build_command(&arguments);
         command
             .stdout(stdout.reopen().unwrap())
-            .stderr(Stdio::null());
+            .stderr(stderr.reopen().unwrap());
         Follower {
             child: KillOnDrop(command.spawn().unwrap()),
             stdout,
+            stderr,
         }
     }
 
-    /// Interrupts a follower that writes NDJSON, and returns its summary.
-    fn read_summary(mut self) -> serde_json::Value {
+    fn send_signal(&self, signal: rustix::process::Signal) {
         let pid = rustix::process::Pid::from_child(&self.child.0);
-        rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
+        rustix::process::kill_process(pid, signal).unwrap();
+    }
+
+    /// Interrupts the follower, and returns its output.
+    fn read_final_output(mut self) -> String {
+        self.send_signal(rustix::process::Signal::INT);
         self.child.0.wait().unwrap();
-        let output = fs::read_to_string(self.stdout.path()).unwrap();
-        serde_json::from_str(output.lines().last().unwrap()).unwrap()
+        fs::read_to_string(self.stdout.path()).unwrap()
+    }
+
+    /// Interrupts a follower that writes NDJSON, and returns its summary.
+    fn read_summary(self) -> serde_json::Value {
+        serde_json::from_str(self.read_final_output().lines().last().unwrap()).unwrap()
     }
 
     /// Returns the output once it has `text`.
     #[track_caller]
     fn wait_for_text(&self, text: &str) -> String {
-        let read_output = || fs::read_to_string(self.stdout.path()).unwrap();
-        let result = wait_until("the text is printed", TIMEOUT, || {
-            Ok(read_output().contains(text))
-        });
-        assert!(result.is_ok(), "expected {text:?} in:\n{}", read_output());
-        read_output()
+        wait_for_file_text(self.stdout.path(), text)
     }
+
+    #[track_caller]
+    fn wait_for_message(&self, text: &str) {
+        wait_for_file_text(self.stderr.path(), text);
+    }
+}
+
+#[track_caller]
+fn wait_for_file_text(path: &Path, text: &str) -> String {
+    let read_output = || fs::read_to_string(path).unwrap();
+    let result = wait_until("the text is printed", TIMEOUT, || {
+        Ok(read_output().contains(text))
+    });
+    assert!(result.is_ok(), "expected {text:?} in:\n{}", read_output());
+    read_output()
+}
+
+/// The reasons of the gaps that make a node of `summary` partial.
+fn list_gap_reasons(summary: &serde_json::Value) -> Vec<&str> {
+    let nodes = summary["coverage"]["nodes"].as_array().unwrap().iter();
+    let partial_nodes = nodes.filter(|node| node["status"] == "partial");
+    let gaps = partial_nodes.flat_map(|node| node["gaps"].as_array().unwrap());
+    let reasons = gaps.map(|gap| gap["reason"].as_str().unwrap());
+    reasons
+        .filter(|reason| *reason != "before_oldest_log")
+        .collect()
 }
 
 fn append_text(path: &Path, text: &str) {
@@ -98,10 +131,6 @@ fn cut_lines_and_late_stack_traces_are_printed_whole_and_once() {
         std::thread::sleep(Duration::from_millis(1800));
     }
     assert_eq!(follower.wait_for_text("mail failed\n"), first_line + &rest);
-
-    let last_line = format_line(0, "killed before the newline");
-    append_text(&path, last_line.trim_end());
-    follower.wait_for_text(&last_line);
 }
 
 #[test]
@@ -222,7 +251,6 @@ fn the_summary_covers_the_whole_window_and_a_returned_nodes_lines() {
     let follower = Follower::start_with_format(&cluster, "ndjson", &arguments);
     follower.wait_for_text("ERROR old");
     cluster.restart_agent("beta").unwrap();
-    // One iteration can fetch a line in its poll, with the growing events and in its sweep.
     for index in 0..4 {
         let message = format!("returned {index}");
         append_text(&beta, &format_line(0, &message));
@@ -304,9 +332,8 @@ fn deleted_left_out_lines_hide_no_late_line_of_their_second() {
     let follower = Follower::start(&cluster, &["*", "--limit=1"]);
     follower.wait_for_text("newest");
     fs::remove_file(pod).unwrap();
-    // Only a sweep finds this line, and it has then seen the deletion too.
-    append_text(&alpha, &format_line(400, "swept"));
-    follower.wait_for_text("swept");
+    append_text(&alpha, &format_line(400, "polled"));
+    follower.wait_for_text("polled");
     append_text(&beta, &old_line.replace("old", "late"));
     assert_eq!(follower.wait_for_text("late\n").lines().count(), 3);
 }
@@ -391,7 +418,7 @@ fn the_summary_includes_a_late_line_from_just_before_the_interrupt() {
     wait_for_poll(&follower, &path, "polled");
     append_text(&late_path, &format_line(600, "late"));
     let summary = follower.read_summary();
-    // An overloaded machine may not finish the last sweep in its time.
+    // An overloaded machine may not finish the last poll in its time.
     let has_notice = summary["notices"]
         .to_string()
         .contains("late lines that reached");
@@ -417,7 +444,6 @@ fn check_late_line_at_deletion(limit: &str, deleted_count: u64, late_path: &str)
         &pod,
         &String::from_iter((0..deleted_count).map(|second| format_old_line(second, "deleted"))),
     );
-    // The second of a file's last event is fetched again anyway.
     append_text(&pod, &format!("{minute:.3} INFO last\n"));
     append_text(&alpha, &format_line(300, "newest"));
     let cluster = start_cluster(logs.path());
@@ -439,8 +465,7 @@ fn a_deletion_of_printed_lines_cancels_no_late_line_of_their_node() {
 }
 
 #[test]
-#[should_panic(expected = "the late line is missing")]
-fn known_issue_214_replacement_of_a_file_cancels_its_late_line() {
+fn replacement_of_a_file_with_a_late_line_is_a_gap() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let [path, replacement] = ["alpha/pod.log", "replacement"].map(|path| logs.path().join(path));
@@ -455,11 +480,8 @@ fn known_issue_214_replacement_of_a_file_cancels_its_late_line() {
     let follower = Follower::start_with_format(&cluster, "ndjson", &["*", "--limit=1"]);
     follower.wait_for_text("newest");
     fs::rename(replacement, path).unwrap();
-    assert_eq!(
-        follower.read_summary()["returned"],
-        2,
-        "the late line is missing"
-    );
+    follower.wait_for_message("pod.log is ambiguous");
+    assert!(list_gap_reasons(&follower.read_summary()).contains(&"ambiguous"));
 }
 
 #[test]
@@ -517,7 +539,6 @@ fn lines_of_a_shared_file_are_printed_once_whichever_reader_is_down() {
     let mut cluster = start_cluster(logs.path());
     let followers = ["--limit=100", "--limit=1"]
         .map(|limit| Follower::start(&cluster, &["*", "--coordinator=gamma", limit]));
-    // Only a sweep finds such a line, after the older ones.
     let write_late_line = |message: &str| {
         append_text(&alpha, &format_line(400, message));
         (followers.each_ref()).map(|follower| follower.wait_for_text(message).lines().count())
@@ -559,8 +580,8 @@ fn a_dead_node_with_a_printed_line_is_partial() {
     let follower = Follower::start_with_format(&cluster, "ndjson", &["*", "--coordinator=alpha"]);
     follower.wait_for_text("printed");
     cluster.kill_agent("beta").unwrap();
-    append_text(&alpha, &format_line(400, "swept"));
-    follower.wait_for_text("swept");
+    append_text(&alpha, &format_line(400, "polled"));
+    follower.wait_for_text("polled");
     let summary = follower.read_summary();
     assert_eq!(
         summary["coverage"]["nodes"][1]["status"], "partial",
@@ -580,7 +601,6 @@ fn node_that_was_down_at_the_start_is_partial_once_it_has_a_printed_line() {
     let arguments = ["*", "--coordinator=alpha", "--since=30d"];
     let follower = Follower::start_with_format(&cluster, "ndjson", &arguments);
     follower.wait_for_text("ERROR old");
-    // Each minute takes two requests, so the interrupt ends one sweep, and the last one reaches its timeout.
     let lines = (1..20_000)
         .rev()
         .map(|age| format_line(60 * age, "printed"));
@@ -668,7 +688,7 @@ fn the_summary_names_new_lines_that_are_dated_over_a_day_ahead() {
     let ahead = jiff::Timestamp::now() + Duration::from_secs(2 * 86_400);
     append_text(&path, &format!("{ahead:.3} ERROR ahead\n"));
     let notices = follower.read_summary()["notices"].to_string();
-    // An overloaded machine may not finish the last sweep in its time.
+    // An overloaded machine may not finish the last poll in its time.
     assert!(
         notices.contains("over a day ahead") || notices.contains("late lines that reached"),
         "{notices}"
@@ -697,14 +717,14 @@ fn edited_or_briefly_absent_log_is_not_printed_again() {
     append_text(&copy, &text.replacen("secret", "x", 1));
     fs::rename(copy, edited).unwrap();
     for (source, target, message) in [
-        (&absent, &hidden, "first sweep"),
-        (&hidden, &absent, "second sweep"),
+        (&absent, &hidden, "first poll"),
+        (&hidden, &absent, "second poll"),
     ] {
         fs::rename(source, target).unwrap();
         append_text(&other, &format_line(400, message));
         follower.wait_for_text(message);
     }
-    assert_eq!(follower.wait_for_text("second sweep").lines().count(), 3);
+    assert_eq!(follower.wait_for_text("second poll").lines().count(), 3);
 }
 
 #[test]
@@ -753,19 +773,15 @@ fn deletion_of_one_line_repeats_no_other_line() {
     let [path, copy] = ["alpha/app.log", "copy"].map(|path| logs.path().join(path));
     let line = format_line(600, "kept");
     append_text(&path, &(line.replace("kept", "secret") + &line.repeat(3)));
-    // Two new lines change the count, and end the fetch that has the others.
-    let messages = ["kept", "kept", "kept", "new", "last"];
-    append_text(
-        &copy,
-        &messages
-            .map(|message| line.replace("kept", message))
-            .concat(),
-    );
+    append_text(&copy, &(line.repeat(3) + &format_line(0, "later")));
     let cluster = start_cluster(logs.path());
-    let follower = Follower::start(&cluster, &["*"]);
-    follower.wait_for_text(&line.repeat(3));
+    let follower = Follower::start_with_format(&cluster, "ndjson", &["*"]);
+    follower.wait_for_text("kept");
     fs::rename(copy, path).unwrap();
-    assert_eq!(follower.wait_for_text("last\n").lines().count(), 6);
+    follower.wait_for_text("later");
+    let summary = follower.read_summary();
+    assert_eq!(summary["returned"], 5);
+    assert!(list_gap_reasons(&summary).contains(&"ambiguous"));
 }
 
 #[test]
@@ -802,13 +818,11 @@ fn path_filter_follows_a_log_across_its_rotation() {
     Follower::start(&cluster, &["path:*/access.log.1"]).wait_for_text(&(first + &unread));
 }
 
-/// Fetching each log's last second in turn would take minutes.
 #[test]
 fn stack_trace_is_printed_although_many_logs_end_with_a_match() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let get_path = |age: u64| logs.path().join(format!("alpha/pod{age}x.log"));
-    // Every poll counts a line that is dated ahead, and only a sweep counts the others.
     let time = jiff::Timestamp::now() + Duration::from_secs(1_800);
     append_text(&get_path(0), &format!("{time:.3} ERROR job 0 failed\n"));
     for age in 200..1_000 {
@@ -853,7 +867,6 @@ fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
         );
         follower.wait_for_text("oldest");
         append_text(&beta, &format_line(0, "during the outage"));
-        // The node's return starts a sweep at once.
         append_text(&alpha, &format_line(400, "late"));
         cluster.restart_agent("beta").unwrap();
         follower.wait_for_text("during the outage");
@@ -866,8 +879,8 @@ fn limit_applies_to_a_returned_node_although_the_others_have_few_matches() {
             2 + old_count.min(limit) + limit.min(other_count),
             "{output}"
         );
-        append_text(&alpha, &format_line(500, "for a later sweep"));
-        let output = follower.wait_for_text("for a later sweep");
+        append_text(&alpha, &format_line(500, "for a later poll"));
+        let output = follower.wait_for_text("for a later poll");
         assert_eq!(
             output.lines().count() as u64,
             3 + old_count.min(limit) + limit.min(other_count),
@@ -891,24 +904,10 @@ fn node_that_goes_missing_is_named_among_many_missing_ones() {
     for node in &nodes[..4] {
         cluster.kill_agent(node).unwrap();
     }
-    let mut command = cluster.client.build_command(&[
-        "search",
-        "*",
-        "--follow",
-        "--output=raw",
-        "--coordinator=web",
-    ]);
-    let stderr = NamedTempFile::new().unwrap();
-    command
-        .stdout(Stdio::null())
-        .stderr(stderr.reopen().unwrap());
-    let follower = Follower {
-        child: KillOnDrop(command.spawn().unwrap()),
-        stdout: stderr,
-    };
-    follower.wait_for_text("delayed from old-1");
+    let follower = Follower::start(&cluster, &["*", "--coordinator=web"]);
+    follower.wait_for_message("delayed from old-1");
     cluster.kill_agent("payment").unwrap();
-    follower.wait_for_text("delayed from payment");
+    follower.wait_for_message("delayed from payment");
 }
 
 #[test]
@@ -918,7 +917,6 @@ fn a_deletion_cancels_no_late_line_of_a_log_that_was_rotated() {
     let [path, rotation, pod] =
         ["app.log", "app.log.1", "pod.log"].map(|name| logs.path().join("alpha").join(name));
     let deleted_line = format_line(600, "deleted");
-    // The second of a file's last event is fetched again anyway.
     append_text(
         &pod,
         &(deleted_line.clone() + &deleted_line.replace("ERROR", "INFO")),
@@ -1209,15 +1207,4 @@ fn interrupt_long_after_the_last_finished_poll_truncates_the_result() {
     std::thread::sleep(Duration::from_secs(11));
     let summary = follower.read_summary();
     assert_eq!(summary["status"], "truncated", "{summary}");
-}
-
-#[test]
-#[should_panic(expected = "the rotation's line is missing")]
-fn known_issue_1295_path_filter_follows_a_log_that_comes_and_goes_between_two_polls() {
-    let messages = follow_across_change("path:*/app.log", "other.log", "", |other| {
-        let path = other.with_file_name("app.log");
-        append_text(&path, &format_line(0, "failed"));
-        fs::rename(path, other.with_file_name("app.log.1")).unwrap();
-    });
-    assert_eq!(messages, ["failed"], "the rotation's line is missing");
 }

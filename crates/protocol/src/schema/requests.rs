@@ -5,6 +5,7 @@ use insitu_model::aggregate::{
     Aggregate, AggregateSpec, Cell, DistinctCount, DistinctSketch, GroupBy, Row, Sketch, SortOrder,
     UtcOffset, ValueKinds, ValueSummary,
 };
+use insitu_model::follow::{DelayedNode, FollowPoll, ReceivedPoll, StartLimit};
 use insitu_model::links::{FieldOptions, IdPresence};
 use insitu_model::request::{Operation, Options, PlanOverrides, Request, SemiJoin};
 use insitu_query::time::Window;
@@ -51,7 +52,24 @@ tag_struct!(Options {
     15: min_feature_level,
     16: lists_files,
     18: follower_id,
-    20: analysis
+    20: analysis,
+    40: follow,
+});
+tag_struct!(FollowPoll {
+    1: number,
+    2: is_last,
+    3: received,
+    4: delayed_nodes,
+    5: start_limit
+});
+tag_struct!(ReceivedPoll { 1: number, 2: time });
+tag_struct!(DelayedNode {
+    1: node,
+    2: received
+});
+tag_struct!(StartLimit {
+    1: limit,
+    2: window
 });
 tag_struct!(PlanOverrides {
     1: owner_count,

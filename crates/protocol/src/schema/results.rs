@@ -119,7 +119,8 @@ tag_struct!(Progress {
     1: round,
     2: finished_node_count,
     3: node_count,
-    4: waiting_for
+    4: waiting_for,
+    5: notices
 });
 tag_struct!(Summary {
     1: revision,

@@ -46,6 +46,10 @@ fn run_under_combined_faults(query: &Query, is_following: bool) -> Answer {
             .map(format_event);
         append_text(&get_path(path), &String::from_iter(lines));
     }
+    // A follower has a gap for a log that is deleted while it is written, or while its agent does not list it.
+    let idle_log = fs::File::open(get_path(PATHS[3])).unwrap();
+    (idle_log.set_modified(std::time::SystemTime::now() - std::time::Duration::from_secs(60)))
+        .unwrap();
     fs::write(
         get_path("unreadable/app.log.1"),
         b"PK\x03\x04 a zip archive\n",
@@ -63,7 +67,20 @@ fn run_under_combined_faults(query: &Query, is_following: bool) -> Answer {
         cluster.kill_agent("first").unwrap();
         fs::rename(get_path(PATHS[0]), get_path("renaming/app.log.1")).unwrap();
         append_text(&get_path(PATHS[0]), &format_event(LINE_COUNT));
+        let deleting_client = cluster
+            .client
+            .with_coordinators(&["deleting".into()])
+            .unwrap();
+        let list_files = || {
+            is_following.then(|| {
+                deleting_client
+                    .run(&["status", "--nodes=node:deleting"])
+                    .unwrap()
+            })
+        };
+        list_files();
         fs::remove_file(get_path(PATHS[3])).unwrap();
+        list_files();
         cluster.restart_agent("first").unwrap();
         let is_reachable = || Ok(client.run(&["status"])?.exit_code == 0);
         insitu_testkit::wait_until(
