@@ -87,9 +87,12 @@ impl Generation {
         (0..=max_length.ilog2()).map(|exponent| self.hash_head(0, 1 << exponent))
     }
 
-    /// Whether growth changes [`Generation::compute_content_key`].
-    pub fn has_short_head(&self) -> bool {
-        self.fingerprint.head.len() < CONTENT_KEY_BYTES
+    /// The last of [`Generation::compute_prefix_keys`], if growth changes [`Generation::compute_content_key`].
+    pub fn compute_short_key(&self) -> Option<u64> {
+        match self.fingerprint.head.len() {
+            ..CONTENT_KEY_BYTES => self.compute_prefix_keys().next_back(),
+            _ => None,
+        }
     }
 
     fn hash_head(&self, inode: u64, max_length: usize) -> u64 {

@@ -250,7 +250,13 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     }
 
     /// The files that may have events in `window`, and those that [`Self::exclude_shared_files`] has found.
-    fn list_file_identities(&self, _window: Window, _filters: &[&Filter]) -> Vec<FileIdentity> {
+    /// `query_start` decides which are new.
+    fn list_file_identities(
+        &self,
+        _window: Window,
+        _filters: &[&Filter],
+        _query_start: Micros,
+    ) -> Vec<FileIdentity> {
         Vec::new()
     }
 
@@ -353,8 +359,11 @@ pub struct FileIdentity {
     pub identity: u64,
     /// Also equal for that file's archive or copy.
     pub content_key: u64,
-    /// In a query that started before this time, another node may have read the content from an earlier file.
-    pub appearance_time: Option<Micros>,
+    /// If growth changes `content_key`, a key that is among the `prefix_keys` of each longer form of the file.
+    pub short_key: Option<u64>,
+    /// Empty unless the file has appeared since the query started. Then another node may have read its content from an
+    /// earlier file, which may have been shorter.
+    pub prefix_keys: Vec<u64>,
     pub end: FileEnd,
     /// [`Snapshot::exclude_shared_files`] has found it.
     pub is_shared: bool,

@@ -51,6 +51,10 @@ pub struct FileReport {
     pub unshared_content_keys: Bytes,
     /// The identities of the files that may have appeared since the query started.
     pub new_identities: Vec<u64>,
+    /// Each of the [`insitu_model::store::FileIdentity::prefix_keys`] of those files, with the file's identity.
+    pub prefix_keys: Vec<(u64, u64)>,
+    /// The same for [`insitu_model::store::FileIdentity::short_key`].
+    pub short_keys: Vec<(u64, u64)>,
 }
 tag_struct!(FileReport {
     1: matching_identities,
@@ -61,5 +65,7 @@ tag_struct!(FileReport {
     6: listed_files,
     7: content_keys,
     8: unshared_content_keys,
-    9: new_identities
+    9: new_identities,
+    10: prefix_keys,
+    11: short_keys
 });

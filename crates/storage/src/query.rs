@@ -242,8 +242,13 @@ impl Snapshot for NodeSnapshot {
             .collect()
     }
 
-    fn list_file_identities(&self, window: Window, filters: &[&Filter]) -> Vec<FileIdentity> {
-        self.identify_files(window, filters)
+    fn list_file_identities(
+        &self,
+        window: Window,
+        filters: &[&Filter],
+        query_start: Micros,
+    ) -> Vec<FileIdentity> {
+        self.identify_files(window, filters, query_start)
     }
 
     fn list_files(&self) -> Vec<SnapshotFile> {

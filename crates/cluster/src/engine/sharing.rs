@@ -7,14 +7,13 @@ use super::pass::Pass;
 use insitu_model::coverage::{Gap, GapReason, Round};
 use insitu_model::store::FileEnd;
 use insitu_protocol::{FileOwner, FileReport, LeafReport, NodeIndex, ToClient};
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// More files with one start on different nodes share a banner, and are no forms of one log.
 const MAX_FORM_COUNT: usize = 4;
 /// Bounds the size of the signed owners.
 const MAX_POSSIBLE_COPY_COUNT: usize = 4_096;
-/// No file has it. Its entry among the owners restarts a query once, without making any file count as shared.
-const RESTART_IDENTITY: u64 = 0;
 
 /// One node's reading of one file. The least reader of a file becomes its owner.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -145,7 +144,7 @@ fn assign_owners(
         }
     }
     // New snapshots see one form of a file that was rotated between two earlier ones. Distinct files keep their nodes.
-    for (identity, node) in list_possible_copies(reports, false)
+    for (identity, node) in list_possible_copies(reports)
         .into_iter()
         .take(MAX_POSSIBLE_COPY_COUNT)
     {
@@ -159,11 +158,19 @@ fn assign_owners(
             }
         });
     }
-    if owners.values().eq(known) && has_new_copy(reports, &owners) {
-        owners.entry(RESTART_IDENTITY).or_insert(FileOwner {
-            identity: RESTART_IDENTITY,
-            node: 0,
-            end: None,
+    for (identity, nodes) in list_new_copies(reports)
+        .into_iter()
+        .take(MAX_POSSIBLE_COPY_COUNT)
+    {
+        // No file has this identity, so the entry restarts the query once, and makes no file count as shared.
+        let identity = !identity;
+        owners.entry(identity).or_insert_with(|| {
+            changed_nodes.extend(nodes);
+            FileOwner {
+                identity,
+                node: 0,
+                end: None,
+            }
         });
     }
     changed_nodes.sort_unstable();
@@ -171,35 +178,74 @@ fn assign_owners(
     (owners.into_values().collect(), changed_nodes)
 }
 
-/// Whether a file that is not among `owners` has appeared during the query, and starts like another node's.
-fn has_new_copy(reports: &[(NodeIndex, FileReport)], owners: &BTreeMap<u64, FileOwner>) -> bool {
-    let identities = reports
-        .iter()
-        .flat_map(|(_, report)| &report.new_identities);
-    let identities = BTreeSet::from_iter(identities.filter(|it| !owners.contains_key(it)));
-    !identities.is_empty()
-        && (list_possible_copies(reports, true).iter())
-            .any(|(identity, _)| identities.contains(identity))
+fn list_identities(report: &FileReport) -> impl Iterator<Item = u64> {
+    let identities = [&report.matching_identities, &report.other_identities];
+    (identities.into_iter().flat_map(|bytes| bytes.as_chunks().0))
+        .map(|&bytes| u64::from_le_bytes(bytes))
 }
 
-/// The identity and a reader of each file that another node may have read as its source, its archive or its copy.
-/// Without `includes_unshared`, only the nodes count that are known to share a file.
-fn list_possible_copies(
-    reports: &[(NodeIndex, FileReport)],
-    includes_unshared: bool,
-) -> Vec<(u64, NodeIndex)> {
+/// Each of `keys`, which are content keys of `report`, with the identity of its file.
+fn list_keys<'a>(report: &'a FileReport, keys: &'a [u8]) -> impl Iterator<Item = (u64, u64)> {
+    let keys = keys
+        .as_chunks()
+        .0
+        .iter()
+        .map(|&key| u64::from_le_bytes(key));
+    keys.zip(list_identities(report))
+}
+
+fn list_content_keys(report: &FileReport) -> impl Iterator<Item = (u64, u64)> {
+    list_keys(report, &report.content_keys).chain(list_keys(report, &report.unshared_content_keys))
+}
+
+/// The identity of each file that has appeared during the query and starts like a file that only another node has, with
+/// both nodes.
+fn list_new_copies(reports: &[(NodeIndex, FileReport)]) -> BTreeMap<u64, [NodeIndex; 2]> {
+    let mut new_files: HashMap<u64, BTreeSet<(u64, usize)>> = HashMap::new();
+    for (index, (_, report)) in reports
+        .iter()
+        .enumerate()
+        .filter(|(_, it)| !it.1.new_identities.is_empty())
+    {
+        // A node of 0.3.0 has no prefix keys.
+        let identities = BTreeSet::from_iter(&report.new_identities);
+        let keys = list_content_keys(report).filter(|(_, identity)| identities.contains(identity));
+        for (key, identity) in keys.chain(report.prefix_keys.iter().copied()) {
+            new_files.entry(key).or_default().insert((identity, index));
+        }
+    }
+    if new_files.is_empty() {
+        return BTreeMap::new();
+    }
+    let identities = Vec::from_iter(reports.iter().map(|_| OnceCell::<BTreeSet<u64>>::new()));
+    let has_file = |index: usize, identity| {
+        (identities[index].get_or_init(|| list_identities(&reports[index].1).collect()))
+            .contains(&identity)
+    };
+    let mut copies = BTreeMap::new();
+    for (index, (node, report)) in reports.iter().enumerate() {
+        for (key, identity) in list_content_keys(report).chain(report.short_keys.iter().copied()) {
+            let Some(files) = new_files.get_mut(&key) else {
+                continue;
+            };
+            let is_copy = |&(new_identity, new_index): &(u64, usize)| {
+                !has_file(index, new_identity) && !has_file(new_index, identity)
+            };
+            for (new_identity, new_index) in files.extract_if(.., is_copy) {
+                copies.insert(new_identity, [*node, reports[new_index].0]);
+            }
+        }
+    }
+    copies
+}
+
+/// The identity and a reader of each file that another node may have read as its source, its archive or its copy. Only the
+/// nodes count that are known to share a file.
+fn list_possible_copies(reports: &[(NodeIndex, FileReport)]) -> Vec<(u64, NodeIndex)> {
     let mut files = Vec::new();
     for (node, report) in reports {
-        let identities = [&report.matching_identities, &report.other_identities];
-        let identities = identities.into_iter().flat_map(|bytes| bytes.as_chunks().0);
-        let keys = match includes_unshared && report.content_keys.is_empty() {
-            true => &report.unshared_content_keys,
-            false => &report.content_keys,
-        };
-        let keys = keys.as_chunks().0.iter();
-        files.extend(keys.zip(identities).map(|(&key, &identity)| {
-            (u64::from_le_bytes(key), u64::from_le_bytes(identity), *node)
-        }));
+        let keys = list_keys(report, &report.content_keys);
+        files.extend(keys.map(|(key, identity)| (key, identity, *node)));
     }
     files.sort_unstable();
     let groups = files
@@ -240,6 +286,24 @@ mod tests {
             ..FileReport::default()
         };
         (node, report)
+    }
+
+    #[test]
+    fn new_file_that_starts_like_many_others_restarts_the_query_once() {
+        let build_report = |node: NodeIndex| {
+            let identity = u64::from(node) + 1;
+            let report = FileReport {
+                matching_identities: identity.to_le_bytes().to_vec().into(),
+                unshared_content_keys: 77_u64.to_le_bytes().to_vec().into(),
+                new_identities: Vec::from_iter((node == 0).then_some(identity)),
+                ..FileReport::default()
+            };
+            (node, report)
+        };
+        let reports = Vec::from_iter((0..9).map(build_report));
+        let (owners, nodes) = assign_owners(&[], &reports);
+        assert_eq!((owners.len(), nodes), (1, vec![0, 1]));
+        assert_eq!(assign_owners(&owners, &reports), (owners, Vec::new()));
     }
 
     #[test]

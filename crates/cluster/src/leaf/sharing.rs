@@ -79,7 +79,11 @@ impl Leaf {
         }
         let owned = HashSet::<u64>::from_iter(self.file_owners.iter().map(|owner| owner.identity));
         let filters = self.statement.list_filters();
-        let mut files = self.get_snapshot().list_file_identities(window, &filters);
+        let mut files = self.get_snapshot().list_file_identities(
+            window,
+            &filters,
+            self.start.parameters.started,
+        );
         // Any file may have events of a timeline, or of the baseline of a comparison.
         let needs_all_files = self.request.options.analysis.is_some()
             || matches!(
@@ -113,8 +117,14 @@ impl Leaf {
             content_keys: pack_content_keys(shares_files),
             unshared_content_keys: pack_content_keys(!shares_files),
             new_identities: (files.iter())
-                .filter(|file| file.appearance_time >= Some(self.start.parameters.started))
+                .filter(|file| !file.prefix_keys.is_empty())
                 .map(|file| file.identity)
+                .collect(),
+            prefix_keys: (files.iter())
+                .flat_map(|file| file.prefix_keys.iter().map(|&key| (key, file.identity)))
+                .collect(),
+            short_keys: (files.iter())
+                .filter_map(|file| Some((file.short_key?, file.identity)))
                 .collect(),
             matching_identities: pack_identities(true),
             other_identities: pack_identities(false),

@@ -217,8 +217,7 @@ fn file_that_is_not_yet_known_to_be_shared_is_counted_once() {
 }
 
 #[test]
-#[should_panic(expected = "a shared file counts twice")]
-fn known_issue_1013_short_shared_file_that_grows_and_is_copied_is_counted_once() {
+fn short_shared_file_that_grows_and_is_copied_is_counted_once() {
     check_copy_between_snapshots(false, 1);
 }
 

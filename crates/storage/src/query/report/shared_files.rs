@@ -5,6 +5,7 @@ use crate::query::scan::unindexed::get_first_service;
 use crate::snapshot::log_file::{LogFile, Part, group_by_segment};
 use foldhash::HashMap;
 use insitu_model::store::{FileIdentity, SharedFile};
+use insitu_query::Micros;
 use insitu_query::filter::{Filter, Target};
 use insitu_query::time::Window;
 use std::sync::atomic::Ordering::Relaxed;
@@ -65,7 +66,12 @@ impl NodeSnapshot {
     }
 
     /// See [`insitu_model::store::Snapshot::list_file_identities`].
-    pub fn identify_files(&self, window: Window, filters: &[&Filter]) -> Vec<FileIdentity> {
+    pub fn identify_files(
+        &self,
+        window: Window,
+        filters: &[&Filter],
+        query_start: Micros,
+    ) -> Vec<FileIdentity> {
         let may_overlap = |part: &Part| match part {
             Part::Indexed(extent) => extent.chunk.times.to_window().overlaps(window),
             Part::Unindexed { .. } => true,
@@ -88,7 +94,12 @@ impl NodeSnapshot {
                 is_shared: shared_identity.is_some(),
                 identity: shared_identity.unwrap_or_else(|| generation.compute_file_identity()),
                 content_key: generation.compute_content_key(),
-                appearance_time: self.listing.get_appearance_time(generation),
+                short_key: generation.compute_short_key(),
+                prefix_keys: match self.listing.get_appearance_time(generation) >= Some(query_start)
+                {
+                    true => generation.compute_prefix_keys().collect(),
+                    false => Vec::new(),
+                },
                 end: generation.get_end(),
                 may_match: file.has_matches.load(Relaxed)
                     || filters
