@@ -81,11 +81,6 @@ pub trait LinkSnapshot {
         false
     }
 
-    /// Whether the first lines of some file have an ID in brackets or quotes.
-    fn has_wrapped_ids(&self) -> bool {
-        false
-    }
-
     /// Like [`crate::store::Snapshot::read_tuples`], with the groups that `spec` describes. A tuple that
     /// `is_needed` rejects may be left out, which saves a read of its event.
     fn read_fact_tuples(

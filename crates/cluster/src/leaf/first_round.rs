@@ -5,13 +5,11 @@ use super::slicer::{IndexUse, Slicer, Slicing, lacks_index};
 use super::{Leaf, NodeCall, Operator, Reply, ReplyMerger};
 use crate::resources::admission::{Rank, Reservation};
 use crate::resources::aggregate_memory::AggregateMemory;
-use insitu_model::aggregate::GroupBy;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_protocol::runtime::{run_with, to_duration};
 use insitu_protocol::{Block, CallMode, VALUE_LEVEL, build_mixed_fleet_gap};
 use insitu_query::Micros;
-use insitu_query::filter::Target;
 use insitu_query::time::{Window, format_duration};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -339,8 +337,7 @@ impl<O: Operator> Scan<O> {
         };
         (report.gaps).extend(leaf.list_lost_content(result_window, frontier.is_none()));
         if leaf.resources.config.feature_level >= VALUE_LEVEL
-            && (leaf.value_kinds.lock().has_long_values
-                || compares_ids(leaf) && snapshot.has_wrapped_ids())
+            && leaf.value_kinds.lock().has_long_values
         {
             report
                 .gaps
@@ -359,19 +356,4 @@ impl<O: Operator> Scan<O> {
         }
         block
     }
-}
-
-/// Whether the result depends on the equality of trace or request IDs from several nodes.
-fn compares_ids(leaf: &Leaf) -> bool {
-    let operation = &leaf.request.operation;
-    let is_id =
-        |name: &String| matches!(Target::from_name(name), Target::TraceId | Target::RequestId);
-    matches!(
-        operation,
-        Operation::Traces { .. } | Operation::Trace { .. }
-    ) && leaf.statement.fields.ids.has_trace_key()
-        || operation.get_aggregate().is_some_and(|spec| {
-            spec.distinct.iter().any(is_id)
-                || matches!(&spec.by, GroupBy::Fields(names) if names.iter().any(is_id))
-        })
 }

@@ -369,6 +369,38 @@ fn an_id_column_may_follow_a_logger_whose_name_is_one_word() {
     ]);
 }
 
+#[test]
+fn extract_decides_an_id_without_a_label() {
+    for (regex, line, expected) in [
+        (
+            r" - \[(?<request_id>[-0-9a-f]{36})\]",
+            "TIME INFO c.e.A - [OWN] charged",
+            "OWN",
+        ),
+        (
+            r" - \[(?<trace_id>[0-9a-f]{32})\]",
+            "TIME INFO c.e.A - [TRACE] charged request_id=OWN",
+            "TRACE+OWN",
+        ),
+        (
+            r"ERROR \w+ \[(?<request_id>[-0-9a-f]{36})\]",
+            "TIME ERROR payments [OWN] declined",
+            "OWN",
+        ),
+        (
+            r"request_id=(?<request_id>\S+)$",
+            "TIME ERROR repeats request_id=OTHER request_id=OWN",
+            "OWN",
+        ),
+    ] {
+        let config = FormatConfig {
+            extract: vec![regex.into()],
+            ..create_config(&[])
+        };
+        assert_eq!(describe_last_event(&config, line), expected, "{line}");
+    }
+}
+
 /// Bug 625.
 #[test]
 fn words_that_may_be_random_are_undecided_unless_the_sample_has_a_form() {
