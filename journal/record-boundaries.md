@@ -38,6 +38,7 @@ Letting every later line continue a crash was considered and rejected: in a log 
 join it. The lines of the reports are listed instead. A line that the list lacks becomes an event without a level, which hides no crash.
 
 An uncaught Python traceback after a warning or an error stays with it: `logging.exception` at module level writes the same bytes.
+A warning that mentions no failure is then marked as a possible `error`, so that `level>=error` cannot miss the crash silently.
 
 ## The other stream of a container
 

@@ -6,7 +6,7 @@ use crate::fields::rank::{Origin, priority};
 use crate::fields::record::Record;
 use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
-use crate::framing::{repeated_header, time_prefix};
+use crate::framing::{crash, repeated_header, time_prefix};
 use crate::scan::find_any;
 use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
 use crate::tables::conventions::{LINE_NAMES, SHIPPER_LINE_NAMES, SHIPPER_MARKERS};
@@ -15,7 +15,7 @@ use crate::tables::records::POSTGRES_LEVEL_NAME;
 use crate::text::free_text::FreeText;
 use crate::text::inner_record::InnerRecord;
 use crate::text::{ids, layout, pairs, tokens};
-use crate::{Field, Format, LineFormat, Reading, Role, text};
+use crate::{Field, Format, Level, LineFormat, Reading, Role, text};
 use regex::bytes::Regex;
 
 /// How many fields of a record are compared with those inside its message.
@@ -26,6 +26,9 @@ pub const MAX_COMPARED_FIELDS: usize = 64;
 pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
     add_logged_fields(record, format, text);
     record.add_further_fields(format, text);
+    if record.canonical.level == Some(Level::Warn) && crash::may_hide_crash(text) {
+        record.mark_undecided(Reading::Level(Some(Level::Error)), None);
+    }
 }
 
 #[inline(always)]

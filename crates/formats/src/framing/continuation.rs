@@ -577,11 +577,15 @@ impl<'a> Trial<'a> {
             }
             state.is_in_trace = true;
             self.classify_line(state, TRACEBACK.as_bytes());
-        } else if equals_any(line, &[TRACEBACK, GROUP_TRACEBACK])
+        } else if (equals_any(line, &[TRACEBACK, GROUP_TRACEBACK])
+            || crash::is_syntax_error_location(line))
             && !state.is_in_trace
             && !state.is_failure
             && !stack_trace::mentions_failure(&state.head)
         {
+            if crash::is_syntax_error_location(line) {
+                return Membership::Unrelated;
+            }
             state.awaits_first_frame = true;
             return Membership::Tentative;
         }

@@ -1,9 +1,11 @@
 //! Recognises the reports of crashes and uncaught exceptions, which no logger writes and which state no level.
 
 use crate::Level;
-use crate::framing::stack_trace::{has_exception_name, is_any_frame};
+use crate::framing::stack_trace::{
+    has_exception_name, is_any_frame, is_outermost_frame, mentions_failure,
+};
 use crate::tables::crashes::{ASSERTION_MARKERS, MODULE_PREFIX, SCRIPT_EXTENSIONS};
-use crate::tables::records::{GROUP_TRACEBACK, TRACEBACK};
+use crate::tables::records::{GROUP_TRACEBACK, TRACEBACK, TRACEBACK_FRAME};
 use crate::tables::{ends_with_any, equals_any};
 use crate::text::layout::CRASH_ROWS;
 use bumpalo::Bump;
@@ -32,7 +34,8 @@ pub fn find_message_level(line: &[u8], arena: &Bump) -> Option<Level> {
                 GROUP_TRACEBACK.trim_ascii_start(),
                 GROUP_TRACEBACK,
             ],
-        ) || has_exception_name(line);
+        ) || has_exception_name(line)
+            || is_syntax_error_location(line);
         is_exception.then_some(Level::Error)
     })
 }
@@ -41,6 +44,28 @@ pub fn find_message_level(line: &[u8], arena: &Bump) -> Option<Level> {
 pub fn has_second_line(head: &[u8]) -> bool {
     let head = head.trim_ascii_end();
     head.ends_with(b":") || is_script_location(head)
+}
+
+/// Whether `line` has the form `  File "main.py", line 7`, with which Python starts the syntax error of a script.
+pub fn is_syntax_error_location(line: &[u8]) -> bool {
+    line.starts_with(TRACEBACK_FRAME.as_bytes())
+        && line.last().is_some_and(u8::is_ascii_digit)
+        && memchr::memmem::find(line, b", in ").is_none()
+}
+
+/// Whether the warning `text` reports no failure, but has a traceback from the outermost frame. That is a crash, unless
+/// the module's own code has logged the exception.
+#[inline(never)]
+pub fn may_hide_crash(text: &[u8]) -> bool {
+    let mut lines = text
+        .split(|&byte| byte == b'\n')
+        .map(<[u8]>::trim_ascii_end);
+    let Some(end) = memchr::memchr(b'\n', text) else {
+        return false;
+    };
+    lines.any(|line| line == TRACEBACK.as_bytes())
+        && lines.next().is_some_and(is_outermost_frame)
+        && !mentions_failure(&text[..end])
 }
 
 /// Whether `line` has the form `/app/main.js:7` or `node:events:502`.

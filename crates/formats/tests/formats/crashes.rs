@@ -1,9 +1,15 @@
 //! A crash is one event, with a level and without the IDs of the line before it.
 
-use crate::support::{expand_ids, get_field, list_values, read};
+use crate::support::{expand_ids, get_field, list_values, make_format, read};
+use insitu_formats::{EventReader, Level, ReadState, Reading};
+use std::ops::ControlFlow;
 
 /// The level and the text of reports. Most are shortened output of the runtimes.
-const REPORTS: [(&str, &str); 25] = [
+const REPORTS: [(&str, &str); 26] = [
+    (
+        "error",
+        "  File \"/app/main.py\", line 1\n    def (\n        ^\nSyntaxError: invalid syntax",
+    ),
     (
         "error",
         "Exception in thread \"main\" java.lang.OutOfMemoryError: Java heap space\n\tat a.App.main(App.java:9)",
@@ -127,7 +133,7 @@ fn a_crash_after_any_record_is_one_event_with_a_level() {
 #[test]
 fn a_crash_has_a_level_after_the_header_of_a_transport() {
     for (level, report) in REPORTS {
-        let line = report.lines().next().unwrap();
+        let line = report.lines().find(|line| !line.starts_with(' ')).unwrap();
         for header in [
             "<30>Mar  5 10:00:00 web1 shop[7]: ",
             "[05-Mar-2024 10:00:00 UTC] ",
@@ -167,5 +173,34 @@ fn trailing_spaces_hide_no_crash() {
     for line in ["/app/a.js:2", "Killed", "SIGABRT: abort"] {
         let log = format!("2024-03-05 10:00:00 INFO served \n{line} \n");
         assert_eq!(list_values(&log, "level"), ["info", "fatal"], "{log}");
+    }
+}
+
+#[test]
+fn a_warning_before_an_uncaught_traceback_may_be_an_error() {
+    for (head, function, is_undecided) in [
+        (
+            "2024-03-05 10:00:00 WARNING cache is cold",
+            "<module>",
+            true,
+        ),
+        (
+            r#"{"level":"warn","msg":"cache is cold"}"#,
+            "<module>",
+            true,
+        ),
+        ("2024-03-05 10:00:00 WARNING cache is cold", "load", false),
+        ("2024-03-05 10:00:00 WARNING load failed", "<module>", false),
+    ] {
+        let log = format!(
+            "{head}\nTraceback (most recent call last):\n  File \"a.py\", line 9, in {function}\nKeyError: 1\n"
+        );
+        let mut reader = EventReader::new(make_format(), 0, ReadState::default());
+        reader.read(log.as_bytes(), true, |event| {
+            let may_be_error = (event.alternatives.iter())
+                .any(|other| other.reading == Reading::Level(Some(Level::Error)));
+            assert_eq!(may_be_error, is_undecided, "{log}");
+            ControlFlow::Continue(())
+        });
     }
 }
