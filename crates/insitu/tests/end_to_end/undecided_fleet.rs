@@ -70,16 +70,26 @@ fn generate_logs() -> [(&'static str, String); 3] {
     logs
 }
 
-/// `fields` applies to the front end.
-fn start_fleet(fields: &str, has_index: bool) -> (LocalCluster, tempfile::TempDir) {
+/// `fields` applies to the front end, and `callee_settings` to the callee.
+fn start_fleet(
+    fields: &str,
+    callee_settings: &str,
+    has_index: bool,
+) -> (LocalCluster, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
     for (node, text) in generate_logs() {
         let node_directory = directory.path().join(node);
         fs::create_dir(&node_directory).unwrap();
         fs::write(node_directory.join("app.log"), text).unwrap();
         let fields = if node == "front" { fields } else { "" };
-        let config =
-            format!("[index]\nenabled = {has_index}\n[[source]]\nfields = {{ {fields} }}\n");
+        let settings = if node == "callee" {
+            callee_settings
+        } else {
+            ""
+        };
+        let config = format!(
+            "{settings}\n[index]\nenabled = {has_index}\n[[source]]\nfields = {{ {fields} }}\n"
+        );
         fs::write(node_directory.join("insitu.toml"), config).unwrap();
     }
     let cluster = start_cluster(directory.path());
@@ -105,8 +115,9 @@ fn list_traces(answer: &Answer, min_certainty: Certainty) -> BTreeSet<String> {
 #[test]
 fn answers_hold_under_each_setting_that_decides_the_ids() {
     let _machine = share_machine();
-    let decided = ["trace_id = ''", "trace_id = 'traceId'"].map(|fields| start_fleet(fields, true));
-    let undecided = [false, true].map(|has_index| start_fleet("", has_index));
+    let decided =
+        ["trace_id = ''", "trace_id = 'traceId'"].map(|fields| start_fleet(fields, "", true));
+    let undecided = [false, true].map(|has_index| start_fleet("", "", has_index));
     let indexes = (250..REQUEST_COUNT).step_by(500).chain([REQUEST_COUNT - 1]);
     let candidates =
         BTreeSet::from_iter(indexes.flat_map(|index| [format_request(index), format_trace(index)]));
@@ -177,4 +188,41 @@ fn answers_hold_under_each_setting_that_decides_the_ids() {
             }
         }
     }
+}
+
+#[test]
+fn an_owner_of_an_earlier_release_gets_no_undecided_ids() {
+    let _machine = share_machine();
+    let (cluster, _logs) = start_fleet("", "simulated_feature_level = 2", true);
+    let run_with = |coordinator: &str, plan: &str| {
+        let client = cluster
+            .client
+            .with_coordinators(&[coordinator.into()])
+            .unwrap();
+        let arguments = [
+            "traces",
+            "{answered}",
+            "--since=all",
+            "--limit=0",
+            "--output=ndjson",
+            plan,
+        ];
+        let summary = client
+            .run(&arguments)
+            .unwrap()
+            .parse_answer()
+            .unwrap()
+            .summary;
+        let front = (summary.coverage.nodes.iter()).find(|node| node.node == "front");
+        (front.unwrap().reason.clone(), summary.count.possible > 0)
+    };
+    assert_eq!(run_with("worker", "--explain"), (None, true));
+    assert_eq!(
+        run_with("worker", "--plan-owner-count=3").0.as_deref(),
+        Some("version")
+    );
+    assert_eq!(
+        run_with("callee", "--explain"),
+        (Some("ambiguous".into()), true)
+    );
 }
