@@ -406,3 +406,44 @@ fn a_match_that_rests_on_an_ambiguous_event_is_possible() {
         }
     });
 }
+
+#[test]
+fn an_undecided_time_is_a_gap_in_the_windows_of_both_readings() {
+    let usual = "{\"level\":\"info\",\"time\":\"2024-03-05T10:00:00Z\",\"message\":\"served\"}\n";
+    let undecided = format!(
+        "{{\"level\":\"info\",\"ts\":\"2024-03-05T10:00:01Z\",\"time\":\"2020-01-01T00:00:00Z\",\"message\":\"booked\",\"trace_id\":\"{TRACE}\"}}\n"
+    );
+    let ambiguous: [&[&str]; 6] = [
+        &["stats", "booked", "--since=2024-03-05T10:00:01Z"],
+        &[
+            "stats",
+            "booked",
+            "--since=2019-12-31",
+            "--until=2020-01-02",
+        ],
+        &["stats", "booked", "--step=52w"],
+        &["search", "booked"],
+        &["traces", "{booked}", "--since=2024-03-05"],
+        &["trace", TRACE],
+    ];
+    let exact: [&[&str]; 3] = [
+        &["stats", "booked"],
+        &["search", "served"],
+        &[
+            "search",
+            "booked",
+            "--since=2022-01-01",
+            "--until=2023-01-01",
+        ],
+    ];
+    for later_count in [0, 2] {
+        let log = [
+            usual.repeat(5),
+            undecided.clone(),
+            usual.repeat(later_count),
+        ]
+        .concat();
+        check_gaps(&log, "", "`fields.time`", &ambiguous, &exact);
+        check_gaps(&log, "fields = { time = 'ts' }", "", &[], &ambiguous);
+    }
+}
