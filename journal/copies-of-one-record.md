@@ -24,6 +24,9 @@ repeated step. They are compared only if the node reads its tuples anyway, so a 
 
 **Cost.** A node whose logs are all instances of one name, or all have `has_copies = false`, now skips the sort of its tuples. Other nodes read more events in the count round, since more of them are within 500 ms than had equal times.
 
+On 8 generated nodes, and on the real logs of OpenStack, Online Boutique, Train Ticket and a stack of ordinary services, `{*} times 2`, `{level>=warn} times 2` and `{*} then {*}` have the same certain and possible counts as before.
+So has the flagship on the generated nodes. In the owner's benchmark, the first version of this test and that for undecided events added about 2% to the instructions of the flagship's pattern. Both now start with one cheap pass, which leaves under 0.5%.
+
 **Wrong guesses.**
 
 - Testing only the events of the match that was found seemed a cheap shortcut. Which match is found depends on the order of the events, so an owner and the client could disagree.

@@ -37,11 +37,11 @@ impl CopyEvidence<'_> {
     }
 }
 
-/// Selects the events of which a sequence can use two copies: those with at least `min_count` of `steps`.
+/// Selects the events of which a sequence can use two copies: those with one of `steps`, or with several.
 #[derive(Clone, Copy)]
 pub struct ReusableSteps {
     pub steps: StepMask,
-    pub min_count: u32,
+    pub needs_several: bool,
 }
 
 impl ReusableSteps {
@@ -50,11 +50,11 @@ impl ReusableSteps {
         let groups = sequence.groups.iter();
         let chained = (groups.len() > 1).then(|| ReusableSteps {
             steps: (groups.clone()).fold(0, |steps, group| steps | 1 << group.step),
-            min_count: 2,
+            needs_several: true,
         });
         let repeated = (groups.filter(|group| group.count > 1)).map(|group| ReusableSteps {
             steps: 1 << group.step,
-            min_count: 1,
+            needs_several: false,
         });
         repeated.chain(chained)
     }
@@ -74,7 +74,8 @@ impl ReusableSteps {
 
     #[inline]
     pub fn selects(self, steps: StepMask) -> bool {
-        (steps & self.steps).count_ones() >= self.min_count
+        let own = steps & self.steps;
+        own & own.wrapping_sub(self.needs_several.into()) != 0
     }
 }
 
@@ -96,24 +97,32 @@ pub fn split_overlapping<T, Key: PartialEq>(
     })
 }
 
-/// False if [`remove_copies`] would change nothing.
+/// False if [`remove_copies`] would change nothing. The usual trace has one file on each node, which one pass shows.
 #[inline]
 pub(crate) fn may_have_copies(
     sequence: &Sequence,
     events: &[TraceEvent],
     evidence: CopyEvidence<'_>,
 ) -> bool {
+    let has_other_file = |(index, left): (usize, &TraceEvent)| {
+        (events[..index].iter()).any(|right| left.node == right.node && left.stream != right.stream)
+    };
+    (events.len() > MAX_EVENTS || events.iter().enumerate().any(has_other_file))
+        && has_tied_events(sequence, events, evidence)
+}
+
+#[inline(never)]
+fn has_tied_events(sequence: &Sequence, events: &[TraceEvent], evidence: CopyEvidence<'_>) -> bool {
     let is_tied = |left: &TraceEvent, right: &TraceEvent| {
         left.node == right.node
             && left.stream != right.stream
             && get_copy_window(left.time, left.resolution).contains(right.time)
-            && evidence.may_be_copy(left)
     };
     ReusableSteps::list_in_sequence(sequence).any(|reusable| {
         let own = events.iter().filter(|event| reusable.selects(event.steps));
-        own.clone().any(|left| match events.len() > MAX_EVENTS {
-            true => evidence.may_be_copy(left),
-            false => own.clone().any(|right| is_tied(left, right)),
+        own.clone().any(|left| {
+            evidence.may_be_copy(left)
+                && (events.len() > MAX_EVENTS || own.clone().any(|right| is_tied(left, right)))
         })
     })
 }

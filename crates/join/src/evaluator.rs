@@ -85,7 +85,7 @@ pub fn find_match_with_duration(
     evaluator.duration = duration;
     evaluator.has_unpaired_duration =
         context.pattern.root.has_duration() && events.iter().any(|event| event.is_unpaired);
-    let (outcome, match_time) = evaluator.evaluate(&mut sorted)?;
+    let (outcome, match_time) = evaluator.evaluate_with_doubt(&mut sorted)?;
     let mut matched: Vec<usize> = evaluator
         .witness
         .iter()
@@ -269,7 +269,8 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    /// The outcome and the match time, if the trace is a result. May sort `events`.
+    /// The outcome and the match time, if the trace is a result. It must not be [in doubt](Self::may_be_in_doubt).
+    /// May sort `events`.
     #[inline(always)]
     pub fn evaluate(&mut self, events: &mut [TraceEvent]) -> Option<(Outcome, Micros)> {
         let match_time = self.find_match_time(events)?;
@@ -279,12 +280,7 @@ impl<'a> Evaluator<'a> {
         self.witness.clear();
         let is_settled = match_time <= self.context.settled_until
             && (!self.has_lagging_clock || self.is_settled_with_lag(events));
-        let doubt = self.find_doubt(events);
-        self.is_in_doubt = doubt.is_some();
         let outcome = self.evaluate_expression(&self.context.pattern.root, events, is_settled)?;
-        if let Some(doubt) = doubt.filter(|_| outcome != Outcome::Undecided) {
-            return Some((doubt, match_time));
-        }
         if outcome == Outcome::Certain
             && (self.has_unpaired_duration || events.iter().any(|event| event.is_unpaired))
         {
@@ -293,7 +289,7 @@ impl<'a> Evaluator<'a> {
         Some((outcome, match_time))
     }
 
-    #[inline(always)]
+    #[cold]
     fn find_doubt(&self, events: &[TraceEvent]) -> Option<Outcome> {
         let logs = self.context.ambiguous_logs;
         let is_ambiguous = |event: &TraceEvent| {
@@ -304,7 +300,32 @@ impl<'a> Evaluator<'a> {
         if (events.iter()).any(|event| event.steps & self.undecided_mask != 0) {
             return Some(Outcome::UndecidedIds);
         }
-        (!logs.is_empty() && events.iter().any(is_ambiguous)).then_some(Outcome::AmbiguousEvent)
+        events
+            .iter()
+            .any(is_ambiguous)
+            .then_some(Outcome::AmbiguousEvent)
+    }
+
+    /// False if no trace with `steps` is in doubt.
+    #[inline(always)]
+    pub fn may_be_in_doubt(&self, steps: StepMask) -> bool {
+        steps & self.undecided_mask != 0 || !self.context.ambiguous_logs.is_empty()
+    }
+
+    /// Like [`Self::evaluate`], also for a trace with an event that may not be what it seems.
+    #[inline(never)]
+    pub fn evaluate_with_doubt(&mut self, events: &mut [TraceEvent]) -> Option<(Outcome, Micros)> {
+        let doubt = self.find_doubt(events);
+        self.is_in_doubt = doubt.is_some();
+        let found = self.evaluate(events);
+        self.is_in_doubt = false;
+        let (outcome, match_time) = found?;
+        Some((
+            doubt
+                .filter(|_| outcome != Outcome::Undecided)
+                .unwrap_or(outcome),
+            match_time,
+        ))
     }
 
     #[inline]
@@ -344,7 +365,7 @@ impl<'a> Evaluator<'a> {
         let match_time = self.find_match_time(events)?;
         let is_provable = !needs_group && !has_absence(&self.context.pattern.root);
         let proven = self
-            .evaluate(events)
+            .evaluate_with_doubt(events)
             .filter(|found| is_provable && found.0.get_verdict() != Verdict::Possible);
         proven.or(Some((Outcome::Undecided, match_time)))
     }

@@ -237,6 +237,12 @@ impl<'a> Joiner<'a> {
                     match pass.tuples.is_thinned(pass.fingerprints[trace as usize]) {
                         true => (self.evaluator)
                             .evaluate_subset(&mut self.events, self.facts.field.is_some())?,
+                        false
+                            if (self.evaluator)
+                                .may_be_in_doubt(trace_steps[trace as usize].get_steps()) =>
+                        {
+                            self.evaluator.evaluate_with_doubt(&mut self.events)?
+                        }
                         false => self.evaluator.evaluate(&mut self.events)?,
                     };
                 if outcome == Outcome::Undecided {
