@@ -40,7 +40,7 @@ A record now keeps the times of the longer and the dated version. A limited user
 | 1381 | A negated `service:` ruled out a live log by its index, although its last lines were never listed | The time from its last indexed event on, and the moment of its deletion, may have any service. A log that was idle for a day is assumed to get no last line: otherwise each cleanup of old job logs would cost all absences for two margins. In return, a log with an unindexed end no longer counts as any service for its whole time |
 | 1382 | A changed pattern dropped all stored files of its source, also the deleted ones | A file is dropped only if its path still has content that no source selects |
 | 1345 | A retired node's gap began at its oldest remaining log | It begins at its oldest deleted one |
-| 1370 | A gap at any time makes each absence `possible`, so `--certain` lost matches in rows that no gap overlapped | All rows are then `partial` |
-| 1392 | `--certain` had an exact count although a gap had emptied it. The reported input is lost, and 64 variants did not show it | The count is inexact whenever the join had a gap. In them, the coordinator's link round gives an inexact 0 where the owners' gives 35. I first blamed the reuse of the owners' round by a later pass, which drops its gaps. The cause is that the coordinator also reads the pairs of the timelines, so both are right. A round with a gap is no longer reused all the same |
+| 1370 | A gap at any time makes each request without a pair `possible`, so `--certain` lost matches in rows that no gap overlapped | All rows are then `partial`. My first test used an absence, and passed without the fix: `and not` already marks all rows |
+| 1392 | `--certain` had an exact count although a gap had emptied it. The reported input is lost, and 80 variants did not show it | The count is inexact whenever the join had a gap. In them, the coordinator's link round gives an inexact 0 where the owners' gives 35. I first blamed the reuse of the owners' round by a later pass, which drops its gaps. The cause is that the coordinator also reads the pairs of the timelines, so both are right. A round with a gap is no longer reused all the same |
 
 Tests: `deleted_logs` and `operations::deleted_logs` on real agents, and `check_deleted_content` in the model of `crates/storage/tests/rotation`.

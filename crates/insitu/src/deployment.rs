@@ -335,7 +335,10 @@ impl Deployment {
                 );
                 (known.address, known.labels) = (node.address.clone(), node.labels.clone());
             }
-            None => self.inventory.nodes.push(node.clone()),
+            None => self.inventory.nodes.push(Node {
+                enrolled: Some(get_current_time()),
+                ..node.clone()
+            }),
         }
         Ok(())
     }

@@ -165,6 +165,11 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
+    /// Before this time, the node may have lost logs without a record, as in a rebuild.
+    fn get_record_start(&self) -> Option<Micros> {
+        None
+    }
+
     /// The content of `window` that the node has listed and no longer has. Without `filters`, all of it may match.
     fn list_deleted_content(
         &self,

@@ -139,6 +139,10 @@ impl Snapshot for NodeSnapshot {
         self.deletions.list_windows(filters, &self.shared.node)
     }
 
+    fn get_record_start(&self) -> Option<Micros> {
+        self.shared.deleted_logs.get_record_start()
+    }
+
     fn list_deleted_content(&self, window: Window, filters: &[&Filter]) -> Vec<DeletedContent> {
         let (node, scan_cache) = (&self.shared.node, &self.shared.scan_cache);
         (self.deletions).list_content(window, filters, node, &self.files, scan_cache)

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Follows the revocations, where release 0.2.0 has nothing and ignores what it finds. The indexes of the pending
-/// nodes come after it, if there are any.
+/// nodes come after it, and then each node's [`Node::enrolled`].
 const CONTENT_VERSION: u8 = 2;
 
 /// The nodes that should exist. Times are microseconds since the Unix epoch.
@@ -35,6 +35,9 @@ pub struct Node {
     /// When the inventory was signed, a running agent lacked this node or its address.
     #[serde(skip)]
     pub is_pending: bool,
+    /// When the node was added. `None` if a release up to 0.3.0 has added it, or has signed the inventory since.
+    #[serde(skip)]
+    pub enrolled: Option<i64>,
 }
 
 impl Inventory {
@@ -78,10 +81,9 @@ impl SignedInventory {
         let nodes = inventory.nodes.iter().enumerate();
         let pending_indexes = Vec::from_iter(nodes.filter(|it| it.1.is_pending).map(|it| it.0));
         let content = (&inventory, &revocations, CONTENT_VERSION);
-        let bytes = match pending_indexes.is_empty() {
-            true => sign_value(Purpose::Inventory, &content, key),
-            false => sign_value(Purpose::Inventory, &(content, pending_indexes), key),
-        };
+        let enrolment_times = Vec::from_iter(inventory.nodes.iter().map(|node| node.enrolled));
+        let sections = (content, pending_indexes, enrolment_times);
+        let bytes = sign_value(Purpose::Inventory, &sections, key);
         SignedInventory {
             inventory: Arc::new(inventory),
             revocations,
@@ -107,6 +109,12 @@ impl SignedInventory {
         {
             for (index, node) in inventory.nodes.iter_mut().enumerate() {
                 node.is_pending = pending_indexes.contains(&index);
+            }
+        }
+        type Sections = (Inventory, Revocations, u8, Vec<usize>, Vec<Option<i64>>);
+        if let Ok((.., enrolment_times)) = decode_value::<Sections>(Purpose::Inventory, bytes) {
+            for (node, time) in inventory.nodes.iter_mut().zip(enrolment_times) {
+                node.enrolled = time;
             }
         }
         Ok(SignedInventory {

@@ -62,6 +62,16 @@ impl Leaf {
         }
     }
 
+    /// The time from the node's enrolment until its record of deleted logs starts, which a rebuild makes long. A new node
+    /// has a short one, so it is widened by at most its own length.
+    fn find_unrecorded_window(&self) -> Option<Window> {
+        let inventory = self.resources.verifier.get_inventory();
+        let since = inventory.nodes.get(self.node as usize)?.enrolled?;
+        let until = (self.get_snapshot().get_record_start()).filter(|&until| until > since)?;
+        let reach = self.request.options.margin.min(until - since);
+        Some(Window { since, until }.widen(reach, reach))
+    }
+
     /// Adds the time of each deleted log to `report`, with the margin on both sides for the trace's other steps.
     fn report_deleted_times(&self, report: &mut LeafReport) {
         let Some(pattern) = self.statement.get_pattern() else {
@@ -72,6 +82,8 @@ impl Leaf {
         }
         let options = &self.request.options;
         let searched_window = self.get_searched_window();
+        let unrecorded_window =
+            (self.find_unrecorded_window()).filter(|window| window.overlaps(searched_window));
         let list_times = |filters| {
             let windows = (self
                 .get_snapshot()
@@ -79,7 +91,7 @@ impl Leaf {
                 .into_iter())
             .filter(|window| window.overlaps(searched_window))
             .map(|window| window.widen(options.margin, options.margin.max(options.lookback)));
-            normalize_times(windows.collect())
+            normalize_times(windows.chain(unrecorded_window).collect())
         };
         let negated_steps = pattern.steps.iter().filter(|step| step.is_negated);
         let filters = Vec::from_iter(negated_steps.map(|step| &step.filter));

@@ -13,7 +13,8 @@ const HISTOGRAM_HEIGHT: usize = 3;
 const BLOCKS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
 const BAR_ENDS: [&str; 8] = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"];
 const BAR_WIDTH: usize = 30;
-pub const PARTIAL_LEGEND: &str = "? a node is missing or partial, so the count may be too low";
+pub const PARTIAL_LEGEND: &str =
+    "? a node is missing or partial, or a log was deleted, so the count may be too low";
 /// Marks a bucket that the window covers only in part.
 pub const CLIPPED_MARK: char = '~';
 pub const CLIPPED_LEGEND: &str = "~ the window covers only part of the bucket";

@@ -341,7 +341,7 @@ fn write_damaged_archive(path: &Path, modified: i64) {
         .unwrap();
 }
 
-/// A gap on `batch` can make each of 35 absences possible, although it ends before the first of them.
+/// A gap on `batch` can make each of 35 absences or unpaired requests possible, although it ends before the first of them.
 #[test]
 fn certain_matches_that_a_gap_leaves_out_are_flagged() {
     let _machine = share_machine();
@@ -362,6 +362,17 @@ fn certain_matches_that_a_gap_leaves_out_are_flagged() {
             false => (trace * 2_000, json!({"msg": "idle"})),
         });
         write_log(logs.path(), "worker", "app", queued);
+        // No event has a pair of these IDs, unless the archive does.
+        let unpaired = (0..35 * i64::from(has_request_ids)).map(|trace| {
+            (
+                trace * 2_000,
+                json!({"msg": "unpaired", "request_id": get_request_id(trace + 35)}),
+            )
+        });
+        write_log(logs.path(), "worker", "jobs", unpaired);
+        let unpaired_patterns = ["{unpaired}", "{node:worker unpaired}"]
+            .into_iter()
+            .filter(|_| has_request_ids);
         write_log(
             logs.path(),
             "batch",
@@ -377,7 +388,10 @@ fn certain_matches_that_a_gap_leaves_out_are_flagged() {
             "{node:shop started} and not {node:shop paid}",
             "{started or queued} and not {paid}",
             "{node:shop started or node:worker queued} and not {node:shop paid}",
-        ] {
+        ]
+        .into_iter()
+        .chain(unpaired_patterns)
+        {
             for arguments in [
                 &[][..],
                 &RELAY_PLAN,
@@ -393,6 +407,8 @@ fn certain_matches_that_a_gap_leaves_out_are_flagged() {
                 if count.total != 35 {
                     assert!(!count.exact, "{query}: {:?}", answer.summary);
                     assert!(answer.rows.iter().all(|row| row.partial), "{query}");
+                    let is_by_hour = arguments == ["--step=1h"];
+                    assert!(!is_by_hour || answer.rows.len() == 24, "{query}");
                 }
             }
         }

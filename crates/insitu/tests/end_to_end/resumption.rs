@@ -156,6 +156,26 @@ fn deleted_log_is_a_gap_although_new_lines_replace_its_count() {
 }
 
 #[test]
+#[should_panic(expected = "the export lacks lines")]
+fn known_issue_1389_log_is_edited_and_renamed_during_an_export() {
+    let _machine = share_machine();
+    let logs = Logs::new();
+    logs.append_lines("app.log", 0..LINE_COUNT, "request");
+    let answer = logs.resume_query(&build_search(), "first", || {
+        let text = fs::read_to_string(logs.get_path("app.log")).unwrap();
+        fs::write(
+            logs.get_path(".edited"),
+            text.replacen("request", "request edited", 1),
+        )
+        .unwrap();
+        fs::remove_file(logs.get_path("app.log")).unwrap();
+        fs::rename(logs.get_path(".edited"), logs.get_path("app.log.1")).unwrap();
+    });
+    assert!(answer.lines.len() == LINE_COUNT || answer.summary.status != Status::Complete);
+    assert_eq!(answer.lines.len(), LINE_COUNT, "the export lacks lines");
+}
+
+#[test]
 fn resumed_export_that_has_lost_nothing_is_complete() {
     let _machine = share_machine();
     for coordinator in ["first", "data"] {

@@ -38,6 +38,9 @@ struct State {
     /// By generation ID.
     listed: HashMap<u64, ListedLog>,
     deleted: Arc<Vec<DeletedLog>>,
+    record_start: Option<Micros>,
+    /// The state directory had no listing, and none has been recorded since.
+    is_new: bool,
     is_dirty: bool,
     is_listing_dirty: bool,
 }
@@ -57,7 +60,9 @@ impl DeletedLogs {
     pub fn open(state_directory: Option<&Path>, sources: &[SourceConfig]) -> DeletedLogs {
         let source_patterns = Vec::from_iter(sources.iter().map(list_patterns));
         let all_patterns = BTreeSet::from_iter(source_patterns.iter().flatten().cloned());
-        let mut saved = state_directory.and_then(load_listing).unwrap_or_default();
+        let saved = state_directory.and_then(load_listing);
+        let is_new = state_directory.is_some() && saved.is_none();
+        let mut saved = saved.unwrap_or_default();
         for (_, log) in &mut saved.logs {
             log.saved_time.get_or_insert(saved.time);
             log.is_source_changed = (saved.source_patterns.get(log.source_index))
@@ -68,6 +73,8 @@ impl DeletedLogs {
                 listed: HashMap::from_iter(saved.logs),
                 deleted: Arc::new(state_directory.map(load_deleted_logs).unwrap_or_default()),
                 is_listing_dirty: saved.source_patterns != source_patterns,
+                record_start: saved.record_start.or(is_new.then(get_current_time)),
+                is_new,
                 is_dirty: false,
             }),
             state_directory: state_directory.map(|directory| Mutex::new(directory.into())),
@@ -77,6 +84,12 @@ impl DeletedLogs {
 
     pub fn get_logs(&self) -> Arc<Vec<DeletedLog>> {
         self.state.lock().deleted.clone()
+    }
+
+    /// Before this time, logs may have been lost together with an earlier state directory: the creation of this one, or
+    /// the latest start of a stream then. `None` if 0.3.0 has created it.
+    pub fn get_record_start(&self) -> Option<Micros> {
+        self.state.lock().record_start
     }
 
     /// Whether [`Self::record_listing`] may change the deleted logs for `listing`, which is of all access groups.
@@ -100,6 +113,12 @@ impl DeletedLogs {
         let new_files = self.describe_new_files(files, &listed, work);
         let deselected_ids = self.list_deselected_ids(files, &listed);
         let state = &mut *self.state.lock();
+        if std::mem::take(&mut state.is_new) {
+            let streams = files.chunk_by(|left, right| left.stream_index == right.stream_index);
+            let starts = streams.map(|files| listed[&files[0].content.generation.id].window.since);
+            let latest_start = starts.max().unwrap_or(Micros::MAX);
+            state.record_start = state.record_start.map(|time| time.min(latest_start));
+        }
         // A listing that began before a deletion was recorded does not show that the file has returned.
         for log in (state.deleted.iter()).filter(|log| log.recorded_at >= Some(started)) {
             listed.remove(&log.generation_id);
@@ -211,6 +230,7 @@ impl DeletedLogs {
             time: get_current_time(),
             source_patterns: self.source_patterns.clone(),
             logs: Vec::from_iter(state.listed.clone()),
+            record_start: state.record_start,
         });
         drop(state);
         // In this order, a crash between the two writes loses no deletion.

@@ -2,11 +2,13 @@
 
 use super::installation::{Installation, TIMEOUT, assert_output};
 use insitu_testkit::answer::Summary;
+use insitu_testkit::time::{format_time, get_current_time};
 use insitu_testkit::{Client, wait_until};
 use std::fs;
+use std::io::Write;
 
-const SINCE: &str = "--since=2024-05-01T10:00:00Z";
-const UNTIL: &str = "--until=2024-05-01T12:00:00Z";
+const SINCE: &str = "--since=2024-04-01T10:00:00Z";
+const UNTIL: &str = "--until=2024-04-01T12:00:00Z";
 const ABSENCE: &str = "{started} and not {charged}";
 
 /// One trace starts on `a` and is charged in a rotation on `b`, whose live log begins a day later.
@@ -23,7 +25,7 @@ fn start_installation(sources: &str) -> Installation {
         let path = installation.get_path(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         let line = format!(
-            "time=2024-05-0{day}T11:00:00.000Z msg={message} trace_id=4bf92f3577b34da6a3ce929d0e0e4736\n"
+            "time=2024-04-0{day}T11:00:00.000Z msg={message} trace_id=4bf92f3577b34da6a3ce929d0e0e4736\n"
         );
         fs::write(path, line).unwrap();
     }
@@ -101,4 +103,68 @@ fn only_a_user_of_its_group_learns_of_a_deleted_log() {
             expected_gap_count
         );
     }
+}
+
+#[test]
+fn absence_is_not_certain_after_a_node_is_rebuilt_without_its_logs() {
+    let mut installation = start_installation("");
+    for (name, message) in [
+        ("a/logs/shop.log", "started"),
+        ("b/logs/vault.log", "charged"),
+    ] {
+        let time = format_time(get_current_time());
+        let line = format!("time={time} msg={message} trace_id=0af7651916cd43dd8448eb211c80319c");
+        let file = fs::File::options()
+            .append(true)
+            .open(installation.get_path(name));
+        writeln!(file.unwrap(), "{line}").unwrap();
+    }
+    let count_absences = |installation: &Installation, pattern| {
+        wait_until("b answers", TIMEOUT, || {
+            Ok(installation.admin.run(&["status"])?.exit_code == 0)
+        })
+        .unwrap();
+        let answer =
+            (installation.admin).run_ndjson(&["traces", pattern, "--since=1h", "--settle=0s"]);
+        let count = answer.unwrap().summary.count;
+        (count.total, count.certain)
+    };
+    assert_eq!(count_absences(&installation, ABSENCE), (0, 0));
+    assert_eq!(
+        count_absences(&installation, "{started} and not {refunded}"),
+        (1, 1)
+    );
+    installation.stop_agent("b");
+    for name in ["b/logs", "b/state/files"] {
+        fs::remove_dir_all(installation.get_path(name)).unwrap();
+    }
+    for _ in 0..2 {
+        installation.start_agent("b");
+        assert_eq!(count_absences(&installation, ABSENCE), (1, 0));
+        installation.stop_agent("b");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the absence is only possible")]
+fn known_issue_1383_path_rules_out_no_log_that_was_deleted_during_a_restart() {
+    let mut installation = start_installation("");
+    installation.stop_agent("b");
+    fs::remove_file(installation.get_path("b/logs/vault.log.1")).unwrap();
+    installation.start_agent("b");
+    wait_until("b answers", TIMEOUT, || {
+        Ok(installation.admin.run(&["status"])?.exit_code == 0)
+    })
+    .unwrap();
+    let answer = (installation.admin).run_ndjson(&[
+        "traces",
+        "{started} and not {path:*mail.log}",
+        SINCE,
+        UNTIL,
+    ]);
+    assert_eq!(
+        answer.unwrap().summary.count.certain,
+        1,
+        "the absence is only possible"
+    );
 }

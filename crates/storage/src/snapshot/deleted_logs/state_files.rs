@@ -23,12 +23,17 @@ pub struct SavedListing {
     pub source_patterns: Vec<BTreeSet<String>>,
     /// With their generation IDs.
     pub logs: Vec<(u64, ListedLog)>,
+    /// See [`super::DeletedLogs::get_record_start`].
+    #[serde(skip)]
+    pub record_start: Option<Micros>,
 }
 
 pub fn load_listing(directory: &Path) -> Option<SavedListing> {
     let bytes = fs::read(directory.join(LISTING_FILE_NAME)).ok()?;
     let (mut listing, rest) = postcard::take_from_bytes::<SavedListing>(&bytes).ok()?;
-    let fields: Vec<Option<LogFields>> = postcard::from_bytes(rest).unwrap_or_default();
+    let (fields, record_start): (Vec<Option<LogFields>>, _) =
+        postcard::from_bytes(rest).unwrap_or_default();
+    listing.record_start = record_start;
     for ((_, log), fields) in listing.logs.iter_mut().zip(fields) {
         log.fields = fields;
     }
@@ -37,7 +42,11 @@ pub fn load_listing(directory: &Path) -> Option<SavedListing> {
 
 pub fn save_listing(directory: &Path, listing: &SavedListing) -> io::Result<()> {
     let fields = Vec::from_iter(listing.logs.iter().map(|(_, log)| &log.fields));
-    write_state(directory, LISTING_FILE_NAME, &(listing, fields))
+    write_state(
+        directory,
+        LISTING_FILE_NAME,
+        &(listing, fields, listing.record_start),
+    )
 }
 
 /// A file that cannot be read or decoded stands for a deleted log of all times up to its last write.
