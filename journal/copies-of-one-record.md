@@ -14,6 +14,7 @@ columns end. Handlers that read the clock themselves (987) and different columns
 
 **Rule.** Two events within 500 ms are distinct if one name has different values in both: the level, service, span ID, a message field or an integer. So are those of two containers, of paths that
 differ only in numbers, and of a source with `has_copies = false`. Two winston transports differed by up to 96 ms in 200,000 records, and the bound is that of clock skew.
+Some bound is necessary: a copy that is a second late and a retry after a second have the same bytes, and doubting the first would doubt every retry that moves to another file.
 With only levels, services and span IDs as evidence, none of the 1,270 matches of `{level>=warn} times 2` and 25,235 of `{*} times 2` in five fleets of real logs became `possible` in a simulation on parsed events.
 
 **Per file, not per node.** A node used to report one bit. With 500 ms in place of equal timestamps, one `error.log` would have cost the certainty of every other pair of files on its node. It now names the
@@ -32,6 +33,8 @@ So has the flagship on the generated nodes. In the owner's benchmark, the first 
 - Testing only the events of the match that was found seemed a cheap shortcut. Which match is found depends on the order of the events, so an owner and the client could disagree.
 - The first oracle marked runs of rotations instead of logs, and rejected a right answer in a log whose rotations overlap.
 
-**Left as it was.** A node of release 0.3.0 still applies its own rule to its files. A copy that has only the request ID is looked for in the newest 4,096 overlapping events.
+**Left as it was.** A node of release 0.3.0 still applies its own rule to its files.
+
+**Copies with only the request ID** were looked for in the newest 4,096 overlapping events, and assumed absent elsewhere. An older copy was then a false `certain` match. All are now compared up to 32,768, past which their files are in doubt.
 
 **Tests.** `copies` end to end, `a_copy_with_a_later_timestamp_is_no_certain_repetition`, and the exhaustive search and the oracle, which have the rule too.

@@ -18,7 +18,7 @@ const MAX_COMPARED_TUPLES: u64 = 1 << 18;
 const MAX_COMPARED_TIES: usize = 1 << 14;
 /// Of the sum of the squares of the ties' event counts.
 const MAX_COMPARED_PAIRS: usize = 1 << 22;
-const MAX_LINKED_EVENTS: usize = 1 << 12;
+const MAX_LINKED_EVENTS: usize = 1 << 15;
 
 /// The primary ID, the timestamp and the log of an event.
 type EventKey = (Id, Micros, Resolution, u32);
@@ -193,9 +193,7 @@ impl CopySearch<'_> {
     }
 
     /// The logs in which an event with only a linked ID, such as a request ID, may be a copy of one that also has the key.
-    ///
-    /// Most simultaneous events with different primary IDs are unrelated, so only the newest are compared. A handler
-    /// that writes such copies does so all the time.
+    /// Links are not known yet, so it reads all events that are near one with a primary ID of another rank.
     fn compare_linked_events(&self, mut keys: Vec<EventKey>) -> BTreeSet<u32> {
         let mut logs = BTreeSet::new();
         keys.sort_unstable_by_key(|key| (key.1, key.0));
@@ -204,9 +202,10 @@ impl CopySearch<'_> {
         };
         let runs = split_overlapping(&keys, |&(_, time, resolution, _)| ((), time, resolution));
         let mixed_keys = Vec::from_iter(runs.filter(is_mixed).flatten());
-        let compared = BTreeSet::from_iter(
-            (mixed_keys.iter().rev().take(MAX_LINKED_EVENTS)).map(|key| (key.0, key.1)),
-        );
+        if mixed_keys.len() > MAX_LINKED_EVENTS {
+            return BTreeSet::from_iter(mixed_keys.iter().map(|key| key.3));
+        }
+        let compared = BTreeSet::from_iter(mixed_keys.iter().map(|key| (key.0, key.1)));
         let instants = compared.iter().map(|key| Window::at(key.1));
         let Some(window) = instants.reduce(Window::unite) else {
             return logs;
@@ -227,7 +226,10 @@ impl CopySearch<'_> {
             ControlFlow::Continue(())
         });
         for [keyed, keyless] in events_by_id.into_inner().values() {
-            self.add_copies(keyed, keyless, &mut logs);
+            match keyed.len() * keyless.len() > MAX_COMPARED_PAIRS {
+                true => logs.extend(keyed.iter().chain(keyless).map(|event| event.log)),
+                false => self.add_copies(keyed, keyless, &mut logs),
+            }
         }
         logs
     }

@@ -329,3 +329,28 @@ fn files_are_evidence_only_for_their_own_records() {
         }
     }
 }
+
+#[test]
+fn an_old_copy_without_the_trace_id_is_no_certain_repetition() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    for name in ["app", "proxy"] {
+        let build_event = |index: i64| {
+            let message = if index == 0 {
+                "failed".into()
+            } else {
+                format!("{name} failed")
+            };
+            let mut event = json!({"msg": message, "request_id": format!("req-k7Qm{index:08}")});
+            if name == "app" {
+                event["trace_id"] = format!("4bf92f3577b34da6a3ce929d{index:08x}").into();
+            }
+            (index, event)
+        };
+        crate::causes::write_log(logs.path(), "node", name, (0..3_000).map(build_event));
+    }
+    let cluster = start_cluster(logs.path());
+    let query = Query::traces("{failed} times 2", ALL_TIME).with_limit(None);
+    let traces = cluster.client.run_query(&query).unwrap().traces;
+    assert_eq!(traces[2_999].certainty, Certainty::Possible);
+}
