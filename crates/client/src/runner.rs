@@ -109,14 +109,16 @@ impl Runner<'_> {
                     None => break None,
                     Some(Err(error)) => break Some(Err(error)),
                     Some(Ok(None)) => {
-                        break Some(Err(ClientError("the result has no summary".to_owned())));
+                        break Some(Err(ClientError::Failed(
+                            "the result has no summary".to_owned(),
+                        )));
                     }
                     Some(Ok(Some(Record::Summary(summary)))) if summary.is_final => {
                         break Some(Ok(*summary));
                     }
                     Some(Ok(Some(mut record))) => {
                         if let Err(error) = shared_lines.mark_record(&mut record) {
-                            break Some(Err(ClientError(format!(
+                            break Some(Err(ClientError::Failed(format!(
                                 "cannot read a temporary file: {error}"
                             ))));
                         }

@@ -239,9 +239,6 @@ impl Aggregate {
     ) {
         let mut buffer = std::mem::take(&mut self.key_buffer);
         buffer.extend(bucket.to_le_bytes());
-        // A shortened value ends its text at a character's start.
-        let is_long = |value: &[u8]| value.len() > MAX_GROUP_VALUE_BYTES - size_of::<char>();
-        let mut has_long_values = key.iter().flatten().any(|value| is_long(value));
         for field in key {
             let field = field.map(|field| shorten_value(field, MAX_GROUP_VALUE_BYTES));
             let field = field.as_deref();
@@ -261,12 +258,10 @@ impl Aggregate {
                     cell.sketch.get_or_insert_default().merge(sketch);
                 }
                 for value in distinct_values {
-                    has_long_values |= is_long(value);
                     cell.distinct.get_or_insert_default().add(value);
                 }
             });
         }
-        self.value_kinds.has_long_values |= has_long_values;
         buffer.clear();
         self.key_buffer = buffer;
         self.enforce_size_limit();

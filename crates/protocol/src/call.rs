@@ -168,6 +168,8 @@ pub struct LeafReport {
     pub frontier: Option<Micros>,
     /// The node's clock minus the coordinator's. Only the first round has it.
     pub clock_offset: Option<ClockOffset>,
+    /// `store` has a notice that the node's clock is beyond the bound.
+    pub has_clock_notice: bool,
     /// Only the first round has it, under [`crate::Parameters::excludes_late_lines`].
     pub query_age: Option<QueryAge>,
     /// Only the first round of a query for traces has it.
@@ -202,6 +204,7 @@ tag_struct!(LeafReport {
     10: deleted_times,
     11: deleted_step_times,
     12: query_age,
+    13: has_clock_notice,
     30: deleted,
 });
 

@@ -76,7 +76,7 @@ pub struct Query {
     /// The public key of the query's permits.
     pub permit_key: Bytes,
     pub sharing: FileSharing,
-    /// The client accepts [`ToClient::FileLengths`] and [`ToClient::PrecedingLines`].
+    /// Always true. A client before 0.3.0, which agents refuse, does not send it.
     pub checks_lines: bool,
 }
 tag_struct!(Query {
@@ -111,7 +111,8 @@ tag_struct!(Resume {
 });
 
 impl Resume {
-    pub const UNCHECKED_REASON: &str = "the query was resumed, and an agent or client of an earlier release cannot check that no log was lost meanwhile";
+    pub const UNCHECKED_REASON: &str =
+        "the query was resumed, and some node cannot check that no log was lost meanwhile";
 }
 
 /// The first and the last match that the user has.
@@ -270,7 +271,7 @@ pub struct Open {
     pub call: Call,
     /// Set by the node that copies the messages, so that the callee does not take it for the caller.
     pub is_forwarded: bool,
-    /// The caller answers a [`ToCaller::Offer`].
+    /// Always true. An agent before 0.3.0, which its callees refuse, does not send it.
     pub accepts_offers: bool,
 }
 tag_struct!(Open {

@@ -87,21 +87,6 @@ pub fn parse_pattern(text: &str) -> Result<Pattern, SyntaxError> {
     Ok(pattern)
 }
 
-/// Whether the filter or pattern `text` has an operator that is text in releases before 0.3.0, as in `-/health`.
-pub fn has_prefix_before_punctuation(text: &str) -> bool {
-    Cursor::new(text).is_ok_and(|mut cursor| {
-        // This test spares other queries a second compilation of their regexes.
-        let has_candidate = (text.as_bytes().array_windows())
-            .any(|[prefix, next]| b"-!+".contains(prefix) && b"$/.*~".contains(next));
-        has_candidate
-            && match is_pattern_text(text) {
-                true => pattern::parse_pattern(&mut cursor).is_ok(),
-                false => filter::parse_disjunction(&mut cursor, None).is_ok(),
-            }
-            && cursor.has_prefix_before_punctuation
-    })
-}
-
 /// The spelling of `value` in a query that stands for exactly that text.
 pub fn quote_value(value: &str) -> String {
     format!("\"{}\"", value.replace('\\', "\\\\").replace('"', "\\\""))

@@ -124,7 +124,8 @@ impl Failover {
 
     pub async fn run(mut self, output: &BatchSender) -> Result<(), ClientError> {
         let statement = Statement::parse(&self.request);
-        let statement = Arc::new(statement.map_err(|error| ClientError(error.to_string()))?);
+        let statement =
+            Arc::new(statement.map_err(|error| ClientError::Failed(error.to_string()))?);
         loop {
             self.hedge_silent_attempts()?;
             let (index, event) = match self.race.receive_signal().await {
@@ -252,7 +253,7 @@ impl Failover {
             return Ok(());
         }
         let cause = "the coordinator answers polls, but does not end the query";
-        Err(ClientError(self.describe_error(index, cause)))
+        Err(ClientError::Failed(self.describe_error(index, cause)))
     }
 
     /// Starts another attempt if all running ones are silent.
@@ -299,10 +300,7 @@ impl Failover {
             false => self.describe_error(0, "it does not answer"),
         };
         let remedy = describe_other_versions(&self.incompatible_coordinators);
-        Err(ClientError(format!(
-            "{}: {cause}{remedy}",
-            ClientError::NO_COORDINATOR
-        )))
+        Err(ClientError::Outage(format!("{cause}{remedy}")))
     }
 
     fn build_hello(&self, coordinator_index: usize) -> Hello {
@@ -362,7 +360,7 @@ impl Failover {
         if self.rejection_count >= MAX_REJECTIONS
             || (self.candidates.is_empty() && self.race.attempts.is_empty())
         {
-            return Err(ClientError(error));
+            return Err(ClientError::Failed(error));
         }
         self.last_rejection = Some(error);
         Ok(())

@@ -66,15 +66,17 @@ pub struct Response {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct ClientError(pub String);
+pub enum ClientError {
+    /// The request may succeed once a coordinator is back.
+    #[error("no coordinator is available: {0}")]
+    Outage(String),
+    #[error("{0}")]
+    Failed(String),
+}
 
 impl ClientError {
-    const NO_COORDINATOR: &str = "no coordinator is available";
-
-    /// Whether the request may succeed once a coordinator is back.
     pub fn is_outage(&self) -> bool {
-        self.0.starts_with(ClientError::NO_COORDINATOR)
+        matches!(self, ClientError::Outage(_))
     }
 }
 

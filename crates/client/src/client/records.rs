@@ -148,9 +148,7 @@ impl ReturnedRecords {
                 request.options.limit == Some(sent_count) && resume.returned_count < sent_count;
             amend_summary(summary, request, resume, has_skipped_trace || is_cut_early);
             if buffered.first_cursor.is_some() {
-                // A coordinator of an earlier release does not name its query.
-                let is_checked = buffered.lost.query_id != 0;
-                notes.amend_resumed_summary(summary, request, resume, is_checked);
+                notes.amend_resumed_summary(summary, request, resume);
                 self.returned_lines
                     .amend_summary(summary, resume, &buffered.preceding_counts);
             }

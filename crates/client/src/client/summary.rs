@@ -42,15 +42,8 @@ impl TimelineNotes {
         }
     }
 
-    /// Compares a result that several coordinators have sent with the first one's count. `is_checked` says that the
-    /// last one looks for lost files.
-    pub fn amend_resumed_summary(
-        &self,
-        summary: &mut Summary,
-        request: &Request,
-        resume: &Resume,
-        is_checked: bool,
-    ) {
+    /// Compares a result that several coordinators have sent with the first one's count.
+    pub fn amend_resumed_summary(&self, summary: &mut Summary, request: &Request, resume: &Resume) {
         let (limit, first_total) = (
             request.options.limit.unwrap_or(u64::MAX),
             resume.lost.first_total,
@@ -75,14 +68,11 @@ impl TimelineNotes {
                 "the query was resumed, and its next coordinator did not find all matches that were counted",
             );
         }
-        if !is_checked {
-            truncate(Resume::UNCHECKED_REASON);
-        }
         // The first count may include ranges that a `partial` node no longer has.
         let has_first_ranges =
             (summary.coverage.nodes.iter()).all(|node| node.status != NodeStatus::Partial);
         let count = &mut summary.count;
-        count.exact &= is_checked && !(lacks_traces && count.total < first_total);
+        count.exact &= !(lacks_traces && count.total < first_total);
         if lacks_traces && count.total < first_total && has_first_ranges {
             let missing_count = first_total - std::mem::replace(&mut count.total, first_total);
             match request.options.only_certain {
@@ -221,20 +211,18 @@ fn convert_refusal(summary: &mut Summary, request: &Request, resume: &Resume) {
     }
 }
 
-/// A resumed query takes each file that its new snapshot lacks for `gone`, also one that the agent may not read.
+/// A resumed query takes each file that its new snapshot lacks for `gone`, also one that the agent cannot read.
 fn remove_explained_losses(gaps: &mut Vec<Gap>) {
-    let is_denied = |gap: &&Gap| {
-        gap.reason == GapReason::Unreadable
-            && (gap.detail.as_ref()).is_some_and(|detail| detail.contains("Permission denied"))
-    };
-    let denials = Vec::from_iter(gaps.iter().filter(is_denied).cloned());
+    let is_unreadable = |gap: &&Gap| gap.reason == GapReason::Unreadable;
+    let unreadable_gaps = Vec::from_iter(gaps.iter().filter(is_unreadable).cloned());
     gaps.retain(|gap| {
-        let is_cause = |denial: &Gap| {
-            denial.window.unite(gap.window) == denial.window
-                && (gap.path.as_ref().zip(denial.path.as_ref()))
-                    .is_some_and(|(path, denied_path)| Path::new(path).starts_with(denied_path))
+        let is_cause = |unreadable: &Gap| {
+            unreadable.window.unite(gap.window) == unreadable.window
+                && (gap.path.as_ref().zip(unreadable.path.as_ref())).is_some_and(
+                    |(path, unreadable_path)| Path::new(path).starts_with(unreadable_path),
+                )
         };
-        gap.reason != GapReason::Gone || !denials.iter().any(is_cause)
+        gap.reason != GapReason::Gone || !unreadable_gaps.iter().any(is_cause)
     });
 }
 
@@ -259,13 +247,13 @@ mod tests {
                 std::io::Error::from_raw_os_error(13)
             )),
         };
-        for (denied_path, expected_count) in [("/a/b.log", 1), ("/a", 1), ("/a/b", 2)] {
+        for (unreadable_path, expected_count) in [("/a/b.log", 1), ("/a", 1), ("/a/b", 2)] {
             let mut gaps = vec![
-                build_gap(GapReason::Unreadable, denied_path),
+                build_gap(GapReason::Unreadable, unreadable_path),
                 build_gap(GapReason::Gone, "/a/b.log"),
             ];
             remove_explained_losses(&mut gaps);
-            assert_eq!(gaps.len(), expected_count, "{denied_path}");
+            assert_eq!(gaps.len(), expected_count, "{unreadable_path}");
         }
     }
 
@@ -345,7 +333,7 @@ mod tests {
             trace_count: 20,
             ..TimelineNotes::default()
         };
-        notes.amend_resumed_summary(&mut summary, &request, &resume, true);
+        notes.amend_resumed_summary(&mut summary, &request, &resume);
         assert_eq!(summary.count.total, 20);
     }
 

@@ -53,7 +53,7 @@ impl LineBatches {
             postcard::from_bytes_exact(&bytes).map_err(io::Error::other)
         };
         let describe_error = |error| {
-            Stop::Failed(ClientError(format!(
+            Stop::Failed(ClientError::Failed(format!(
                 "cannot read a temporary file: {error}"
             )))
         };

@@ -18,7 +18,7 @@ use insitu_model::links::IdPresence;
 use insitu_model::request::Operation;
 use insitu_protocol::statement::{get_timeline_window, is_administrative};
 use insitu_protocol::{
-    BASE_LEVEL, FeatureLevel, FileDigest, FileLength, LeafReport, Loss, NodeIndex, VALUE_LEVEL,
+    BASE_LEVEL, FeatureLevel, FileDigest, FileLength, LeafReport, Loss, NodeIndex,
 };
 use insitu_query::Micros;
 use insitu_query::time::Window;
@@ -51,8 +51,6 @@ pub(super) struct Manifest {
     pub deferred_constant: Option<bool>,
     /// The lowest of the nodes that have answered the first round.
     min_feature_level: Option<FeatureLevel>,
-    /// Those of [`insitu_protocol::build_mixed_fleet_gap`], until they apply.
-    mixed_fleet_gaps: Vec<(NodeIndex, Gap)>,
 }
 
 #[derive(Clone, Default)]
@@ -83,6 +81,7 @@ struct NodeState {
     file_digest: Option<FileDigest>,
     file_lengths: Vec<FileLength>,
     lacks_file_list: bool,
+    has_clock_notice: bool,
     /// See [`NodeCoverage::deleted`].
     deleted: Vec<DeletedContent>,
     deleted_times: Vec<Window>,
@@ -147,7 +146,6 @@ impl Manifest {
             has_unlinked_tuples: false,
             deferred_constant: None,
             min_feature_level: None,
-            mixed_fleet_gaps: Vec::new(),
         }
     }
 
@@ -344,6 +342,7 @@ impl Manifest {
         state.reported_frontier = report.frontier;
         state.clock_offset.clone_from(&report.clock_offset);
         state.ids = report.ids;
+        state.has_clock_notice = report.has_clock_notice;
         state.deleted = std::mem::take(&mut report.deleted);
         state.deleted_times = std::mem::take(&mut report.deleted_times);
         state.deleted_step_times = report.deleted_step_times.take();
@@ -354,12 +353,9 @@ impl Manifest {
             .min_feature_level
             .get_or_insert(self.session.resources.config.feature_level);
         *level = report.feature_level.min(*level);
-        let gaps = (report.store.gaps).extract_if(.., |gap| gap.reason == GapReason::Version);
-        self.mixed_fleet_gaps.extend(gaps.map(|gap| (node, gap)));
-        if *level < VALUE_LEVEL {
-            for (node, gap) in self.mixed_fleet_gaps.drain(..) {
-                self.nodes[node as usize].add_reported_gaps(vec![gap], None);
-            }
+        // An agent of 0.3.0 reports these for a fleet with agents of the release before it, which take no part.
+        if report.feature_level == BASE_LEVEL {
+            (report.store.gaps).retain(|gap| gap.reason != GapReason::Version);
         }
         self.check_query_age(node, &mut report);
         self.add_report(node, report, None);
@@ -368,7 +364,7 @@ impl Manifest {
     /// The level that all nodes of the pass have. Before the first round, that is the one which the request needs.
     pub fn get_feature_level(&self) -> FeatureLevel {
         self.min_feature_level
-            .unwrap_or(0)
+            .unwrap_or(BASE_LEVEL)
             .max(self.session.query.required_level)
     }
 
@@ -407,10 +403,8 @@ impl Manifest {
             let offset = offsets
                 .max_by_key(|offset| offset.saturating_abs())
                 .unwrap_or(0);
-            let is_known = |(notice, nodes): (&String, &BTreeSet<_>)| {
-                notice.starts_with("clock is ") && nodes.contains(&node)
-            };
-            if offset.saturating_abs() > config.clock_skew && !self.notices.iter().any(is_known) {
+            let is_known = self.nodes[node as usize].has_clock_notice;
+            if offset.saturating_abs() > config.clock_skew && !is_known {
                 let offset_ms = offset / 1_000;
                 let bound_ms = config.clock_skew / 1_000;
                 let coordinator = &config.node;
@@ -418,6 +412,7 @@ impl Manifest {
                     "clock is {offset_ms:+} ms from that of {coordinator} in this window, beyond the {bound_ms} ms bound"
                 );
                 self.notices.entry(notice).or_default().insert(node);
+                self.nodes[node as usize].has_clock_notice = true;
             }
         }
     }

@@ -3,9 +3,9 @@
 use crate::leaf::Leaf;
 use insitu_join::links::normalize_times;
 use insitu_model::causes::Analysis;
-use insitu_model::coverage::{DeletedContent, Gap};
+use insitu_model::coverage::DeletedContent;
 use insitu_model::request::Operation;
-use insitu_protocol::{LeafReport, VALUE_LEVEL, build_mixed_fleet_gap};
+use insitu_protocol::LeafReport;
 use insitu_query::filter::Filter;
 use insitu_query::time::Window;
 use std::cmp::Reverse;
@@ -97,15 +97,6 @@ impl Leaf {
         let filters = Vec::from_iter(negated_steps.map(|step| &step.filter));
         let step_times = list_times(&filters);
         report.deleted_times = list_times(&[]);
-        let extent = step_times.iter().copied().reduce(Window::unite);
-        if let Some(window) = extent.filter(|_| self.statement.has_absence())
-            && report.feature_level >= VALUE_LEVEL
-        {
-            report.store.gaps.push(Gap {
-                detail: Some("agents before 0.3.0 ignore its deleted logs, which may refute an absence; upgrade all agents".into()),
-                ..build_mixed_fleet_gap(window.intersect(searched_window))
-            });
-        }
         report.deleted_step_times = Some(step_times);
     }
 }

@@ -8,7 +8,7 @@ use crate::resources::aggregate_memory::AggregateMemory;
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_protocol::runtime::{run_with, to_duration};
-use insitu_protocol::{Block, CallMode, VALUE_LEVEL, build_mixed_fleet_gap};
+use insitu_protocol::{Block, CallMode};
 use insitu_query::Micros;
 use insitu_query::time::{Window, format_duration};
 use std::sync::Arc;
@@ -336,13 +336,6 @@ impl<O: Operator> Scan<O> {
             None => window,
         };
         (report.gaps).extend(leaf.list_lost_content(result_window, frontier.is_none()));
-        if leaf.resources.config.feature_level >= VALUE_LEVEL
-            && leaf.value_kinds.lock().has_long_values
-        {
-            report
-                .gaps
-                .push(build_mixed_fleet_gap(Window { since, ..window }));
-        }
         let mut block = leaf.build_block(CallMode::First, &self.merger.reply, report);
         for (_, report) in &mut block.reports {
             report.frontier = frontier;

@@ -314,7 +314,7 @@ impl Leaf {
             report.query_age = self.report_query_age();
             let parameters = self.start.parameters;
             let window = self.get_searched_window();
-            self.resources.membership.amend_report(
+            report.has_clock_notice = self.resources.membership.amend_report(
                 &mut store,
                 parameters.inventory,
                 parameters.started,

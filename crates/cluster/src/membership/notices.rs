@@ -71,6 +71,8 @@ impl Membership {
 
     /// Amends this node's first `report` in a query over `window`, which a coordinator with inventory `version`
     /// started at `started` by its own clock. A limited user has `readable_paths`, and learns of no other stream.
+    ///
+    /// Returns whether it has added a notice about the clock.
     pub fn amend_report(
         &self,
         report: &mut SnapshotReport,
@@ -78,7 +80,7 @@ impl Membership {
         started: Micros,
         window: Window,
         readable_paths: Option<&[String]>,
-    ) {
+    ) -> bool {
         let now = self.runtime.get_time();
         let (inventory, own_version) = self.get_inventory();
         let mut add_gap = |detail: String| {
@@ -115,7 +117,8 @@ impl Membership {
                 .extend((!is_hidden).then(|| finding.describe()));
         }
         let offset = state.clocks.get_offset(now);
-        if offset.saturating_abs() > self.clock_skew {
+        let is_clock_off = offset.saturating_abs() > self.clock_skew;
+        if is_clock_off {
             report.notices.push(self.describe_offset(offset));
             // A clock that was set back has left lines after its own time.
             let corrected_time = now.saturating_sub(offset).min(started);
@@ -127,6 +130,7 @@ impl Membership {
             let notice = format!("the credential expires at {time}; run `insitu node renew`");
             report.notices.push(notice);
         }
+        is_clock_off
     }
 
     fn describe_offset(&self, offset: Micros) -> String {

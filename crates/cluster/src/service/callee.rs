@@ -38,6 +38,14 @@ pub(super) async fn serve_caller(agent: &Agent, caller: &str, mut open: Open, mu
         resources,
         sessions,
     } = agent;
+    if !open.accepts_offers {
+        resources.record_refusal(caller, "the agent is older than 0.3.0");
+        wire.writer
+            .send(&ToCaller::Refusal(GapReason::Version))
+            .await
+            .ok();
+        return;
+    }
     if let Some(start) = &mut open.start {
         start.clock_offset = resources.compose_offset(caller, start.clock_offset.take());
         let convert_uptime = |uptime| resources.uptimes.convert_uptime(caller, uptime);
@@ -169,7 +177,6 @@ async fn serve_session(
         session: &session,
         caller,
         is_forwarded: open.is_forwarded,
-        accepts_offers: open.accepts_offers,
         may_make_first_call,
         wire,
         contact: Arc::new(Contact::new()),
@@ -190,7 +197,6 @@ struct Callee<'a> {
     session: &'a Arc<Session>,
     caller: &'a str,
     is_forwarded: bool,
-    accepts_offers: bool,
     /// The link has passed [`check_first_call`].
     may_make_first_call: bool,
     wire: Wire,
@@ -212,7 +218,7 @@ impl Callee<'_> {
                 biased;
                 message = self.wire.reader.receive() => message.ok()?,
                 Some(event) = events.next(), if offered_event.is_none() => {
-                    if let Some(byte_count) = measure_large_output(&event).filter(|_| self.accepts_offers) {
+                    if let Some(byte_count) = measure_large_output(&event) {
                         self.wire.writer.send(&ToCaller::Offer(byte_count)).await.ok();
                         offered_event = Some(event);
                     } else {

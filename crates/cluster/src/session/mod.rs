@@ -13,9 +13,7 @@ use insitu_model::request::Request;
 use insitu_protocol::runtime::{JobKind, to_duration};
 use insitu_protocol::statement::Statement;
 use insitu_protocol::timeouts::MIN_STALL_TIMEOUT;
-use insitu_protocol::{
-    BASE_LEVEL, End, NodeIndex, Query, Start, decode, describe_outdated_agent, get_required_level,
-};
+use insitu_protocol::{End, NodeIndex, Query, Start, decode, describe_outdated_agent};
 use insitu_query::Micros;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
@@ -89,8 +87,8 @@ impl VerifiedQuery {
             let cause = describe_outdated_agent(level, query.required_level);
             return Err(Refusal::new(GapReason::Version, cause));
         }
-        if query.required_level.max(BASE_LEVEL) < get_required_level(&query.request) {
-            let cause = "this client reads `-`, `!` or `+` before punctuation as text; upgrade it, or use quotes or `not`";
+        if !query.checks_lines {
+            let cause = "this client is older than 0.3.0; upgrade it";
             return Err(Refusal::new(GapReason::Version, cause));
         }
         let mut statement = Statement::parse(&query.request)

@@ -295,7 +295,13 @@ fn check_coordinator_that_only_answers_polls(limit: Option<u64>) {
             }
         };
         let (result, ()) = join(read_answer(response), answer_polls).await;
-        assert!(result.err().unwrap().0.contains("does not end the query"));
+        assert!(
+            result
+                .err()
+                .unwrap()
+                .to_string()
+                .contains("does not end the query")
+        );
         let margin = Duration::from_secs(if limit.is_some() { 30 } else { 60 });
         assert!((timeout..timeout + margin).contains(&started.elapsed()));
     });

@@ -11,7 +11,7 @@ use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::Status;
 use insitu_model::request::{Operation, Request};
-use insitu_protocol::FEATURE_LEVEL;
+use insitu_protocol::{BASE_LEVEL, FEATURE_LEVEL};
 use insitu_query::time::SECOND;
 use insitu_transport::Incoming;
 use rand::SeedableRng;
@@ -99,7 +99,7 @@ fn query_that_needs_the_newer_level_names_the_nodes_that_lack_it() {
             let client = fleet.create_client("alice", [0]);
             let error = read_answer(client.run(request)).await.err().unwrap();
             assert!(
-                error.0.contains(&format!(
+                error.to_string().contains(&format!(
                     "node-0 (0): the agent has feature level {FEATURE_LEVEL}"
                 )),
                 "{error}"
@@ -189,8 +189,8 @@ fn golden_answers_are_still_read_rightly() {
 }
 
 #[test]
-fn resumed_export_is_truncated_if_a_node_cannot_check_its_files() {
-    for (level, expected_status) in [(FEATURE_LEVEL, Status::Complete), (1, Status::Truncated)] {
+fn resumed_export_is_complete_beside_a_node_of_the_base_level() {
+    for level in [BASE_LEVEL, FEATURE_LEVEL] {
         simulate(async {
             let mut fleet = Fleet::new(4, generate_events(4, 4, 12_000), Limits::default());
             fleet.nodes[2].feature_level = level;
@@ -199,9 +199,9 @@ fn resumed_export_is_truncated_if_a_node_cannot_check_its_files() {
             let response = fleet.create_client("alice", [0]).run(request.clone());
             tokio::time::sleep(std::time::Duration::from_secs(62)).await;
             let answer = read_answer(response).await.unwrap();
-            assert_eq!(answer.summary.status, expected_status);
+            assert_eq!(answer.summary.status, Status::Complete);
             assert_eq!(answer.summary.returned, answer.summary.count.total);
-            assert_eq!(answer.summary.count.exact, level == FEATURE_LEVEL);
+            assert!(answer.summary.count.exact);
         });
     }
 }

@@ -3,6 +3,7 @@
 use crate::causes::{run_command, write_log};
 use crate::partial_answers::RELAY_PLAN;
 use crate::support::{ALL_TIME, FLEET_START, Fixture, share_machine, start_cluster};
+use insitu_protocol::{BASE_LEVEL, FEATURE_LEVEL};
 use insitu_testkit::answer::{Answer, Status};
 use insitu_testkit::time::{MINUTE, SECOND};
 use insitu_testkit::{LocalCluster, Operation, Query, ScriptedLogs, wait_until};
@@ -311,9 +312,9 @@ fn answers_after_a_deletion_pass_the_oracle() {
 }
 
 #[test]
-fn absence_is_not_certain_through_a_coordinator_that_ignores_deleted_logs() {
+fn absence_is_not_certain_through_a_coordinator_of_any_supported_level() {
     let _machine = share_machine();
-    for (level, expected) in [(1, Status::Partial), (2, Status::Complete)] {
+    for level in [BASE_LEVEL, FEATURE_LEVEL] {
         let mut logs = ScriptedLogs::new(&["payment", "shop"]).unwrap();
         logs.write_settings("shop", &format!("simulated_feature_level = {level}"))
             .unwrap();
@@ -327,7 +328,10 @@ fn absence_is_not_certain_through_a_coordinator_that_ignores_deleted_logs() {
         assert_eq!(get_summary().status, Status::Complete);
         fs::remove_file(logs.get_log_path("payment")).unwrap();
         let summary = get_summary();
-        assert_eq!((summary.status, summary.count.certain), (expected, 0));
+        assert_eq!(
+            (summary.status, summary.count.certain),
+            (Status::Complete, 0)
+        );
     }
 }
 

@@ -1250,7 +1250,7 @@ fn export_asks_an_earlier_release_only_for_the_links_of_a_page() {
     }
     std::fs::write(
         logs.path().join("worker/insitu.toml"),
-        "simulated_feature_level = 1",
+        "simulated_feature_level = 2",
     )
     .unwrap();
     let cluster = start_cluster(logs.path());

@@ -1,10 +1,9 @@
 //! Real agents in the middle of an upgrade.
 
 use crate::partial_answers::{RELAY_PLAN, build_queries, create_logs, get_node_state, list_nodes};
-use crate::support::{ALL_TIME, Fixture, share_machine, start_cluster};
-use insitu_protocol::FEATURE_LEVEL;
-use insitu_testkit::answer::{NodeStatus, Status};
-use insitu_testkit::{Operation, Query, ScriptedLogs};
+use crate::support::{Fixture, share_machine};
+use insitu_protocol::{BASE_LEVEL, FEATURE_LEVEL};
+use insitu_testkit::answer::NodeStatus;
 
 #[test]
 fn fleet_with_two_feature_levels_answers_whole_and_names_outdated_nodes() {
@@ -39,47 +38,15 @@ fn fleet_with_two_feature_levels_answers_whole_and_names_outdated_nodes() {
 }
 
 #[test]
-fn result_is_partial_if_the_base_level_has_other_groups_or_negations() {
+fn agent_below_the_base_level_is_named_and_coordinates_nothing() {
     let _machine = share_machine();
-    let nodes = list_nodes(2);
-    let count_by = |option| {
-        Query::new(Operation::Stats { filter: "*".into() }, ALL_TIME).with_arguments(&[option])
-    };
-    for level in [1, FEATURE_LEVEL] {
-        let logs = ScriptedLogs::new(&nodes).unwrap();
-        let setting = format!("simulated_feature_level = {level}");
-        logs.write_settings("host-0", &setting).unwrap();
-        let id = ScriptedLogs::format_trace_id(1);
-        for node in &nodes {
-            let event =
-                serde_json::json!({"msg": "work", "trace_id": id, "stack": "frame ".repeat(300)});
-            crate::causes::write_log(logs.get_directory(), node, "app", [(0, event)].into_iter());
-        }
-        let cluster = start_cluster(logs.get_directory());
-        for (query, differs) in [
-            (Query::traces("{work} and not {end}", ALL_TIME), false),
-            (Query::trace(&id, ALL_TIME), false),
-            (count_by("--by=trace_id"), false),
-            (count_by("--distinct=trace_id"), false),
-            (count_by("--by=stack"), true),
-            (count_by("--distinct=stack"), true),
-            (count_by("--by=msg"), false),
-            (Query::search("work -/health", ALL_TIME), true),
-            (Query::search("work -health \"-/\"", ALL_TIME), false),
-        ] {
-            let expected = if differs && level == 1 {
-                Status::Partial
-            } else {
-                Status::Complete
-            };
-            for coordinator in ["--coordinator=host-0", "--coordinator=host-1"] {
-                let query = match query.operation.get_text().contains("-/health") {
-                    true => query.clone(),
-                    false => query.clone().with_arguments(&[coordinator]),
-                };
-                let summary = cluster.client.run_query(&query).unwrap().summary;
-                assert_eq!(summary.status, expected, "{query} at level {level}");
-            }
-        }
+    let logs = create_logs(&list_nodes(2), 10);
+    let setting = format!("simulated_feature_level = {}", BASE_LEVEL - 1);
+    logs.write_settings("host-0", &setting).unwrap();
+    let fixture = Fixture::start_scripted(&logs);
+    for query in build_queries(&[]) {
+        let answer = fixture.check_claims(&query);
+        let state = get_node_state(&answer, "host-0");
+        assert_eq!(state, (NodeStatus::Missing, Some("version")), "{query}");
     }
 }

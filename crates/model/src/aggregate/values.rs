@@ -16,8 +16,6 @@ pub struct ValueKinds {
     pub has_durations: bool,
     /// A summed value was skipped, since its commas have several readings. Only its own node knows this.
     pub has_ambiguous_numbers: bool,
-    /// A grouped or distinct value may have been shortened. Only its own node knows this.
-    pub has_long_values: bool,
 }
 
 impl AggregateSpec {
@@ -33,7 +31,6 @@ impl ValueKinds {
         self.has_numbers |= other.has_numbers;
         self.has_durations |= other.has_durations;
         self.has_ambiguous_numbers |= other.has_ambiguous_numbers;
-        self.has_long_values |= other.has_long_values;
     }
 
     /// The numbers and durations in `text`, which may be a list. A duration is in the unit of `spec.value`'s name.

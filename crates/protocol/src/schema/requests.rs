@@ -147,8 +147,7 @@ tag_struct!(Aggregate {
 tag_struct!(ValueKinds {
     1: has_numbers,
     2: has_durations;
-    has_ambiguous_numbers,
-    has_long_values
+    has_ambiguous_numbers
 });
 tag_struct!(UtcOffset {
     1: since,

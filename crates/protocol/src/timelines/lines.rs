@@ -111,7 +111,7 @@ pub struct TraceSize {
     pub last_time: Option<Micros>,
     /// By [`is_unpaired`], for any line.
     pub is_unpaired: bool,
-    /// That of the earliest line. A node below [`crate::RESUMPTION_LEVEL`] does not send it.
+    /// That of the earliest line.
     pub first_time: Option<Micros>,
 }
 tag_struct!(TraceSize {

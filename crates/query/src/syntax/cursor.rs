@@ -10,7 +10,6 @@ pub(super) struct Cursor<'a> {
     pub text: &'a str,
     pub position: usize,
     pub regex_count: usize,
-    pub has_prefix_before_punctuation: bool,
     depth: usize,
 }
 
@@ -37,7 +36,6 @@ impl<'a> Cursor<'a> {
             text,
             position: 0,
             regex_count: 0,
-            has_prefix_before_punctuation: false,
             depth: 0,
         };
         cursor.advance(0);
@@ -99,12 +97,6 @@ impl<'a> Cursor<'a> {
         let is_next = operand.is_some_and(|operand| operand.starts_with(starts_operand));
         if is_next {
             self.advance(prefix.len_utf8());
-            let punctuation: &[char] = match prefix {
-                '!' => &['$', '/'],
-                '-' => &['$', '/', '.'],
-                _ => &['$', '/', '.', '*', '~'],
-            };
-            self.has_prefix_before_punctuation |= self.get_rest().starts_with(punctuation);
         }
         is_next
     }

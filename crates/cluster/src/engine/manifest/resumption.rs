@@ -3,7 +3,7 @@
 use super::{Manifest, NodeState, build_gap, is_retention_gap};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
-use insitu_protocol::{FileLength, Loss, Losses, NodeIndex, RESUMPTION_LEVEL};
+use insitu_protocol::{FileLength, Loss, Losses, NodeIndex};
 use insitu_query::time::Window;
 use std::collections::HashMap;
 
@@ -57,8 +57,7 @@ impl Manifest {
         !matches!(
             self.session.get_request().operation,
             Operation::Context { .. }
-        ) && ((self.min_feature_level.is_some() && self.get_feature_level() < RESUMPTION_LEVEL)
-            || (0..).zip(&self.nodes).any(lacks_digest))
+        ) && (0..).zip(&self.nodes).any(lacks_digest)
     }
 
     /// Gives the lost nodes that the first coordinator has counted their ranges back, unless one of those is unknown.

@@ -12,7 +12,7 @@ use crate::resources::admission::Reservation;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::{Line, LineKey, Record};
 use insitu_model::request::Operation;
-use insitu_protocol::{NodeIndex, RESUMPTION_LEVEL};
+use insitu_protocol::NodeIndex;
 use std::collections::BTreeMap;
 
 const EVENTS_PER_PAGE: usize = 8_192;
@@ -243,11 +243,7 @@ pub(super) async fn read_all_lines(
 /// The lines of `deferred`, newest first.
 async fn load_deferred_lines(pass: &mut Pass<'_>, deferred: Vec<DeferredLine<'_>>) -> Vec<Line> {
     let evicted = deferred.iter().filter(|it| it.line.is_none());
-    let mut keys = Vec::from_iter(evicted.map(|it| it.key));
-    if !keys.is_empty() && pass.manifest.get_feature_level() < RESUMPTION_LEVEL {
-        pass.truncate_for(GapReason::Budget);
-        keys.clear();
-    }
+    let keys = Vec::from_iter(evicted.map(|it| it.key));
     let mut lines = read_all_lines(pass, keys, true).await;
     lines.extend(deferred.into_iter().filter_map(|it| Some(*it.line?)));
     lines.sort_by(|left, right| right.key.cmp(&left.key));

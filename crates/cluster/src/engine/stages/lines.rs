@@ -41,13 +41,11 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
     };
     let first = pass.scan(operator).await.output;
     accept_line_counts(pass, &first.counts);
-    if pass.session.query.checks_lines {
-        let lengths = pass.manifest.take_file_lengths();
-        if let Some(cursor) = &cursor {
-            send_preceding_lines(pass, &first.counts, cursor).await;
-        } else if !lengths.is_empty() {
-            pass.context.send(ToClient::FileLengths(lengths)).await;
-        }
+    let lengths = pass.manifest.take_file_lengths();
+    if let Some(cursor) = &cursor {
+        send_preceding_lines(pass, &first.counts, cursor).await;
+    } else if !lengths.is_empty() {
+        pass.context.send(ToClient::FileLengths(lengths)).await;
     }
     let mut pager = LinePager::new(pass, context);
     let mut is_running = match &cursor {
