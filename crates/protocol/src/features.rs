@@ -17,6 +17,8 @@ pub const FEATURE_LEVEL: FeatureLevel = 3;
 pub const CANDIDATE_LEVEL: FeatureLevel = 3;
 /// From this level on, a node keeps cursors for a follower.
 pub const CURSOR_LEVEL: FeatureLevel = 3;
+/// From this level on, a coordinator has late nodes leave out their later lines.
+pub const LATE_LINES_LEVEL: FeatureLevel = 3;
 /// That of 0.3.0, the oldest release whose agents and clients take part in a query.
 pub const BASE_LEVEL: FeatureLevel = 2;
 

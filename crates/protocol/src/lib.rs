@@ -35,7 +35,9 @@ pub use call::{
     RouteFailure, Target, Task, Update, Usage,
 };
 pub use codec::{Value, decode, encode};
-pub use features::{BASE_LEVEL, CANDIDATE_LEVEL, describe_outdated_agent, get_required_level};
+pub use features::{
+    BASE_LEVEL, CANDIDATE_LEVEL, LATE_LINES_LEVEL, describe_outdated_agent, get_required_level,
+};
 pub use features::{FEATURE_LEVEL, FeatureLevel};
 pub use frames::{Frame, FrameHeader, FrameKind, MAX_TEXT_FRAME_BYTES};
 pub use gossip::Gossip;

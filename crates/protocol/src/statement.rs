@@ -5,6 +5,7 @@ use insitu_model::causes::Analysis;
 use insitu_model::facts::FactSpec;
 use insitu_model::links::QueryFields;
 use insitu_model::request::{Operation, Request};
+use insitu_query::Micros;
 use insitu_query::filter::{Filter, Test};
 use insitu_query::pattern::Pattern;
 use insitu_query::syntax::{SyntaxError, parse_filter, parse_pattern};
@@ -217,4 +218,11 @@ pub fn describe_options(request: &Request) -> String {
     let words = (flags.iter())
         .flat_map(|(flag, values)| values.iter().map(move |value| format!("--{flag} {value}")));
     Vec::from_iter(words).join(" ")
+}
+
+/// Whether a node that `request` reaches after `late_time` must leave out its later lines. A follower's cursors would pass them.
+pub fn has_open_window(request: &Request, late_time: Micros) -> bool {
+    request.window.until > late_time
+        && request.options.follower_id.is_none()
+        && !is_administrative(&request.operation)
 }

@@ -1,12 +1,17 @@
 //! Ends a late node's share of an open window where the other nodes' ends, so that its lines do not outweigh theirs.
 
 use super::Leaf;
+use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::late_lines::LateLines;
-use insitu_model::store::Snapshot;
+use insitu_model::store::{Snapshot, SnapshotReport};
 use insitu_protocol::QueryAge;
+use insitu_protocol::statement::has_open_window;
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const OUTDATED_CALLER_DETAIL: &str = "the query reached the node late through an agent of 0.3.0, so it has the \
+    lines that were written meanwhile; upgrade all agents, or use `--until now`";
 
 impl Leaf {
     /// The bound on the difference between two clocks. `--clock-skew` can only raise it.
@@ -38,7 +43,9 @@ impl Leaf {
             Some(hash) => self.load_snapshot_state(self.get_late_lines_key(hash)),
             None => self.find_late_lines(snapshot),
         });
-        if let Some(late_lines) = late_lines {
+        if let Some(late_lines) = late_lines
+            && self.start.parameters.excludes_late_lines
+        {
             snapshot.exclude_late_lines(late_lines);
         }
     }
@@ -56,16 +63,47 @@ impl Leaf {
     }
 
     fn find_late_lines(&self, snapshot: &dyn Snapshot) -> Option<LateLines> {
-        let query_age = (self.measure_query_age()).saturating_add(self.get_resumption_delay());
-        let delay = query_age.saturating_sub(self.get_max_clock_skew());
+        let (parameters, skew) = (self.start.parameters, self.get_max_clock_skew());
+        let correction = if parameters.excludes_late_lines {
+            self.get_resumption_delay()
+        } else if has_open_window(&self.request, parameters.started.saturating_add(skew)) {
+            self.resources
+                .membership
+                .get_clock_offset()
+                .saturating_neg()
+        } else {
+            return None;
+        };
+        let query_age = self.measure_query_age().saturating_add(correction);
+        let delay = query_age.saturating_sub(skew);
         let now = self.resources.runtime.get_time();
-        (self.start.parameters.excludes_late_lines && delay > 0).then(|| LateLines {
+        (delay > 0).then(|| LateLines {
             window: Window {
                 since: now.saturating_sub(delay),
                 until: now,
             },
             listed_lengths: snapshot.list_earlier_lengths(query_age),
         })
+    }
+
+    /// Ends `report` where the late lines start. An agent of 0.3.0 on the route keeps the coordinator from checking the
+    /// query's age, so they then stay, and are a gap.
+    pub(super) fn report_late_lines(&self, report: &mut SnapshotReport) {
+        let Some(late_lines) = self.get_late_lines() else {
+            return;
+        };
+        if self.start.parameters.excludes_late_lines {
+            report.snapshot_time = report.snapshot_time.min(late_lines.window.since);
+        } else if !late_lines.listed_lengths.is_empty() {
+            report.gaps.push(Gap {
+                window: late_lines.window,
+                // A coordinator of 0.3.0 drops a `version` gap.
+                reason: GapReason::Ambiguous,
+                path: None,
+                round: None,
+                detail: Some(OUTDATED_CALLER_DETAIL.into()),
+            });
+        }
     }
 
     pub(super) fn get_late_lines(&self) -> Option<&LateLines> {

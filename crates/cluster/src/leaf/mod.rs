@@ -308,9 +308,7 @@ impl Leaf {
                 .gaps
                 .retain(|gap| gap.reason != GapReason::BeforeOldestLog);
         } else {
-            if let Some(late_lines) = self.get_late_lines() {
-                store.snapshot_time = store.snapshot_time.min(late_lines.window.since);
-            }
+            self.report_late_lines(&mut store);
             report.query_age = self.report_query_age();
             let parameters = self.start.parameters;
             let window = self.get_searched_window();

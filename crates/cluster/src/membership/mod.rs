@@ -126,6 +126,11 @@ impl Membership {
         }
     }
 
+    /// How far this node's clock is at least ahead of those of most peers.
+    pub fn get_clock_offset(&self) -> Micros {
+        self.state.lock().clocks.get_offset(self.runtime.get_time())
+    }
+
     /// The current inventory and its version.
     pub fn get_inventory(&self) -> (Arc<Inventory>, InventoryVersion) {
         let inventory = self.verifier.get_inventory();

@@ -11,8 +11,9 @@ use crate::session::{Refusal, Session, VerifiedQuery};
 use bytes::Bytes;
 use insitu_model::coverage::GapReason;
 use insitu_model::request::{Operation, Request};
+use insitu_protocol::LATE_LINES_LEVEL;
 use insitu_protocol::runtime::{run_until, run_with, to_duration, to_micros};
-use insitu_protocol::statement::{get_timeline_window, is_administrative};
+use insitu_protocol::statement::{get_timeline_window, has_open_window, is_administrative};
 use insitu_protocol::timeouts::{BLOCKED_WRITE_TIMEOUT, MAX_STALL_CREDIT};
 use insitu_protocol::{
     ClientHedge, Frame, FromClient, InventoryVersion, NodeIndex, Outgoing, Parameters, Start,
@@ -219,11 +220,8 @@ async fn start_session(
             .clamp(0, to_micros(MAX_STALL_CREDIT))
             .min(stall_timeout / 3);
     }
-    // A follower's cursors would pass the lines that a node leaves out.
-    let excludes_late_lines = request.window.until
-        > started.saturating_add(resources.config.clock_skew)
-        && request.options.follower_id.is_none()
-        && !is_administrative(&request.operation);
+    let excludes_late_lines = resources.config.feature_level >= LATE_LINES_LEVEL
+        && has_open_window(request, started.saturating_add(resources.config.clock_skew));
     let start_uptime = excludes_late_lines.then(|| resources.uptimes.get_uptime());
     let parameters = Parameters {
         coordinator: find_node(&inventory, &resources.config.node).unwrap_or(NodeIndex::MAX),

@@ -171,3 +171,18 @@ fn resumed_query_adds_no_lines_from_after_its_first_start() {
         check_answer(&fleet, &request, &answer);
     });
 }
+
+#[test]
+fn late_node_has_a_gap_under_a_coordinator_of_the_base_level() {
+    for (pause_seconds, expected) in [(0, vec![]), (5, vec![(2, GapReason::Ambiguous)])] {
+        simulate(async {
+            let mut fleet = create_fleet(1, &[0, 3 * SECOND, 0, 0]);
+            fleet.nodes[0].feature_level = insitu_protocol::BASE_LEVEL;
+            let fleet = fleet.start_agents().await;
+            let request = open_window(build_search_request("error", None));
+            let pause = Duration::from_secs(pause_seconds);
+            let answer = run_with_fault(&fleet, &request, (2, Fault::Pause), pause).await;
+            assert_eq!(answer.list_losses(), expected);
+        });
+    }
+}
