@@ -25,6 +25,9 @@ that followed an hour's pause is the second pass too. An hourly job that writes 
 A gap for every match of the old check would flag 13% (4 of each 30 minutes) of the files that were copied, or that end in later output, within a day. So a difference to the
 west needs the last line to be dated, and either UTC's offset or a file that the agent saw grow.
 
+**Cost.** Instructions per line on the first 1.5 MB of 15 sample files, by callgrind: +0.8% on average, from -0.4% to +2.8%, which is about 30 instructions in a busy log. Keeping the
+state of the repeated hour in each event's record of its time cost +1.3%, so only the review writes it now.
+
 **What is left.** A payload's time within an hour of the previous event, if its logger is not in the first 8 KiB. A file's first record, if its own time has a weak name such as
 `date` and a payload has a usual one. A date at the start of a message, or after one word, in a file without timestamps.
 

@@ -421,23 +421,13 @@ fn emit_event(
     visit: &mut impl FnMut(&Event<'_>),
 ) {
     record.canonical.finish(record.arena);
-    let mut own_time = (record.canonical.timestamp).and_then(|timestamp| clock.convert(timestamp));
-    let mut reference_time = None;
-    if let Some(converted) = own_time.filter(|(_, time)| clock.needs_review(*time)) {
-        let reviewed = review_time(record, text, clock, converted);
-        (own_time, reference_time) = (reviewed.own, reviewed.reference);
-    }
-    let canonical = &record.canonical;
-    let fields = if record.fields.is_empty() {
-        record.skeleton_fields
-    } else {
-        &record.fields
-    };
-    let layout = TimeLayout::from_fields(record.format, fields, text);
-    let (time, resolution, time_source) = clock.advance(own_time, layout);
-    if let Some(reference_time) = reference_time {
-        clock.set_reference_time(reference_time);
-    }
+    let layout = TimeLayout::from_fields(record.format, record.get_fields(), text);
+    let (time, resolution, time_source) =
+        match (record.canonical.timestamp).and_then(|timestamp| clock.convert(timestamp)) {
+            Some(own) if clock.needs_review(own.1) => review_time(record, text, clock, own, layout),
+            own => clock.advance(own, layout),
+        };
+    let (canonical, fields) = (&record.canonical, record.get_fields());
     visit(&Event {
         frame: location.frame.range.clone(),
         index_in_frame: location.index_in_frame as u32,

@@ -116,6 +116,15 @@ impl<'a> Record<'a> {
         }
     }
 
+    /// The fields of the event, whether a parser or a skeleton has created them.
+    #[inline(always)]
+    pub fn get_fields(&self) -> &[Field<'a>] {
+        match self.fields.is_empty() {
+            true => self.skeleton_fields,
+            false => &self.fields,
+        }
+    }
+
     pub fn is_full(&self) -> bool {
         self.fields.len() >= MAX_FIELD_COUNT
     }

@@ -29,6 +29,8 @@ const MICROS_PER_MINUTE: Micros = 60 * MICROS_PER_SECOND;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadState {
     previous: Option<PreviousTime>,
+    /// Of the event of `previous`.
+    first_pass: FirstPass,
     assumed_start: Option<Micros>,
     year_start: Option<YearStart>,
     /// The first timestamp is in the second pass of an hour that daylight saving repeats.
@@ -59,7 +61,6 @@ impl ReadState {
             is_date_assumed,
             is_zone_assumed: false,
             is_year_assumed: false,
-            first_pass: FirstPass::Decided,
         };
         ReadState {
             previous: assumed_start.map(create),
@@ -126,7 +127,6 @@ struct PreviousTime {
     is_date_assumed: bool,
     is_zone_assumed: bool,
     is_year_assumed: bool,
-    first_pass: FirstPass,
 }
 
 /// The order of the numbers in a date such as `03/04/05`.
@@ -153,8 +153,9 @@ pub struct Clock {
     pub(super) evidence: TimeEvidence,
     /// The file has two loggers, and both start their records with their time.
     pub(super) loggers_start_with_time: bool,
+    /// See [`TimeEvidence::get_review_distance`]. It is 0 until [`Clock::finish_review`] has cleared a [`FirstPass`].
     review_distance: u64,
-    /// For the next event: its [`PreviousTime::first_pass`], and its time in the second pass if it may be in that.
+    /// For the next event: its [`ReadState::first_pass`], and its time in the second pass if it may be in that.
     pass: (FirstPass, Option<Micros>),
 }
 
@@ -164,7 +165,10 @@ impl Clock {
         Clock {
             evidence: layout.time_evidence.clone(),
             loggers_start_with_time: layout.prevalent_names.has_second_leading_time(),
-            review_distance: layout.time_evidence.get_review_distance(),
+            review_distance: match state.first_pass {
+                FirstPass::Decided => layout.time_evidence.get_review_distance(),
+                _ => 0,
+            },
             pass: Default::default(),
             zone: format.get_zone(),
             date_order: format.date_order,
@@ -182,7 +186,6 @@ impl Clock {
     /// `timestamp` of the next event, with its time in UTC.
     #[inline]
     pub fn convert(&mut self, timestamp: Timestamp) -> Option<(Timestamp, Micros)> {
-        self.pass = Default::default();
         Some((timestamp, self.convert_to_utc(timestamp)?))
     }
 
@@ -198,12 +201,18 @@ impl Clock {
     #[inline]
     pub fn needs_review(&self, time: Micros) -> bool {
         let is_near = |previous: Micros| previous.abs_diff(time) < self.review_distance;
-        !self.state.get_time().is_some_and(is_near) || self.pass.1.is_some()
+        !self.state.get_time().is_some_and(is_near)
     }
 
-    /// The other reading of the result of [`Self::convert`], if that may be in either pass of a repeated hour.
-    pub(super) fn get_other_pass(&self) -> Option<Micros> {
-        self.pass.1
+    /// Ends the review of an event. Returns its other reading, if it may be in either pass of a repeated hour.
+    pub(super) fn finish_review(&mut self) -> Option<Micros> {
+        let (first_pass, other_time) = std::mem::take(&mut self.pass);
+        self.state.first_pass = first_pass;
+        self.review_distance = match first_pass {
+            FirstPass::Decided => self.evidence.get_review_distance(),
+            _ => 0,
+        };
+        other_time
     }
 
     /// Replaces the time that the next events inherit and are compared with.
@@ -239,7 +248,6 @@ impl Clock {
                     is_date_assumed: self.state.is_date_assumed() && timestamp.date == Date::Absent,
                     is_zone_assumed: timestamp.zone == Zone::Absent,
                     is_year_assumed: matches!(timestamp.date, Date::WithoutYear { .. }),
-                    first_pass: self.pass.0,
                 });
                 (time, resolution, TimeSource::Own)
             }
@@ -370,14 +378,14 @@ impl Clock {
             is_previous_in_second_pass: get_offset(previous.time) == get_offset(second),
             starts_in_second_pass: self.state.starts_in_second_pass,
         };
-        let Some(first_pass) = readings.choose_first(previous.first_pass) else {
+        let Some(first_pass) = readings.choose_first(self.state.first_pass) else {
             return second;
         };
         // No line is later than the file's last write, and an assumed start is no event.
         let is_undecided = matches!(first_pass, FirstPass::Undecided(_))
             && second <= self.modified + MICROS_PER_MINUTE
             && !previous.is_date_assumed;
-        self.pass = (first_pass, is_undecided.then_some(second));
+        (self.pass, self.review_distance) = ((first_pass, is_undecided.then_some(second)), 0);
         first
     }
 

@@ -10,9 +10,10 @@ use crate::fields::record::Record;
 use crate::scan::is_word_byte;
 use crate::text::header::Header;
 use crate::time::clock::Clock;
+use crate::time::layout::TimeLayout;
 use crate::time::suffix::is_civil_offset;
 use crate::time::timestamp::{Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone};
-use crate::{Field, LineFormat, Micros, Reading, Resolution, Role};
+use crate::{Field, LineFormat, Micros, Reading, Resolution, Role, TimeSource};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -162,15 +163,8 @@ fn list_other_times(fields: &[Field<'_>], names: &mut NameTable) -> Vec<OtherTim
     Vec::from_iter(fields.iter().filter_map(parse_field))
 }
 
-/// The result of [`review_time`].
-pub struct ReviewedTime {
-    /// `None` if the event has no timestamp of its own.
-    pub own: Option<(Timestamp, Micros)>,
-    /// The time that later events are compared with, if it is not the event's.
-    pub reference: Option<Micros>,
-}
-
-/// Reviews `timestamp` of `record`, which `clock` has converted to `time`, and marks `record` if it has another reading.
+/// Like [`Clock::advance`] for `timestamp` of `record`, which `clock` has converted to `time`. It reviews that first, and
+/// marks `record` if it has another reading.
 #[cold]
 #[inline(never)]
 pub fn review_time(
@@ -178,20 +172,18 @@ pub fn review_time(
     text: &[u8],
     clock: &mut Clock,
     (timestamp, time): (Timestamp, Micros),
-) -> ReviewedTime {
+    layout: Option<TimeLayout>,
+) -> (Micros, Resolution, TimeSource) {
     let fields: &[Field<'_>] = match record.fields.is_empty() {
+        // The time of an access log has its column, and a container runtime's is that of the write.
+        _ if record.format == LineFormat::Access || record.envelope.is_some() => &[],
         true => record.skeleton_fields,
         false => &record.fields,
     };
-    let mut reviewed = ReviewedTime {
-        own: Some((timestamp, time)),
-        reference: None,
-    };
-    let mut other_reading = clock.get_other_pass().map(|time| (time, None));
+    let (mut own, mut reference_time) = (Some((timestamp, time)), None);
+    let mut other_reading = clock.finish_review().map(|time| (time, None));
     let previous = clock.state.get_time();
     match fields.iter().position(|field| field.role == Role::Time) {
-        // A container runtime's time is that of the write.
-        _ if record.envelope.is_some() => {}
         Some(index) if fields[index].name.is_empty() => {
             let step = previous.map_or(0, |previous| time - previous);
             let has_level = record.canonical.level.is_some();
@@ -200,7 +192,7 @@ pub fn review_time(
                 && is_mention(text, fields[index].value, step, has_level)
             {
                 clock.has_used_context = true;
-                (reviewed.own, other_reading) = (None, None);
+                (own, other_reading) = (None, None);
             }
         }
         Some(index)
@@ -218,13 +210,13 @@ pub fn review_time(
                         .filter(|other| other.abs_diff(time) > MAX_FIELD_DISTANCE as u64);
                     other_reading = zoned_time.map(|time| (time, Some("fields.time")));
                 } else {
-                    (reviewed.own, other_reading) = (clock.convert(zoned), None);
+                    (own, other_reading) = (clock.convert(zoned), None);
                 }
             } else if let Some((other_time, is_nearer)) =
                 find_competing_time(&others, time, index == 0, clock)
             {
                 clock.has_used_context = true;
-                reviewed.reference = is_nearer.then_some(other_time);
+                reference_time = is_nearer.then_some(other_time);
                 other_reading = Some((other_time, Some("fields.time")));
             }
         }
@@ -233,7 +225,11 @@ pub fn review_time(
     if let Some((other_time, setting)) = other_reading {
         record.mark_undecided(Reading::Time(other_time), setting);
     }
-    reviewed
+    let result = clock.advance(own, layout);
+    if let Some(time) = reference_time {
+        clock.set_reference_time(time);
+    }
+    result
 }
 
 /// Whether `timestamp`, which is part of `text` and `step` after the previous event, follows a label and not a header. A
