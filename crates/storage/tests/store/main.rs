@@ -2,6 +2,7 @@
 //! direct parse of the files. `INSITU_TEST_SEED_COUNT` sets the number of random cases.
 
 mod boundaries;
+mod cursors;
 mod equivalence;
 mod far_future;
 mod file_state;

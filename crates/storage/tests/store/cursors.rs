@@ -1,0 +1,143 @@
+//! Polls of a follower return each matching line of randomly cut, rotated and compressed logs once.
+
+use crate::support::*;
+use insitu_model::coverage::GapReason;
+use insitu_model::follow::{CursorSearch, Cursors};
+use insitu_model::store::LogStore;
+use insitu_query::syntax::parse_filter;
+use insitu_query::time::{SECOND, Window, to_timestamp};
+use rand::prelude::*;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+const FILTER: &str = "level:error";
+
+/// Events with late timestamps and stack traces, and the text of those that match [`FILTER`].
+fn generate_log(random: &mut SmallRng) -> (String, Vec<String>) {
+    let (mut text, mut matches) = (String::new(), Vec::new());
+    for index in 0..*[200, 30_000].choose(random).unwrap() {
+        let delay = random.random_range(0..50) * i64::from(random.random_bool(0.1));
+        let time = to_timestamp((1_700_000_000 + index - delay) * SECOND);
+        let is_match = random.random_bool(0.1);
+        let mut event = format!(
+            "{time:.3} {} request {index} of the cart",
+            ["INFO", "ERROR"][usize::from(is_match)]
+        );
+        for frame in 0..random.random_range(0..3) {
+            event += &format!("\n\tat shop.Pay.run{frame}(Pay.java:{index})");
+        }
+        text += &format!("{event}\n");
+        matches.extend(is_match.then_some(event));
+    }
+    (text, matches)
+}
+
+#[derive(Default)]
+struct Follower {
+    cursors: Option<Cursors>,
+    /// By its first line, the last text of each event.
+    events: BTreeMap<String, String>,
+}
+
+impl Follower {
+    /// Unless the poll `is_received`, its lines and cursors are dropped.
+    fn run_poll(&mut self, store: &dyn LogStore, is_received: bool) {
+        let search = CursorSearch {
+            filter: &parse_filter(FILTER).unwrap(),
+            window: Window::ALL,
+            cursors: self.cursors.as_ref(),
+            groups: None,
+            has_missed_poll: false,
+            is_last: false,
+        };
+        let (snapshot, cursors) = (store
+            .open_snapshot(Default::default())
+            .apply_cursors(&search))
+        .unwrap();
+        let (count, keys) = find_lines(&*snapshot, FILTER, Window::ALL, usize::MAX);
+        let lines = snapshot.read_lines(&keys, 0);
+        let mut gaps = snapshot.get_report(Window::ALL).gaps;
+        gaps.retain(|gap| gap.reason != GapReason::BeforeOldestLog);
+        assert_eq!((count, gaps), (lines.len() as u64, Vec::new()));
+        if !is_received {
+            return;
+        }
+        self.cursors = Some(cursors);
+        for line in lines {
+            let text = String::from_utf8(line.content.get_text().to_vec()).unwrap();
+            let first_line = text.lines().next().unwrap().to_owned();
+            if let Some(earlier) = self.events.insert(first_line, text.clone()) {
+                assert!(text.starts_with(&(earlier + "\n")), "{text:?} is repeated");
+            }
+        }
+    }
+}
+
+/// Renames or copies `app.log` to the rotation with `number`, and may compress that.
+fn rotate_log(directory: &Path, number: usize, random: &mut SmallRng) {
+    let [live_path, path] =
+        ["app.log".into(), format!("app.log-202311{number:02}")].map(|name| directory.join(name));
+    match random.random_bool(0.5) {
+        true => fs::rename(&live_path, &path).unwrap(),
+        false => _ = fs::copy(&live_path, &path).unwrap(),
+    }
+    fs::write(live_path, "").unwrap();
+    if random.random_bool(0.5) {
+        write_log(&path.with_added_extension("gz"), &fs::read(&path).unwrap());
+        fs::remove_file(path).unwrap();
+    }
+}
+
+#[test]
+fn polls_return_each_match_once() {
+    for seed in 0..get_seed_count(6) {
+        println!("seed {seed}");
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let [logs, index] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (text, mut expected) = generate_log(random);
+        let store = match seed % 2 {
+            0 => open_scanning(logs.path()),
+            _ => open_indexed(logs.path(), create_index_config(index.path())),
+        };
+        let mut follower = Follower::default();
+        let mut cuts = Vec::from_iter((0..12).map(|_| random.random_range(0..text.len())));
+        cuts.extend([0, text.len()]);
+        cuts.sort_unstable();
+        for (number, range) in cuts.windows(2).enumerate() {
+            let file = File::options()
+                .create(true)
+                .append(true)
+                .open(logs.path().join("app.log"));
+            let mut file = file.unwrap();
+            let mut piece = &text[range[0]..range[1]];
+            // A rotation follows a whole line, which may be in the middle of a stack trace.
+            if let Some(end) = piece
+                .find('\n')
+                .filter(|_| number > 0 && random.random_bool(0.3))
+            {
+                file.write_all(&piece.as_bytes()[..=end]).unwrap();
+                rotate_log(logs.path(), number, random);
+                file = File::options()
+                    .append(true)
+                    .open(logs.path().join("app.log"))
+                    .unwrap();
+                piece = &piece[end + 1..];
+            }
+            file.write_all(piece.as_bytes()).unwrap();
+            if seed % 2 == 1 && random.random_bool(0.3) {
+                // The indexer takes the tail of an idle file at once.
+                file.set_modified(
+                    std::time::SystemTime::now() - std::time::Duration::from_secs(10),
+                )
+                .unwrap();
+                wait_until_indexed(&*store);
+            }
+            follower.run_poll(&*store, random.random_bool(0.8));
+        }
+        follower.run_poll(&*store, true);
+        expected.sort();
+        assert!(follower.events.into_values().eq(expected), "seed {seed}");
+    }
+}
