@@ -66,7 +66,7 @@ which agents still serve.
 | Cursors on the nodes, and a poll number with a list of exceptions in the request | Built. The request is constant while all nodes answer |
 
 A poll is an ordinary search of a snapshot whose earlier bytes are hidden, so it has the failover, admission and paging of any export. The client went from about
-2,950 lines to about 1,050, and the nodes gained about 1,150.
+2,950 lines to about 1,100, and the nodes gained about 1,250.
 
 - **Several attempts at one poll.** A hedge, a resumption and a restart for shared files each take their own snapshot, and the node does not learn which one the client has used.
   Keeping the last snapshot loses the lines that a resumption skips. Taking the minimum for each file fails when a file is replaced between two attempts. So the first attempt sets the cursors,
@@ -82,6 +82,9 @@ A poll is an ordinary search of a snapshot whose earlier bytes are hidden, so it
   flagging it would flag each Kubernetes node. It is a stated assumption.
 - **Replaced files.** `sed -i` and a rerun with the same banner both leave a new file whose first timestamp is not after the old one's last. Only its later events are printed, with a gap.
 - **Agents of 0.3.0** have no cursors. Keeping the counting for them would keep all its code and faults, so they are `missing` until they are upgraded, and then start like a node that was down.
+
+With an agent killed, a line appended and its log replaced, 0.3.0 ended `complete` without that line, and the cursors end `partial`. Three followers on four nodes, with late lines, rotations and 17
+kills and pauses in two runs of a minute, neither missed nor repeated any of 48,500 lines. `cursors::polls_return_each_match_once` in crates/storage/tests/store cuts, rotates and compresses logs at random.
 
 Wrong guesses: the client's check that an export returns as many lines as it has counted also runs without a resumption. It truncated each poll in which a late node applied `--limit`, so that node's
 cursors never advanced. And `touch` changes the revision in a content mark, which would have made it a replacement, so a cursor has the plain hash.

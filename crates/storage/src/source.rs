@@ -12,6 +12,8 @@ pub struct Source {
     pub format: Arc<Format>,
     /// See [`SourceConfig::has_copies`].
     pub has_copies: bool,
+    /// See [`insitu_logfiles::IdentityOptions::overwrites`].
+    pub overwrites: bool,
     /// The node's name and labels.
     node_fields: SourceFields,
     service: Option<String>,
@@ -36,6 +38,7 @@ impl Source {
         Ok(Source {
             format: Arc::new(format),
             has_copies: source.has_copies,
+            overwrites: source.identity.overwrites,
             node_fields: SourceFields {
                 node: store.node.clone(),
                 labels: store.labels.clone(),

@@ -15,7 +15,7 @@ use insitu_query::filter::{Filter, SourceFields, Target};
 use insitu_query::time::Window;
 use new_events::NewEvents;
 
-const REPLACEMENT_DETAIL: &str = "it has replaced a followed file, and may be an edit of it or a new log, so only its later events are printed; a search without --follow returns all";
+const REPLACEMENT_DETAIL: &str = "it has replaced a followed file, and may be an edit of it or a new log, so only its later events are printed; set `overwrites = true` on its source if each write is a new log";
 const ROTATION_DETAIL: &str = "it appeared between two polls, and may be a rotation of the followed path or another writer's log; use a `path:` pattern that matches both names";
 
 /// See [`FileCursor::name_verdicts`].
@@ -186,7 +186,9 @@ impl Poll<'_> {
         let Some(until) = replaced.map(|it| it.times.until).max() else {
             return Ok(None);
         };
-        if previous.is_none() && file.head.first_time >= Some(until) {
+        if previous.is_none()
+            && (file.content.source.overwrites || file.head.first_time >= Some(until))
+        {
             return Ok(None);
         }
         let window = Window {

@@ -3,7 +3,7 @@
 use crate::support::*;
 use insitu_model::coverage::GapReason;
 use insitu_model::follow::{CursorSearch, Cursors};
-use insitu_model::store::LogStore;
+use insitu_model::store::{LogStore, Snapshot};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::{SECOND, Window, to_timestamp};
 use rand::prelude::*;
@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
+use std::sync::Arc;
 
 const FILTER: &str = "level:error";
 
@@ -42,8 +43,7 @@ struct Follower {
 }
 
 impl Follower {
-    /// Unless the poll `is_received`, its lines and cursors are dropped.
-    fn run_poll(&mut self, store: &dyn LogStore, is_received: bool) {
+    fn open_poll(&self, store: &dyn LogStore) -> (Arc<dyn Snapshot>, Cursors) {
         let search = CursorSearch {
             filter: &parse_filter(FILTER).unwrap(),
             window: Window::ALL,
@@ -52,10 +52,13 @@ impl Follower {
             has_missed_poll: false,
             is_last: false,
         };
-        let (snapshot, cursors) = (store
-            .open_snapshot(Default::default())
-            .apply_cursors(&search))
-        .unwrap();
+        let snapshot = store.open_snapshot(Default::default());
+        snapshot.apply_cursors(&search).unwrap()
+    }
+
+    /// Unless the poll `is_received`, its lines and cursors are dropped.
+    fn run_poll(&mut self, store: &dyn LogStore, is_received: bool) {
+        let (snapshot, cursors) = self.open_poll(store);
         let (count, keys) = find_lines(&*snapshot, FILTER, Window::ALL, usize::MAX);
         let lines = snapshot.read_lines(&keys, 0);
         let mut gaps = snapshot.get_report(Window::ALL).gaps;
@@ -139,5 +142,28 @@ fn polls_return_each_match_once() {
         follower.run_poll(&*store, true);
         expected.sort();
         assert!(follower.events.into_values().eq(expected), "seed {seed}");
+    }
+}
+
+#[test]
+fn rewritten_log_is_new_only_if_its_source_overwrites() {
+    for (overwrites, expected) in [(false, (0, true)), (true, (1, false))] {
+        let logs = tempfile::tempdir().unwrap();
+        let mut config = create_config(logs.path(), None);
+        config.sources[0].identity.overwrites = overwrites;
+        let store = insitu_storage::open_store(config).unwrap();
+        let mut follower = Follower::default();
+        let write_run = |message| {
+            let line = format!("2023-11-14T10:00:00Z ERROR {message}\n");
+            write_log(&logs.path().join("job.log"), line.as_bytes());
+        };
+        write_run("first run");
+        follower.run_poll(&*store, true);
+        write_run("another run");
+        let snapshot = follower.open_poll(&*store).0;
+        let (count, _) = find_lines(&*snapshot, FILTER, Window::ALL, 10);
+        let gaps = snapshot.get_report(Window::ALL).gaps;
+        let has_gap = gaps.iter().any(|gap| gap.reason == GapReason::Ambiguous);
+        assert_eq!((count, has_gap), expected);
     }
 }
