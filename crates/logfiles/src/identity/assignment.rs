@@ -351,13 +351,22 @@ impl<'a> Assignment<'a> {
         let Some(id) = self.find_copied_id(index) else {
             return false;
         };
-        if let Some(&draft_index) = self.drafts_by_id.get(&id) {
-            return self.join_draft(index, draft_index, true) == Some(true);
-        }
         let (files, file) = (self.files, self.files.files[index].file);
         let is_unchanged = files.verdicts.copies[&file.fingerprint.stamp.get_file_id()]
             .0
             .has_same_write(&file.fingerprint.stamp);
+        if let Some(&draft_index) = self.drafts_by_id.get(&id) {
+            // The verdict was about the start of a file that has since outgrown its supposed source.
+            let is_longer = || {
+                files.compare_samples(index, self.drafts[draft_index].holder)
+                    == Some(Ordering::Greater)
+            };
+            if !is_unchanged && is_longer() {
+                self.check_overtaken_source(index);
+                return false;
+            }
+            return self.join_draft(index, draft_index, true) == Some(true);
+        }
         let is_original = |orphan: &&Orphan<'_>| {
             let old = &orphan.identity.fingerprint;
             orphan.identity.id == id

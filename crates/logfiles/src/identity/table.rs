@@ -274,6 +274,11 @@ impl<'a, 'b> Pair<'a, 'b> {
                         .origin
                         .is_none_or(|it| it == other.location.stream)
                 });
+        // No logger writes `incident.log.gz` or `incident.log.bak`, unless it has written `incident.log`.
+        let is_saved_archive = is_new
+            && later.location.rank == NameRank::Renamed
+            && !later.location.has_live_file
+            && self.length_order.is_eq();
         // The rotations of another live log come from that log.
         let may_be_manual = later.location.rank >= NameRank::Renamed || is_archived;
         (dates.is_dated
@@ -281,6 +286,7 @@ impl<'a, 'b> Pair<'a, 'b> {
                 || is_archived
                 || self.files.is_observed()))
             || (is_archived && (self.files.is_observed() || is_new))
+            || is_saved_archive
             || (may_be_manual
                 && (self.has_preserved_time() || self.is_written_at_once(earlier, later)))
     }

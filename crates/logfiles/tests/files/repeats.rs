@@ -332,3 +332,23 @@ fn log_is_no_copy_of_a_banner_that_is_truncated_after_a_listing() {
     logs.write("job.log", "");
     assert_eq!(describe_ages(&logs, &catalog), "new");
 }
+
+#[test]
+fn undated_archive_under_a_new_name_is_flagged() {
+    let (logs, catalog) = list_old_log("job.log");
+    logs.write("incident.log.gz", compress_gzip(OUTPUT));
+    assert_eq!(describe_count(&catalog), "2?");
+}
+
+#[test]
+fn copy_that_outgrows_its_supposed_source_does_not_hide_it() {
+    let logs = LogDirectory::new();
+    write_old_file(&logs, "job.log", OUTPUT);
+    let catalog = logs.open_catalog();
+    let ids = list_settled_ids(&logs, &catalog);
+    logs.write("job.log.1", OUTPUT);
+    assert_eq!(list_ids(&catalog), ids);
+    logs.append("job.log.1", "done\n");
+    assert_eq!(describe_count(&catalog), "2?");
+    assert_eq!(list_ids(&catalog).last(), ids.last());
+}
