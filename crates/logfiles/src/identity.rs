@@ -2,7 +2,7 @@
 //!
 //! Only files of which one starts with all the content of the other are compared. The decision table of docs/files.md
 //! has the rules: rows 1 to 3 are in `succession`, and rows 4 to 10 in `table`. They see a file as a `candidate` with a
-//! `location`. `assignment` applies them to a listing, and `update` records the result. A verdict is stored, and holds
+//! `location`. `assignment` applies them to a listing, and `update` and `verdicts` record the result. A verdict is stored, and holds
 //! until the files diverge. `groups` passes access groups between such files, whatever the verdict is.
 
 mod absent;
@@ -14,6 +14,7 @@ mod location;
 mod succession;
 mod table;
 mod update;
+mod verdicts;
 
 pub(crate) use absent::AbsentIdentities;
 pub(crate) use candidate::{SourceRules, has_dated_head};

@@ -107,3 +107,53 @@ impl StoredState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Catalog, SourcePaths};
+    use std::fs::{self, File};
+    use std::time::{Duration, UNIX_EPOCH};
+
+    #[test]
+    fn state_of_0_3_0_keeps_its_ids_and_has_its_pairs_compared_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let [logs, cache_directory] = ["logs", "cache"].map(|name| directory.path().join(name));
+        fs::create_dir(&logs).unwrap();
+        let list_files = || {
+            let paths = vec![SourcePaths::Directory(logs.clone())];
+            let listing = Catalog::new(paths, Some(cache_directory.clone()))
+                .unwrap()
+                .list();
+            let files = listing.streams.iter().flat_map(|it| &it.generations);
+            (
+                BTreeSet::from_iter(files.map(|file| file.id)),
+                listing.repetitions.len(),
+            )
+        };
+        for (name, seconds) in [("a.log.1", 100), ("a.log.2", 200)] {
+            fs::write(logs.join(name), "job failed\n").unwrap();
+            let file = File::open(logs.join(name)).unwrap();
+            file.set_modified(UNIX_EPOCH + Duration::from_secs(seconds))
+                .unwrap();
+        }
+        list_files();
+        fs::write(logs.join("b.log"), "started\n").unwrap();
+        list_files();
+        // Only the state knows the ID of a renamed file.
+        fs::rename(logs.join("b.log"), logs.join("c.log")).unwrap();
+        let expected = list_files();
+        assert_eq!((expected.0.len(), expected.1), (3, 1));
+        let cache = Cache::open(Some(cache_directory.clone()), None);
+        let stored = StoredState::load(&cache).unwrap();
+        let fields = (
+            stored.state,
+            stored.group_history,
+            stored.olddirs,
+            stored.path_hashes,
+            stored.absent_identities,
+        );
+        cache.write_state(&postcard::to_vec(&fields).unwrap());
+        assert_eq!(list_files(), expected);
+    }
+}

@@ -185,7 +185,13 @@ impl GroupHistory {
 
     /// Whether [`GroupHistory::add_doubts`] would change nothing.
     pub fn has_doubts(&self, id: u64, groups: &GroupSet, is_distinct: bool) -> bool {
-        groups.is_subset(&self.list_doubts(id, !is_distinct))
+        self.doubts.get(&id).is_some_and(|doubts| {
+            let has_group = |name| {
+                doubts.ambiguous.0.contains(name)
+                    || (is_distinct && doubts.distinct.0.contains(name))
+            };
+            groups.0.iter().all(has_group)
+        })
     }
 
     pub fn add_doubts(&mut self, id: u64, groups: &GroupSet, is_distinct: bool) {

@@ -11,8 +11,6 @@ use foldhash::{HashMap, HashSet};
 use std::borrow::Cow;
 use std::cmp::{Ordering, Reverse};
 
-/// Text that more files than these start with recurs. Such a file is compared only within its stream and with `olddir`s.
-const MAX_ALIKE_COUNT: usize = 32;
 /// One ambiguous pair flags a generation. The others only matter once that one has diverged.
 const MAX_PAIRS_PER_GENERATION: usize = 8;
 
@@ -179,7 +177,7 @@ impl<'a> Assignment<'a> {
     /// A copy is never longer than its source, unless the source has grown since it was examined.
     fn check_overtaken_source(&self, index: usize) {
         let files = self.files;
-        for live in self.list_comparable(index) {
+        for live in files.list_comparable(index) {
             if files.files[live].file.member.rank == NameRank::Live
                 && files
                     .get_location(index)
@@ -238,7 +236,7 @@ impl<'a> Assignment<'a> {
             .enumerate()
             .filter(|it| !self.is_claimed(it.1))
         {
-            let mut indexes = files.list_alike(&orphan.identity.fingerprint.head);
+            let mut indexes = Vec::from_iter(files.list_alike(&orphan.identity.fingerprint.head));
             indexes.retain(|&index| self.may_choose(orphan, index));
             indexes.sort_by_cached_key(|&it| {
                 (
@@ -428,35 +426,6 @@ impl<'a> Assignment<'a> {
         Some(true)
     }
 
-    /// The other files that may start the one at `index`, or start with it.
-    fn list_comparable(&self, index: usize) -> Vec<usize> {
-        let (files, file) = (self.files, &self.files.files[index]);
-        let mut indexes = files.list_alike(&file.file.fingerprint.head);
-        if indexes.len() > MAX_ALIKE_COUNT {
-            let is_in_olddir = !files.get_location(index).has_live_file;
-            let olddir_files = files.list_olddir_files(index);
-            indexes.retain(|&other_index| {
-                let other = &files.files[other_index];
-                other.key.0 == file.key.0
-                    || match is_in_olddir {
-                        true => {
-                            other.file.member.rank >= NameRank::Renamed
-                                && other.stream.get_name() == file.stream.get_name()
-                        }
-                        false => olddir_files.binary_search(&other_index).is_ok(),
-                    }
-            });
-        }
-        indexes.retain(|&it| {
-            it != index
-                && files.files[it]
-                    .file
-                    .fingerprint
-                    .starts_like(file.file.fingerprint)
-        });
-        indexes
-    }
-
     /// The row and the verdict for the file at `index` and each one that has a generation, best row first.
     fn list_verdicts(&self, index: usize, review: Review) -> Vec<(u8, Verdict, usize)> {
         let files = self.files;
@@ -520,7 +489,8 @@ impl<'a> Assignment<'a> {
             })
         };
         let mut verdicts = Vec::from_iter(
-            self.list_comparable(index)
+            files
+                .list_comparable(index)
                 .into_iter()
                 .filter_map(compare_with),
         );

@@ -6,18 +6,25 @@ use crate::comparison::{Comparer, ObservedFile};
 use crate::config::{CatalogSource, IdentityOptions};
 use crate::discovery::StreamFiles;
 use crate::fingerprint::Fingerprint;
-use crate::mark::MARK_LENGTH;
+use crate::mark::{ContentMark, MARK_LENGTH};
+use crate::names::NameRank;
 use crate::stamp::{SECOND_NANOS, Stamp};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use insitu_formats::{EventReader, Format, FormatConfig, FormatError, ReadState, TimeSource};
 use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::ffi::OsStr;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::LazyLock;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The margin of a comparison with a birth time, in nanoseconds.
 pub(super) const TOLERANCE: i64 = 2 * SECOND_NANOS;
+/// Text that more streams than these start with recurs. Such a file is compared only within its stream, with `olddir`s, and
+/// with some equal files.
+const MAX_ALIKE_STREAM_COUNT: usize = 32;
+const MAX_EQUAL_FILE_COUNT: usize = 8;
+const BLOCK_LENGTH: usize = 256;
 
 /// A source, as far as it decides the identity of its files.
 pub(crate) struct SourceRules {
@@ -84,6 +91,8 @@ pub(super) struct Candidate<'a> {
     pub identity: Option<&'a Identity>,
     location: OnceCell<Box<Location<'a>>>,
     timestamps: OnceCell<Vec<(u64, i64)>>,
+    /// Of the content up to each multiple of `BLOCK_LENGTH` in its prefix.
+    block_hashes: OnceCell<Vec<u64>>,
 }
 
 impl<'a> Candidate<'a> {
@@ -100,6 +109,7 @@ impl<'a> Candidate<'a> {
             identity,
             location: OnceCell::new(),
             timestamps: OnceCell::new(),
+            block_hashes: OnceCell::new(),
         }
     }
 
@@ -117,8 +127,25 @@ pub(super) struct Candidates<'a> {
     /// The time since the previous listing in nanoseconds, if the agent has run throughout.
     pub listing_interval: Option<i64>,
     by_head: OnceCell<HeadIndex>,
-    /// By name, the files of the streams that never had a live file.
-    olddir_files: OnceCell<HashMap<&'a OsStr, Vec<usize>>>,
+    by_key: OnceCell<HashMap<FileKey<'a>, Vec<usize>>>,
+}
+
+/// Finds the few files that one with recurring text is compared with.
+#[derive(PartialEq, Eq, Hash)]
+enum FileKey<'a> {
+    /// Each with the name of the stream.
+    Live(&'a OsStr),
+    InOlddir(&'a OsStr),
+    Content(Option<u64>, Option<ContentMark>),
+}
+
+impl<'a> FileKey<'a> {
+    fn for_content(file: &Fingerprint) -> FileKey<'a> {
+        FileKey::Content(
+            file.prefix_hash,
+            file.get_end_mark().filter(|_| file.prefix_hash.is_none()),
+        )
+    }
 }
 
 /// The files in the order of their heads, each with the position of the nearest earlier one whose head starts its own.
@@ -139,7 +166,7 @@ impl<'a> Candidates<'a> {
             sources,
             listing_interval,
             by_head: OnceCell::new(),
-            olddir_files: OnceCell::new(),
+            by_key: OnceCell::new(),
         }
     }
 
@@ -218,7 +245,7 @@ impl<'a> Candidates<'a> {
     }
 
     /// The files whose head starts `head`, or starts with it.
-    pub fn list_alike(&self, head: &[u8]) -> Vec<usize> {
+    pub fn list_alike(&self, head: &[u8]) -> impl Iterator<Item = usize> {
         let get_head = |index: usize| &*self.files[index].file.fingerprint.head;
         let sorted = self.by_head.get_or_init(|| {
             let mut sorted = Vec::from_iter((0..self.files.len()).map(|index| (index, None)));
@@ -233,10 +260,8 @@ impl<'a> Candidates<'a> {
         let start = sorted.partition_point(|it| get_head(it.0) < head);
         let longer_count = sorted[start..].partition_point(|it| get_head(it.0).starts_with(head));
         let shorter = std::iter::successors(start.checked_sub(1), |&it| sorted[it].1)
-            .skip_while(|&it| !head.starts_with(get_head(sorted[it].0)));
-        (shorter.chain(start..start + longer_count))
-            .map(|position| sorted[position].0)
-            .collect()
+            .skip_while(move |&it| !head.starts_with(get_head(sorted[it].0)));
+        (shorter.chain(start..start + longer_count)).map(|position| sorted[position].0)
     }
 
     /// The files of the stream of the file at `index`.
@@ -246,20 +271,74 @@ impl<'a> Candidates<'a> {
         find_start(stream_index)..find_start(stream_index + 1)
     }
 
-    /// The files that may be in an `olddir` elsewhere of a log with the name of the stream of the file at `index`.
-    pub fn list_olddir_files(&self, index: usize) -> &[usize] {
-        let by_name = self.olddir_files.get_or_init(|| {
-            let mut by_name: HashMap<_, Vec<_>> = HashMap::default();
-            for (index, Candidate { stream, .. }) in self.files.iter().enumerate() {
-                if !self.verdicts.live_streams.contains(stream.get_key()) {
-                    by_name.entry(stream.get_name()).or_default().push(index);
-                }
+    /// The other files that may start the one at `index`, or start with it.
+    pub fn list_comparable(&self, index: usize) -> Vec<usize> {
+        let content = self.files[index].file.fingerprint;
+        let mut streams = HashSet::default();
+        let is_few = |other: &usize| {
+            streams.insert(self.files[*other].key.0);
+            streams.len() <= MAX_ALIKE_STREAM_COUNT
+        };
+        let mut indexes = Vec::from_iter(self.list_alike(&content.head).take_while(is_few));
+        if streams.len() > MAX_ALIKE_STREAM_COUNT {
+            let index_by_key = self.by_key.get_or_init(|| self.index_keys());
+            let get_files = |key| index_by_key.get(&key).into_iter().flatten().copied();
+            let name = self.files[index].stream.get_name();
+            let relatives = match self.get_location(index).has_live_file {
+                true => FileKey::InOlddir(name),
+                false => FileKey::Live(name),
+            };
+            let equal_files = get_files(FileKey::for_content(content)).take(MAX_EQUAL_FILE_COUNT);
+            indexes = self
+                .list_stream_files(index)
+                .chain(get_files(relatives))
+                .chain(equal_files)
+                .collect();
+            indexes.sort_unstable();
+            indexes.dedup();
+        }
+        indexes.retain(|&it| it != index && self.files[it].file.fingerprint.starts_like(content));
+        indexes
+    }
+
+    fn index_keys(&self) -> HashMap<FileKey<'a>, Vec<usize>> {
+        let mut by_key: HashMap<_, Vec<_>> = HashMap::default();
+        for (index, Candidate { stream, file, .. }) in self.files.iter().enumerate() {
+            let name_key = match self.verdicts.live_streams.contains(stream.get_key()) {
+                true => (file.member.rank >= NameRank::Renamed)
+                    .then(|| FileKey::Live(stream.get_name())),
+                false => Some(FileKey::InOlddir(stream.get_name())),
+            };
+            for key in name_key
+                .into_iter()
+                .chain([FileKey::for_content(file.fingerprint)])
+            {
+                by_key.entry(key).or_default().push(index);
             }
-            by_name
+        }
+        by_key
+    }
+
+    /// Whether the files can be prefixes of each other, by one read of each. That saves a read for each pair of many logs
+    /// with one long banner.
+    pub fn have_equal_blocks(&self, first: usize, second: usize) -> bool {
+        let [own, other] = [first, second].map(|index| {
+            let Candidate {
+                file, block_hashes, ..
+            } = &self.files[index];
+            block_hashes.get_or_init(|| {
+                let add_block = |hash: &mut u64, block| {
+                    *hash = xxh3_64_with_seed(block, *hash);
+                    Some(*hash)
+                };
+                self.comparer
+                    .read_prefix(*file)
+                    .chunks_exact(BLOCK_LENGTH)
+                    .scan(0, add_block)
+                    .collect()
+            })
         });
-        by_name
-            .get(self.files[index].stream.get_name())
-            .map_or(&[], Vec::as_slice)
+        (own.len().min(other.len()).checked_sub(1)).is_none_or(|last| own[last] == other[last])
     }
 
     /// The rotations in the stream of the file at `index`.

@@ -1,34 +1,63 @@
 //! Gives a new generation the access groups of each earlier content that it starts, extends or replaces.
 
-use super::Identity;
-use super::assignment::Assignment;
+use super::assignment::{Assignment, Draft};
 use super::ids::hash_start;
-use crate::access::{GroupHistory, PathGroups};
+use super::{Identity, has_dated_head};
+use crate::access::{GroupHistory, GroupSet, PathGroups};
 use crate::fingerprint::find_timed_line_end;
 use foldhash::HashMap;
-use std::sync::Arc;
 
-/// `ids` is by draft. `unlisted` has the known generations that no file of the listing holds.
-pub(super) fn inherit_groups(
-    history: &mut Arc<GroupHistory>,
-    assignment: &Assignment<'_>,
-    ids: &[u64],
-    unlisted: &[&Identity],
-    get_path_groups: &dyn Fn(usize) -> PathGroups,
-) {
-    let files = assignment.files;
-    let mut compared = Vec::from_iter(
-        assignment
-            .list_drafts()
-            .filter(|(_, draft)| draft.is_compared),
-    );
-    if compared.is_empty() {
-        return;
+pub(super) struct GroupInheritance<'a, 'b> {
+    pub history: &'a mut GroupHistory,
+    pub assignment: &'a Assignment<'b>,
+    /// By draft.
+    pub ids: &'a [u64],
+    /// By file.
+    pub get_path_groups: &'a dyn Fn(usize) -> PathGroups,
+}
+
+impl GroupInheritance<'_, '_> {
+    /// `unlisted` has the known generations that no file of the listing holds.
+    pub fn inherit_groups(&mut self, unlisted: &[&Identity]) {
+        let (assignment, files) = (self.assignment, self.assignment.files);
+        let mut compared = Vec::from_iter(assignment.list_drafts().filter(|it| it.1.is_compared));
+        compared.sort_by_key(|(_, draft)| self.get_arrival_time(draft));
+        let mut source_groups = vec![None; files.files.len()];
+        for &(draft_index, draft) in &compared {
+            self.record_origin(draft.holder, self.ids[draft_index]);
+            if let Some(copied_id) = assignment.find_copied_id(draft.holder) {
+                let groups = self.history.list_recorded_groups(copied_id);
+                self.history
+                    .add_doubts(self.ids[draft_index], &groups, false);
+            }
+            self.inherit_from_listed(draft_index, &mut source_groups);
+        }
+        let new_drafts = compared.iter().filter(|it| it.1.predecessor.is_none());
+        let new_files =
+            new_drafts.map(|(draft_index, draft)| (&files.files[draft.holder], *draft_index));
+        let by_path = HashMap::from_iter(
+            new_files
+                .clone()
+                .map(|(it, index)| (it.file.member.real_path.as_os_str(), index)),
+        );
+        let by_inode =
+            HashMap::from_iter(new_files.map(|(it, index)| (it.get_stamp().inode, index)));
+        for old in unlisted {
+            if !self.history.is_in_named_group(old.id) {
+                continue;
+            }
+            self.pass_to_alike_files(old);
+            let same_file = (by_inode.get(&old.fingerprint.stamp.inode))
+                .filter(|&&it| files.has_key_of(assignment.drafts[it].holder, old));
+            if let Some(&draft_index) = same_file.or(by_path.get(&*old.real_path)) {
+                self.pass_to_replacement(old, draft_index);
+            }
+        }
     }
-    let history = Arc::make_mut(history);
-    // When the content came to its first file. The agent has seen a new generation's file without it.
-    let get_arrival_time = |draft_index: usize| {
-        let draft = &assignment.drafts[draft_index];
+
+    /// When the content came to its first file. A running agent has seen a new generation's file without it.
+    fn get_arrival_time(&self, draft: &Draft<'_>) -> i64 {
+        let files = self.assignment.files;
         let stamp = files.files[draft.holder].get_stamp();
         let born = stamp.born.unwrap_or(stamp.changed);
         match &draft.predecessor {
@@ -38,124 +67,112 @@ pub(super) fn inherit_groups(
             None if files.is_observed() => born.max(stamp.modified),
             _ => born,
         }
-    };
-    compared.sort_by_key(|&(draft_index, _)| get_arrival_time(draft_index));
-    let mut by_holder = HashMap::default();
-    for &(draft_index, draft) in &compared {
-        let (file, id) = (&files.files[draft.holder], ids[draft_index]);
-        by_holder.insert(draft.holder, draft_index);
-        record_origin(
-            history,
-            assignment,
-            draft.holder,
-            id,
-            &get_path_groups(draft.holder),
-        );
-        if let Some(copied_id) = assignment.find_copied_id(draft.holder) {
-            history.add_doubts(id, &history.list_recorded_groups(copied_id), false);
-        }
+    }
+
+    /// Passes groups between the draft and each listed file that starts like it. `source_groups` caches those of each file.
+    fn inherit_from_listed(&mut self, draft_index: usize, source_groups: &mut [Option<GroupSet>]) {
+        let (assignment, files) = (self.assignment, self.assignment.files);
+        let draft = &assignment.drafts[draft_index];
+        let (file, arrival_time) = (&files.files[draft.holder], self.get_arrival_time(draft));
+        let own_groups = (self.get_path_groups)(draft.holder).get_named_groups();
         for other in files.list_alike(&file.file.fingerprint.head) {
             let Some(other_index) = assignment.draft_indexes[other].filter(|&it| it != draft_index)
             else {
                 continue;
             };
             let other_draft = &assignment.drafts[other_index];
-            let first_write_time = other_draft
-                .predecessor
-                .as_deref()
+            let first_write_time = (other_draft.predecessor.as_deref())
                 .map_or(i64::MAX, Identity::get_first_write_time);
             let is_earlier = files.files[other]
                 .get_stamp()
                 .get_start_time()
                 .min(first_write_time)
-                <= get_arrival_time(draft_index);
+                <= arrival_time;
             // A source that is found later, as after a change of permissions, was complete before its copy.
             let is_later = !other_draft.is_compared
-                && file.get_stamp().modified <= get_arrival_time(other_index);
+                && file.get_stamp().modified <= self.get_arrival_time(other_draft);
             let is_distinct = !draft.ambiguous.contains(&other_index)
                 && !other_draft.ambiguous.contains(&draft_index);
-            for (applies, source, source_id, target_id) in [
-                (is_earlier, other, ids[other_index], id),
-                (is_later, draft.holder, id, ids[other_index]),
+            for (applies, source, source_index, target_index) in [
+                (is_earlier, other, other_index, draft_index),
+                (is_later, draft.holder, draft_index, other_index),
             ] {
-                let groups = applies
-                    .then(|| history.list_possible_groups(source_id, &get_path_groups(source)));
-                if let Some(groups) =
-                    groups.filter(|it| !history.has_doubts(target_id, it, is_distinct))
+                if !applies {
+                    continue;
+                }
+                let groups = source_groups[source].get_or_insert_with(|| {
+                    (self.history).list_possible_groups(
+                        self.ids[source_index],
+                        &(self.get_path_groups)(source),
+                    )
+                });
+                if !(groups.is_empty()
+                    || (target_index == draft_index && groups.is_subset(&own_groups)))
+                    && !self
+                        .history
+                        .has_doubts(self.ids[target_index], groups, is_distinct)
+                    && files.have_equal_blocks(draft.holder, other)
                     && files.compare_samples(draft.holder, other).is_some()
                 {
-                    history.add_doubts(target_id, &groups, is_distinct);
+                    self.history
+                        .add_doubts(self.ids[target_index], groups, is_distinct);
+                    source_groups[assignment.drafts[target_index].holder] = None;
                 }
             }
         }
     }
-    let is_new = |&(_, draft): &(usize, &super::assignment::Draft<'_>)| draft.predecessor.is_none();
-    let new_drafts = compared.iter().copied().filter(is_new);
-    let by_path = HashMap::from_iter(new_drafts.clone().map(|(_, it)| {
-        (
-            files.files[it.holder].file.member.real_path.as_os_str(),
-            it.holder,
-        )
-    }));
-    let by_inode = HashMap::from_iter(
-        new_drafts.map(|(_, it)| (files.files[it.holder].get_stamp().inode, it.holder)),
-    );
-    for old in unlisted
-        .iter()
-        .filter(|old| history.is_in_named_group(old.id))
-        .collect::<Vec<_>>()
-    {
-        let groups = history.list_recorded_groups(old.id);
+
+    /// Passes the groups of `old` to the later files that start it, or start with it.
+    fn pass_to_alike_files(&mut self, old: &Identity) {
+        let (assignment, files) = (self.assignment, self.assignment.files);
+        let groups = self.history.list_recorded_groups(old.id);
         for index in files.list_alike(&old.fingerprint.head) {
             let file = files.files[index].file;
-            let is_shorter = old
-                .fingerprint
-                .get_end_mark()
+            let is_shorter = (old.fingerprint.get_end_mark())
                 .is_none_or(|end| file.get_end_offset() < end.offset);
-            if let Some(&draft_index) = by_holder.get(&index)
-                && old.get_first_write_time() <= get_arrival_time(draft_index)
-                && ((is_shorter && old.fingerprint.starts_like(file.fingerprint))
-                    || files.comparer.may_continue(file, &old.fingerprint))
+            if let Some(draft_index) = assignment.draft_indexes[index]
+                && let draft = &assignment.drafts[draft_index]
+                && draft.is_compared
+                && old.get_first_write_time() <= self.get_arrival_time(draft)
+                && old.fingerprint.starts_like(file.fingerprint)
+                && (is_shorter || files.comparer.may_continue(file, &old.fingerprint))
             {
-                history.add_doubts(ids[draft_index], &groups, true);
-            }
-        }
-        let same_file = by_inode
-            .get(&old.fingerprint.stamp.inode)
-            .filter(|&&index| files.has_key_of(index, old));
-        if let Some(&index) = same_file.or(by_path.get(&*old.real_path)) {
-            let (id, head) = (
-                ids[by_holder[&index]],
-                &files.files[index].file.fingerprint.head,
-            );
-            let length = (old.fingerprint.head.iter().zip(&**head))
-                .take_while(|(a, b)| a == b)
-                .count();
-            // An edit keeps the first timestamp. Any other text may be an edit, or the log of that path's own source.
-            match find_timed_line_end(&head[..length]).is_some()
-                && super::has_dated_head(&old.fingerprint)
-            {
-                true => history.inherit_groups(id, old.id),
-                false if head[..length].contains(&b'\n') => history.add_doubts(id, &groups, true),
-                false => history.add_doubts(id, &history.list_named_groups(old.id), true),
+                self.history
+                    .add_doubts(self.ids[draft_index], &groups, true);
             }
         }
     }
-}
 
-/// Earlier releases recorded no groups, but the ID that they gave a rotation shows the stream in which they first saw it.
-fn record_origin(
-    history: &mut GroupHistory,
-    assignment: &Assignment<'_>,
-    index: usize,
-    id: u64,
-    groups: &PathGroups,
-) {
-    let file = assignment.files.files[index].file;
-    if let Some(parent_path) = &file.member.parent_stream
-        && !history.has_generation(id)
-        && id == hash_start(parent_path, file.fingerprint)
-    {
-        history.record_rotation(id, groups);
+    /// The draft has the inode or the path of `old`. An edit keeps the first timestamp. Any other text may be an edit too,
+    /// or the log of that path's own source.
+    fn pass_to_replacement(&mut self, old: &Identity, draft_index: usize) {
+        let (assignment, id) = (self.assignment, self.ids[draft_index]);
+        let head = &assignment.files.files[assignment.drafts[draft_index].holder]
+            .file
+            .fingerprint
+            .head;
+        let length = (old.fingerprint.head.iter().zip(&**head))
+            .take_while(|(a, b)| a == b)
+            .count();
+        if find_timed_line_end(&head[..length]).is_some() && has_dated_head(&old.fingerprint) {
+            return self.history.inherit_groups(id, old.id);
+        }
+        let groups = match head[..length].contains(&b'\n') {
+            true => self.history.list_recorded_groups(old.id),
+            false => self.history.list_named_groups(old.id),
+        };
+        self.history.add_doubts(id, &groups, true);
+    }
+
+    /// Earlier releases recorded no groups, but the ID that they gave a rotation shows the stream in which they first saw it.
+    fn record_origin(&mut self, index: usize, id: u64) {
+        let file = self.assignment.files.files[index].file;
+        if let Some(parent_path) = &file.member.parent_stream
+            && !self.history.has_generation(id)
+            && id == hash_start(parent_path, file.fingerprint)
+        {
+            self.history
+                .record_rotation(id, &(self.get_path_groups)(index));
+        }
     }
 }

@@ -352,3 +352,27 @@ fn copy_that_outgrows_its_supposed_source_does_not_hide_it() {
     assert_eq!(describe_count(&catalog), "2?");
     assert_eq!(list_ids(&catalog).last(), ids.last());
 }
+
+#[test]
+fn copy_is_flagged_among_many_logs_with_its_banner() {
+    for (stream_count, rotation_count) in [(40, 1), (1, 40)] {
+        let logs = LogDirectory::new();
+        for index in 0..stream_count * rotation_count {
+            let text =
+                "option = default value\n".repeat(80) + &generate_lines(index * 5..index * 5 + 5);
+            write_old_file(
+                &logs,
+                &format!(
+                    "{}x/a.log.{}",
+                    index % stream_count,
+                    1 + index / stream_count
+                ),
+                text,
+            );
+        }
+        let catalog = logs.open_catalog();
+        assert_eq!(describe_count(&catalog), "40");
+        logs.copy("0x/a.log.1", "incident.log");
+        assert_eq!(describe_count(&catalog), "41?");
+    }
+}
