@@ -6,7 +6,7 @@ use super::table::{Pair, Side, Verdict};
 use super::{AbsentIdentities, Identity};
 use crate::access::GroupSet;
 use crate::names::NameRank;
-use crate::stamp::Stamp;
+use crate::stamp::{SECOND_NANOS, Stamp};
 use foldhash::{HashMap, HashSet};
 use std::borrow::Cow;
 use std::cmp::{Ordering, Reverse};
@@ -123,9 +123,40 @@ impl<'a> Assignment<'a> {
 
     /// The ID of the generation of which the file was a further one in the previous listing.
     pub fn find_copied_id(&self, index: usize) -> Option<u64> {
-        let stamp = self.files.files[index].get_stamp();
-        let (recorded, id) = self.files.verdicts.copies.get(&stamp.get_file_id())?;
-        (!recorded.is_recreated_as(stamp)).then_some(*id)
+        self.find_copy_record(index).map(|record| record.1)
+    }
+
+    /// That of the file itself, or of the plain file whose exact modification time this new archive has.
+    fn find_copy_record(&self, index: usize) -> Option<&'a (Stamp, u64)> {
+        let (file, copies) = (&self.files.files[index], &self.files.verdicts.copies);
+        let stamp = file.get_stamp();
+        let own =
+            (copies.get(&stamp.get_file_id())).filter(|record| !record.0.is_recreated_as(stamp));
+        let is_new_archive = file.identity.is_none()
+            && file.file.fingerprint.compression.is_some()
+            && stamp.born > Some(stamp.modified)
+            && stamp.modified % SECOND_NANOS != 0;
+        let find_source = || {
+            let mut sources = copies
+                .values()
+                .filter(|record| record.0.modified == stamp.modified);
+            // Two logs that are rotated together can be copied within one clock tick.
+            sources.find(|record| {
+                let is_holder = |other: usize| {
+                    self.files.files[other]
+                        .identity
+                        .is_some_and(|it| it.id == record.1)
+                };
+                let is_related = |other| {
+                    self.files
+                        .get_location(index)
+                        .is_related(self.files.get_location(other))
+                };
+                (self.files.list_alike(&file.file.fingerprint.head))
+                    .any(|other| is_holder(other) && is_related(other))
+            })
+        };
+        own.or_else(|| is_new_archive.then(find_source).flatten())
     }
 
     pub fn is_claimed(&self, orphan: &Orphan<'_>) -> bool {
@@ -303,12 +334,8 @@ impl<'a> Assignment<'a> {
                 orphan.loss == Loss::Removed
                     && self.files.verdicts.ambiguous_pairs.contains(&(own.id, id))
             }
-            None => (self.find_copied_id(index)).is_none_or(|copied_id| {
-                copied_id == id
-                    || !self.files.verdicts.copies[&stamp.get_file_id()]
-                        .0
-                        .has_same_write(stamp)
-            }),
+            None => (self.find_copy_record(index))
+                .is_none_or(|record| record.1 == id || record.0.modified != stamp.modified),
         }
     }
 
@@ -346,13 +373,11 @@ impl<'a> Assignment<'a> {
 
     /// Follows the stored verdict that the file is a further one of a generation, unless they have diverged.
     fn keep_copy(&mut self, index: usize) -> bool {
-        let Some(id) = self.find_copied_id(index) else {
+        let Some(&(recorded, id)) = self.find_copy_record(index) else {
             return false;
         };
         let (files, file) = (self.files, self.files.files[index].file);
-        let is_unchanged = files.verdicts.copies[&file.fingerprint.stamp.get_file_id()]
-            .0
-            .has_same_write(&file.fingerprint.stamp);
+        let is_unchanged = recorded.modified == file.fingerprint.stamp.modified;
         if let Some(&draft_index) = self.drafts_by_id.get(&id) {
             // The verdict was about the start of a file that has since outgrown its supposed source.
             let is_longer = || {

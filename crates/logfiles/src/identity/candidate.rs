@@ -77,8 +77,8 @@ pub(super) struct SharedDates {
     /// There are two, or one within the earlier file's lifetime.
     pub is_dated: bool,
     pub has_timestamp: bool,
-    /// The first one within that lifetime.
-    pub first_event_time: Option<i64>,
+    /// The first and the last one within that lifetime.
+    pub event_times: Option<(i64, i64)>,
 }
 
 /// A log with content.
@@ -227,20 +227,23 @@ impl<'a> Candidates<'a> {
         let shared = &timestamps[..timestamps.partition_point(|it| it.0 < length)];
         let lifetime =
             lifetime.start().saturating_sub(TOLERANCE)..=lifetime.end().saturating_add(TOLERANCE);
-        let first_event_time = shared
+        let mut times = shared
             .iter()
             .map(|it| it.1)
-            .find(|time| lifetime.contains(time));
+            .filter(|time| lifetime.contains(time));
+        let event_times = times
+            .next()
+            .map(|first| (first, times.next_back().unwrap_or(first)));
         // No run ends inside the line with which a dated log continues.
         let last_byte =
             (length.checked_sub(1)).and_then(|offset| file.fingerprint.head.get(offset as usize));
         let is_cut = last_byte.is_some_and(|&byte| byte != b'\n') && end < file.get_end_offset();
         SharedDates {
             is_dated: shared.len() > 1
-                || first_event_time.is_some()
+                || event_times.is_some()
                 || (is_cut && !timestamps.is_empty()),
             has_timestamp: !shared.is_empty(),
-            first_event_time,
+            event_times,
         }
     }
 

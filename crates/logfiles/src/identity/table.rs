@@ -91,10 +91,12 @@ impl<'a, 'b> Pair<'a, 'b> {
             (4, Verdict::Same)
         } else if repeats == Some(Repeats::Copies) || (is_related && self.is_copy_of_live_file()) {
             (5, Verdict::Same)
-        } else if repeats == Some(Repeats::Runs)
-            || (older.stream != newer.stream && self.are_written_together(&dates))
-        {
+        } else if repeats == Some(Repeats::Runs) {
             (6, Verdict::Distinct)
+        } else if older.stream != newer.stream
+            && let Some(verdict) = self.compare_birth_with_events(&dates)
+        {
+            (6, verdict)
         } else if (is_related || self.is_newly_archived())
             && (dates.is_dated || (dates.has_timestamp && older.compare_ages(newer).is_eq()))
             && !self.may_repeat_old_dates(&dates)
@@ -210,14 +212,20 @@ impl<'a, 'b> Pair<'a, 'b> {
             && !files.list_rotations(rotation.index).any(is_newer)
     }
 
-    /// Row 6. A rotator that runs every second copies into an `olddir` as early.
-    fn are_written_together(&self, dates: &SharedDates) -> bool {
-        let times = self.list_by_start()[1]
-            .stamp
-            .born
-            .zip(dates.first_event_time);
-        times.is_some_and(|(born, time)| born <= time + TOLERANCE)
-            && !(self.files.is_observed() && self.older.location.is_related(self.newer.location))
+    /// Row 6. A rotator that runs every second copies into an `olddir` within the tolerance, but after the last shared event.
+    fn compare_birth_with_events(&self, dates: &SharedDates) -> Option<Verdict> {
+        let (older, newer) = (self.older.location, self.newer.location);
+        let born = self.list_by_start()[1].stamp.born?;
+        let (first_time, last_time) = dates
+            .event_times
+            .filter(|times| born <= times.0 + TOLERANCE)?;
+        match (older.is_related(newer), self.files.is_observed()) {
+            (false, _) => Some(Verdict::Distinct),
+            (true, false) if born < last_time => Some(Verdict::Distinct),
+            (true, false) => (first_time == last_time).then_some(Verdict::Ambiguous),
+            (true, true) => (born < last_time && !older.is_known_rotation_of(newer))
+                .then_some(Verdict::Ambiguous),
+        }
     }
 
     /// Whether a running agent has seen the later file appear in a stream of the earlier one's name that never had a live file.
@@ -244,7 +252,7 @@ impl<'a, 'b> Pair<'a, 'b> {
             self.older
         };
         let content = self.files.files[shorter.index].file.fingerprint;
-        dates.first_event_time.is_none()
+        dates.event_times.is_none()
             && content.prefix_hash.is_none()
             && !content.is_fragment()
             && (self.is_live_file_shorter()
@@ -313,7 +321,11 @@ impl<'a, 'b> Pair<'a, 'b> {
     /// a later truncation.
     fn may_be_source(&self) -> bool {
         let (files, live) = (self.files, self.newer);
-        let max_time = self.older.stamp.get_start_time().saturating_sub(TOLERANCE);
+        let start_time = self.older.stamp.get_start_time();
+        let max_time = start_time.saturating_sub(TOLERANCE);
+        let is_known_before = live
+            .listed
+            .is_some_and(|it| it.get_first_write_time() <= start_time);
         let proves_truncation = |index: usize| {
             files.files[index].get_stamp().get_start_time() >= max_time
                 && files
@@ -321,7 +333,7 @@ impl<'a, 'b> Pair<'a, 'b> {
                     .is_none_or(Ordering::is_gt)
         };
         self.older.listed.is_none()
-            && (live.stamp.born.is_none() || live.get_start_time() < max_time)
+            && (live.stamp.born.is_none() || is_known_before || live.get_start_time() < max_time)
             && !files
                 .list_rotations(self.older.index)
                 .any(proves_truncation)

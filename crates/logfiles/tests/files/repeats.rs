@@ -376,3 +376,45 @@ fn copy_is_flagged_among_many_logs_with_its_banner() {
         assert_eq!(describe_count(&catalog), "41?");
     }
 }
+
+/// As by logrotate's `copy` into an `olddir`, soon after the log's start.
+#[test]
+fn prompt_copy_in_an_olddir_elsewhere_is_no_other_instance() {
+    let (logs, now) = (LogDirectory::new(), jiff::Timestamp::now());
+    let earlier = jiff::Timestamp::from_microsecond(now.as_microsecond() - 50_000).unwrap();
+    logs.write("live/app.log", format!("{earlier} first\n{now} second\n"));
+    logs.wait_for_settled_stamps();
+    logs.copy("live/app.log", "store/app.log.1");
+    logs.wait_for_settled_stamps();
+    logs.append(
+        "live/app.log",
+        format!("{} third\n", jiff::Timestamp::now()),
+    );
+    assert_ne!(describe_count(&logs.open_catalog()), "2");
+}
+
+#[test]
+fn prompt_archive_of_a_listed_log_that_has_grown_is_flagged() {
+    let logs = LogDirectory::new();
+    logs.write("live/app.log", OUTPUT);
+    let catalog = logs.open_catalog();
+    list_settled_ids(&logs, &catalog);
+    logs.write("store/app.log.1.gz", compress_gzip(OUTPUT));
+    logs.append("live/app.log", "done\n");
+    assert_eq!(describe_count(&catalog), "2?");
+}
+
+/// As by logrotate's `copy` with `delaycompress`.
+#[test]
+fn archive_of_a_known_copy_adds_nothing() {
+    let (logs, catalog) = list_old_log("job.log");
+    logs.copy("job.log", "job.log.1");
+    assert_eq!(describe_ages(&logs, &catalog), "old");
+    logs.append("job.log", "done\n");
+    let modified = logs.get_path("job.log.1").metadata().unwrap().modified();
+    logs.compress("job.log.1", "job.log.2.gz");
+    let archive = File::open(logs.get_path("job.log.2.gz")).unwrap();
+    archive.set_modified(modified.unwrap()).unwrap();
+    logs.copy("job.log", "job.log.1");
+    assert_eq!(describe_ages(&logs, &catalog), "old");
+}
