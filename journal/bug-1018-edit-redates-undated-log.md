@@ -11,3 +11,4 @@
 - **Second failed attempt.** Keeping the times whenever the bytes are the same, as f0cb4ee does. `touch -m` was then right, and `rewritten_output_has_a_new_write_time` failed: a daily job's repeated failure kept yesterday's time, which is the more common case. On ext4, `touch -m` and the rerun left the same inode, inode generation, size, blocks, access, birth and directory times, and both set the change time to the new modification time. No rule on what a listing sees can get both right.
 - **inotify does not help.** On Linux 7.3, `touch -m job.log` and `echo failed > job.log` both gave `IN_OPEN`, `IN_MODIFY` and `IN_CLOSE_WRITE`. It does tell `sed -i` from `rm` and `echo`, but a watch on each directory was not built for logs of one line.
 - **A gap was rejected.** One cron job that writes `ok` to its log would make each query that matches that line `partial`.
+- **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. `sed -i` is ambiguous unless the agent saw the log grow, and `touch -m` is assumption A4. `replaced_log_is_flagged_until_repeats_decides_it` and `new_modification_time_alone_is_another_run_of_a_live_file_but_not_of_a_rotation` test it.

@@ -11,3 +11,4 @@
   `a_small_undated_copy_of_a_live_file_needs_its_group_before_the_truncation` and `another_instances_rotation_needs_no_group_of_an_equal_live_file` test it.
 - **Left.** A small copy of a rotation, a copy under another name, and one whose source grows on, have the group of their path. Bug 1102 showed that another instance's log has the same names, bytes and times.
   `known_issue_1093_small_undated_copy_in_another_directory_keeps_its_group` shows it.
+- **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. Any file that starts or extends an earlier one needs its group. `copy_of_a_grouped_log_needs_its_group_under_any_name_and_for_good` tests it.

@@ -1,4 +1,4 @@
-# Bug 1227: a numbered log of an ungrouped source needs its namesake's group (open)
+# Bug 1227: a numbered log of an ungrouped source needs its namesake's group
 
 - **Found by** the independent test of the last repairs, run by a model.
 - **Symptom.** `*.log` has a group and `worker.log`; `jobs/*.log` has none and the live `jobs/worker1.log`. A user without the group gets a gap. f0cb4ee returned the lines.
@@ -8,3 +8,4 @@
   Growth does not tell them apart either, since a writer that has not reopened its log appends to the rotation.
 - **Way out.** A source for `jobs` with any `group`, also `default`. `a_log_in_a_subdirectory_needs_no_group_without_signs_of_a_rotation` tests that.
 - **Test.** `known_issue_1227_numbered_log_of_an_ungrouped_source_needs_no_group`.
+- **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. The gap is intended. `group = "default"` had no effect before, and now lifts it. `numbered_log_below_a_grouped_glob_is_a_gap_until_its_source_states_a_group` tests it.

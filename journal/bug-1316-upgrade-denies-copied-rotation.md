@@ -1,4 +1,4 @@
-# Bug 1316: after an upgrade, a rotation in `attic` needs two groups (partly open)
+# Bug 1316: after an upgrade, a rotation in `attic` needs two groups
 
 - **Found by** the independent test of the fixes to log files, run by a model.
 - **Symptom.** `pay/*.log` has a group, and a source for the whole directory has none. A user of only that group read `pay/attic/app.log.1` under f0cb4ee, and gets a gap after the upgrade.
@@ -7,3 +7,4 @@
 - **Cost.** None.
 - **Left.** A rotation that f0cb4ee never saw as a live file, and an undated one under 64 KiB, whose ID it did not keep. Its state is then the same as for the other source's own log, so one group would leak that.
 - **Tests.** `a_rotation_that_was_seen_without_recording_groups_needs_only_that_of_its_log` in crates/logfiles/tests/files/access.rs, and there `known_issue_1316_rotation_without_a_recorded_group_needs_only_that_of_its_log`, expected to fail.
+- **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. The gap is intended, and `insitu check` names the file. `rotation_without_a_recorded_group_is_a_gap_until_its_group_has_the_olddir` tests it.

@@ -7,3 +7,4 @@
 - **Cost.** An edit in place that keeps the length dates an undated file anew, unless the agent saw it grow for a minute.
 - **Left.** `job > job.log` that writes the old text and more, all between two listings. Its bytes, inode and three times equal those after an append, and inotify reports both as `IN_MODIFY`. On ext4, `stat` gave the same size, blocks and birth time too. Bug 1018 has the opposite case.
 - **Test.** `rewritten_output_has_a_new_write_time`, `recreated_output_with_more_text_has_a_new_write_time` and `longer_copy_that_replaces_an_undated_log_keeps_its_id` in crates/logfiles/tests/files/identity.rs.
+- **Last fix.** The decision table of copies-and-runs.md replaces these rules and their tests. The rest is assumption A1, and `overwrites = true` decides it. `longer_output_that_is_rewritten_in_place_has_a_new_time_with_overwrites` tests it.

@@ -8,3 +8,4 @@
 - **Left.** Larger, slow or remote plain files, until the indexer has read them. An edit followed by an append leaves the same size and times as the append alone, and neither inotify nor fanotify reports the offset of a write. So only reading all of every growing file in each query would close it, which is the work that the index exists to save.
 - **Test.** `edit_of_a_growing_file_is_seen_by_the_next_query`, `edit_in_the_unindexed_tail_is_seen_by_the_next_query`, `edit_before_a_compression_is_seen_by_the_next_query` and `known_issue_808_edit_of_a_large_growing_file_is_seen_by_the_next_query` in crates/storage/tests/store/host.rs.
 - **Checked.** On Linux 7.3, `dd conv=notrunc` and `echo >>` give the same three inotify events, so not even the closing of the file marks an edit. A gap for each unchecked file was rejected, since every node with a large live log would always be `partial`.
+- **Last fix.** The decision table of copies-and-runs.md keeps these checks. The rest is assumption A1, and `overwrites = true` decides it. `edit_of_a_large_growing_file_is_seen_by_the_next_query_with_overwrites` tests it.

@@ -190,3 +190,23 @@ fn the_profile_is_config_that_decides_the_undecided_events() {
     assert!(!result.1.contains("warning"), "{}", result.1);
     assert_output(result, 0, &["trace ID 100%"]);
 }
+
+#[test]
+fn a_file_that_needs_another_sources_group_is_named_until_its_source_states_one() {
+    for (keys, has_warning) in [
+        ("", true),
+        (
+            "group = 'default'\nrepeats = 'runs'\noverwrites = true\n",
+            false,
+        ),
+    ] {
+        let config = format!(
+            "[[source]]\npaths = ['pay.log']\ngroup = 'pay'\n[[source]]\npaths = ['*.log']\n{keys}"
+        );
+        let files = [("pay-1.log", JSON_LINE), ("agent.toml", &config)];
+        let (_, output) = run_check(&files, &["--config", "agent.toml"]);
+        let warning = "pay-1.log may be a rotation or a copy of another group's log, so it needs the groups default, pay; set `group`";
+        assert_eq!(output.contains(warning), has_warning, "{output}");
+        assert!(output.contains("pay-1.log"), "{output}");
+    }
+}

@@ -106,8 +106,9 @@ impl GroupInheritance<'_, '_> {
                         &(self.get_path_groups)(source),
                     )
                 });
-                if !(groups.is_empty()
-                    || (target_index == draft_index && groups.is_subset(&own_groups)))
+                let is_covered = groups.is_empty()
+                    || (target_index == draft_index && groups.is_subset(&own_groups));
+                if !is_covered
                     && !self
                         .history
                         .has_doubts(self.ids[target_index], groups, is_distinct)

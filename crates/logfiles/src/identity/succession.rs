@@ -193,9 +193,14 @@ impl<'a> Candidates<'a> {
             || (file.fingerprint.prefix_hash.is_some()
                 && stamp.modified >= old.get_first_write_time());
         let has_set_time = stamp.born.is_none_or(|born| stamp.modified < born);
+        let may_have_length = (file
+            .fingerprint
+            .get_end_mark()
+            .zip(old.fingerprint.get_end_mark()))
+        .is_none_or(|(own, other)| own == other);
         let is_preserved = is_whole
             && match stamp.modified == old_stamp.modified {
-                true => has_set_time || is_at_path,
+                true => (has_set_time && may_have_length) || is_at_path,
                 false => has_set_time && stamp.born.is_some() && is_at_path && location.is_live(),
             };
         let is_edited = is_at_path

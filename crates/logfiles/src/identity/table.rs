@@ -323,6 +323,19 @@ impl<'a, 'b> Pair<'a, 'b> {
         let (files, live) = (self.files, self.newer);
         let start_time = self.older.stamp.get_start_time();
         let max_time = start_time.saturating_sub(TOLERANCE);
+        // A logger compresses its renamed file just after it has created the next, and gives the archive no other time.
+        let may_be_loggers_archive = files.files[self.older.index]
+            .file
+            .fingerprint
+            .compression
+            .is_some()
+            && self.older.stamp.born <= Some(self.older.stamp.modified);
+        let has_begun = live.get_start_time()
+            < if may_be_loggers_archive {
+                max_time
+            } else {
+                start_time
+            };
         let is_known_before = live
             .listed
             .is_some_and(|it| it.get_first_write_time() <= start_time);
@@ -333,7 +346,7 @@ impl<'a, 'b> Pair<'a, 'b> {
                     .is_none_or(Ordering::is_gt)
         };
         self.older.listed.is_none()
-            && (live.stamp.born.is_none() || is_known_before || live.get_start_time() < max_time)
+            && (live.stamp.born.is_none() || is_known_before || has_begun)
             && !files
                 .list_rotations(self.older.index)
                 .any(proves_truncation)

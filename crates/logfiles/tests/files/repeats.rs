@@ -418,3 +418,15 @@ fn archive_of_a_known_copy_adds_nothing() {
     logs.copy("job.log", "job.log.1");
     assert_eq!(describe_ages(&logs, &catalog), "old");
 }
+
+/// As by logrotate's `copy`, within the tolerance for birth times.
+#[test]
+fn prompt_copy_of_a_log_that_has_grown_is_flagged_in_the_first_listing() {
+    let logs = LogDirectory::new();
+    logs.write("job.log", OUTPUT);
+    logs.wait_for_settled_stamps();
+    logs.copy("job.log", "job.log.1");
+    logs.wait_for_settled_stamps();
+    logs.append("job.log", "done\n");
+    assert_eq!(describe_count(&logs.open_catalog()), "2?");
+}
