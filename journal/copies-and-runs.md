@@ -78,6 +78,8 @@ until it is rotated away.
   `copytruncate` has the time of the copy, preserved, and 99 of 300 histories with it or `renamecopy` lost their IDs.
 - **`app.log.tmp` is `app.log` but for compression.** The name parser strips `.tmp` as a compressor's suffix, so a new live file with the banner was
   dropped during `renamecopy`.
+- **Groups belong to a generation.** A copy that took over the ID of a deleted equal file lost the group that it had needed: 2 leaks in 20,160 histories on
+  new seeds. A file now carries them to its next generation.
 - **Eight attempts outlast a rotation.** Comparisons now run after the whole observation, so a renamed file repeats the listing. On a loaded machine the
   concurrent test then showed a copy twice. The listing now repeats for 2 s, and a pair that stays unread is flagged and compared again.
 

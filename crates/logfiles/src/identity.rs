@@ -115,6 +115,11 @@ impl Identity {
         self.is_unverified || (self.is_provisional && get_end(current) > get_end(&self.fingerprint))
     }
 
+    /// Whether `current` has grown from so little, such as a banner, that a copy of another log may have overwritten it.
+    fn has_shorter_head(&self, current: &Fingerprint) -> bool {
+        self.fingerprint.head.len() < current.head.len()
+    }
+
     /// Adds the current fingerprint to the write history. An archive's modification time may be that of the compression.
     pub fn record_growth(&mut self, cache: &Cache) {
         let file = &self.fingerprint;

@@ -6,9 +6,10 @@ use super::{Identity, has_dated_head};
 use crate::access::{GroupHistory, GroupSet, PathGroups};
 use crate::fingerprint::find_timed_line_end;
 use foldhash::HashMap;
+use std::sync::Arc;
 
 pub(super) struct GroupInheritance<'a, 'b> {
-    pub history: &'a mut GroupHistory,
+    pub history: &'a mut Arc<GroupHistory>,
     pub assignment: &'a Assignment<'b>,
     /// By draft.
     pub ids: &'a [u64],
@@ -20,16 +21,16 @@ impl GroupInheritance<'_, '_> {
     /// `unlisted` has the known generations that no file of the listing holds.
     pub fn inherit_groups(&mut self, unlisted: &[&Identity]) {
         let (assignment, files) = (self.assignment, self.assignment.files);
-        let mut compared = Vec::from_iter(assignment.list_drafts().filter(|it| it.1.is_compared));
+        self.keep_doubts_of_files();
+        let mut compared = Vec::from_iter(
+            assignment
+                .list_drafts()
+                .filter(|it| it.1.is_compared || self.is_extended(it.1)),
+        );
         compared.sort_by_key(|(_, draft)| self.get_arrival_time(draft));
         let mut source_groups = vec![None; files.files.len()];
         for &(draft_index, draft) in &compared {
             self.record_origin(draft.holder, self.ids[draft_index]);
-            if let Some(copied_id) = assignment.find_copied_id(draft.holder) {
-                let groups = self.history.list_recorded_groups(copied_id);
-                self.history
-                    .add_doubts(self.ids[draft_index], &groups, false);
-            }
             self.inherit_from_listed(draft_index, &mut source_groups);
         }
         let new_drafts = compared.iter().filter(|it| it.1.predecessor.is_none());
@@ -55,12 +56,35 @@ impl GroupInheritance<'_, '_> {
         }
     }
 
+    /// A file that changes its generation, as by taking over the ID of a deleted one, still needs what it did.
+    fn keep_doubts_of_files(&mut self) {
+        let assignment = self.assignment;
+        for (index, file) in assignment.files.files.iter().enumerate() {
+            let old_id =
+                (file.identity.map(|old| old.id)).or_else(|| assignment.find_copied_id(index));
+            let id = assignment.draft_indexes[index].map(|it| self.ids[it]);
+            if let Some((old_id, id)) = old_id.zip(id).filter(|ids| ids.0 != ids.1) {
+                let groups = self.history.list_recorded_groups(old_id);
+                let is_later_run =
+                    file.identity.is_some() && assignment.drafts_by_id.contains_key(&old_id);
+                Arc::make_mut(self.history).add_doubts(id, &groups, is_later_run);
+            }
+        }
+    }
+
+    /// See [`Identity::has_shorter_head`].
+    fn is_extended(&self, draft: &Draft<'_>) -> bool {
+        let current = self.assignment.files.files[draft.holder].file.fingerprint;
+        (draft.predecessor.as_deref()).is_some_and(|old| old.has_shorter_head(current))
+    }
+
     /// When the content came to its first file. A running agent has seen a new generation's file without it.
     fn get_arrival_time(&self, draft: &Draft<'_>) -> i64 {
         let files = self.assignment.files;
         let stamp = files.files[draft.holder].get_stamp();
         let born = stamp.born.unwrap_or(stamp.changed);
         match &draft.predecessor {
+            Some(_) if self.is_extended(draft) => born.max(stamp.modified),
             Some(old) if old.fingerprint.compression.is_some() => {
                 born.min(old.get_first_write_time())
             }
@@ -80,6 +104,11 @@ impl GroupInheritance<'_, '_> {
             else {
                 continue;
             };
+            // Only the new bytes of a known generation can have come from elsewhere.
+            let known = draft.predecessor.as_deref().filter(|_| !draft.is_compared);
+            if known.is_some_and(|old| !old.has_shorter_head(files.files[other].file.fingerprint)) {
+                continue;
+            }
             let other_draft = &assignment.drafts[other_index];
             let first_write_time = (other_draft.predecessor.as_deref())
                 .map_or(i64::MAX, Identity::get_first_write_time);
@@ -115,8 +144,11 @@ impl GroupInheritance<'_, '_> {
                     && files.have_equal_blocks(draft.holder, other)
                     && files.compare_samples(draft.holder, other).is_some()
                 {
-                    self.history
-                        .add_doubts(self.ids[target_index], groups, is_distinct);
+                    Arc::make_mut(self.history).add_doubts(
+                        self.ids[target_index],
+                        groups,
+                        is_distinct,
+                    );
                     source_groups[assignment.drafts[target_index].holder] = None;
                 }
             }
@@ -138,8 +170,7 @@ impl GroupInheritance<'_, '_> {
                 && old.fingerprint.starts_like(file.fingerprint)
                 && (is_shorter || files.comparer.may_continue(file, &old.fingerprint))
             {
-                self.history
-                    .add_doubts(self.ids[draft_index], &groups, true);
+                Arc::make_mut(self.history).add_doubts(self.ids[draft_index], &groups, true);
             }
         }
     }
@@ -156,13 +187,13 @@ impl GroupInheritance<'_, '_> {
             .take_while(|(a, b)| a == b)
             .count();
         if find_timed_line_end(&head[..length]).is_some() && has_dated_head(&old.fingerprint) {
-            return self.history.inherit_groups(id, old.id);
+            return Arc::make_mut(self.history).inherit_groups(id, old.id);
         }
         let groups = match head[..length].contains(&b'\n') {
             true => self.history.list_recorded_groups(old.id),
             false => self.history.list_named_groups(old.id),
         };
-        self.history.add_doubts(id, &groups, true);
+        Arc::make_mut(self.history).add_doubts(id, &groups, true);
     }
 
     /// Earlier releases recorded no groups, but the ID that they gave a rotation shows the stream in which they first saw it.
@@ -172,8 +203,7 @@ impl GroupInheritance<'_, '_> {
             && !self.history.has_generation(id)
             && id == hash_start(parent_path, file.fingerprint)
         {
-            self.history
-                .record_rotation(id, &(self.get_path_groups)(index));
+            Arc::make_mut(self.history).record_rotation(id, &(self.get_path_groups)(index));
         }
     }
 }

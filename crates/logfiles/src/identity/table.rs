@@ -286,7 +286,7 @@ impl<'a, 'b> Pair<'a, 'b> {
         let is_saved_archive = is_new
             && later.location.rank == NameRank::Renamed
             && !later.location.has_live_file
-            && self.length_order.is_eq();
+            && (self.length_order.is_eq() || dates.has_timestamp);
         // The rotations of another live log come from that log.
         let may_be_manual = later.location.rank >= NameRank::Renamed || is_archived;
         (dates.is_dated

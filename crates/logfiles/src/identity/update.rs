@@ -39,9 +39,12 @@ pub(crate) fn update_identities(
     let is_full_review = update_settings(state, previous, observation, sources);
     let (files, orphans) = list_files(state, previous, observation);
     let verdicts = state.verdicts.clone();
+    let has_named_group = state.group_history.has_named_group();
     let is_settled = |file: &Candidate<'_>| {
-        file.identity
-            .is_some_and(|old| !old.needs_review(file.file.fingerprint))
+        let current = file.file.fingerprint;
+        file.identity.is_some_and(|old| {
+            !(old.needs_review(current) || (has_named_group && old.has_shorter_head(current)))
+        })
     };
     let has_pairs = !(verdicts.copies.is_empty()
         && verdicts.ambiguous_pairs.is_empty()
@@ -82,14 +85,14 @@ pub(crate) fn update_identities(
         Vec::from_iter(identities.filter(|it| !assignment.drafts_by_id.contains_key(&it.id)))
     });
     let has_new_generation = assignment.drafts.iter().any(|it| it.is_compared);
-    if has_new_generation && state.group_history.has_named_group() {
+    if has_named_group {
         let mut inheritance = groups::GroupInheritance {
-            history: Arc::make_mut(&mut state.group_history),
+            history: &mut state.group_history,
             assignment: &assignment,
             ids: &ids,
             get_path_groups: &get_path_groups,
         };
-        inheritance.inherit_groups(&unlisted);
+        inheritance.inherit_groups(if has_new_generation { &unlisted } else { &[] });
     }
     let has_removed = remove_orphans(state, &assignment, observation);
     let mut next = Verdicts {

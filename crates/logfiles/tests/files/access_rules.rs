@@ -134,3 +134,31 @@ fn rotation_without_a_recorded_group_is_a_gap_until_its_group_has_the_olddir() {
     let catalog = open_catalog(&logs, &["*.log partner", "attic/*.log partner", ""]);
     assert_views(&logs, &catalog, ["a.log attic/a.log.1", ""]);
 }
+
+#[test]
+fn copy_that_is_written_over_a_log_with_its_banner_needs_the_group() {
+    let logs = LogDirectory::new();
+    logs.write("kept/b.log", "started\n");
+    logs.wait_for_settled_stamps();
+    let catalog = open_catalog(&logs, &["p/*.log partner", "kept/*.log"]);
+    catalog.list();
+    logs.write("p/a.log", format!("started\n{SECRET}"));
+    assert_views(&logs, &catalog, ["p/a.log", "kept/b.log"]);
+    logs.copy("p/a.log", "kept/b.log");
+    assert_views(&logs, &catalog, ["p/a.log gap:", "gap:"]);
+}
+
+#[test]
+fn copy_needs_the_group_after_it_has_taken_over_the_id_of_an_equal_log() {
+    let logs = LogDirectory::new();
+    for name in ["us/a.log.1", "us/a.log", "p/b.log"] {
+        logs.write(name, if name == "us/a.log" { "" } else { SECRET });
+        logs.wait_for_settled_stamps();
+    }
+    let catalog = open_catalog(&logs, &["p/*.log partner", "us/*.log"]);
+    assert_views(&logs, &catalog, ["p/b.log", "us/a.log.1"]);
+    logs.copy("p/b.log", "us/a.log.2");
+    assert_views(&logs, &catalog, ["p/b.log gap:", "us/a.log.1 gap:"]);
+    logs.remove("us/a.log.1");
+    assert_views(&logs, &catalog, ["p/b.log gap:", "gap:"]);
+}
