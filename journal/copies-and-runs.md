@@ -23,7 +23,10 @@ system call sets a birth time. It was written first, and run on the rules of 0.3
 | The same, not all dated | 4,200 | 2,246 | 1,237 | 829 | 82 | 275 | 134 | 0 | 1,552 |
 
 The histories provoke equal content, so these are no rates of real hosts. The two runs used other random draws, and the table was
-tuned on these seeds. FRESH_SEEDS
+tuned on these seeds.
+On 80 new seeds (43,200 histories), no ordinary one was wrong, and 8 others had an outcome that no assumption allowed; see the wrong guesses. After those fixes, 60 more
+seeds (32,400) gave no wrong ordinary one, and 2 others. One was a dated copy that lost its flag, which is fixed. The other is a wrong ID of undated text after an outage, with
+`copytruncate` into an `olddir` elsewhere beside an equal log, and was not traced. One of the 8 remains too: two instances with byte-identical dated files and such an `olddir` (A3).
 
 ## Options
 

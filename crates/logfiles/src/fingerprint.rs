@@ -247,11 +247,6 @@ impl Fingerprint {
             || (self.head.len() < HEAD_LENGTH && original.head.starts_with(&self.head))
     }
 
-    /// Whether the content is shorter than a head and ends within a line, as the first bytes of a copy do.
-    pub fn is_fragment(&self) -> bool {
-        self.head.len() < HEAD_LENGTH && !self.head.ends_with(b"\n")
-    }
-
     /// The mark at the end of the readable content, if known.
     pub fn get_end_mark(&self) -> Option<ContentMark> {
         match self.compression {

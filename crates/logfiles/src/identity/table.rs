@@ -251,13 +251,13 @@ impl<'a, 'b> Pair<'a, 'b> {
         } else {
             self.older
         };
-        let content = self.files.files[shorter.index].file.fingerprint;
+        let file = self.files.files[shorter.index].file;
         dates.event_times.is_none()
-            && content.prefix_hash.is_none()
-            && !content.is_fragment()
+            && file.fingerprint.prefix_hash.is_none()
             && (self.is_live_file_shorter()
                 || self.older.stamp.modified.saturating_add(TOLERANCE) < self.newer.stamp.modified)
             && self.is_later_run()
+            && (self.length_order.is_eq() || self.files.comparer.read_prefix(file).ends_with(b"\n"))
     }
 
     /// The exception of row 8.

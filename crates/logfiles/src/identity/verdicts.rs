@@ -122,10 +122,11 @@ pub(super) fn record_pairs(
         if let Some(old) = holder.identity.filter(|old| !holders.contains_key(&old.id))
             && let Some(orphan) = assignment.orphans.iter().find(|it| it.identity.id == id)
         {
-            let others = next
+            let pairs = next
                 .ambiguous_pairs
-                .range((old.id, 0)..=(old.id, u64::MAX))
-                .map(|it| it.1);
+                .iter()
+                .flat_map(|&(first, second)| [(first, second), (second, first)]);
+            let others = pairs.filter(|pair| pair.0 == old.id).map(|pair| pair.1);
             let is_elsewhere = |other_id: &u64| {
                 holders
                     .get(other_id)

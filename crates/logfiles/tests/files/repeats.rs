@@ -430,3 +430,11 @@ fn prompt_copy_of_a_log_that_has_grown_is_flagged_in_the_first_listing() {
     logs.append("job.log", "done\n");
     assert_eq!(describe_count(&logs.open_catalog()), "2?");
 }
+
+#[test]
+fn copy_of_old_events_that_ends_inside_a_line_adds_nothing() {
+    let (logs, content) = (LogDirectory::new(), generate_lines(0..50));
+    write_old_file(&logs, "a.log.1", &content[..content.len() - 10]);
+    logs.write("a.log", content);
+    assert_eq!(describe_count(&logs.open_catalog()), "1");
+}
