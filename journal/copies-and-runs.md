@@ -26,7 +26,7 @@ The histories provoke equal content, so these are no rates of real hosts. The tw
 tuned on these seeds.
 On 80 new seeds (43,200 histories), no ordinary one was wrong, and 8 others had an outcome that no assumption allowed; see the wrong guesses. After those fixes, 60 more
 seeds (32,400) gave no wrong ordinary one, and 2 others. One was a dated copy that lost its flag, which is fixed. The other is a wrong ID of undated text after an outage, with
-`copytruncate` into an `olddir` elsewhere beside an equal log, and was not traced. One of the 8 remains too: two instances with byte-identical dated files and such an `olddir` (A3).
+`copytruncate` into an `olddir` elsewhere beside an equal log: the live file had its old bytes again and more (A1). One of the 8 remains too: two instances with byte-identical dated files and such an `olddir` (A3).
 
 ## Options
 
