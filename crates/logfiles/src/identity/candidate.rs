@@ -126,6 +126,7 @@ pub(super) struct Candidates<'a> {
     sources: &'a [SourceRules],
     /// The time since the previous listing in nanoseconds, if the agent has run throughout.
     pub listing_interval: Option<i64>,
+    has_known_file: OnceCell<bool>,
     by_head: OnceCell<HeadIndex>,
     by_key: OnceCell<HashMap<FileKey<'a>, Vec<usize>>>,
 }
@@ -165,6 +166,7 @@ impl<'a> Candidates<'a> {
             verdicts,
             sources,
             listing_interval,
+            has_known_file: OnceCell::new(),
             by_head: OnceCell::new(),
             by_key: OnceCell::new(),
         }
@@ -282,7 +284,18 @@ impl<'a> Candidates<'a> {
             streams.insert(self.files[*other].key.0);
             streams.len() <= MAX_ALIKE_STREAM_COUNT
         };
-        let mut indexes = Vec::from_iter(self.list_alike(&content.head).take_while(is_few));
+        let has_known_file = *self
+            .has_known_file
+            .get_or_init(|| self.files.iter().any(|it| it.identity.is_some()));
+        // After the first listing few files are new, so each can afford to look past a long banner of each other one.
+        let may_be_prefix = |&other: &usize| {
+            !has_known_file || other == index || self.have_equal_blocks(index, other)
+        };
+        let alike = self.list_alike(&content.head);
+        let mut indexes = match self.list_alike(&content.head).nth(MAX_ALIKE_STREAM_COUNT) {
+            None => Vec::from_iter(alike),
+            Some(_) => Vec::from_iter(alike.filter(may_be_prefix).take_while(is_few)),
+        };
         if streams.len() > MAX_ALIKE_STREAM_COUNT {
             let index_by_key = self.by_key.get_or_init(|| self.index_keys());
             let get_files = |key| index_by_key.get(&key).into_iter().flatten().copied();

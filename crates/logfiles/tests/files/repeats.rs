@@ -373,6 +373,7 @@ fn copy_is_flagged_among_many_logs_with_its_banner() {
         let catalog = logs.open_catalog();
         assert_eq!(describe_count(&catalog), "40");
         logs.copy("0x/a.log.1", "incident.log");
+        logs.append("0x/a.log.1", generate_lines(1000..1001));
         assert_eq!(describe_count(&catalog), "41?");
     }
 }
@@ -437,4 +438,42 @@ fn copy_of_old_events_that_ends_inside_a_line_adds_nothing() {
     write_old_file(&logs, "a.log.1", &content[..content.len() - 10]);
     logs.write("a.log", content);
     assert_eq!(describe_count(&logs.open_catalog()), "1");
+}
+
+#[test]
+fn copy_during_an_outage_is_flagged_among_many_logs_with_its_banner() {
+    let logs = LogDirectory::new();
+    for index in 0..40 {
+        let text =
+            "option = default value\n".repeat(80) + &generate_lines(index * 5..index * 5 + 5);
+        write_old_file(&logs, &format!("{index}x/a.log"), text);
+    }
+    logs.open_catalog().list();
+    logs.copy("0x/a.log", "incident.log");
+    logs.append("0x/a.log", generate_lines(1000..1001));
+    assert_eq!(
+        describe_count(&logs.open_catalog()),
+        "41?",
+        "the copy is not compared with its source"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the copy is not compared with its source")]
+fn known_issue_copy_before_the_first_listing_is_flagged_among_many_logs_with_its_banner() {
+    let logs = LogDirectory::new();
+    for index in 0..40 {
+        let text =
+            "option = default value\n".repeat(80) + &generate_lines(index * 5..index * 5 + 5);
+        logs.write(&format!("{index}x/a.log"), text);
+    }
+    // Files that are created within a second pass for two loggers' outputs.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    logs.copy("0x/a.log", "incident.log");
+    logs.append("0x/a.log", generate_lines(1000..1001));
+    assert_eq!(
+        describe_count(&logs.open_catalog()),
+        "41?",
+        "the copy is not compared with its source"
+    );
 }
