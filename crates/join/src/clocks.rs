@@ -245,6 +245,16 @@ impl Clocks {
         }
     }
 
+    /// The least and the greatest time from `first` to `second`, by the bound unless their clocks were measured beyond it.
+    pub(crate) fn bound_elapsed_time(
+        &self,
+        first: &TraceEvent,
+        second: &TraceEvent,
+    ) -> (Micros, Micros) {
+        self.get_elapsed(&self.resolve_event(first), &self.resolve_event(second))
+            .best
+    }
+
     /// Whether the clocks of some of `events` were measured further apart than the bound.
     pub(crate) fn is_beyond_bound(&self, events: &[TraceEvent]) -> bool {
         let offsets = events.iter().filter_map(|event| self.get_offset(event));

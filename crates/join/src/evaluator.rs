@@ -6,6 +6,7 @@ use crate::copies::{CopyEvidence, list_repeating_streams, may_have_copies, remov
 use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
+use crate::trace_facts::TraceDuration;
 use insitu_model::record::Certainty;
 use insitu_model::store::get_log_id;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
@@ -67,14 +68,14 @@ pub struct Match {
 
 /// Evaluates the pattern on one trace's events, which may be in any order and may include events of no step.
 pub fn find_match(context: MatchContext<'_>, events: &[TraceEvent]) -> Option<Match> {
-    find_match_with_duration(context, events, 0)
+    find_match_with_duration(context, events, TraceDuration::default())
 }
 
 /// Like [`find_match`], for a pattern that may test the trace's `duration`.
 pub fn find_match_with_duration(
     context: MatchContext<'_>,
     events: &[TraceEvent],
-    duration: Micros,
+    duration: TraceDuration,
 ) -> Option<Match> {
     let mut order: Vec<usize> = (0..events.len())
         .filter(|&index| events[index].steps != 0)
@@ -107,7 +108,12 @@ pub fn find_match_with_any_duration(
     context: MatchContext<'_>,
     events: &[TraceEvent],
 ) -> Option<Match> {
-    let mut durations = std::iter::once(0).chain(context.pattern.root.list_duration_bounds());
+    let durations = std::iter::once(0).chain(context.pattern.root.list_duration_bounds());
+    let unknown = TraceDuration {
+        min: 0,
+        max: Micros::MAX,
+    };
+    let mut durations = durations.map(TraceDuration::from).chain([unknown]);
     durations.find_map(|duration| find_match_with_duration(context, events, duration))
 }
 
@@ -127,6 +133,7 @@ pub(crate) enum Outcome {
     UndecidedIds,
     /// One of the trace's events is in an `ambiguous` gap.
     AmbiguousEvent,
+    UncertainDuration,
     /// The events, by index, on which a test passes only under the best error.
     UncertainPair(u32, u32),
     /// The search reached its step limit, so the trace may not match at all.
@@ -165,6 +172,7 @@ impl Outcome {
             }
             Outcome::UndecidedIds => "an event has several candidates for its trace or request ID".into(),
             Outcome::AmbiguousEvent => "an event lies in an ambiguous gap".into(),
+            Outcome::UncertainDuration => "the duration depends on the clocks of two nodes".into(),
             Outcome::Undecided => "too many combinations of events to test them all".into(),
             Outcome::UncertainPair(first, second) => {
                 describe_pair(&events[first as usize], &events[second as usize], clocks)
@@ -242,7 +250,7 @@ pub(crate) struct Evaluator<'a> {
     /// The events of the last match.
     witness: Vec<u32>,
     /// Of the trace that is evaluated next.
-    pub duration: Micros,
+    pub duration: TraceDuration,
     /// One of the events that `duration` was measured from is [unpaired](TraceEvent::is_unpaired).
     pub has_unpaired_duration: bool,
 }
@@ -264,7 +272,7 @@ impl<'a> Evaluator<'a> {
             ignores_offsets: false,
             small_search: SmallSearch::default(),
             witness: Vec::new(),
-            duration: 0,
+            duration: TraceDuration::default(),
             has_unpaired_duration: false,
         }
     }
@@ -455,8 +463,9 @@ impl<'a> Evaluator<'a> {
                 Some(Outcome::Certain)
             }
             Expression::Sequence(sequence) => self.evaluate_sequence(sequence, events),
-            Expression::MinDuration(min_duration) => {
-                (self.duration >= *min_duration).then_some(Outcome::Certain)
+            Expression::MinDuration(bound) if self.duration.min >= *bound => Some(Outcome::Certain),
+            Expression::MinDuration(bound) => {
+                (self.duration.max >= *bound).then_some(Outcome::UncertainDuration)
             }
             Expression::And(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;

@@ -48,7 +48,7 @@ pub use steps::{
     choose_source_steps, could_match, get_existence_steps, get_negated_window, get_positive_steps,
     get_step_scans, is_union, list_source_steps,
 };
-pub use trace_facts::{measure_duration, retain_candidate_groups};
+pub use trace_facts::{TraceDuration, measure_duration, retain_candidate_groups};
 
 /// A batch or filter that its encoder cannot have produced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -229,7 +229,8 @@ impl<'a> Joiner<'a> {
                     self.timed_events.clear();
                     (self.timed_events)
                         .extend(facts.filter_map(|(event, facts)| Some((event, facts.duration?))));
-                    self.evaluator.duration = measure_duration(&mut self.timed_events);
+                    self.evaluator.duration =
+                        measure_duration(&mut self.timed_events, self.context.clocks);
                     self.evaluator.has_unpaired_duration =
                         self.timed_events.iter().any(|(event, _)| event.is_unpaired);
                 }

@@ -1,6 +1,6 @@
 //! Answers the questions about a whole trace from the facts of its events.
 
-use crate::clocks::TraceEvent;
+use crate::clocks::{Clocks, TraceEvent};
 use foldhash::HashMap;
 use insitu_model::facts::EventFacts;
 use insitu_model::store::{TupleRun, get_log_id};
@@ -8,13 +8,50 @@ use insitu_query::pattern::StepMask;
 use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
 
-/// The longest time between two of `events` on one node, or the longest duration that one states. Each event
-/// comes with the duration that it states, or 0. May reorder `events`.
-pub fn measure_duration(events: &mut [(TraceEvent, Micros)]) -> Micros {
+/// Bounds on the duration of a trace. They differ only if it depends on two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TraceDuration {
+    pub min: Micros,
+    pub max: Micros,
+}
+
+impl From<Micros> for TraceDuration {
+    fn from(length: Micros) -> TraceDuration {
+        TraceDuration {
+            min: length,
+            max: length,
+        }
+    }
+}
+
+/// The longest time between two of `events` on one node, or the longest duration that one states. The time between two
+/// nodes replaces it if no error of `clocks` makes that shorter. Each event comes with the duration that it states, or 0.
+/// May reorder `events`.
+pub fn measure_duration(events: &mut [(TraceEvent, Micros)], clocks: &Clocks) -> TraceDuration {
     events.sort_unstable_by_key(|(event, _)| event.node);
     let nodes = events.chunk_by(|left, right| left.0.node == right.0.node);
     let stated_durations = events.iter().map(|(_, duration)| *duration);
-    (nodes.map(measure_extent).chain(stated_durations)).fold(0, Micros::max)
+    let local = (nodes.map(measure_extent).chain(stated_durations)).fold(0, Micros::max);
+    let between_nodes = measure_between_nodes(events, clocks);
+    (between_nodes.filter(|duration| duration.min > local)).unwrap_or(local.into())
+}
+
+fn measure_between_nodes(
+    events: &[(TraceEvent, Micros)],
+    clocks: &Clocks,
+) -> Option<TraceDuration> {
+    let events = events.iter().map(|(event, _)| event);
+    let first = events.clone().min_by_key(|event| event.get_end())?;
+    let last =
+        (events.clone().max_by_key(|event| event.time)).filter(|last| last.node != first.node)?;
+    let (min, max) = clocks.bound_elapsed_time(first, last);
+    let start = events.clone().map(|event| event.time).min()?;
+    let end = events.map(TraceEvent::get_end).max()?;
+    let logged_max = end.saturating_sub(start).saturating_add(clocks.skew);
+    Some(TraceDuration {
+        min,
+        max: max.max(logged_max),
+    })
 }
 
 /// A timestamp in whole seconds may stand for the end of its second, so it does not lengthen the time to a

@@ -178,8 +178,10 @@ impl TimelineBuilder {
             };
             let timed_events =
                 (events.iter().zip(lines)).filter(|_| self.statement.facts.needs_durations);
-            let duration =
-                measure_duration(&mut Vec::from_iter(timed_events.filter_map(get_duration)));
+            let duration = measure_duration(
+                &mut Vec::from_iter(timed_events.filter_map(get_duration)),
+                &self.page.matcher.clocks,
+            );
             return find_match_with_duration(
                 self.page.matcher.get_context(pattern),
                 &events,

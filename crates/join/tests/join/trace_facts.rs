@@ -123,7 +123,7 @@ fn create_timed_event(node: u32, milliseconds: Micros, stated_duration: Option<M
 }
 
 #[test]
-fn a_duration_needs_one_clock() {
+fn a_duration_is_that_of_one_clock_unless_skew_cannot_explain_the_rest() {
     let check = |events: &[Event], pattern, expected| {
         let question = Question {
             pattern,
@@ -131,7 +131,7 @@ fn a_duration_needs_one_clock() {
         };
         assert_eq!(count_matches(&question, events).0, expected, "{pattern}");
     };
-    let events = [(0, 0), (0, 1_000), (1, 5_000), (1, 5_400)]
+    let events = [(0, 0), (0, 1_000), (1, 1_000), (1, 1_400)]
         .map(|(node, time)| create_timed_event(node, time, Some(0)));
     check(&events, "{a} and duration>=1s", 1);
     check(&events, "{a} and duration>1s", 0);
@@ -139,6 +139,27 @@ fn a_duration_needs_one_clock() {
     check(&events, "{a} and duration<1s", 0);
     check(&events, "{a} and not duration < 1s", 1);
     check(&events, "{a} and duration>999ms and duration<1001ms", 1);
+
+    let queued = [(0, 0), (0, 1_000), (1, 5_000), (1, 5_400)]
+        .map(|(node, time)| create_timed_event(node, time, Some(0)));
+    for (pattern, expected_counts) in [
+        ("{a} and duration>4s", (1, 1)),
+        ("{a} and duration>5s", (1, 0)),
+        ("{a} and duration>6s", (0, 0)),
+        ("{a} and duration<2s", (0, 0)),
+        ("{a} and duration<5s", (1, 0)),
+        ("{a} and duration<6s", (1, 1)),
+    ] {
+        let question = Question {
+            pattern,
+            ..Question::default()
+        };
+        assert_eq!(
+            count_matches(&question, &queued),
+            expected_counts,
+            "{pattern}"
+        );
+    }
 
     let stated = [create_timed_event(0, 0, Some(2 * SECOND))];
     check(&stated, "{a} and duration>=2s", 1);

@@ -6,7 +6,7 @@ use crate::Query;
 use crate::answer::Certainty::{self, Certain, Possible};
 use crate::reference::DEFAULT_CLOCK_SKEW;
 use crate::reference::copies::list_distinct_choices;
-use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern, measure_duration};
+use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern, test_duration};
 use crate::time::Micros;
 
 /// `None` is no match, and orders below both certainties.
@@ -130,8 +130,18 @@ impl Evaluator {
                 bounds
             }
             Expression::MinDuration(duration) => Bounds {
-                min: (measure_duration(operands.required) >= *duration).then_some(Certain),
-                max: (measure_duration(operands.allowed) >= *duration).then_some(Certain),
+                min: test_duration(
+                    operands.required,
+                    operands.allowed,
+                    *duration,
+                    self.clock_skew,
+                ),
+                max: test_duration(
+                    operands.allowed,
+                    operands.required,
+                    *duration,
+                    self.clock_skew,
+                ),
             },
             Expression::And(left, right) => combine(evaluate(left), evaluate(right), Ord::min),
             Expression::Or(left, right) => combine(evaluate(left), evaluate(right), Ord::max),

@@ -109,8 +109,35 @@ impl Pattern {
     }
 }
 
+/// Whether the trace of `events` takes at least `bound`. The time between two nodes counts if no `clock_skew` makes it
+/// shorter than the duration that `local_events` have on one node.
+pub fn test_duration(
+    events: &[Occurrence],
+    local_events: &[Occurrence],
+    bound: Micros,
+    clock_skew: Micros,
+) -> Option<Certainty> {
+    let counted = || {
+        events
+            .iter()
+            .filter(|event| event.steps & DURATION_BIT != 0)
+    };
+    let pairs = || counted().flat_map(|first| counted().map(move |last| (first, last)));
+    let least = (pairs().filter(|(first, last)| first.node != last.node))
+        .map(|(first, last)| last.time - (first.time + first.resolution - 1) - clock_skew)
+        .max();
+    if measure_duration(events).max(least.unwrap_or(0)) >= bound {
+        return Some(Certainty::Certain);
+    }
+    let may_reach_bound = |(first, last): (&Occurrence, &Occurrence)| {
+        last.time + last.resolution - 1 - first.time + clock_skew >= bound
+    };
+    (least > Some(measure_duration(local_events)) && pairs().any(may_reach_bound))
+        .then_some(Certainty::Possible)
+}
+
 /// The longest first-to-last extent on one node, or the longest logged duration.
-pub fn measure_duration(events: &[Occurrence]) -> Micros {
+fn measure_duration(events: &[Occurrence]) -> Micros {
     let events = Vec::from_iter(
         events
             .iter()
@@ -175,7 +202,7 @@ impl Expression {
                     .extend_choice(&mut Vec::new())
                 }),
             Expression::MinDuration(duration) => {
-                (measure_duration(events) >= *duration).then_some(Certainty::Certain)
+                test_duration(events, events, *duration, assumptions.clock_skew)
             }
             Expression::And(left, right) => evaluate(left).min(evaluate(right)),
             Expression::Or(left, right) => evaluate(left).max(evaluate(right)),
