@@ -372,6 +372,10 @@ pub(super) fn draw_event(
         ),
     ];
     fields.extend(optional_fields.into_iter().filter(|_| rng.random_bool(0.4)));
+    // A plain number alone would make each comparison with a duration ambiguous.
+    if fields.contains(&("took", json!(number.to_string()))) {
+        fields.push(("took_ms", json!(number)));
+    }
     if rng.random_bool(0.03) {
         fields.push(("region", json!("ap-south")));
     }

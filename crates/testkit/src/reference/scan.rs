@@ -252,14 +252,16 @@ impl ScannedEvent<'_> {
         }
     }
 
-    /// Of the fields that state a duration, the oracle knows only `duration_ms`, and `took` with a unit.
+    /// Of the fields that state a duration, the oracle knows only `duration_ms`, `took_ms`, and `took` with a unit.
     fn get_logged_duration(&self) -> Micros {
         let units = [("ms", MILLISECOND), ("µs", 1), ("s", SECOND)];
         let took = self.get_field("took").and_then(|text| {
             (units.iter())
                 .find_map(|(name, unit)| Some((text.strip_suffix(name)?.parse().ok()?, *unit)))
         });
-        let numbers = self.list_numbers("duration_ms").into_iter();
+        let numbers = ["duration_ms", "took_ms"]
+            .into_iter()
+            .flat_map(|name| self.list_numbers(name));
         (numbers.map(|number| (number, MILLISECOND)).chain(took))
             .map(|(number, unit): (f64, Micros)| (number * unit as f64) as Micros)
             .filter(|duration| *duration <= 24 * HOUR)
