@@ -299,3 +299,32 @@ fn first_error_is_none_that_the_request_recovered_from() {
         assert_eq!(Vec::from_iter(first_errors), ["origin"]);
     }
 }
+
+#[test]
+fn error_that_is_dated_at_its_start_counts_at_its_end() {
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let request_id = "request-0-abcdef";
+    let mut logs = Logs::default();
+    logs.add_event(
+        "payment",
+        3 * SECOND,
+        "error",
+        json!({"request_id": request_id}),
+    );
+    logs.write_files(directory.path());
+    let proxy_event = json!({
+        "start_time": format_time(FLEET_START), "level": "error", "msg": "step", "duration_ms": 9_000,
+        "request_id": request_id, "event": "edge-0",
+    });
+    std::fs::create_dir(directory.path().join("edge")).unwrap();
+    std::fs::write(
+        directory.path().join("edge/edge.log"),
+        format!("{proxy_event}\n"),
+    )
+    .unwrap();
+    let cluster = start_cluster(directory.path());
+    for first_errors in list_first_errors(&cluster.client, "event", &[]) {
+        assert_eq!(Vec::from_iter(first_errors), ["payment-0"]);
+    }
+}

@@ -33,20 +33,32 @@ impl KnownTrace<'_> {
         {
             let (errors, others): (Vec<_>, Vec<_>) =
                 counted.partition(|member| member.event.error.is_some());
-            let has_required_error = errors.iter().any(is_required);
-            // Only a timeline shows more of a recovery than that another event and another error follow.
-            let list_following = |event: &KnownEvent, members: &[Member<'_>]| {
-                let events = members.iter().map(|member| member.event.occurrence);
-                Vec::from_iter(
-                    events.filter(|other| may_follow(other, &event.occurrence, query, timing)),
-                )
+            // The fetch round reads the events that decide between errors.
+            let is_required = |member: &Member<'_>| {
+                is_required(member) && member.inclusions.fetch == Inclusion::Required
             };
+            let has_required_error = errors.iter().any(is_required);
+            let follows = |event: &KnownEvent, other: &KnownEvent| {
+                may_follow(&event.occurrence, &other.occurrence, query, timing)
+            };
+            let list_errors = || errors.iter().map(|member| member.event);
+            let has_other_service = |error: &KnownEvent, other: &KnownEvent| {
+                (error.error.as_ref().zip(other.error.as_ref()))
+                    .is_some_and(|(error, other)| error.service != other.service)
+            };
+            // Without a timeline the spans are unknown. An error after one of another service may be its caller's.
             let may_be_recovered = |event: &KnownEvent| {
-                let later_errors = list_following(event, &errors);
-                list_following(event, &others).iter().any(|progress| {
-                    later_errors
-                        .iter()
-                        .any(|error| may_follow(error, progress, query, timing))
+                let may_be_caller = list_errors()
+                    .any(|other| has_other_service(event, other) && follows(event, other));
+                let others = others.iter().map(|member| member.event);
+                let mut progress =
+                    others.filter(|other| other.may_show_progress && follows(other, event));
+                progress.any(|progress| {
+                    list_errors().any(|error| {
+                        follows(error, event)
+                            && follows(error, progress)
+                            && (may_be_caller || has_other_service(error, event))
+                    })
                 })
             };
             let errors = Vec::from_iter(errors.iter().map(|member| {

@@ -105,6 +105,8 @@ pub struct KnownEvent {
     pub ids: Vec<RankedId>,
     /// Set if its level is `error` or higher.
     pub error: Option<Box<ErrorSpans>>,
+    /// Its level is below `warn`, so it may show that a request has recovered from an error.
+    pub may_show_progress: bool,
     /// The groups that an aggregate counts it in.
     pub groups: Vec<Group>,
     /// The numbers in the field of `--value`.
@@ -115,6 +117,7 @@ pub struct KnownEvent {
 
 #[derive(Clone, Debug)]
 pub struct ErrorSpans {
+    pub service: String,
     pub span_id: Option<String>,
     pub parent_span_id: Option<String>,
 }

@@ -255,6 +255,24 @@ impl Case<'_> {
                 .collect(),
             spans: &timeline.record.spans,
         };
+        // The promise checker's records have no span indexes, and at most one error in a trace.
+        if events
+            .clone()
+            .filter(|(event, _)| event.error.is_some())
+            .count()
+            > 1
+        {
+            let trim_id =
+                |id: &Option<String>| id.as_ref().map(|id| id.trim_start_matches('0').to_owned());
+            for (line, marks) in &recoveries.events {
+                let span = recoveries.spans.get(marks.span);
+                require!(
+                    span.is_some_and(|span| trim_id(&span.span_id) == trim_id(&line.span_id)),
+                    Order,
+                    "{line:?} is in {span:?}"
+                );
+            }
+        }
         let recovered = recoveries.list_possible();
         let errors = events
             .clone()

@@ -270,6 +270,7 @@ impl ScannedEvent<'_> {
 
     pub fn to_known_event(&self) -> KnownEvent {
         let get_spans = || ErrorSpans {
+            service: self.get_field("service").unwrap_or_default(),
             span_id: self.get_field("span_id"),
             parent_span_id: self.get_field("parent_span_id"),
         };
@@ -279,6 +280,7 @@ impl ScannedEvent<'_> {
                 ..self.occurrence
             },
             error: (self.event.level >= Some(Level::Error)).then(|| get_spans().into()),
+            may_show_progress: self.event.level < Some(Level::Warn),
             path: self.path.clone(),
             offset: self.offset,
             line_id: self

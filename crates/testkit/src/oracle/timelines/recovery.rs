@@ -1,4 +1,4 @@
-//! The errors that a request has recovered from, by the order and the spans of its timeline, which other checks verify.
+//! The errors that a request has recovered from, by the order and the spans of its timeline.
 
 use crate::answer::{Line, Marks, Span};
 use regex::Regex;
@@ -9,6 +9,12 @@ use std::sync::LazyLock;
 static FAILURE_HINT: LazyLock<Regex> = LazyLock::new(|| {
     let words = "fail|err|exception|roll|abort|cancel|timed|deadline|denied|declined|refused|rejected|unavailable";
     Regex::new(&format!(r"(?i){words}|internal|unknown|\b[45]\d\d\b")).expect("the regex is valid")
+});
+
+/// Occurs only in lines that report a failure.
+static FAILURE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#" (failed|declined|refused)( |"[,}]|$)|\bstatus(=|":)[45]\d\d\b"#)
+        .expect("the regex is valid")
 });
 
 /// A timeline's events in order, each with what the timeline says of it.
@@ -86,10 +92,9 @@ impl Recoveries<'_> {
         };
         let progress = Vec::from_iter((start..failure).filter(|index| {
             let line = self.events[*index].0;
-            let has_failure_hint =
-                || (line.text.as_ref()).is_none_or(|text| FAILURE_HINT.is_match(text));
-            let is_ordinary = !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"));
-            is_ordinary && !(is_strict && has_failure_hint())
+            let failure = if is_strict { &FAILURE_HINT } else { &FAILURE };
+            let is_failure = (line.text.as_ref()).map_or(is_strict, |text| failure.is_match(text));
+            !is_failure && !matches!(line.level.as_deref(), Some("warn" | "error" | "fatal"))
         }));
         let path = self.list_path(self.events[origin].1.span);
         let failure_path = self.list_path(self.events[failure].1.span);
@@ -97,10 +102,17 @@ impl Recoveries<'_> {
         let call_length = failure_path.iter().position(|span| path.contains(span));
         let call_length = call_length.filter(|length| *length > 0);
 
+        let get_offset = |index: usize| self.events[index].1.offset_ms.0;
+        let is_tied_with_success = |index: usize| {
+            (progress.iter()).any(|own| {
+                self.is_same_service(origin, *own) && get_offset(*own) - get_offset(index) < 1.01
+            })
+        };
         let success = (progress.iter()).find(|index| self.is_same_service(origin, **index));
         let has_succeeded = success.is_some_and(|success| {
             let has_later_progress = (progress.iter()).any(|index| {
-                !self.is_same_service(origin, *index) && (index > success || !is_strict)
+                !self.is_same_service(origin, *index)
+                    && (index > success || !is_strict && is_tied_with_success(*index))
             });
             has_later_progress || call_length.is_some() && !self.spans[failure_path[0]].inferred
         });
