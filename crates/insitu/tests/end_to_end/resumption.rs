@@ -841,7 +841,12 @@ fn deleted_rotation_far_from_any_match_is_no_gap() {
     let answer = logs.resume_query(&query, "first", || {
         fs::remove_file(logs.get_path("app.log.2")).unwrap()
     });
-    assert_eq!(answer.summary.status, Status::Complete);
+    assert_eq!(
+        answer.summary.status,
+        Status::Complete,
+        "{:?}",
+        answer.summary
+    );
 }
 
 /// Exports `query` on `first`, which is restarted after the first record. `second` stays down from then on.

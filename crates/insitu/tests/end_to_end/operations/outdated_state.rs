@@ -87,12 +87,13 @@ fn restarted_old_machine_does_not_coordinate_for_a_moved_node() {
         .replace(&old_address, &find_free_address());
     fs::write(path, inventory).unwrap();
     assert_output(&installation.run_init(), 0, "inventory 2");
+    // A running agent may still be storing its first inventory.
+    installation.stop_agent("a");
     fs::copy(
         installation.get_path("cluster/inventory.signed"),
         installation.get_path("a/state/adopted-inventory.signed"),
     )
     .unwrap();
-    installation.stop_agent("a");
     installation.start_agent("a");
     let output = user
         .run(&[&SEARCH_ALL[..], &["--coordinator=a"]].concat())
