@@ -71,7 +71,13 @@ impl Logs {
         running.finish_after_records(record_count, || {
             // The client would fail while its only coordinator is down.
             kill_process(pid, Signal::STOP).unwrap();
-            let running = cluster.client.run_ndjson(&["queries"]).unwrap();
+            // A slow node can still list the query that waited for the cluster's start.
+            let mut running_count = 0;
+            wait_until("earlier queries have ended", WAIT_TIMEOUT, || {
+                running_count = cluster.client.run_ndjson(&["queries"])?.other_records.len();
+                Ok(running_count <= 1)
+            })
+            .unwrap();
             let needs_bounds = |argument: &String| argument == "traces" || argument == "-C";
             if query.to_ndjson_arguments().iter().any(needs_bounds) {
                 wait_for_snapshot_bounds(&cluster);
@@ -83,11 +89,7 @@ impl Logs {
             cluster.restart_agent(coordinator).unwrap();
             cluster.wait_until_complete().unwrap();
             kill_process(pid, Signal::CONT).unwrap();
-            assert_eq!(
-                running.other_records.len(),
-                1,
-                "the query had already ended"
-            );
+            assert_eq!(running_count, 1, "the query had already ended");
         })
     }
 }
