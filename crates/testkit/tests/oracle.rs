@@ -229,15 +229,20 @@ fn request_id_with_over_100_parents_in_one_hour_links_nothing() {
 }
 
 #[test]
-fn duration_is_the_longest_extent_on_one_node() {
-    let logs = write_logs("m:a:Tx@110 m:b:T@113 n:c:T@150 m:d:x@125");
-    for (test, is_match) in [
-        (">2s", true),
-        (">3s", false),
-        (">=3s", true),
-        ("<3s", false),
-        ("<=3s", true),
+fn duration_is_the_longest_extent_on_one_node_or_clearly_between_nodes() {
+    for (other_node_time, test, is_match) in [
+        (113, ">2s", true),
+        (113, ">3s", false),
+        (113, ">=3s", true),
+        (113, "<3s", false),
+        (113, "<=3s", true),
+        (150, ">38s", true),
+        (150, ">42s", false),
+        (150, "<=3s", false),
     ] {
+        let logs = write_logs(&format!(
+            "m:a:Tx@110 m:b:T@113 n:c:T@{other_node_time} m:d:x@125"
+        ));
         let query = build_query(&format!("{{a}} and duration{test}"), None, &["task_id"]);
         assert_eq!(
             !describe_traces(&logs, &query).is_empty(),
