@@ -463,6 +463,8 @@ fn live_log_may_get_any_service_just_before_its_deletion() {
         fs::remove_file(logs.get_log_path("worker")).unwrap();
         assert_eq!(count_matches("service:billing"), (1, 0));
         assert_eq!(count_matches("path:*mail.log"), (1, 1));
+        let own_path = format!("path:{:?}", logs.get_log_path("worker"));
+        assert_eq!(count_matches(&own_path), (1, 0));
     }
 }
 

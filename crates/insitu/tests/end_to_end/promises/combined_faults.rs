@@ -47,9 +47,11 @@ fn run_under_combined_faults(query: &Query, is_following: bool) -> Answer {
         append_text(&get_path(path), &String::from_iter(lines));
     }
     // A follower has a gap for a log that is deleted while it is written, or while its agent does not list it.
-    let idle_log = fs::File::open(get_path(PATHS[3])).unwrap();
-    (idle_log.set_modified(std::time::SystemTime::now() - std::time::Duration::from_secs(60)))
-        .unwrap();
+    if is_following {
+        let idle_log = fs::File::open(get_path(PATHS[3])).unwrap();
+        let modified = std::time::SystemTime::now() - std::time::Duration::from_secs(60);
+        idle_log.set_modified(modified).unwrap();
+    }
     fs::write(
         get_path("unreadable/app.log.1"),
         b"PK\x03\x04 a zip archive\n",
