@@ -255,13 +255,9 @@ impl Case<'_> {
                 .collect(),
             spans: &timeline.record.spans,
         };
-        // The promise checker's records have no span indexes, and at most one error in a trace.
-        if events
-            .clone()
-            .filter(|(event, _)| event.error.is_some())
-            .count()
-            > 1
-        {
+        // Only errors of several services need the spans. The promise checker's have one service, and its records no spans.
+        let errors = events.clone().filter_map(|(event, _)| event.error.as_ref());
+        if HashSet::<&String>::from_iter(errors.map(|error| &error.service)).len() > 1 {
             let trim_id =
                 |id: &Option<String>| id.as_ref().map(|id| id.trim_start_matches('0').to_owned());
             for (line, marks) in &recoveries.events {
