@@ -563,8 +563,10 @@ fn a_log_that_is_moved_into_an_archive_directory_is_read() {
             let list_id_set = || {
                 let mut listing = logs.open_glob_catalog(&[glob]).list();
                 // Beside the source `app.log`, these may be its rotations.
-                let numbered_paths = ["app-2.log", "app-3.log"].map(|name| logs.get_path(name));
-                (listing.problems).retain(|problem| !numbered_paths.contains(&problem.path));
+                if glob == "app.log" {
+                    let numbered_paths = ["app-2.log", "app-3.log"].map(|name| logs.get_path(name));
+                    (listing.problems).retain(|problem| !numbered_paths.contains(&problem.path));
+                }
                 BTreeSet::from_iter(get_generations(&listing).iter().map(|file| file.id))
             };
             let ids = list_id_set();

@@ -350,6 +350,24 @@ fn small_copy_in_an_olddir_elsewhere_adds_nothing() {
 }
 
 #[test]
+fn small_copy_without_a_current_date_in_an_unknown_olddir_is_flagged() {
+    for content in [
+        "10:00:01.123 INFO served\n".repeat(200),
+        generate_lines(0..1),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("live/app.log", &content);
+        let catalog = logs.open_catalog();
+        list_settled_ids(&logs, &catalog);
+        logs.copy("live/app.log", "kept/app.log.1");
+        assert_eq!(describe_count(&catalog), "2?", "{content}");
+        logs.append("live/app.log", "done\n");
+        logs.compress("kept/app.log.1", "kept/app.log.1.gz");
+        assert_eq!(describe_count(&catalog), "2?", "{content}");
+    }
+}
+
+#[test]
 fn large_copy_in_an_olddir_elsewhere_adds_nothing_although_its_start_was_listed() {
     let content = "starting\n".to_owned() + &generate_lines(0..2000);
     let logs = LogDirectory::new();

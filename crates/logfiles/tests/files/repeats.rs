@@ -9,7 +9,7 @@ use insitu_logfiles::{
 use std::fs::File;
 
 fn open_catalog(logs: &LogDirectory, repeats: Option<Repeats>, overwrites: bool) -> Catalog {
-    let source = CatalogSource {
+    let mut source = CatalogSource {
         identity: IdentityOptions {
             repeats,
             overwrites,
@@ -17,6 +17,7 @@ fn open_catalog(logs: &LogDirectory, repeats: Option<Repeats>, overwrites: bool)
         },
         ..CatalogSource::new(SourcePaths::Directory(logs.get_path("")), None)
     };
+    source.format.timezone = Some("UTC".into());
     let config = CatalogConfig {
         sources: vec![source],
         cache_directory: Some(logs.get_cache_path()),
@@ -57,14 +58,15 @@ fn equal_output_of_another_instance_counts_and_is_flagged_if_it_has_timestamps()
         ),
         ("{\"account\":1431830529123}\n".repeat(2), "2"),
         ("cannot read backup-20270109T120000Z.tar\n".repeat(2), "2"),
-        ("1431830529: no such account\n".repeat(2), "2"),
+        // The parser reads a leading number in the range of epoch times as a timestamp.
+        ("1431830529: no such account\n".repeat(2), "2?"),
         (
             "1431830529: no such account\n1431830531: no such account\n".to_owned(),
-            "2",
+            "2?",
         ),
         (
             "1431830529: no such account\n1731830529: no such account\n".to_owned(),
-            "2",
+            "2?",
         ),
         (
             "Build: 2026-12-01 10:00:00\nCommit: 2026-11-30 09:00:00\nno memory\n".to_owned(),
@@ -79,6 +81,16 @@ fn equal_output_of_another_instance_counts_and_is_flagged_if_it_has_timestamps()
             "Jan  7 10:01:01 started\nJan  7 10:01:02 no memory\n".to_owned(),
             "2?",
         ),
+        ("20270109T120000Z no memory\n".repeat(2), "2?"),
+        (
+            "type=LOGIN msg=audit(1431830529.123:7): pid=1\n".repeat(2),
+            "2?",
+        ),
+        (
+            format!("{} served\n", WRITE_SECONDS - 99_999).repeat(2),
+            "2?",
+        ),
+        ("1431830529 served\n1431830531 served\n".to_owned(), "2?"),
         (banner.clone() + &generate_lines(0..50), "2?"),
         (
             banner + "2026-03-01 10:00:00 4096 first.csv\n2026-03-02 10:00:00 4096 second.csv\n",
@@ -86,10 +98,120 @@ fn equal_output_of_another_instance_counts_and_is_flagged_if_it_has_timestamps()
         ),
     ] {
         let count = count_equal_logs("payment/stderr.log", &text);
-        // Which numbers and mentioned dates are timestamps is the parser's decision. No line is lost either way.
-        assert!(count == expected || count == "2?", "{count}: {text}");
+        assert_eq!(count, expected, "{text}");
     }
     assert_eq!(count_equal_logs("payment/stderr.log", OUTPUT), "2");
+}
+
+/// Requires that each of the `counts` of a log and its copy is 1 or flagged. The message has all counts, so that an
+/// expected failure covers every input.
+#[track_caller]
+fn assert_single_or_flagged(counts: &[String]) {
+    assert!(
+        counts.iter().all(|count| count == "1" || count == "2?"),
+        "a copy counts without a flag: [{}]",
+        counts.join(", ")
+    );
+}
+
+/// The counts after copies to another instance's path, of logs in which the parser finds fewer than two timestamps.
+fn count_copies_with_few_timestamps(repeats: Option<Repeats>) -> [String; 4] {
+    let seconds = WRITE_SECONDS - 99_999;
+    [
+        "{\"msg\":\"no memory\",\"time\":1799316061123}\n".to_owned(),
+        "20270107100101 started\n20270107100102 no memory\n".to_owned(),
+        "INFO [1431830529] no memory\n".repeat(2),
+        format!("web1 {seconds} served\nweb1 {} served\n", seconds + 2),
+    ]
+    .map(|text| {
+        let logs = LogDirectory::new();
+        write_old_file(&logs, "checkout/stderr.log", &text);
+        let catalog = open_catalog(&logs, repeats, false);
+        list_settled_ids(&logs, &catalog);
+        logs.write("payment/stderr.log", &text);
+        describe_count(&catalog)
+    })
+}
+
+#[test]
+#[should_panic(expected = "a copy counts without a flag: [2, 2, 2, 2]")]
+fn known_issue_copy_with_one_timestamp_or_unparsed_ones_counts_once_or_is_flagged() {
+    assert_single_or_flagged(&count_copies_with_few_timestamps(None));
+}
+
+/// The count of two equal rotations whose only line has a recent epoch time in its second column.
+fn count_rotations_with_epoch_time(repeats: Option<Repeats>) -> String {
+    let logs = LogDirectory::new();
+    let seconds = (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 60) | 1;
+    for name in ["a.log.2", "a.log.1"] {
+        logs.write(name, format!("web1 {seconds} served\n"));
+        logs.wait_for_settled_stamps();
+    }
+    describe_count(&open_catalog(&logs, repeats, false))
+}
+
+#[test]
+#[should_panic(expected = "a copy counts without a flag: [2]")]
+fn known_issue_copy_with_an_epoch_time_inside_its_line_counts_once_or_is_flagged() {
+    assert_single_or_flagged(&[count_rotations_with_epoch_time(None)]);
+}
+
+/// The count of a rotation with only `event`, written at `write_seconds`, and of a live file that starts with it.
+fn count_single_event_copy(event: &str, write_seconds: u64, repeats: Option<Repeats>) -> String {
+    let logs = LogDirectory::new();
+    logs.write("a.log.1", event);
+    set_modified(&logs, "a.log.1", write_seconds);
+    logs.write("a.log", event.to_owned() + &generate_lines(0..9));
+    // The modification time supplies the year of a syslog timestamp. This one is 2027-01-08T00:00:00Z.
+    set_modified(&logs, "a.log", 1_799_366_400);
+    describe_count(&open_catalog(&logs, repeats, false))
+}
+
+/// 2026-11-03T10:15:00Z.
+const EVENT_SECONDS: u64 = 1_793_700_900;
+
+#[test]
+fn rotation_with_one_event_at_the_time_of_its_write_adds_nothing() {
+    for (event, write_seconds) in [
+        ("2026-11-03 10:15:00 INFO built the index\n", EVENT_SECONDS),
+        ("[build] 2026-11-03 10:15:00 started\n", EVENT_SECONDS),
+        (
+            "10.0.0.1 - bob [03/Nov/2026:10:15:00 +0000] \"GET / HTTP/1.1\" 200 5\n",
+            EVENT_SECONDS,
+        ),
+        ("Nov  3 10:15:00 started\n", EVENT_SECONDS),
+        (&generate_lines(20..21), 1_799_280_020),
+    ] {
+        assert_eq!(
+            count_single_event_copy(event, write_seconds, None),
+            "1",
+            "{event}"
+        );
+    }
+}
+
+/// The counts for single events whose message ends with the time of their write.
+fn count_copies_with_trailing_time(repeats: Option<Repeats>) -> [String; 3] {
+    [
+        ("build 7 failed at 2026-11-03 10:15:00\n", EVENT_SECONDS),
+        ("started at 2023-11-14 23:13:19\n", WRITE_SECONDS + 3600),
+        ("started on Nov 14 22:13:19\n", WRITE_SECONDS),
+    ]
+    .map(|(event, write_seconds)| count_single_event_copy(event, write_seconds, repeats))
+}
+
+#[test]
+#[should_panic(expected = "a copy counts without a flag: [2, 2, 2]")]
+fn known_issue_rotation_whose_only_event_ends_with_its_time_counts_once_or_is_flagged() {
+    assert_single_or_flagged(&count_copies_with_trailing_time(None));
+}
+
+#[test]
+fn copy_with_one_timestamp_or_unparsed_ones_adds_nothing_if_repeats_are_copies() {
+    let repeats = Some(Repeats::Copies);
+    assert_eq!(count_copies_with_few_timestamps(repeats), ["1"; 4]);
+    assert_eq!(count_rotations_with_epoch_time(repeats), "1");
+    assert_eq!(count_copies_with_trailing_time(repeats), ["1"; 3]);
 }
 
 #[test]

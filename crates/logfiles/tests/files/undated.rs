@@ -464,6 +464,27 @@ fn copies_of_a_long_log_count_once_also_after_its_truncation() {
     }
 }
 
+/// The interval between the log's creation and its first copy decides which of the two verdicts applies.
+#[test]
+fn copies_of_a_long_log_that_was_never_listed_count_once_or_are_flagged() {
+    let logs = LogDirectory::new();
+    logs.write("job.log", OUTPUT.repeat(10_000));
+    let catalog = logs.open_catalog();
+    let check_ages = || {
+        let ages = describe_ages(&logs, &catalog);
+        assert!(ages == "new" || ages == "new new flagged", "{ages}");
+    };
+    for name in ["job.log-20270101", "job.log-20270102"] {
+        logs.append("job.log", OUTPUT);
+        logs.copy("job.log", name);
+        check_ages();
+    }
+    logs.write("job.log", "");
+    for _ in 0..2 {
+        check_ages();
+    }
+}
+
 /// As by `sed -i.20270109`.
 fn check_edit_with_backup(is_listed_before: bool) {
     let logs = LogDirectory::new();
