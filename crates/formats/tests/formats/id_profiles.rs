@@ -312,6 +312,57 @@ fn a_payload_in_the_usual_slot_counts_as_the_loggers_until_the_source_names_that
     }
 }
 
+/// Requires that the last `line` after `head` has the `expected` reading, alone or as one of several.
+#[track_caller]
+fn check_right_or_undecided([head, line, expected]: [&str; 3]) {
+    let log = format!("{head}\n").repeat(3) + line;
+    let actual = describe_last_event(&create_config(&[]), &log);
+    let has_expected =
+        (actual.split(" or ")).any(|reading| reading.split(' ').next() == Some(expected));
+    assert!(
+        has_expected,
+        "the only reading is {actual}, expected {expected}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the only reading is OTHER,")]
+#[rustfmt::skip]
+fn known_issue_payload_with_the_name_of_the_loggers_trace_id_does_not_replace_it() {
+    check_right_or_undecided([r#"TIME INFO job started {"trace_id":"OTHER"}"#, r#"TIME INFO job skipped trace_id=TRACE {"trace_id":"OTHER"}"#, "TRACE"]);
+}
+
+#[test]
+#[should_panic(expected = "the only reading is OTHER,")]
+#[rustfmt::skip]
+fn known_issue_request_body_in_the_usual_slot_supplies_no_id() {
+    check_right_or_undecided([r#"TIME info: received {"requestId":"OWN"}"#, r#"TIME info: invalid body {"requestId":"OTHER"}"#, "-"]);
+}
+
+#[test]
+#[should_panic(expected = "the only reading is OTHER,")]
+#[rustfmt::skip]
+fn known_issue_response_in_the_usual_slot_does_not_replace_a_labelled_request_id() {
+    check_right_or_undecided([r#"[TIME] app.INFO: received {"request_id":"OWN"} []"#, r#"TIME ERROR failed, RequestId: OWN, got {"request_id":"OTHER"} []"#, "OWN"]);
+}
+
+#[test]
+#[should_panic(expected = "the only reading is OTHER,")]
+#[rustfmt::skip]
+fn known_issue_usual_slot_does_not_dismiss_a_received_request_id_header() {
+    check_right_or_undecided(["TIME INFO received req_id=OTHER", "TIME INFO received X-Request-ID: OWN req_id=OTHER", "OWN"]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_setting_selects_the_own_id_beside_another_in_the_usual_slot() {
+    check_with(&[("request_id", "RequestId")], &[[r#"[TIME] app.INFO: received {"request_id":"OWN"} []"#, r#"TIME ERROR failed, RequestId: OWN, got {"request_id":"OTHER"} []"#, "OWN"]]);
+    check_with(&[("request_id", "X-Request-ID")], &[["TIME INFO received req_id=OTHER", "TIME INFO received X-Request-ID: OWN req_id=OTHER", "OWN"]]);
+    let config = FormatConfig { extract: vec![r" trace_id=(?<trace_id>[0-9a-f]{32})".into()], ..create_config(&[]) };
+    let log = "TIME INFO job started {\"trace_id\":\"OTHER\"}\n".repeat(3) + r#"TIME INFO job skipped trace_id=TRACE {"trace_id":"OTHER"}"#;
+    assert_eq!(describe_last_event(&config, &log), "TRACE");
+}
+
 /// Bug 1255.
 #[test]
 #[rustfmt::skip]
