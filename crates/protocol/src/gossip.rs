@@ -24,6 +24,8 @@ pub struct Gossip {
     pub is_unconfirmed: bool,
     /// In a ping: the inventory has given the sender's name to another address, so its logs are left out on purpose.
     pub has_moved: bool,
+    /// In a pong: the sender has neither found the receiver's process at its address, nor told the process there of this second one.
+    pub is_unverified: bool,
 }
 tag_struct!(Gossip {
     1: instance_id,
@@ -36,4 +38,5 @@ tag_struct!(Gossip {
     8: is_spread,
     9: is_unconfirmed,
     10: has_moved,
+    11: is_unverified,
 });

@@ -15,6 +15,8 @@ const MIN_REPORTED_SILENCE: Duration = Duration::from_secs(17);
 const MAX_SHARED_STREAMS: usize = 4;
 /// How soon a joining node asks a peer again whether that has informed its own peers.
 const FORWARDING_POLL_PERIOD: Duration = Duration::from_millis(50);
+/// How often in a row a node asks again whether a peer has found it at its address.
+const MAX_VERIFICATION_POLLS: u32 = 20;
 
 /// One end of a ping channel. The caller uses `build_ping` and `accept_pong`, and the callee `answer_ping`.
 pub(crate) struct Exchange<'a> {
@@ -30,6 +32,10 @@ pub(crate) struct Exchange<'a> {
     received_streams: Vec<u64>,
     /// The consecutive pings that came while the peer's address led to another process.
     foreign_ping_count: u32,
+    /// The last ping had [`Gossip::is_cloned`].
+    has_sent_clone_report: bool,
+    /// The consecutive pongs with [`Gossip::is_unverified`].
+    unverified_pong_count: u32,
 }
 
 impl<'a> Exchange<'a> {
@@ -47,6 +53,8 @@ impl<'a> Exchange<'a> {
             sent_streams: Arc::default(),
             received_streams: Vec::new(),
             foreign_ping_count: 0,
+            has_sent_clone_report: false,
+            unverified_pong_count: 0,
         }
     }
 
@@ -55,8 +63,10 @@ impl<'a> Exchange<'a> {
         let state = self.membership.state.lock();
         let sent_streams = std::mem::replace(&mut self.sent_streams, state.own_streams.clone());
         let pong = state.pongs.get(&*self.peer);
+        self.has_sent_clone_report =
+            pong.is_some_and(|pong| pong.last_clone_ping.is_some_and(is_recent));
         Gossip {
-            is_cloned: pong.is_some_and(|pong| pong.last_clone_ping.is_some_and(is_recent)),
+            is_cloned: self.has_sent_clone_report,
             has_moved: self.membership.has_moved(),
             streams: (sent_streams != state.own_streams)
                 .then(|| state.own_streams.keys().copied().collect()),
@@ -89,6 +99,7 @@ impl<'a> Exchange<'a> {
             instance_id: pong.instance_id,
             sent,
             last_clone_ping: previous.and_then(|record| record.last_clone_ping),
+            has_clone_report: self.has_sent_clone_report,
         };
         state.pongs.insert(self.peer.to_string(), record);
         for (node, silence) in pong.silent_nodes {
@@ -102,13 +113,19 @@ impl<'a> Exchange<'a> {
                 state.add_finding(Finding::SharedStream { path, node });
             }
         }
+        self.unverified_pong_count = match pong.is_unverified {
+            true => self.unverified_pong_count.saturating_add(1),
+            false => 0,
+        };
+        let is_verifying = (1..=MAX_VERIFICATION_POLLS).contains(&self.unverified_pong_count);
+        state.spreading.set_verifying(&self.peer, is_verifying);
         if self.needs_inventory(version) || self.sent_streams != state.own_streams {
             return Some(Duration::ZERO);
         }
         let is_forwarding = state.spreading.is_forwarding(&self.peer) && !pong.is_spread;
         drop(state);
         membership.confirm_peer(&self.peer, version.serial, !is_forwarding);
-        is_forwarding.then_some(FORWARDING_POLL_PERIOD)
+        (is_forwarding || is_verifying).then_some(FORWARDING_POLL_PERIOD)
     }
 
     /// Returns the pong's gossip, and whether this node should ping the peer's address now.
@@ -133,12 +150,17 @@ impl<'a> Exchange<'a> {
             (ping.instance_id, ping.has_moved),
             entry.map(|node| &node.address),
         );
+        let is_verified = state.pongs.get(&*self.peer).is_some_and(|pong| {
+            pong.instance_id == ping.instance_id
+                || self.is_clone_confirmed() && (pong.has_clone_report || ping.has_moved)
+        });
         let silences = state.pongs.iter().filter_map(|(node, pong)| {
             let silence = pong.sent.elapsed();
             (silence >= MIN_REPORTED_SILENCE).then(|| (node.clone(), to_micros(silence)))
         });
         let gossip = Gossip {
             is_cloned: self.is_clone_confirmed(),
+            is_unverified: entry.is_some() && !is_verified && state.spreading.is_peer(&self.peer),
             shared_streams: self.list_shared_streams(&state),
             silent_nodes: silences.collect(),
             is_spread: state.spreading.is_spread(gossip.inventory.serial),

@@ -85,6 +85,8 @@ struct PongRecord {
     sent: Instant,
     /// When another process than `instance_id` last sent a ping in the peer's name.
     last_clone_ping: Option<Instant>,
+    /// Its ping told the peer of that process.
+    has_clone_report: bool,
 }
 
 impl AgentStatus {

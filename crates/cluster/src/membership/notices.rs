@@ -100,6 +100,12 @@ impl Membership {
             add_gap(detail.clone());
             report.notices.push(detail);
         }
+        if self.status.is_clone() {
+            add_gap(
+                "this node's address leads to a second machine, and its logs are not searched"
+                    .into(),
+            );
+        }
         let state = self.state.lock();
         for (finding, _) in state.findings.iter().filter(|(_, time)| is_recent(**time)) {
             if let Finding::Conflict { node } = finding

@@ -18,6 +18,10 @@ pub(super) struct Spreading {
     uninformed_peers: BTreeSet<String>,
     /// Only while this node joins: the peers whose own peers may lack the inventory.
     forwarding_peers: BTreeSet<String>,
+    /// The nodes that this one pings under inventory `serial`.
+    peers: BTreeSet<String>,
+    /// The peers that are still finding out whether this node's address leads to this process.
+    verifying_peers: BTreeSet<String>,
 }
 
 impl Spreading {
@@ -26,6 +30,18 @@ impl Spreading {
         let is_overdue = |started: Instant| started.elapsed() >= SPREAD_TIMEOUT;
         self.serial == serial
             && (self.uninformed_peers.is_empty() || self.started.is_some_and(is_overdue))
+    }
+
+    pub fn is_peer(&self, node: &str) -> bool {
+        self.peers.contains(node)
+    }
+
+    pub fn set_verifying(&mut self, peer: &str, is_verifying: bool) {
+        if is_verifying {
+            self.verifying_peers.insert(peer.into());
+        } else {
+            self.verifying_peers.remove(peer);
+        }
     }
 
     pub fn is_forwarding(&self, peer: &str) -> bool {
@@ -46,7 +62,9 @@ impl Membership {
                 true => peers.clone(),
                 false => BTreeSet::new(),
             },
-            uninformed_peers: peers,
+            uninformed_peers: peers.clone(),
+            peers,
+            verifying_peers: BTreeSet::new(),
         };
         self.spreading_changed.notify_one();
     }
@@ -63,7 +81,7 @@ impl Membership {
         }
     }
 
-    /// Returns once the nodes that answer have this node's inventory, or after a timeout for each hop.
+    /// Returns once the nodes that answer have this node's inventory and know of any second process under its name, or after a timeout for each hop.
     pub async fn wait_until_spread(&self) {
         let wait_for = async |is_done: fn(&Spreading) -> bool| {
             while !is_done(&self.state.lock().spreading) {
@@ -75,7 +93,9 @@ impl Membership {
         if self.has_reached_a_peer() {
             self.status.synchronized.cancel();
         }
-        let second_hop = wait_for(|it| it.forwarding_peers.is_subset(&it.uninformed_peers));
+        let second_hop = wait_for(|it| {
+            it.forwarding_peers.is_subset(&it.uninformed_peers) && it.verifying_peers.is_empty()
+        });
         run_until(second_hop, sleep(SPREAD_TIMEOUT)).await;
         self.state.lock().spreading.forwarding_peers.clear();
     }

@@ -454,7 +454,11 @@ pub(super) async fn answer_pings(resources: &Resources, peer: &str, mut wire: Wi
             .await
             .is_err()
         {
-            return;
+            break;
         }
+    }
+    // The peer may have left for another machine with this node's host name, which its next pong tells.
+    if let Some(node) = find_node(&resources.verifier.get_inventory(), peer) {
+        resources.peers.check_round_trip(node);
     }
 }

@@ -395,6 +395,7 @@ fn check_host_name_move(is_cached: bool) {
     );
     let old_output = admin.run(&search);
     start_machine(&mut installation, "new", new_address);
+    let first_output = admin.run(&search);
     let result = wait_until("node a reads or names the new machine", TIMEOUT, || {
         let output = admin.run(&search)?;
         Ok(match is_cached {
@@ -406,11 +407,13 @@ fn check_host_name_move(is_cached: bool) {
     agent.kill().and_then(|()| agent.wait()).unwrap();
     assert_output(&old_output.unwrap(), 0, "line 0 of old");
     result.unwrap();
-    let output = new_output.unwrap();
-    assert!(
-        output.exit_code != 0 || !String::from_utf8_lossy(&output.stdout).contains("line 0 of old"),
-        "a ready node's old machine is read"
-    );
+    for output in [first_output.unwrap(), new_output.unwrap()] {
+        let has_old_lines = String::from_utf8_lossy(&output.stdout).contains("line 0 of old");
+        assert!(
+            output.exit_code != 0 || !has_old_lines,
+            "a ready node's old machine is read"
+        );
+    }
 }
 
 #[test]

@@ -182,6 +182,7 @@ fn clone_is_named_in_results_and_in_its_own_health_and_log() {
         &format!("listen = '{}'", find_free_address()),
     );
     installation.start_agent("clone");
+    assert_output(&search_all(&installation.admin), 3, "PARTIAL 1/2 nodes");
     wait_until("the clone is reported", TIMEOUT, || {
         let log = fs::read_to_string(installation.get_path("clone/stderr"))?;
         let footer = search_all(&installation.admin).stderr;
