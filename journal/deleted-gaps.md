@@ -44,3 +44,13 @@ A record now keeps the times of the longer and the dated version. A limited user
 | 1392 | `--certain` had an exact count although a gap had emptied it. The reported input is lost, and 80 variants did not show it | The count is inexact whenever the join had a gap. In them, the coordinator's link round gives an inexact 0 where the owners' gives 35. I first blamed the reuse of the owners' round by a later pass, which drops its gaps. The cause is that the coordinator also reads the pairs of the timelines, so both are right. A round with a gap is no longer reused all the same |
 
 Tests: `deleted_logs` and `operations::deleted_logs` on real agents, and `check_deleted_content` in the model of `crates/storage/tests/rotation`.
+
+## What no listing saw
+
+| Assumed | Its twin, with the same listings | Flagging it would flag |
+| --- | --- | --- |
+| A log that was idle for a day got no line in the second before its deletion | A cleanup job deletes an old log | Every absence for two margins after each cleanup |
+| No log was created and deleted between two listings, or while the agent was down | Nothing happened | Every absence |
+| A node had no logs before its enrolment that are gone now | A first install | Every absence before any node's first start |
+
+The oracle accepts a `deleted` gap only where the test has declared a deletion, and then demands it, with its `partial` rows, `possible` absences and timelines that are not `whole`.

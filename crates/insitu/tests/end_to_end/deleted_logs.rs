@@ -286,8 +286,11 @@ fn answers_after_a_deletion_pass_the_oracle() {
         logs.add_event("gateway", time, trace, "failed");
         logs.add_event("payment", time + SECOND, trace, "listening");
     }
-    let reference = logs.write_files().unwrap();
-    // The reference lacks this stream.
+    let deleted_times = FLEET_START + 200 * SECOND..FLEET_START + 219 * SECOND + 1;
+    let undeclared = logs.write_files().unwrap();
+    let reference = undeclared
+        .clone()
+        .with_deleted_log("payment", deleted_times);
     let events = (200..220).map(|second| (second, json!({"msg": "failed"})));
     write_log(logs.get_directory(), "payment", "pod", events);
     let fixture = Fixture::start_with_reference(logs.get_directory(), reference);
@@ -309,6 +312,29 @@ fn answers_after_a_deletion_pass_the_oracle() {
     let answer = fixture.check_query(&Query::traces("{failed}", ALL_TIME).with_limit(None));
     assert_eq!(answer.traces[0].whole, Some(true));
     assert!(answer.traces.iter().any(|trace| trace.whole == Some(false)));
+
+    let mut rows = Query::traces("{failed}", ALL_TIME);
+    rows.grouping.step = Some(MINUTE);
+    assert!(list_partial_minutes(&fixture.check_query(&rows)).contains(&3));
+    let absence = Query::traces("{listening} and not {charged}", ALL_TIME).with_limit(None);
+    let mut answer = fixture.check_query(&absence);
+    let get_violation = |reference: &insitu_testkit::Reference, answer: &Answer| {
+        let result = reference.check_claims(&absence, answer);
+        format!("{:#}", result.unwrap_err())
+    };
+    assert!(get_violation(&undeclared, &answer).contains("no log was deleted"));
+    let mut without_gap = answer.clone();
+    for node in &mut without_gap.summary.coverage.nodes {
+        node.gaps.retain(|gap| !gap.has_reason("deleted"));
+    }
+    for trace in &mut without_gap.traces {
+        trace.whole = Some(true);
+    }
+    assert!(get_violation(&fixture.reference, &without_gap).contains("lacks a gap"));
+    for trace in &mut answer.traces {
+        trace.certainty = insitu_testkit::answer::Certainty::Certain;
+    }
+    assert!(get_violation(&fixture.reference, &answer).contains("Certain"));
 }
 
 #[test]

@@ -202,6 +202,10 @@ impl EventSource for RequestLogs<'_> {
             .collect()
     }
 
+    fn list_deleted_times(&self, _node: &str) -> Vec<Range<Micros>> {
+        Vec::new()
+    }
+
     fn get_timing(&self) -> Timing {
         let schedule = &self.evidence.schedule;
         Timing {

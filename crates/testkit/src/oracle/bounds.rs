@@ -4,10 +4,12 @@ use super::Timing;
 use super::claims::{Claims, Inclusion, is_unread};
 use crate::Query;
 use crate::answer::Certainty::{self, Certain, Possible};
+use crate::answer::TimeRange;
 use crate::reference::DEFAULT_CLOCK_SKEW;
 use crate::reference::copies::list_distinct_choices;
 use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern, test_duration};
 use crate::time::Micros;
+use std::ops::Range;
 
 /// `None` is no match, and orders below both certainties.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub struct Evaluator {
     measured_spread: Option<Micros>,
     /// The verdict on an absence, as far as the coverage decides it.
     pub covered_absence: Bounds,
+    /// The times of the `deleted` gaps.
+    deleted_times: Vec<Range<Micros>>,
 }
 
 /// The events of one evaluation.
@@ -49,11 +53,16 @@ impl Evaluator {
             settle: query.get_settle(),
             measured_spread: query.clock_skew.is_none().then_some(spread),
             covered_absence: Bounds {
-                min: get_certainty(!claims.has_gaps && !claims.has_unlinked_tuples),
+                min: get_certainty(
+                    !claims.has_gaps
+                        && !claims.has_unlinked_tuples
+                        && !claims.has_deleted_gap(&outer_window),
+                ),
                 max: get_certainty(
                     (!has_unread_gap || may_rule_out_nodes) && !claims.has_unlinked_tuples,
                 ),
             },
+            deleted_times: (claims.list_deleted_gaps().map(TimeRange::get_bounds)).collect(),
             timing,
         }
     }
@@ -86,10 +95,12 @@ impl Evaluator {
         let clock_error = max_offset.unwrap_or(0) + self.timing.clock_tolerance;
         let settled_time = match_time.saturating_add(self.settle);
         let period = &self.timing.period;
+        let is_in_deleted_log =
+            (self.deleted_times.iter()).any(|times| times.contains(&match_time));
         let absence = Bounds {
             min: get_certainty(settled_time < period.start - clock_error)
                 .min(self.covered_absence.min),
-            max: get_certainty(settled_time <= period.end + clock_error)
+            max: get_certainty(settled_time <= period.end + clock_error && !is_in_deleted_log)
                 .min(self.covered_absence.max),
         };
         let operands = Operands {

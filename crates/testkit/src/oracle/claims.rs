@@ -100,6 +100,7 @@ impl Claims {
             .min(source.get_timing().period.start - SECOND);
         for node in &nodes {
             check_node(node, query.window.start.max(0)..searched_end)?;
+            check_deleted_gaps(node, &source.list_deleted_times(&node.node), query)?;
             require!(
                 node.is_covered() || summary.status != Status::Complete,
                 Coverage,
@@ -185,10 +186,13 @@ impl Claims {
         gaps.filter(|gap| gap.overlaps(window))
     }
 
+    pub fn list_deleted_gaps(&self) -> impl Iterator<Item = &TimeRange> {
+        self.nodes.iter().flat_map(NodeCoverage::list_deleted_gaps)
+    }
+
     /// Whether a `deleted` gap of any node overlaps `window`.
     pub fn has_deleted_gap(&self, window: &Range<Micros>) -> bool {
-        let mut gaps = self.nodes.iter().flat_map(NodeCoverage::list_deleted_gaps);
-        gaps.any(|gap| gap.overlaps(window))
+        self.list_deleted_gaps().any(|gap| gap.overlaps(window))
     }
 
     pub fn describe_event(&self, event: &KnownEvent) -> String {
@@ -246,6 +250,34 @@ fn check_node(node: &NodeCoverage, window: Range<Micros>) -> Result<()> {
         Coverage,
         "ranges and gaps leave out a part of the window: {node:?}"
     );
+    Ok(())
+}
+
+/// A `deleted` gap needs a deletion, and a node that has answered has one for each deletion in the window.
+fn check_deleted_gaps(
+    node: &NodeCoverage,
+    deleted_times: &[Range<Micros>],
+    query: &Query,
+) -> Result<()> {
+    for gap in node.list_deleted_gaps() {
+        require!(
+            deleted_times.iter().any(|times| gap.overlaps(times)),
+            Coverage,
+            "no log was deleted in {gap:?} of {}",
+            node.node
+        );
+    }
+    for times in deleted_times {
+        let ends = [times.start, times.end - 1];
+        let is_reported = |time| node.list_deleted_gaps().any(|gap| gap.contains(time));
+        require!(
+            node.status != NodeStatus::Complete
+                || (ends.into_iter())
+                    .all(|time| !query.window.contains(&time) || is_reported(time)),
+            Coverage,
+            "{node:?} lacks a gap for the log that was deleted in {times:?}"
+        );
+    }
     Ok(())
 }
 

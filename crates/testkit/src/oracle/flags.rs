@@ -132,7 +132,7 @@ pub fn check_flags(query: &Query, answer: &Answer, query_start: Micros) -> Resul
             })
         };
         require!(
-            trace.whole == Some(false) || !overlaps_deleted_gap(0) || may_precede_gaps,
+            trace.whole == Some(false) || !overlaps_deleted_gap(query.lookback) || may_precede_gaps,
             Flags,
             "the timeline of {} looks whole although a deleted log overlaps it",
             trace.trace_id

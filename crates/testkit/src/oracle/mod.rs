@@ -181,6 +181,9 @@ pub trait EventSource: Sync {
 
     fn get_timing(&self) -> Timing;
 
+    /// The times of the events that `node` has had and lost, in a stream that no filter of a query rules out.
+    fn list_deleted_times(&self, node: &str) -> Vec<Range<Micros>>;
+
     /// Visits, in batches, the events of the window that match the filter of a search or an aggregate.
     fn visit_matches(&self, query: &Query, visit: &(dyn Fn(Vec<KnownEvent>) + Sync)) -> Result<()>;
 

@@ -180,11 +180,10 @@ impl Case<'_> {
             Some((start, step)) => start.max(window.start)..(start + step).min(window.end),
             None => window.clone(),
         };
-        // A pattern also lists the deleted logs that only its timelines lack.
         let is_pattern = matches!(self.query.operation, crate::query::Operation::Traces { .. });
         let affects_count = |gap: &TimeRange| gap.round.as_deref() != Some("fetch");
         let is_affected = self.claims.list_gaps(&bucket).any(affects_count)
-            || !is_pattern && self.claims.has_deleted_gap(&bucket);
+            || self.claims.has_deleted_gap(&bucket);
         let reach = if is_pattern {
             i64::MIN..i64::MAX
         } else {

@@ -56,6 +56,15 @@ fn overlap_in_two_files(left: &Occurrence, right: &Occurrence) -> bool {
         && right.time < get_copy_limit(left)
 }
 
+/// Whether two paths differ only in numbers, as the logs of one program's instances do.
+fn are_instances(left: &str, right: &str) -> bool {
+    let split_at_numbers = |path| {
+        let parts = str::split(path, |character: char| character.is_ascii_digit());
+        Vec::from_iter(parts.filter(|part| !part.is_empty()))
+    };
+    split_at_numbers(left) == split_at_numbers(right)
+}
+
 /// Sets [`Occurrence::is_in_file_with_copies`].
 pub(super) fn mark_files_with_copies(events: &mut [KnownEvent]) {
     let mut events_by_id = HashMap::<_, Vec<&KnownEvent>>::new();
@@ -65,6 +74,7 @@ pub(super) fn mark_files_with_copies(events: &mut [KnownEvent]) {
             let is_copy = |other: &&&KnownEvent| {
                 let agrees = |(name, value)| other.content.get(name).is_none_or(|own| own == value);
                 overlap_in_two_files(&event.occurrence, &other.occurrence)
+                    && !are_instances(&event.path, &other.path)
                     && (event.split_ids().0.contains(id) || other.split_ids().0.contains(id))
                     && event.content.iter().all(agrees)
             };

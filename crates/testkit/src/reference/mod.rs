@@ -33,6 +33,7 @@ use rayon::prelude::*;
 use sources::LogFile;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -44,6 +45,7 @@ pub struct Reference {
     /// By node and stream, oldest first.
     nodes: Arc<BTreeMap<String, Vec<Vec<ReferenceFile>>>>,
     missing_nodes: BTreeSet<String>,
+    deleted_times: BTreeMap<String, Vec<Range<Micros>>>,
     timing: Option<Timing>,
 }
 
@@ -114,6 +116,7 @@ impl Reference {
         Ok(Reference {
             nodes: Arc::new(nodes),
             missing_nodes: BTreeSet::new(),
+            deleted_times: BTreeMap::new(),
             timing: None,
         })
     }
@@ -124,6 +127,13 @@ impl Reference {
             missing_nodes: nodes.iter().map(|node| node.as_ref().into()).collect(),
             ..self.clone()
         }
+    }
+
+    /// The same cluster after `node` has lost a further log with events from the start to the end of `times`.
+    pub fn with_deleted_log(mut self, node: &str, times: Range<Micros>) -> Reference {
+        let node_times = self.deleted_times.entry(node.into()).or_default();
+        node_times.push(times);
+        self
     }
 
     /// The same cluster with other clocks than this machine's. The offsets are in the order of the nodes' names.

@@ -122,6 +122,10 @@ impl EventSource for Reference {
         self.nodes.keys().cloned().collect()
     }
 
+    fn list_deleted_times(&self, node: &str) -> Vec<Range<Micros>> {
+        self.deleted_times.get(node).cloned().unwrap_or_default()
+    }
+
     fn get_timing(&self) -> Timing {
         self.timing.clone().unwrap_or_else(Timing::for_recent_query)
     }

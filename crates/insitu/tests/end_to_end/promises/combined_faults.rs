@@ -34,7 +34,8 @@ fn format_event(index: usize) -> String {
     )
 }
 
-fn run_under_combined_faults(query: &Query, is_following: bool) -> Answer {
+/// With `has_idle_log`, the deleted log is old, and its agent lists it just before and after the deletion.
+fn run_under_combined_faults(query: &Query, is_following: bool, has_idle_log: bool) -> Answer {
     let logs = tempfile::tempdir().unwrap();
     let get_path = |path| logs.path().join(path);
     for node in ["first", "renaming", "deleting", "unreadable"] {
@@ -46,8 +47,7 @@ fn run_under_combined_faults(query: &Query, is_following: bool) -> Answer {
             .map(format_event);
         append_text(&get_path(path), &String::from_iter(lines));
     }
-    // A follower has a gap for a log that is deleted while it is written, or while its agent does not list it.
-    if is_following {
+    if has_idle_log {
         let idle_log = fs::File::open(get_path(PATHS[3])).unwrap();
         let modified = std::time::SystemTime::now() - std::time::Duration::from_secs(60);
         idle_log.set_modified(modified).unwrap();
@@ -74,7 +74,7 @@ fn run_under_combined_faults(query: &Query, is_following: bool) -> Answer {
             .with_coordinators(&["deleting".into()])
             .unwrap();
         let list_files = || {
-            is_following.then(|| {
+            has_idle_log.then(|| {
                 deleting_client
                     .run(&["status", "--nodes=node:deleting"])
                     .unwrap()
@@ -141,19 +141,29 @@ fn check_records(query: &Query, answer: &Answer) {
 fn streamed_results_have_each_readable_line_once_and_name_the_others() {
     let _machine = share_machine();
     let export_lines = |filter| Query::search(filter, ALL_TIME).with_limit(None);
-    for (query, is_following) in [
-        (export_lines("*"), false),
-        (export_lines("request").with_arguments(&["-C", "1"]), false),
-        (Query::traces("{request}", ALL_TIME).with_limit(None), false),
+    for (query, is_following, has_idle_log) in [
+        (export_lines("*"), false, false),
+        (
+            export_lines("request").with_arguments(&["-C", "1"]),
+            false,
+            false,
+        ),
+        (
+            Query::traces("{request}", ALL_TIME).with_limit(None),
+            false,
+            false,
+        ),
         (
             Query::trace("SESSION-17", ALL_TIME)
                 .with_limit(None)
                 .with_arguments(&["--link", "session_id"]),
             false,
+            false,
         ),
-        (export_lines("*").with_arguments(&["--follow"]), true),
+        (export_lines("*").with_arguments(&["--follow"]), true, false),
+        (export_lines("*").with_arguments(&["--follow"]), true, true),
     ] {
-        let answer = run_under_combined_faults(&query, is_following);
+        let answer = run_under_combined_faults(&query, is_following, has_idle_log);
         let events = answer.traces.iter().flat_map(|trace| &trace.events);
         let mut texts = HashSet::new();
         for line in events.chain(&answer.lines).chain(&answer.context_lines) {
@@ -172,7 +182,19 @@ fn streamed_results_have_each_readable_line_once_and_name_the_others() {
         }
         assert!(texts.is_empty(), "{query} invents lines");
         check_records(&query, &answer);
-        let expected_nodes = &["deleting", "unreadable"][usize::from(is_following)..];
+        // A follower may have a gap for a log that is deleted while it is written, since it may lack its last lines.
+        let mut nodes = answer.summary.coverage.nodes.iter();
+        let deleting = nodes.find(|node| node.node == "deleting").unwrap();
+        let may_have_gap = is_following && !has_idle_log;
+        for gap in deleting.list_losses().filter(|_| may_have_gap) {
+            let has_path = gap
+                .path
+                .as_ref()
+                .is_some_and(|path| path.ends_with(PATHS[3]));
+            assert!(has_path && gap.has_reason("gone"), "{gap:?}");
+        }
+        let is_covered = has_idle_log || may_have_gap && deleting.is_covered();
+        let expected_nodes = &["deleting", "unreadable"][usize::from(is_covered)..];
         assert_eq!(answer.get_uncovered_nodes(), expected_nodes, "{query}");
         assert_eq!(
             answer.summary.status,
