@@ -47,3 +47,8 @@ That would hide a log that is dated ahead, so the page then asks for the newest 
 
 The oracle now forbids an event that was written after the start and is dated over 600 ms past its node's range, and a `coverage.until` past any range. See `late_nodes` in the simulation and on real agents,
 `late_lines` in the store's tests, and `growing.test.js`.
+
+## Rows past the coverage
+
+Two tests of a late snapshot had been deleted with the old behaviour. Restored with a `--clock-skew` above the delay, one failed: a row's `covered` still ended at the *last* snapshot, so a bucket that only the late node
+had searched looked whole. It now ends at `coverage.until`.

@@ -157,12 +157,16 @@ impl Coverage {
 
     /// The window's upper bound or, without one, the time up to which every covered node has searched.
     pub fn get_end(&self) -> Option<Micros> {
-        let is_bounded = |until: &Micros| *until != Micros::MAX;
+        Some(self.window.until)
+            .filter(|until| *until != Micros::MAX)
+            .or_else(|| self.find_common_end())
+    }
+
+    /// The time up to which every node with a bounded range has searched.
+    pub fn find_common_end(&self) -> Option<Micros> {
         let get_node_end = |node: &NodeCoverage| node.ranges.iter().map(|range| range.until).max();
         let node_ends = self.nodes.iter().filter_map(get_node_end);
-        Some(self.window.until)
-            .filter(is_bounded)
-            .or_else(|| node_ends.filter(is_bounded).min())
+        node_ends.filter(|until| *until != Micros::MAX).min()
     }
 
     /// The times that may lack matches, as disjoint windows in ascending order.

@@ -149,3 +149,62 @@ fn text_output_marks_a_timeline_that_is_not_whole() {
         assert_eq!(text.contains("NOT WHOLE"), is_marked, "{text}");
     }
 }
+
+/// Both nodes log one trace after the snapshot of "a" and before that of "b", which is late by less than the clock bound.
+/// Returns the records of the final revision, and the time of that trace.
+fn run_with_late_snapshot(arguments: &[&str]) -> (Vec<Value>, Micros) {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let paths = ["a/app.log", "b/app.log"].map(|name| logs.path().join(name));
+    for (trace, path) in paths.iter().enumerate() {
+        append_line(path, trace, FLEET_START, "request");
+    }
+    let cluster = start_cluster(logs.path());
+    cluster.pause_agent("b").unwrap();
+    let options = [
+        "--since=all",
+        "--revisions",
+        "--coordinator=a",
+        "--stall-timeout=5m",
+        "--timeout=5m",
+        "--clock-skew=5m",
+        "--output=ndjson",
+    ];
+    let mut command = cluster
+        .client
+        .build_command(&[arguments, &options].concat());
+    let mut query = command.stdout(Stdio::piped()).spawn().unwrap();
+    let records = serde_json::Deserializer::from_reader(query.stdout.take().unwrap());
+    let mut records = records.into_iter::<Value>().map(Result::unwrap);
+    records
+        .find(|record| record["type"] == "summary" && record["count"]["total"] == 1)
+        .unwrap();
+    let time = get_current_time() + 2 * SECOND;
+    wait_for_time(time);
+    for path in &paths {
+        append_line(path, 2, time, "request");
+    }
+    cluster.resume_agent("b").unwrap();
+    let mut records = Vec::from_iter(records);
+    assert!(query.wait().unwrap().success());
+    let earlier_end = records.iter().rposition(|record| record["final"] == false);
+    let final_records = records.split_off(earlier_end.map_or(0, |index| index + 1));
+    (final_records, time)
+}
+
+#[test]
+fn late_snapshot_extends_no_coverage() {
+    let (records, time) = run_with_late_snapshot(&["stats", "--step=1s"]);
+    let [old_row, late_row, summary] = &records[..] else {
+        panic!("{records:?}")
+    };
+    assert!(summary["coverage"]["until"].as_str().unwrap() < format_time(time - SECOND).as_str());
+    assert!(old_row["covered"].is_null());
+    assert_eq!(late_row["covered"]["to"], late_row["time"]);
+}
+
+#[test]
+fn timeline_that_only_a_late_snapshot_reaches_is_not_whole() {
+    let (records, _) = run_with_late_snapshot(&["traces", "{request}"]);
+    assert_eq!(list_values(&records, "whole"), [false, true, true]);
+}

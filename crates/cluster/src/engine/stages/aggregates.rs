@@ -58,8 +58,7 @@ pub(super) async fn aggregate_lines(pass: &mut Pass<'_>, spec: &AggregateSpec) {
 fn build_row_coverage(pass: &Pass<'_>) -> Coverage {
     let mut coverage = pass.manifest.build_coverage();
     if pass.manifest.is_window_open() {
-        let end = (pass.manifest.find_snapshot_end())
-            .unwrap_or(pass.session.resources.runtime.get_time());
+        let end = (coverage.find_common_end()).unwrap_or(pass.session.resources.runtime.get_time());
         coverage.window.until = coverage.window.until.min(end.max(coverage.window.since));
     }
     let statement = &pass.session.leaf.statement;
