@@ -191,8 +191,17 @@ fn long_window_has_matches_before_its_busy_nodes_have_finished() {
 
 #[test]
 fn interrupted_join_ends_with_the_newest_range_and_the_estimate() {
-    simulate(async {
-        let fleet = start_fleet(5, WINDOW, Limits::default()).await;
+    (0..16).for_each(check_interrupted_join);
+}
+
+fn check_interrupted_join(seed: u64) {
+    simulate(async move {
+        let fleet = start_fleet(seed, WINDOW, Limits::default()).await;
+        // The second summary must reach the client, which injects the fault, before the join's calls reach the nodes.
+        fleet.switch.state.lock().get_extra_latency = |from, to| match from.max(to) < NODE_COUNT {
+            true => Duration::from_millis(5),
+            false => Duration::ZERO,
+        };
         let mut request = build_broad_request("{ok}");
         request.options.plan.owner_count = Some(3);
         request.options.timeout = 3 * SECOND;
