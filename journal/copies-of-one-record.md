@@ -38,3 +38,5 @@ So has the flagship on the generated nodes. In the owner's benchmark, the first 
 **Copies with only the request ID** were looked for in the newest 4,096 overlapping events, and assumed absent elsewhere. An older copy was then a false `certain` match. All are now compared up to 32,768, past which their files are in doubt.
 
 **Tests.** `copies` end to end, `a_copy_with_a_later_timestamp_is_no_certain_repetition`, and the exhaustive search and the oracle, which have the rule too.
+
+**Why the bound is an assumption.** A copy that is written a second later has the bytes of a retry that another component logs to its own file. Flagging it would make every repetition across two files `possible`.

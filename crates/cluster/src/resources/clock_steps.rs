@@ -23,12 +23,13 @@ const MAX_MEASURED_WIDTH: Micros = 100 * MILLISECOND;
 const MAX_RUN_COUNT: usize = 128;
 const FILE_NAME: &str = "clock-steps-v1";
 
-/// Of the current boot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClockSteps {
     boot_id: String,
-    /// Oldest first. A step lies between each two.
+    /// Of that boot, oldest first. A step lies between each two.
     runs: Vec<Run>,
+    /// Of earlier boots, oldest first.
+    earlier_steps: Vec<Step>,
 }
 
 /// Consecutive samples with one difference between the wall clock and the boot time.
@@ -39,6 +40,7 @@ struct Run {
     last_boot_time: Micros,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Step {
     /// Contains the times that the clock has shown between the samples on either side, and `MEASUREMENT_DELAY` more.
     window: Window,
@@ -66,6 +68,8 @@ impl ClockSteps {
             || (self.runs.last()).is_some_and(|run| run.last_boot_time > boot_time)
         {
             self.boot_id = boot_id.into();
+            let steps = Vec::from_iter(self.list_steps());
+            self.earlier_steps = steps[steps.len().saturating_sub(MAX_RUN_COUNT)..].to_vec();
             self.runs.clear();
         }
         let difference = time - boot_time;
@@ -85,7 +89,7 @@ impl ClockSteps {
     }
 
     fn list_steps(&self) -> impl DoubleEndedIterator<Item = Step> {
-        self.runs.array_windows().map(|[earlier, later]| Step {
+        let current_steps = self.runs.array_windows().map(|[earlier, later]| Step {
             window: Window {
                 since: earlier.last_boot_time + earlier.difference.min(later.difference),
                 until: later.first_boot_time
@@ -93,7 +97,8 @@ impl ClockSteps {
                     + MEASUREMENT_DELAY,
             },
             size: later.difference - earlier.difference,
-        })
+        });
+        self.earlier_steps.iter().copied().chain(current_steps)
     }
 
     /// This node's clock minus a reference clock that equals it at the end of `window`, and has none of its large steps.
@@ -229,6 +234,27 @@ mod tests {
             });
         }
         offsets
+    }
+
+    #[test]
+    fn step_before_a_reboot_stays_out_of_the_reference() {
+        let mut steps = ClockSteps::default();
+        for time in (0..DURATION).step_by(15 * SECOND as usize) {
+            let (boot_id, boot_time) = match time < 400 * SECOND {
+                true => ("first", time),
+                false => ("second", time - 400 * SECOND),
+            };
+            steps.add_sample(
+                boot_id,
+                boot_time,
+                read_clock((200 * SECOND, 60 * SECOND), time),
+            );
+        }
+        let offset = steps.build_reference_offset(Window::ALL);
+        for (second, expected) in [(100, -60 * SECOND), (400, 0), (600, 0)] {
+            let period = offset.find_period(EPOCH + second * SECOND).unwrap();
+            assert_eq!((period.low, period.high), (expected, expected));
+        }
     }
 
     #[test]
