@@ -116,10 +116,9 @@ impl DatasetArguments {
         let fleet = Fleet::new(self.fleet.clone())?;
         let nodes = layout.nodes.clone().unwrap_or(0..fleet.nodes.len());
         let writer = LogWriter {
-            fleet: &fleet,
-            directory,
             nodes: nodes.clone(),
             rotation: layout.rotation,
+            ..LogWriter::new(&fleet, directory)
         };
         let byte_count = writer.write_history(layout.until - history..layout.until)?;
         for node in &fleet.nodes[nodes] {

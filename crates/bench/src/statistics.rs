@@ -33,8 +33,9 @@ impl Sample {
     /// For a sample in milliseconds.
     pub fn format_latencies(&self) -> String {
         format!(
-            "p50 {:.2} ms, p99 {:.2} ms, max {:.2} ms",
+            "p50 {:.2} ms, p90 {:.2} ms, p99 {:.2} ms, max {:.2} ms",
             self.get_median(),
+            self.get_percentile(90),
             self.get_percentile(99),
             self.get_max()
         )

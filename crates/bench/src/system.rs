@@ -11,6 +11,9 @@ use std::process::Command;
 use std::time::Duration;
 use walkdir::{DirEntry, WalkDir};
 
+/// `TMPFS_MAGIC` of statfs(2).
+const TMPFS_TYPE: rustix::fs::FsWord = 0x0102_1994;
+
 /// The number after `key:` in a file such as /proc/meminfo.
 fn read_proc_value(path: &str, key: &str) -> Result<u64> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
@@ -35,17 +38,30 @@ pub fn get_free_space(directory: &Path) -> Result<u64> {
     Ok(statistics.f_bavail * statistics.f_frsize)
 }
 
+pub fn ensure_on_disk(directory: &Path) -> Result<()> {
+    let statistics = rustix::fs::statfs(directory)
+        .with_context(|| format!("cannot inspect {}", directory.display()))?;
+    ensure!(
+        statistics.f_type != TMPFS_TYPE,
+        "{} is in memory: pass --scratch on a disk",
+        directory.display()
+    );
+    Ok(())
+}
+
 /// Restricts the calling thread, and the threads and processes that it starts later, to its last
 /// `core_count` cores. Returns how many it then has.
 pub fn restrict_cores(core_count: usize) -> Result<usize> {
+    let cores = Vec::from_iter(list_cores()?.into_iter().rev().take(core_count));
+    set_affinity(&cores)?;
+    Ok(cores.len())
+}
+
+/// Restricts the calling thread, and the threads and processes that it starts later, to `cpus`.
+pub fn set_affinity(cpus: &[usize]) -> Result<()> {
     let mut selected = CpuSet::new();
-    list_cores()?
-        .into_iter()
-        .rev()
-        .take(core_count)
-        .for_each(|core| selected.set(core));
-    sched_setaffinity(None, &selected)?;
-    Ok(selected.count() as usize)
+    cpus.iter().for_each(|&cpu| selected.set(cpu));
+    sched_setaffinity(None, &selected).with_context(|| format!("cannot run on the CPUs {cpus:?}"))
 }
 
 /// User plus system time of all threads, past and present.

@@ -53,7 +53,7 @@ pub fn get_sibling_path(name: &str) -> PathBuf {
         .with_file_name(name)
 }
 
-fn parse_binary_path(text: &str) -> Result<PathBuf> {
+pub fn parse_binary_path(text: &str) -> Result<PathBuf> {
     ensure!(
         PathBuf::from(text).is_file(),
         "there is no such file; run `cargo build --release`"

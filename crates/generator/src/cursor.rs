@@ -2,6 +2,7 @@
 
 use crate::pool::Assignment;
 use crate::{Event, Fleet, Micros, Renderer, SECOND};
+use std::num::NonZeroU32;
 
 /// A span of a flow that the stream's replica may serve.
 struct Subscription {
@@ -9,6 +10,8 @@ struct Subscription {
     span: usize,
     /// The stream's index in the span's pool.
     replica: usize,
+    /// The stream has the flow's requests of one second in this many.
+    thinning_factor: i64,
 }
 
 pub struct StreamCursor<'a> {
@@ -38,6 +41,7 @@ impl<'a> StreamCursor<'a> {
                         flow: flow_index,
                         span: span_index,
                         replica,
+                        thinning_factor: 1,
                     });
                     next_second =
                         next_second.min(fleet.list_start_seconds(flow_index, since..since).start);
@@ -53,6 +57,18 @@ impl<'a> StreamCursor<'a> {
             pending: Vec::new(),
             renderer: Renderer::new(fleet),
         }
+    }
+
+    /// Keeps every request with at least two payment retries, as the flagship pattern needs, and one in `factor` of
+    /// the others. The model in [`Fleet`] still has all requests.
+    pub fn with_thinning(mut self, factor: NonZeroU32) -> StreamCursor<'a> {
+        for subscription in &mut self.subscriptions {
+            let last_line = self.fleet.flows[subscription.flow].lines.last();
+            if last_line.is_none_or(|line| line.backoff_count < 2) {
+                subscription.thinning_factor = factor.get().into();
+            }
+        }
+        self
     }
 
     /// Appends the events from the cursor up to the clock time `until` to `output`, and moves the cursor.
@@ -80,6 +96,9 @@ impl<'a> StreamCursor<'a> {
 
     fn load_next_second(&mut self) {
         for subscription in &self.subscriptions {
+            if (self.next_second + subscription.flow as i64) % subscription.thinning_factor != 0 {
+                continue;
+            }
             let batch = self.fleet.get_batch(subscription.flow, self.next_second);
             if batch.request_count == 0 {
                 continue;

@@ -7,9 +7,10 @@ use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 const LIVE_WRITE_INTERVAL: Duration = Duration::from_millis(20);
@@ -20,6 +21,8 @@ const MAX_TIME: Micros = 7_258_118_400 * SECOND;
 pub struct Rotation {
     /// At each multiple of this many seconds since the epoch, `SERVICE.log` becomes `SERVICE.log-<epoch>`.
     pub interval_seconds: u32,
+    /// Delays each rotation by this many seconds, modulo `interval_seconds`.
+    pub phase_seconds: i64,
     /// How many rotated files stay uncompressed.
     pub plain_file_count: u32,
     pub gzip_level: u32,
@@ -29,6 +32,7 @@ impl Default for Rotation {
     fn default() -> Rotation {
         Rotation {
             interval_seconds: 3_600,
+            phase_seconds: 0,
             plain_file_count: 1,
             gzip_level: 6,
         }
@@ -42,6 +46,8 @@ pub struct LogWriter<'a> {
     /// Indexes into [`Fleet::nodes`].
     pub nodes: Range<usize>,
     pub rotation: Rotation,
+    /// See [`StreamCursor::with_thinning`].
+    pub thinning_factor: NonZeroU32,
 }
 
 struct LiveStream<'a> {
@@ -50,6 +56,7 @@ struct LiveStream<'a> {
     file: File,
     /// The clock time up to which events are written.
     position: Micros,
+    has_triggered_rotation: bool,
 }
 
 pub fn get_current_time() -> Micros {
@@ -64,6 +71,7 @@ impl<'a> LogWriter<'a> {
             directory,
             nodes: 0..fleet.nodes.len(),
             rotation: Rotation::default(),
+            thinning_factor: NonZeroU32::MIN,
         }
     }
 
@@ -98,6 +106,17 @@ impl<'a> LogWriter<'a> {
     /// Continues a history that ends at `since`: appends each event when its node's clock reaches it, until
     /// `is_stopped` is set.
     pub fn write_live(&self, since: Micros, is_stopped: &AtomicBool) -> Result<(), GeneratorError> {
+        self.write_live_with_trigger(since, is_stopped, &AtomicI64::new(Micros::MAX))
+    }
+
+    /// Like [`LogWriter::write_live`], but also rotates each log once when its node's clock reaches `trigger_time`,
+    /// which the caller may set during the call. That rotated file is never compressed.
+    pub fn write_live_with_trigger(
+        &self,
+        since: Micros,
+        is_stopped: &AtomicBool,
+        trigger_time: &AtomicI64,
+    ) -> Result<(), GeneratorError> {
         self.validate(&(since - 1..since))?;
         let open_stream = |stream| {
             let path = self.get_path(stream, None, false);
@@ -107,9 +126,10 @@ impl<'a> LogWriter<'a> {
                 .map_err(GeneratorError::with_path(&path))?;
             Ok(LiveStream {
                 stream,
-                cursor: StreamCursor::new(self.fleet, stream, since),
+                cursor: self.create_cursor(stream, since),
                 file,
                 position: since,
+                has_triggered_rotation: false,
             })
         };
         let mut streams = self
@@ -130,6 +150,15 @@ impl<'a> LogWriter<'a> {
                 for live in &mut streams {
                     let clock_time = get_current_time()
                         + self.fleet.nodes[self.fleet.streams[live.stream].node].clock_offset;
+                    let trigger_time = trigger_time.load(Ordering::Relaxed);
+                    if live.position >= trigger_time && !live.has_triggered_rotation {
+                        live.has_triggered_rotation = true;
+                        let path = self.get_path(live.stream, None, false);
+                        self.rotate(
+                            live,
+                            path.with_extension(format!("log-{}", trigger_time / SECOND)),
+                        )?;
+                    }
                     if let Some(period) = self.advance(live, clock_time, &mut buffer)? {
                         // A failed send means that the compressor has ended, and `join` returns its error.
                         let _ = rotation_sender.send((
@@ -170,6 +199,10 @@ impl<'a> LogWriter<'a> {
         Err(GeneratorError::InvalidConfig(message))
     }
 
+    fn create_cursor(&self, stream: usize, since: Micros) -> StreamCursor<'a> {
+        StreamCursor::new(self.fleet, stream, since).with_thinning(self.thinning_factor)
+    }
+
     fn list_streams(&self) -> impl Iterator<Item = usize> {
         self.fleet.nodes[self.nodes.clone()]
             .iter()
@@ -178,11 +211,12 @@ impl<'a> LogWriter<'a> {
 
     /// The number of the rotation interval that holds `time`.
     fn get_period(&self, time: Micros) -> i64 {
-        time / self.get_period_start(1)
+        (time - self.get_period_start(0))
+            .div_euclid(i64::from(self.rotation.interval_seconds) * SECOND)
     }
 
     fn get_period_start(&self, period: i64) -> Micros {
-        period * i64::from(self.rotation.interval_seconds) * SECOND
+        (period * i64::from(self.rotation.interval_seconds) + self.rotation.phase_seconds) * SECOND
     }
 
     /// The path of the rotated file of `period`, or else of the current file.
@@ -210,7 +244,7 @@ impl<'a> LogWriter<'a> {
         let until = window.end.min(self.get_period_start(period + 1));
         let mut byte_count = 0;
         let write_events = |output: &mut dyn Write| {
-            let mut cursor = StreamCursor::new(self.fleet, stream, since);
+            let mut cursor = self.create_cursor(stream, since);
             let mut buffer = Vec::new();
             for position in (since..until).step_by(SECOND as usize) {
                 buffer.clear();
@@ -253,30 +287,31 @@ impl<'a> LogWriter<'a> {
         if clock_time <= live.position {
             return Ok(None);
         }
-        let get_error = |cause| GeneratorError::Io {
-            path: self.get_path(live.stream, None, false),
-            cause,
-        };
         let period = self.get_period(live.position);
         let rotated_period = (live.position == self.get_period_start(period)).then_some(period - 1);
         if rotated_period.is_some() {
-            let path = self.get_path(live.stream, None, false);
-            let rotated_path = self.get_path(live.stream, rotated_period, false);
-            renameat_with(CWD, &path, CWD, &rotated_path, RenameFlags::NOREPLACE).map_err(
-                |cause| GeneratorError::Io {
-                    path: rotated_path,
-                    cause: cause.into(),
-                },
-            )?;
-            live.file = File::create_new(&path).map_err(get_error)?;
+            self.rotate(live, self.get_path(live.stream, rotated_period, false))?;
         }
         live.position = clock_time
             .min(live.position + SECOND)
             .min(self.get_period_start(period + 1));
         buffer.clear();
         live.cursor.append_until(live.position, buffer);
-        live.file.write_all(buffer).map_err(get_error)?;
+        live.file
+            .write_all(buffer)
+            .map_err(|cause| GeneratorError::Io {
+                path: self.get_path(live.stream, None, false),
+                cause,
+            })?;
         Ok(rotated_period)
+    }
+
+    fn rotate(&self, live: &mut LiveStream, rotated_path: PathBuf) -> Result<(), GeneratorError> {
+        let path = self.get_path(live.stream, None, false);
+        renameat_with(CWD, &path, CWD, &rotated_path, RenameFlags::NOREPLACE)
+            .map_err(|cause| GeneratorError::with_path(&rotated_path)(cause.into()))?;
+        live.file = File::create_new(&path).map_err(GeneratorError::with_path(&path))?;
+        Ok(())
     }
 
     /// Replaces the rotated file of `period` by its compressed copy, unless the history starts after it.

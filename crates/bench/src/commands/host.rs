@@ -74,10 +74,9 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
     let mut testbed = arguments.testbed.start_testbed(&plain)?;
     println!("plain: {}", testbed.describe_index(&plain)?);
     let writer = LogWriter {
-        fleet: &fleet,
-        directory: &plain.log_directory,
         nodes: node..node + 1,
         rotation,
+        ..LogWriter::new(&fleet, &plain.log_directory)
     };
     report_live_indexing(
         &testbed,

@@ -3,6 +3,7 @@
 mod busy;
 mod classes;
 mod host;
+mod incident;
 mod inventory;
 pub mod load;
 mod main_job;
@@ -23,6 +24,8 @@ pub enum Command {
     Host(host::Arguments),
     /// Time queries over days of compressed logs on one node, with a cold page cache
     Retention(retention::Arguments),
+    /// Run the incident workload on this machine: a fleet of agents, faults and a load
+    Incident(incident::Arguments),
     /// Send an open-loop load to a running cluster that serves generated logs
     Load(load::Arguments),
     /// Take a share of the CPU until killed, which makes a host busy or saturated
@@ -43,6 +46,7 @@ impl Command {
             Command::Classes(arguments) => classes::run(arguments),
             Command::Host(arguments) => host::run(arguments),
             Command::Retention(arguments) => retention::run(arguments),
+            Command::Incident(arguments) => incident::run(arguments),
             Command::Load(arguments) => load::run(arguments),
             Command::Busy(arguments) => busy::run(arguments),
             Command::Pause(arguments) => pause::run(arguments),

@@ -19,8 +19,6 @@ use std::time::Duration;
 
 /// The indexes of `checkout-2` and `payment-1`.
 const MERGED_NODES: [usize; 2] = [3, 4];
-/// `TMPFS_MAGIC` of statfs(2).
-const TMPFS_TYPE: rustix::fs::FsWord = 0x0102_1994;
 
 #[derive(clap::Args)]
 #[command(mut_arg("history", |argument| argument.help("The length of the logs [default: 7d]")))]
@@ -50,10 +48,7 @@ pub fn run(mut arguments: Arguments) -> Result<()> {
         nodes,
         ..Layout::default()
     })?;
-    ensure!(
-        rustix::fs::statfs(&dataset.log_directory)?.f_type != TMPFS_TYPE,
-        "the logs are in memory: pass --scratch on a disk"
-    );
+    system::ensure_on_disk(&dataset.log_directory)?;
     let node = merge_nodes(&dataset)?;
     system::restrict_cores(arguments.testbed.cores)?;
     let mut testbed = arguments.testbed.start_testbed(&dataset)?;

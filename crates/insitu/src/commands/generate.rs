@@ -6,6 +6,7 @@ use insitu_generator::{Fleet, FleetConfig, LogWriter, Rotation, get_current_time
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, parse_duration};
 use jiff::Timestamp;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
@@ -36,6 +37,17 @@ pub struct Arguments {
     /// Rotate each log at every multiple of this duration since the epoch
     #[arg(long, value_name = "D", default_value = "1h", value_parser = parse_duration)]
     rotate: Micros,
+    /// Shift the rotations, so that one is at this RFC 3339 time
+    #[arg(long, value_name = "T")]
+    rotate_at: Option<Timestamp>,
+    /// Write only one in N of the requests that cannot match the flagship pattern
+    #[arg(
+        long,
+        value_name = "N",
+        default_value = "1",
+        env = "INSITU_THINNING_FACTOR"
+    )]
+    thinning: NonZeroU32,
     /// How many rotated files of a log stay uncompressed
     #[arg(long, value_name = "N", default_value_t = Rotation::default().plain_file_count)]
     plain_files: u32,
@@ -58,9 +70,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         rotation: Rotation {
             interval_seconds: u32::try_from(arguments.rotate / SECOND)
                 .context("--rotate is too long")?,
+            phase_seconds: arguments.rotate_at.map_or(0, Timestamp::as_second),
             plain_file_count: arguments.plain_files,
             gzip_level: arguments.gzip_level,
         },
+        thinning_factor: arguments.thinning,
     };
     let until = arguments.until.map_or(
         get_current_time() / SECOND * SECOND,

@@ -5,7 +5,7 @@
 
 mod early_revisions;
 pub mod mix;
-mod report;
+pub mod report;
 mod scans;
 pub mod verdict;
 
@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 use verdict::{Outcome, SickNodes};
 
-#[derive(clap::Args)]
+#[derive(clap::Parser)]
 pub struct Arguments {
     /// The client config. With several, users take them in turn
     #[arg(long = "config", value_name = "FILE", required = true)]
@@ -158,7 +158,7 @@ impl PlanArguments {
 }
 
 impl Arguments {
-    fn load_model(&self) -> Result<Model> {
+    pub fn load_model(&self) -> Result<Model> {
         let mut manifest = match &self.logs {
             Some(directory) => Manifest::load(directory)?,
             None => {
@@ -187,7 +187,7 @@ impl Arguments {
     }
 }
 
-struct Driver<'a> {
+pub struct Driver<'a> {
     arguments: &'a Arguments,
     source: QuerySource<'a>,
     connections: Vec<Connection>,
@@ -251,7 +251,7 @@ fn to_duration(micros: Micros) -> Duration {
 }
 
 impl<'a> Driver<'a> {
-    async fn connect(arguments: &'a Arguments, model: &'a Model) -> Result<Driver<'a>> {
+    pub async fn connect(arguments: &'a Arguments, model: &'a Model) -> Result<Driver<'a>> {
         let connection_count = arguments
             .users
             .iter()
@@ -296,7 +296,7 @@ impl<'a> Driver<'a> {
     }
 
     /// Each user starts at a random phase, and then sends a query every interval, answered or not.
-    async fn run_stage(&mut self, user_count: usize) -> Vec<Outcome> {
+    pub async fn run_stage(&mut self, user_count: usize) -> Vec<Outcome> {
         let Arguments {
             interval,
             duration,

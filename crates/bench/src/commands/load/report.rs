@@ -15,6 +15,8 @@ use std::time::Duration;
 const MAX_LISTED_NODES: usize = 12;
 const MAX_LISTED_RECORD_NODES: usize = 40;
 const MAX_LISTED_CAUSES: usize = 3;
+/// A final answer is timely if it is right and arrives within this time.
+const MAX_FINAL_ANSWER_MS: f64 = 30_000.0;
 
 pub struct StageReport {
     user_count: usize,
@@ -46,6 +48,25 @@ impl StageReport {
             .iter()
             .filter(|checked| checked.verdict == Verdict::Wrong)
             .count()
+    }
+
+    /// One line, to compare runs by.
+    pub fn format_summary(&self) -> String {
+        let useful_latencies: Sample = (self.outcomes.iter())
+            .map(|checked| checked.get_useful_ms().unwrap_or(f64::INFINITY))
+            .collect();
+        let is_timely = |checked: &&CheckedOutcome| {
+            checked.verdict == Verdict::Right
+                && (checked.get_elapsed_ms()).is_some_and(|elapsed| elapsed <= MAX_FINAL_ANSWER_MS)
+        };
+        format!(
+            "useful answer {}; final answer right within 30 s in {} of {}; {:.1} right answers/s; {} wrong",
+            useful_latencies.format_latencies(),
+            self.outcomes.iter().filter(is_timely).count(),
+            self.outcomes.len(),
+            self.get_throughput(),
+            self.count_wrong_answers()
+        )
     }
 
     /// Right answers per second, over the stage and the time that its last right answer took beyond it.
@@ -92,7 +113,34 @@ impl StageReport {
         for (class, outcomes) in classes {
             print_class(class, &outcomes);
         }
+        self.print_first_rounds();
         self.print_uncovered_nodes();
+        println!("{}", self.format_summary());
+    }
+
+    /// The time of each round until the first revision, and the nodes that it waited for last most often.
+    fn print_first_rounds(&self) {
+        let first_revisions = (self.outcomes.iter())
+            .filter_map(|checked| checked.outcome.revisions.observations.first());
+        let mut entries_by_round: BTreeMap<String, Vec<_>> = BTreeMap::new();
+        for entry in first_revisions.flat_map(|revision| &revision.rounds) {
+            let entries = entries_by_round.entry(format!("{:?}", entry.round));
+            entries.or_default().push(entry);
+        }
+        for (round, entries) in entries_by_round {
+            let latencies: Sample = entries.iter().map(|entry| entry.stats.elapsed_ms).collect();
+            let mut wait_counts: BTreeMap<&String, usize> = BTreeMap::new();
+            for node in entries.iter().filter_map(|entry| entry.last_node.as_ref()) {
+                *wait_counts.entry(node).or_default() += 1;
+            }
+            let mut wait_counts = Vec::from_iter(wait_counts);
+            wait_counts.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+            wait_counts.truncate(MAX_LISTED_CAUSES);
+            println!(
+                "revision 1, {round}: {}; waited last for {wait_counts:?}",
+                latencies.format_latencies()
+            );
+        }
     }
 
     fn print_uncovered_nodes(&self) {
