@@ -392,3 +392,82 @@ fn invalid_parameters_are_named() {
         .is_err()
     );
 }
+
+#[test]
+fn thinning_keeps_each_request_with_two_retries() {
+    let fleet = create_fleet(8, 40.0, &[]);
+    let stream = fleet
+        .streams
+        .iter()
+        .position(|stream| stream.service == "payment")
+        .unwrap();
+    let window = START..START + 20 * SECOND;
+    let full_log = render_stream(&fleet, stream, window.clone());
+    let mut thin_log = Vec::new();
+    StreamCursor::new(&fleet, stream, window.start)
+        .with_thinning(10.try_into().unwrap())
+        .append_until(window.end, &mut thin_log);
+    let thin_log = String::from_utf8(thin_log).unwrap();
+    assert!(thin_log.len() * 5 < full_log.len());
+    let thin_lines: HashSet<&str> = thin_log.lines().collect();
+    assert!(thin_lines.is_subset(&full_log.lines().collect()));
+
+    let mut checked_count = 0;
+    for (index, flow) in fleet.flows.iter().enumerate() {
+        let retries = flow
+            .lines
+            .iter()
+            .filter(|line| line.template.message.contains("retrying"));
+        for request in fleet
+            .list_requests(index, START / SECOND + 5)
+            .filter(|_| retries.clone().count() >= 2)
+        {
+            let trace_id = format!("{:032x}", fleet.get_trace_id(&request).unwrap());
+            assert_eq!(
+                thin_log.matches(&trace_id).count(),
+                full_log.matches(&trace_id).count()
+            );
+            checked_count += full_log.matches(&trace_id).count();
+        }
+    }
+    assert!(checked_count > 0);
+}
+
+#[test]
+fn rotations_follow_the_phase_and_the_trigger() {
+    let fleet = create_fleet(8, 1.0, &[]);
+    let directory = tempfile::tempdir().unwrap();
+    let first_second = get_current_time() / SECOND - 20;
+    let get_time = |offset| (first_second + offset) * SECOND;
+    let writer = LogWriter {
+        nodes: 0..1,
+        rotation: Rotation {
+            phase_seconds: first_second + 3,
+            ..Rotation::default()
+        },
+        ..LogWriter::new(&fleet, directory.path())
+    };
+    writer.write_history(get_time(0)..get_time(5)).unwrap();
+    let get_path = |offset| {
+        (directory.path()).join(format!("gateway-1/gateway.log-{}", first_second + offset))
+    };
+    let (is_stopped, trigger_time) = (AtomicBool::new(false), get_time(9).into());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            writer
+                .write_live_with_trigger(get_time(5), &is_stopped, &trigger_time)
+                .unwrap()
+        });
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !get_path(9).exists() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        is_stopped.store(true, Ordering::Relaxed);
+    });
+    for (start, end) in [(0, 3), (3, 9)] {
+        assert_eq!(
+            std::fs::read_to_string(get_path(end)).unwrap(),
+            render_stream(&fleet, 0, get_time(start)..get_time(end))
+        );
+    }
+}

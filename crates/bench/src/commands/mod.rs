@@ -11,6 +11,7 @@ mod pause;
 mod peers;
 mod retention;
 mod traffic;
+mod week;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,6 +25,8 @@ pub enum Command {
     Host(host::Arguments),
     /// Time queries over days of compressed logs on one node, with a cold page cache
     Retention(retention::Arguments),
+    /// Time queries, a fresh install and the backfill on a week of realistic logs on one node
+    Week(week::Arguments),
     /// Run the incident workload on this machine: a fleet of agents, faults and a load
     Incident(incident::Arguments),
     /// Send an open-loop load to a running cluster that serves generated logs
@@ -46,6 +49,7 @@ impl Command {
             Command::Classes(arguments) => classes::run(arguments),
             Command::Host(arguments) => host::run(arguments),
             Command::Retention(arguments) => retention::run(arguments),
+            Command::Week(arguments) => week::run(arguments),
             Command::Incident(arguments) => incident::run(arguments),
             Command::Load(arguments) => load::run(arguments),
             Command::Busy(arguments) => busy::run(arguments),
