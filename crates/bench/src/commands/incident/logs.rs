@@ -15,6 +15,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 
 const THINNING_FACTOR: NonZeroU32 = NonZeroU32::new(200).unwrap();
+const SHORT_THINNING_FACTOR: NonZeroU32 = NonZeroU32::new(5).unwrap();
 /// Every node has this much: a query's window and its lookback.
 const COMMON_HISTORY: Micros = HOUR + 3 * MINUTE;
 /// Makes most of that node's window compressed.
@@ -83,6 +84,7 @@ impl<'a> Logs<'a> {
             nodes: node..node + 1,
             rotation,
             thinning_factor: match self.roles.has_full_size_logs(node) {
+                true if self.roles.reduced_nodes.contains(&node) => SHORT_THINNING_FACTOR,
                 true => NonZeroU32::MIN,
                 false => THINNING_FACTOR,
             },

@@ -139,8 +139,12 @@ impl Measurement<'_> {
             arguments.cpu_slowdown,
         )?;
         agents.restart_all(Phase::Indexing)?;
+        let indexing_time = setup_start.elapsed();
         agents.restart_all(Phase::Measurement)?;
-        println!("started and indexed in {:.1?}", setup_start.elapsed());
+        println!(
+            "indexed in {indexing_time:.1?}, restarted in {:.1?}",
+            setup_start.elapsed() - indexing_time
+        );
 
         let duration = arguments.get_duration();
         let (user_counts, interval_seconds) = match &arguments.rates[..] {

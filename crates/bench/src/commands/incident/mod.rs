@@ -58,7 +58,7 @@ pub struct Arguments {
         requires = "healthy"
     )]
     rates: Vec<usize>,
-    /// Send 60 queries instead of 500, with a timeout of 30 s and less gzip history
+    /// Send 60 queries instead of 500, with a timeout of 30 s, less gzip history, and three full-size nodes
     #[arg(long)]
     short: bool,
     /// End all faults 4 s after the last query was sent, which voids the figures of final answers
@@ -125,7 +125,7 @@ impl Arguments {
         let conditions = (Condition::value_variants().iter().copied())
             .filter(|condition| !self.without.contains(condition))
             .filter(|&condition| !self.healthy || condition == Condition::GzipHistory);
-        Roles::new(cpus, conditions.collect())
+        Roles::new(cpus, conditions.collect(), self.short)
     }
 }
 

@@ -57,11 +57,13 @@ pub struct Roles {
     pub saturated_nodes: Vec<usize>,
     pub paused_nodes: [usize; 2],
     pub slow_disk_nodes: [usize; 2],
+    /// In the short form, the hosts that have only a part of their full-size logs, to save disk space and time.
+    pub reduced_nodes: Vec<usize>,
 }
 
 impl Roles {
     /// Each CPU over [`MIN_CPU_COUNT`] adds two nodes, and every second one goes to a coordinator or a gateway.
-    pub fn new(cpus: Vec<usize>, conditions: BTreeSet<Condition>) -> Result<Roles> {
+    pub fn new(cpus: Vec<usize>, conditions: BTreeSet<Condition>, is_short: bool) -> Result<Roles> {
         ensure!(
             (MIN_CPU_COUNT..=32).contains(&cpus.len()),
             "--cpus has {} CPUs, but needs {MIN_CPU_COUNT} to 32",
@@ -92,6 +94,12 @@ impl Roles {
             client_cpus: cpus[first_client_index..].to_vec(),
             paused_nodes: [payment_nodes[1], PAUSED_COORDINATOR],
             slow_disk_nodes: [checkout_nodes[1], THIN_SLOW_DISK_NODE],
+            reduced_nodes: (cpu_by_host.keys().copied())
+                .filter(|node| {
+                    is_short
+                        && ![checkout_nodes[0], payment_nodes[0], UNINDEXED_NODES[0]].contains(node)
+                })
+                .collect(),
             all_cpus: cpus,
             fleet,
             conditions,
@@ -162,7 +170,8 @@ mod tests {
         for cpu_count in [14, 21, 32] {
             let cpus = Vec::from_iter(0..cpu_count);
             let conditions = Condition::value_variants();
-            let roles = Roles::new(cpus.clone(), conditions.iter().copied().collect()).unwrap();
+            let roles =
+                Roles::new(cpus.clone(), conditions.iter().copied().collect(), false).unwrap();
             let mut used_cpus = Vec::from_iter(roles.cpu_by_host.values().copied());
             used_cpus.extend(roles.shared_cpus.iter().chain(&roles.client_cpus));
             used_cpus.sort_unstable();

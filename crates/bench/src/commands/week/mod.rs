@@ -278,10 +278,11 @@ impl<'a> Measurement<'a> {
         let (answer, elapsed) = case.run(&cluster.client)?;
         let reads = self.sample_reads(cluster)?.subtract(reads_before);
         println!(
-            "{} ({}): {:.3} s, {:.3} s computed for the slow disk; CPU {:.2} s; peak memory {}\n  \
+            "{} ({}, {:?}): {:.3} s, {:.3} s computed for the slow disk; CPU {:.2} s; peak memory {}\n  \
              query: {reads}\n  start, {:.2} s: {start_reads}",
             case.name,
             answer.summary.count.total,
+            answer.summary.status,
             elapsed.as_secs_f64(),
             elapsed.as_secs_f64().max(reads.compute_slow_disk_seconds()),
             (system::get_cpu_time(pid)? - cpu_time_before).as_secs_f64(),

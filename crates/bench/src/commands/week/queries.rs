@@ -1,11 +1,12 @@
 //! The week's queries, and the check of their answers against the reference evaluator.
 
 use crate::model::Model;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use insitu_generator::FLAGSHIP_PATTERN;
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND};
 use insitu_testkit::answer::Status;
+use insitu_testkit::reference::ExpectedTemplates;
 use insitu_testkit::{Answer, Client, Grouping, Operation, Query, Reference};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,8 +16,9 @@ use std::time::{Duration, Instant};
 const WINDOW_INSET: Micros = 17 * MINUTE + 23 * SECOND;
 /// The only case that is not a command of [`Query`].
 const PATTERNS_NAME: &str = "patterns";
-/// More than the logs have, so that every template is checked.
-const MAX_TEMPLATE_COUNT: usize = 100_000;
+const TEMPLATE_LIMIT: usize = 100;
+/// An agent drops rare templates from a full table, so a count may be too low by one in this many of all events.
+const EVENTS_PER_COUNT_ERROR: u64 = 10_000;
 
 pub struct Case {
     pub name: &'static str,
@@ -101,10 +103,7 @@ pub fn list_cases(model: &Model, checkout_node: usize) -> Result<Vec<Case>> {
                 },
             ),
         ),
-        (
-            PATTERNS_NAME,
-            search("*").with_limit(Some(MAX_TEMPLATE_COUNT)),
-        ),
+        (PATTERNS_NAME, search("*").with_limit(Some(TEMPLATE_LIMIT))),
         (
             "error-regex",
             search(r#"level:error ~"(?i)time[ds]? ?out|refus\w+""#),
@@ -133,35 +132,53 @@ impl Case {
         Ok((answer.with_context(describe_failure)?, elapsed))
     }
 
-    /// Fails unless `answer` is complete, and each of its revisions is right.
+    /// Fails unless each revision of `answer` is right, and the last covers the window.
     pub fn check_answer(&self, reference: &Reference, answer: &Answer) -> Result<()> {
-        let summary = &answer.summary;
-        ensure!(
-            summary.status == Status::Complete,
-            "the status is {:?}: {:?}",
-            summary.status,
-            summary.reason
-        );
-        if self.name != PATTERNS_NAME {
-            return reference.check(&self.query, answer);
+        match self.name {
+            PATTERNS_NAME => check_templates(&reference.count_templates(&self.query)?, answer),
+            _ => reference.check(&self.query, answer),
         }
-        let rows = answer.other_records.iter();
-        let mut counts = BTreeMap::from_iter(
-            rows.filter_map(|row| Some((row["template"].as_str()?, row["count"].as_u64()?))),
-        );
-        for (template, expected) in reference.count_templates(&self.query)? {
-            let count = counts.remove(template.as_str());
-            ensure!(
-                count == Some(expected.count),
-                "the template {template:?} has the count {count:?}, expected {}",
-                expected.count
-            );
-        }
-        ensure!(
-            counts.is_empty(),
-            "no event has the template {:?}",
-            counts.first_key_value()
-        );
-        Ok(())
     }
+}
+
+/// The rows must be the most frequent templates. Only a truncated result may undercount them.
+fn check_templates(templates: &ExpectedTemplates, answer: &Answer) -> Result<()> {
+    let summary = &answer.summary;
+    let event_count: u64 = templates.values().map(|template| template.count).sum();
+    ensure!(
+        summary.count.total == event_count,
+        "the count is {}, expected {event_count}",
+        summary.count.total
+    );
+    let tolerance = match summary.status {
+        Status::Complete => 0,
+        Status::Truncated => event_count / EVENTS_PER_COUNT_ERROR + 1,
+        status => bail!("the status is {status:?}: {:?}", summary.reason),
+    };
+    let rows = answer.other_records.iter();
+    let mut counts = BTreeMap::from_iter(
+        rows.filter_map(|row| Some((row["template"].as_str()?, row["count"].as_u64()?))),
+    );
+    let expected_row_count = templates.len().min(TEMPLATE_LIMIT);
+    ensure!(
+        counts.len() == expected_row_count,
+        "{} templates, expected {expected_row_count}",
+        counts.len()
+    );
+    let min_count = counts.values().copied().min().unwrap_or(0);
+    for (template, expected) in templates {
+        let count = counts.remove(template.as_str());
+        ensure!(
+            count.unwrap_or(min_count) + tolerance >= expected.count
+                && count <= Some(expected.count),
+            "the template {template:?} has the count {count:?}, expected {}",
+            expected.count
+        );
+    }
+    ensure!(
+        counts.is_empty(),
+        "no event has the template {:?}",
+        counts.first_key_value()
+    );
+    Ok(())
 }
