@@ -63,9 +63,31 @@ In each, an ordinary and a rare history leave equal bytes, names, inodes and tim
 | A1 | `copytruncate` and `compress` while the agent is down | `rm`, an equal run, and its rotation | Every undated log after an outage |
 | A2 | A second job writes its output at once, or a rotator puts a run under the next name | `cp` to that name. It creates and writes a file exactly as they do | Every pair of instances with one error message, and every job with constant output |
 | A3 | logrotate's `copy`, or a restored archive | A job prints one long dated table twice | Every dated log under `copy` |
+| A2 | Two instances have so far written only a banner with the date of their release | `cp` of a log with one old plain line without a level | Every new file of such a program |
+| A3 | `copy` or an unfinished `copytruncate` into an `olddir` elsewhere, at a first installation | An instance without a live file has written another's dated bytes, after their first event | Every dated log with such an `olddir` |
 | A4 | `job > job.log` with the same output | `touch -m`. Both set the change time to the new modification time, and nothing else | Every such cron job |
 
+`tests/files/assumptions.rs` builds both histories of each assumption, and applies its setting. A4 has none. That showed that `overwrites` did not decide the second A1 row:
+it now keeps a rotation with another modification time from continuing a generation after an outage.
+
 The 275 wrong counts above are all A2, after `cp` or `sed -i.DATE`. Of the wrong IDs, 65 are A1 and A4, and the others A2.
+
+## Times that the parser does not read
+
+0.3.0 merged copies by its own patterns for times, so the table, which asks the parser, counted 8 test inputs twice that had counted once.
+
+| Option | Result |
+| --- | --- |
+| Merge on any number that may be a time | Drops another instance's `cannot load account 1431830529` |
+| Flag on any such number | Flags each pair of instances with `cannot map 1610612736 bytes` |
+| Flag on any single parsed timestamp | Flags a banner that starts with `Build: DATE` |
+| The same, unless a label precedes it | Flagged nearly every ordinary history whose banner starts with a date |
+| **Flag a number in a field of its own, any time within the file's lifetime, and one old record with a level or in JSON** | Chosen. All 8 inputs are flagged, and no ordinary history |
+
+## Many logs with one banner
+
+A first listing gave up on files whose first KiB over 32 streams share, because comparing each pair was quadratic, and so missed a copy among them. Such files are now sorted by the chained
+hashes of their lines, which finds a file's prefixes and extensions by binary search. Hashes of 256-byte blocks, as before, cannot separate logs with only a few lines after the banner.
 
 ## Access groups
 
@@ -83,6 +105,8 @@ until it is rotated away.
   dropped during `renamecopy`.
 - **Groups belong to a generation.** A copy that took over the ID of a deleted equal file lost the group that it had needed: 2 leaks in 20,160 histories on
   new seeds. A file now carries them to its next generation.
+- **Any rotation that was begun within 2 s and is no prefix of the live file proves a later truncation.** An older one does not. After two quick `copytruncate` runs, the unfinished copy
+  passed for an earlier run and was flagged: seed 173 of the rotation model failed in 2 of 4 runs, and in 0 of 14 after the fix.
 - **Eight attempts outlast a rotation.** Comparisons now run after the whole observation, so a renamed file repeats the listing. On a loaded machine the
   concurrent test then showed a copy twice. The listing now repeats for 2 s, and a pair that stays unread is flagged and compared again.
 

@@ -11,6 +11,8 @@ mod candidate;
 mod groups;
 mod ids;
 mod location;
+mod possible_times;
+mod prefix_index;
 mod succession;
 mod table;
 mod update;

@@ -1,6 +1,8 @@
 //! The files of one listing, with the evidence that the decision table asks about them.
 
 use super::location::Location;
+use super::possible_times::{PossibleTime, list_possible_times};
+use super::prefix_index::PrefixIndex;
 use super::{Identity, Verdicts};
 use crate::comparison::{Comparer, ObservedFile};
 use crate::config::{CatalogSource, IdentityOptions};
@@ -24,7 +26,8 @@ pub(super) const TOLERANCE: i64 = 2 * SECOND_NANOS;
 /// with some equal files.
 const MAX_ALIKE_STREAM_COUNT: usize = 32;
 const MAX_EQUAL_FILE_COUNT: usize = 8;
-const BLOCK_LENGTH: usize = 256;
+/// A shorter line has no timestamp, and gets no hash of its own.
+const MIN_HASHED_LINE_LENGTH: usize = 12;
 
 /// A source, as far as it decides the identity of its files.
 pub(crate) struct SourceRules {
@@ -41,8 +44,17 @@ impl SourceRules {
     }
 }
 
-/// The offset in `text` and the time in nanoseconds of each event with a timestamp that has a date.
-fn list_timestamps(format: &Format, text: &[u8], stamp: &Stamp) -> Vec<(u64, i64)> {
+pub(super) struct Timestamp {
+    /// Of its event in the text.
+    offset: u64,
+    /// In nanoseconds.
+    pub time: i64,
+    /// The event has a level or is a JSON object, unlike a banner with the date of a build.
+    is_record: bool,
+}
+
+/// Of each event in `text` with a timestamp that has a date.
+pub(super) fn list_timestamps(format: &Format, text: &[u8], stamp: &Stamp) -> Vec<Timestamp> {
     let mut timestamps = Vec::new();
     let mut reader = EventReader::new(
         format.for_file(text),
@@ -51,7 +63,11 @@ fn list_timestamps(format: &Format, text: &[u8], stamp: &Stamp) -> Vec<(u64, i64
     );
     reader.read(text, true, |event| {
         if event.time_source == TimeSource::Own {
-            timestamps.push((event.frame.start as u64, event.time.saturating_mul(1000)));
+            timestamps.push(Timestamp {
+                offset: event.frame.start as u64,
+                time: event.time.saturating_mul(1000),
+                is_record: event.level.is_some() || event.raw.starts_with(b"{"),
+            });
         }
         ControlFlow::Continue(())
     });
@@ -71,12 +87,18 @@ pub(crate) fn has_dated_head(file: &Fingerprint) -> bool {
     list_timestamps(&FORMAT, &file.head, &file.stamp).len() >= min_count
 }
 
+fn add_tolerance(times: RangeInclusive<i64>) -> RangeInclusive<i64> {
+    times.start().saturating_sub(TOLERANCE)..=times.end().saturating_add(TOLERANCE)
+}
+
 /// The timestamps in the bytes that two files share.
 #[derive(Clone, Copy)]
 pub(super) struct SharedDates {
     /// There are two, or one within the earlier file's lifetime.
     pub is_dated: bool,
     pub has_timestamp: bool,
+    /// One of them is that of a logger's record. See [`Timestamp::is_record`].
+    pub has_event: bool,
     /// The first and the last one within that lifetime.
     pub event_times: Option<(i64, i64)>,
 }
@@ -90,9 +112,12 @@ pub(super) struct Candidate<'a> {
     /// From the previous listing, if the file has at most grown since.
     pub identity: Option<&'a Identity>,
     location: OnceCell<Box<Location<'a>>>,
-    timestamps: OnceCell<Vec<(u64, i64)>>,
-    /// Of the content up to each multiple of `BLOCK_LENGTH` in its prefix.
-    block_hashes: OnceCell<Vec<u64>>,
+    timestamps: OnceCell<Vec<Timestamp>>,
+    possible_times: OnceCell<Vec<PossibleTime>>,
+    /// Of the content up to the end of each line in its prefix.
+    line_hashes: OnceCell<Vec<u64>>,
+    /// Of all files with this head, by `line_hashes`. Only the first of them has it.
+    by_lines: OnceCell<PrefixIndex>,
 }
 
 impl<'a> Candidate<'a> {
@@ -109,7 +134,9 @@ impl<'a> Candidate<'a> {
             identity,
             location: OnceCell::new(),
             timestamps: OnceCell::new(),
-            block_hashes: OnceCell::new(),
+            possible_times: OnceCell::new(),
+            line_hashes: OnceCell::new(),
+            by_lines: OnceCell::new(),
         }
     }
 
@@ -126,8 +153,7 @@ pub(super) struct Candidates<'a> {
     sources: &'a [SourceRules],
     /// The time since the previous listing in nanoseconds, if the agent has run throughout.
     pub listing_interval: Option<i64>,
-    has_known_file: OnceCell<bool>,
-    by_head: OnceCell<HeadIndex>,
+    by_head: OnceCell<PrefixIndex>,
     by_key: OnceCell<HashMap<FileKey<'a>, Vec<usize>>>,
 }
 
@@ -149,9 +175,6 @@ impl<'a> FileKey<'a> {
     }
 }
 
-/// The files in the order of their heads, each with the position of the nearest earlier one whose head starts its own.
-type HeadIndex = Vec<(usize, Option<usize>)>;
-
 impl<'a> Candidates<'a> {
     pub fn new(
         files: Vec<Candidate<'a>>,
@@ -166,7 +189,6 @@ impl<'a> Candidates<'a> {
             verdicts,
             sources,
             listing_interval,
-            has_known_file: OnceCell::new(),
             by_head: OnceCell::new(),
             by_key: OnceCell::new(),
         }
@@ -226,12 +248,11 @@ impl<'a> Candidates<'a> {
             )
         });
         let length = end.saturating_sub(file.fingerprint.start);
-        let shared = &timestamps[..timestamps.partition_point(|it| it.0 < length)];
-        let lifetime =
-            lifetime.start().saturating_sub(TOLERANCE)..=lifetime.end().saturating_add(TOLERANCE);
+        let shared = &timestamps[..timestamps.partition_point(|it| it.offset < length)];
+        let lifetime = add_tolerance(lifetime);
         let mut times = shared
             .iter()
-            .map(|it| it.1)
+            .map(|it| it.time)
             .filter(|time| lifetime.contains(time));
         let event_times = times
             .next()
@@ -245,28 +266,52 @@ impl<'a> Candidates<'a> {
                 || event_times.is_some()
                 || (is_cut && !timestamps.is_empty()),
             has_timestamp: !shared.is_empty(),
+            has_event: shared.iter().any(|it| it.is_record),
             event_times,
         }
     }
 
+    /// Whether the content of the file at `index` before the offset `end` has times that the parser does not read: one within
+    /// `lifetime`, or in a field of its own.
+    pub fn has_possible_times(
+        &self,
+        index: usize,
+        end: u64,
+        lifetime: RangeInclusive<i64>,
+    ) -> bool {
+        let file = self.files[index].file;
+        let times = self.files[index].possible_times.get_or_init(|| {
+            let format = &self.sources[file.member.source_index].format;
+            list_possible_times(
+                format,
+                &self.comparer.read_prefix(file),
+                &file.fingerprint.stamp,
+            )
+        });
+        let length = end.saturating_sub(file.fingerprint.start);
+        let shared = &times[..times.partition_point(|it| it.end <= length)];
+        let lifetime = add_tolerance(lifetime);
+        (shared.iter()).any(|it| it.is_field || lifetime.contains(&it.time))
+    }
+
+    /// See [`PrefixIndex::find_matches`].
+    fn find_head_matches(
+        &self,
+        head: &[u8],
+    ) -> (
+        impl Iterator<Item = usize> + Clone,
+        impl Iterator<Item = usize> + Clone,
+    ) {
+        let get_head = |index: usize| &*self.files[index].file.fingerprint.head;
+        self.by_head
+            .get_or_init(|| PrefixIndex::new(0..self.files.len(), get_head))
+            .find_matches(head, get_head)
+    }
+
     /// The files whose head starts `head`, or starts with it.
     pub fn list_alike(&self, head: &[u8]) -> impl Iterator<Item = usize> {
-        let get_head = |index: usize| &*self.files[index].file.fingerprint.head;
-        let sorted = self.by_head.get_or_init(|| {
-            let mut sorted = Vec::from_iter((0..self.files.len()).map(|index| (index, None)));
-            sorted.sort_by_key(|it| get_head(it.0));
-            for position in 1..sorted.len() {
-                let mut earlier = std::iter::successors(Some(position - 1), |&it| sorted[it].1);
-                sorted[position].1 = earlier
-                    .find(|&it| get_head(sorted[position].0).starts_with(get_head(sorted[it].0)));
-            }
-            sorted
-        });
-        let start = sorted.partition_point(|it| get_head(it.0) < head);
-        let longer_count = sorted[start..].partition_point(|it| get_head(it.0).starts_with(head));
-        let shorter = std::iter::successors(start.checked_sub(1), |&it| sorted[it].1)
-            .skip_while(move |&it| !head.starts_with(get_head(sorted[it].0)));
-        (shorter.chain(start..start + longer_count)).map(|position| sorted[position].0)
+        let (shorter, longer) = self.find_head_matches(head);
+        shorter.chain(longer)
     }
 
     /// The files of the stream of the file at `index`.
@@ -284,17 +329,29 @@ impl<'a> Candidates<'a> {
             streams.insert(self.files[*other].key.0);
             streams.len() <= MAX_ALIKE_STREAM_COUNT
         };
-        let has_known_file = *self
-            .has_known_file
-            .get_or_init(|| self.files.iter().any(|it| it.identity.is_some()));
-        // After the first listing few files are new, so each can afford to look past a long banner of each other one.
-        let may_be_prefix = |&other: &usize| {
-            !has_known_file || other == index || self.have_equal_blocks(index, other)
-        };
-        let alike = self.list_alike(&content.head);
-        let mut indexes = match self.list_alike(&content.head).nth(MAX_ALIKE_STREAM_COUNT) {
-            None => Vec::from_iter(alike),
-            Some(_) => Vec::from_iter(alike.filter(may_be_prefix).take_while(is_few)),
+        let mut nearest_files = Vec::new();
+        let (shorter_heads, same_heads) = self.find_head_matches(&content.head);
+        let has_long_banner = content.head.len() == MARK_LENGTH
+            && self
+                .list_alike(&content.head)
+                .nth(MAX_ALIKE_STREAM_COUNT)
+                .is_some();
+        let mut indexes = match same_heads.clone().next().filter(|_| has_long_banner) {
+            None => Vec::from_iter(shorter_heads.chain(same_heads).take_while(is_few)),
+            Some(first) => {
+                let get_hashes = |index| self.get_line_hashes(index);
+                let (shorter, longer) = (self.files[first].by_lines)
+                    .get_or_init(|| PrefixIndex::new(same_heads, get_hashes))
+                    .find_matches(get_hashes(index), get_hashes);
+                nearest_files.extend(shorter.clone().take(1));
+                nearest_files.extend(longer.clone().take(MAX_EQUAL_FILE_COUNT));
+                Vec::from_iter(
+                    shorter_heads
+                        .chain(shorter)
+                        .chain(longer)
+                        .take_while(is_few),
+                )
+            }
         };
         if streams.len() > MAX_ALIKE_STREAM_COUNT {
             let index_by_key = self.by_key.get_or_init(|| self.index_keys());
@@ -309,6 +366,7 @@ impl<'a> Candidates<'a> {
                 .list_stream_files(index)
                 .chain(get_files(relatives))
                 .chain(equal_files)
+                .chain(nearest_files)
                 .collect();
             indexes.sort_unstable();
             indexes.dedup();
@@ -335,25 +393,25 @@ impl<'a> Candidates<'a> {
         by_key
     }
 
+    fn get_line_hashes(&self, index: usize) -> &[u64] {
+        self.files[index].line_hashes.get_or_init(|| {
+            let text = self.comparer.read_prefix(self.files[index].file);
+            let (mut hashes, mut start) = (Vec::new(), 0);
+            for end in memchr::memchr_iter(b'\n', &text) {
+                if end - start >= MIN_HASHED_LINE_LENGTH {
+                    let seed = hashes.last().copied().unwrap_or(0);
+                    hashes.push(xxh3_64_with_seed(&text[start..end], seed));
+                    start = end;
+                }
+            }
+            hashes
+        })
+    }
+
     /// Whether the files can be prefixes of each other, by one read of each. That saves a read for each pair of many logs
     /// with one long banner.
-    pub fn have_equal_blocks(&self, first: usize, second: usize) -> bool {
-        let [own, other] = [first, second].map(|index| {
-            let Candidate {
-                file, block_hashes, ..
-            } = &self.files[index];
-            block_hashes.get_or_init(|| {
-                let add_block = |hash: &mut u64, block| {
-                    *hash = xxh3_64_with_seed(block, *hash);
-                    Some(*hash)
-                };
-                self.comparer
-                    .read_prefix(*file)
-                    .chunks_exact(BLOCK_LENGTH)
-                    .scan(0, add_block)
-                    .collect()
-            })
-        });
+    pub fn have_equal_lines(&self, first: usize, second: usize) -> bool {
+        let [own, other] = [first, second].map(|index| self.get_line_hashes(index));
         (own.len().min(other.len()).checked_sub(1)).is_none_or(|last| own[last] == other[last])
     }
 

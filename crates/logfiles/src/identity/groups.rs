@@ -141,7 +141,7 @@ impl GroupInheritance<'_, '_> {
                     && !self
                         .history
                         .has_doubts(self.ids[target_index], groups, is_distinct)
-                    && files.have_equal_blocks(draft.holder, other)
+                    && files.have_equal_lines(draft.holder, other)
                     && files.compare_samples(draft.holder, other).is_some()
                 {
                     Arc::make_mut(self.history).add_doubts(

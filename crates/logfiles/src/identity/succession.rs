@@ -224,7 +224,9 @@ impl<'a> Candidates<'a> {
             };
         // During an outage, the generation can have been deleted and a later run rotated. That has times of its own.
         let has_own_times = file.fingerprint.compression.is_none() && !may_be_copied(stamp);
-        let is_rotated = is_rotated && (self.is_observed() || !has_own_times);
+        let may_be_later_run = has_own_times
+            || (self.get_options(index).overwrites && stamp.modified != old_stamp.modified);
+        let is_rotated = is_rotated && (self.is_observed() || !may_be_later_run);
         let is_copied =
             accepts_any_name && stamp.born.is_none_or(|born| born >= old_stamp.modified);
         // No job writes to a rotation, and no other file has turned out to hold its content.

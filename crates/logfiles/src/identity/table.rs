@@ -9,6 +9,7 @@ use crate::names::NameRank;
 use crate::stamp::{SECOND_NANOS, Stamp};
 use std::cell::LazyCell;
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 
 /// The longest time in which `cp` or `sed -i` writes a small file, or in which two programs start together.
 const MAX_COPY_DURATION: i64 = SECOND_NANOS;
@@ -107,7 +108,8 @@ impl<'a, 'b> Pair<'a, 'b> {
         } else if is_related
             && !is_unexplained
             && self.is_later_run()
-            && (!dates.is_dated || self.is_live_file_shorter())
+            && (self.is_live_file_shorter()
+                || !self.may_have_events(&dates, self.length_order.is_eq()))
         {
             (9, Verdict::Distinct)
         } else {
@@ -127,16 +129,33 @@ impl<'a, 'b> Pair<'a, 'b> {
         get_end(self.older).min(get_end(self.newer))
     }
 
+    /// That of the earlier file.
+    fn get_lifetime(&self) -> RangeInclusive<i64> {
+        let earlier = self.list_by_start()[0];
+        earlier.get_start_time()..=earlier.stamp.modified
+    }
+
     fn find_dates(&self) -> SharedDates {
         let longer = if self.length_order.is_gt() {
             self.older
         } else {
             self.newer
         };
-        let earlier = self.list_by_start()[0];
-        let lifetime = earlier.get_start_time()..=earlier.stamp.modified;
         self.files
-            .find_dates(longer.index, self.get_shared_end(), lifetime)
+            .find_dates(longer.index, self.get_shared_end(), self.get_lifetime())
+    }
+
+    /// Whether the shared bytes may have the time of an event, which another run would not repeat. With `accepts_old_event`,
+    /// one record outside the earlier file's lifetime suffices.
+    fn may_have_events(&self, dates: &SharedDates, accepts_old_event: bool) -> bool {
+        let earlier = self.list_by_start()[0];
+        dates.is_dated
+            || (accepts_old_event && dates.has_event)
+            || self.files.has_possible_times(
+                earlier.index,
+                self.get_shared_end(),
+                self.get_lifetime(),
+            )
     }
 
     /// Whether both have equal bytes, and one was given the modification time of the other. Whole seconds agree by chance.
@@ -289,10 +308,7 @@ impl<'a, 'b> Pair<'a, 'b> {
             && (self.length_order.is_eq() || dates.has_timestamp);
         // The rotations of another live log come from that log.
         let may_be_manual = later.location.rank >= NameRank::Renamed || is_archived;
-        (dates.is_dated
-            && (later.location.rank >= NameRank::Renamed
-                || is_archived
-                || self.files.is_observed()))
+        ((may_be_manual || self.files.is_observed()) && self.may_have_events(dates, may_be_manual))
             || (is_archived && (self.files.is_observed() || is_new))
             || is_saved_archive
             || (may_be_manual
@@ -317,8 +333,8 @@ impl<'a, 'b> Pair<'a, 'b> {
         !self.newer.location.is_rotation() && self.length_order.is_gt()
     }
 
-    /// Whether the present content of `newer` can have begun before `older` did. A rotation that is no prefix of it proves
-    /// a later truncation.
+    /// Whether the present content of `newer` can have begun before `older` did. If that or a newer rotation is no prefix of it,
+    /// that proves a later truncation.
     fn may_be_source(&self) -> bool {
         let (files, live) = (self.files, self.newer);
         let start_time = self.older.stamp.get_start_time();
@@ -341,6 +357,10 @@ impl<'a, 'b> Pair<'a, 'b> {
             .is_some_and(|it| it.get_first_write_time() <= start_time);
         let proves_truncation = |index: usize| {
             files.files[index].get_stamp().get_start_time() >= max_time
+                && files
+                    .get_location(index)
+                    .compare_ages(self.older.location)
+                    .is_ge()
                 && files
                     .compare_samples(index, live.index)
                     .is_none_or(Ordering::is_gt)

@@ -3,6 +3,7 @@
 
 mod access;
 mod access_rules;
+mod assumptions;
 mod compression;
 mod concurrency;
 mod discovery;

@@ -8,7 +8,7 @@ use insitu_logfiles::{
 };
 use std::fs::File;
 
-fn open_catalog(logs: &LogDirectory, repeats: Option<Repeats>, overwrites: bool) -> Catalog {
+pub fn open_catalog(logs: &LogDirectory, repeats: Option<Repeats>, overwrites: bool) -> Catalog {
     let mut source = CatalogSource {
         identity: IdentityOptions {
             repeats,
@@ -103,8 +103,7 @@ fn equal_output_of_another_instance_counts_and_is_flagged_if_it_has_timestamps()
     assert_eq!(count_equal_logs("payment/stderr.log", OUTPUT), "2");
 }
 
-/// Requires that each of the `counts` of a log and its copy is 1 or flagged. The message has all counts, so that an
-/// expected failure covers every input.
+/// Requires that each of the `counts` of a log and its copy is 1 or flagged.
 #[track_caller]
 fn assert_single_or_flagged(counts: &[String]) {
     assert!(
@@ -134,8 +133,7 @@ fn count_copies_with_few_timestamps(repeats: Option<Repeats>) -> [String; 4] {
 }
 
 #[test]
-#[should_panic(expected = "a copy counts without a flag: [2, 2, 2, 2]")]
-fn known_issue_copy_with_one_timestamp_or_unparsed_ones_counts_once_or_is_flagged() {
+fn copy_with_one_timestamp_or_unparsed_ones_counts_once_or_is_flagged() {
     assert_single_or_flagged(&count_copies_with_few_timestamps(None));
 }
 
@@ -151,8 +149,7 @@ fn count_rotations_with_epoch_time(repeats: Option<Repeats>) -> String {
 }
 
 #[test]
-#[should_panic(expected = "a copy counts without a flag: [2]")]
-fn known_issue_copy_with_an_epoch_time_inside_its_line_counts_once_or_is_flagged() {
+fn copy_with_an_epoch_time_inside_its_line_counts_once_or_is_flagged() {
     assert_single_or_flagged(&[count_rotations_with_epoch_time(None)]);
 }
 
@@ -201,8 +198,7 @@ fn count_copies_with_trailing_time(repeats: Option<Repeats>) -> [String; 3] {
 }
 
 #[test]
-#[should_panic(expected = "a copy counts without a flag: [2, 2, 2]")]
-fn known_issue_rotation_whose_only_event_ends_with_its_time_counts_once_or_is_flagged() {
+fn rotation_whose_only_event_ends_with_its_time_counts_once_or_is_flagged() {
     assert_single_or_flagged(&count_copies_with_trailing_time(None));
 }
 
@@ -581,8 +577,7 @@ fn copy_during_an_outage_is_flagged_among_many_logs_with_its_banner() {
 }
 
 #[test]
-#[should_panic(expected = "the copy is not compared with its source")]
-fn known_issue_copy_before_the_first_listing_is_flagged_among_many_logs_with_its_banner() {
+fn copy_before_the_first_listing_is_flagged_among_many_logs_with_its_banner() {
     let logs = LogDirectory::new();
     for index in 0..40 {
         let text =
@@ -598,4 +593,44 @@ fn known_issue_copy_before_the_first_listing_is_flagged_among_many_logs_with_its
         "41?",
         "the copy is not compared with its source"
     );
+}
+
+#[test]
+fn copy_before_the_first_listing_is_flagged_among_short_and_idle_logs_with_its_banner() {
+    let logs = LogDirectory::new();
+    let banner = "option = default value\n".repeat(80);
+    for index in 0..80 {
+        let text = banner.clone() + &generate_lines(index * 2..index * 2 + index % 2 * 2);
+        write_old_file(&logs, &format!("{index}x/a.log"), text);
+    }
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    logs.copy("79x/a.log", "incident.log");
+    logs.append("79x/a.log", generate_lines(1000..1001));
+    assert_eq!(describe_count(&logs.open_catalog()), "81?");
+}
+
+#[test]
+fn copy_of_one_old_record_is_flagged() {
+    let event = "2023-01-05T10:00:00Z ERROR no memory\n  at main\n";
+    for name in ["b.log", "a.log.1"] {
+        let logs = LogDirectory::new();
+        write_old_file(&logs, "a.log.2", event);
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        logs.copy("a.log.2", name);
+        assert_eq!(describe_count(&logs.open_catalog()), "2?", "{name}");
+    }
+}
+
+/// As by two runs of `copytruncate` within the tolerance for birth times, of which the second is unfinished.
+#[test]
+fn earlier_rotation_proves_no_truncation_after_a_copy() {
+    let logs = LogDirectory::new();
+    logs.write("a.log", generate_lines(0..10));
+    logs.wait_for_settled_stamps();
+    logs.copy("a.log", "a.log.2");
+    logs.write("a.log", generate_lines(10..20));
+    logs.copy("a.log", "a.log.1");
+    logs.append("a.log", generate_lines(20..30));
+    logs.mark_written_later("a.log");
+    assert_eq!(describe_count(&logs.open_catalog()), "2");
 }
