@@ -12,3 +12,6 @@
 so only the events with equal summands are read, and their bytes show whether the key repeats. A bit in each field would have cost every line of every log.
 
 **Tests.** `pair_that_an_exception_repeats_is_summed_once` and `a_repeated_key_with_one_value_is_a_gap_for_its_sum`.
+
+**Third fix.** A message such as `charge amount=5 failed: declined amount=5` has the same gap. Flagging every equal pair also flagged `sku=a price=1 sku=b price=1`, which is a documented list of items,
+so a message in which another pair has several values stays exact.

@@ -264,7 +264,7 @@ impl FileLayout {
                     || headers.iter().all(|(_, header)| header.time.is_none()))
             {
                 time_sample.add_record(&mut record);
-                name_counts.add_record(&record);
+                name_counts.add_record(&mut record);
             }
         }
         self.time_evidence = time_sample.finish(headers);
@@ -287,7 +287,7 @@ impl FileLayout {
                 let mut record = Record::new(arena, &mut names);
                 record.has_service_in_message = is_event(header);
                 text::add_fields(&mut record, self, line, line.len());
-                name_counts.add_record(&record);
+                name_counts.add_record(&mut record);
                 service_count += usize::from(
                     record
                         .get_field(Role::Service)

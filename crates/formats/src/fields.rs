@@ -7,6 +7,7 @@ mod id_choice;
 pub mod id_slot;
 mod level_choice;
 pub mod meaning;
+mod name_choice;
 pub mod name_table;
 pub mod predicted;
 pub mod prevalent;

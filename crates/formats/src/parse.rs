@@ -54,6 +54,7 @@ fn add_logged_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a 
         _ => (text, line_end),
     };
     let line = &text[..line_end];
+    record.first_byte = line.first().copied().unwrap_or_default();
     let record_end = match syntax {
         Syntax::Text => None,
         Syntax::Regex(regex) if add_groups(record, regex, line).is_some() => Some(line_end),
@@ -70,7 +71,7 @@ fn add_logged_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a 
         if has_message && record.format != LineFormat::Regex {
             add_message_pairs(record);
         }
-    } else if let Some(spaced) = tokens::replace_unicode_spaces(line, record.arena) {
+    } else if let Some(spaced) = tokens::replace_header_or_object_spaces(line, record.arena) {
         let joined = record
             .arena
             .alloc_slice_copy(&[spaced, &text[line_end..]].concat());

@@ -50,6 +50,20 @@ struct UsualSlot {
     verdict: Verdict,
     /// No other slot of its role has clearly more events.
     is_leading: bool,
+    /// By [`classify_start`]: whether the slot is usual in events that start that way.
+    usual_starts: [bool; START_KIND_COUNT],
+}
+
+const START_KIND_COUNT: usize = 4;
+
+/// An index for how `record` starts. Events with different indexes have different headers, and so different loggers.
+fn classify_start(record: &Record<'_>) -> usize {
+    match record.first_byte {
+        b'{' => 0,
+        b'[' => 1,
+        b'<' => 2,
+        _ => 3,
+    }
 }
 
 /// What the sampled IDs of one role look like.
@@ -82,6 +96,16 @@ impl Profile {
     pub(crate) fn is_leading(&self, candidate: &IdCandidate<'_>) -> bool {
         self.find_slot(candidate)
             .is_some_and(|usual| usual.is_leading)
+    }
+
+    /// Whether the slot of `candidate` is usual, but not in events that start as `record` does.
+    pub(crate) fn is_other_loggers(
+        &self,
+        candidate: &IdCandidate<'_>,
+        record: &Record<'_>,
+    ) -> bool {
+        self.find_slot(candidate)
+            .is_some_and(|usual| !usual.usual_starts[classify_start(record)])
     }
 
     /// For a value that is an ID only in a usual slot. Without a usual slot, the sample shows nothing.
@@ -149,6 +173,8 @@ struct SlotCounts {
     lines: [usize; 2],
     /// One bit for the index of each column that the slot has been in.
     column_mask: u16,
+    /// By [`classify_start`]: the events.
+    start_counts: [usize; START_KIND_COUNT],
 }
 
 #[derive(Clone, Debug, Default)]
@@ -197,6 +223,7 @@ impl Census {
                 .entry(candidate.slot.map_name(|name| name.to_vec()))
                 .or_default();
             counts.event_count += 1;
+            counts.start_counts[classify_start(record)] += 1;
             counts.error_count += usize::from(record.canonical.level >= Some(Level::Warn));
             if let Cue::Column(_, index) = candidate.offer.cue {
                 counts.column_mask |= 1 << index;
@@ -256,6 +283,8 @@ impl Census {
         let slots = usual.iter().map(|&(slot, counts)| UsualSlot {
             slot: slot.clone(),
             verdict: judge(slot, counts),
+            usual_starts: (counts.start_counts)
+                .map(|count| count >= MIN_USUAL_COUNT.min(counts.event_count)),
             is_leading: (usual.iter()).all(|(other, other_counts)| {
                 other.is_trace != slot.is_trace
                     || 4 * counts.event_count > 3 * other_counts.event_count

@@ -1,5 +1,6 @@
 //! Reads the events of a file's content: frames it, parses each frame and gives each event its time.
 
+use crate::LineFormat;
 use crate::fields::record::Record;
 use crate::format::Syntax;
 use crate::framing::continuation::Classifier;
@@ -14,6 +15,7 @@ use crate::structured::{json, otlp};
 use crate::time::clock::{Clock, ReadState};
 use crate::time::layout::TimeLayout;
 use crate::time::review::review_time;
+use crate::time::syslog_time::compare_syslog_time;
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -394,7 +396,7 @@ impl TextParser<'_> {
                 .context
                 .layout
                 .prevalent_names
-                .apply(&mut record);
+                .apply(&mut record, &self.classifier.format);
             record.resolve_ids(&self.classifier.format);
             if let Some(key) = key.filter(|&key| admission.count_miss(key, table)) {
                 created = table
@@ -422,11 +424,16 @@ fn emit_event(
 ) {
     record.canonical.finish(record.arena);
     let layout = TimeLayout::from_fields(record.format, record.get_fields(), text);
-    let (time, resolution, time_source) =
-        match (record.canonical.timestamp).and_then(|timestamp| clock.convert(timestamp)) {
-            Some(own) if clock.needs_review(own.1) => review_time(record, text, clock, own, layout),
-            own => clock.advance(own, layout),
-        };
+    let own = (record.canonical.timestamp).and_then(|timestamp| clock.convert(timestamp));
+    if record.format == LineFormat::Syslog
+        && let Some(own) = own
+    {
+        compare_syslog_time(record, text, clock, own);
+    }
+    let (time, resolution, time_source) = match own {
+        Some(own) if clock.needs_review(own.1) => review_time(record, text, clock, own, layout),
+        own => clock.advance(own, layout),
+    };
     let (canonical, fields) = (&record.canonical, record.get_fields());
     visit(&Event {
         frame: location.frame.range.clone(),

@@ -425,7 +425,8 @@ pub fn add_structured_message<'a>(record: &mut Record<'a>, message: &'a [u8]) ->
 fn find_trailing_object(line: &[u8]) -> Option<usize> {
     let line = line.trim_ascii_end();
     line.strip_suffix(b"}")?;
-    let start = memchr::memmem::find(line, b"{\"")?;
+    let start = memchr::memchr_iter(b'{', line)
+        .find(|&index| matches!(line[index + 1..], [b'"', ..] | [b' ', b'"', ..]))?;
     (Scanner::new(&line[start..]).skip_value()?.len() == line.len() - start).then_some(start)
 }
 

@@ -8,4 +8,5 @@ mod repeated_hour;
 pub mod resolution;
 pub mod review;
 pub mod suffix;
+pub mod syslog_time;
 pub mod timestamp;

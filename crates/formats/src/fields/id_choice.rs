@@ -2,13 +2,13 @@
 //! evidence leaves several, the event is undecided and keeps them all. `journal/id-profile.md` has the reasons.
 
 use crate::fields::id_slot::{Cue, IdCandidate, Offer, Position};
-use crate::fields::meaning::Encoding;
+use crate::fields::meaning::{Encoding, fold_name};
 use crate::fields::rank::{Origin, priority};
 use crate::fields::record::{Candidate, Record};
 use crate::id::is_uuid;
 use crate::id::key::fingerprint_trace_id;
 use crate::profile::Verdict;
-use crate::tables::names::{RESPONSE_OBJECTS, SENT_REQUEST_OBJECTS};
+use crate::tables::names::{PROPAGATED_REQUEST_SUFFIX, RESPONSE_OBJECTS, SENT_REQUEST_OBJECTS};
 use crate::{Format, LineFormat, Reading, Role};
 use bumpalo::collections::Vec as ArenaVec;
 
@@ -46,17 +46,29 @@ impl Contender<'_> {
     }
 
     /// Whether the evidence for this one, which is the likeliest, rules out `other`.
-    fn dismisses(&self, other: &Contender<'_>) -> bool {
+    /// `is_other_loggers` is [`crate::profile::Profile::is_other_loggers`] for this one.
+    fn dismisses(&self, other: &Contender<'_>, is_other_loggers: bool) -> bool {
         let (is_lower, is_higher) = (
             other.get_height() < self.get_height(),
             other.get_height() > self.get_height(),
         );
         let is_top = self.get_height() == Position::Field.get_height();
+        // A rare value as high as the usual one may be the event's own if it has the logger's name or is a received header.
+        let is_peer = !is_lower
+            && other.slot.position.is_in_message()
+            && ((other.slot.name, other.slot.position) == (self.slot.name, self.slot.position)
+                || !other.slot.is_member
+                    && fold_name(other.slot.name) == PROPAGATED_REQUEST_SUFFIX.as_bytes());
+        let has_profile = !is_other_loggers && !is_peer;
         self.is_standard && !other.is_standard
-            || self.is_usual && (other.is_doubtful || !other.is_usual && !is_higher)
-            || self.is_leading && !other.is_leading && !is_higher
+            || self.is_usual && other.is_doubtful
+            || has_profile && self.is_usual && !other.is_usual && !is_higher
+            || has_profile && self.is_leading && !other.is_leading && !is_higher
             || is_lower && (self.is_configured() || other.slot.position == Position::Foreign)
-            || is_lower && self.is_usual && (is_top || other.slot.position == Position::Inside)
+            || has_profile
+                && is_lower
+                && self.is_usual
+                && (is_top || other.slot.position == Position::Inside)
             || other.is_carrier()
                 && !self.is_carrier()
                 && (self.is_usual || self.slot.position == Position::Context)
@@ -287,6 +299,8 @@ impl<'a> Record<'a> {
             let unknown = profile.judge_unusual_slot();
             let verdict = match candidate.offer.cue {
                 _ if candidate.offer.meaning.priority == priority::CONFIGURED => Verdict::Own,
+                // `invalid body {…}` has the bytes of `Slow query {…}`, even in the usual slot.
+                Cue::NameAfterClientWord if slot_verdict == Verdict::Own => Verdict::Undecided,
                 _ if slot_verdict == Verdict::Own => Verdict::Own,
                 Cue::Name => Verdict::Own,
                 Cue::Column(Position::Column, _) if has_usual_label => Verdict::Other,
@@ -352,6 +366,7 @@ impl<'a> Record<'a> {
             rivals: ArenaVec::new_in(self.arena),
             batch: ArenaVec::new_in(self.arena),
         };
+        let profile = &format.context.layout.profile;
         let role = if is_trace {
             Role::TraceId
         } else {
@@ -365,7 +380,7 @@ impl<'a> Record<'a> {
                     let is_peer = is_trace && other.get_rank() >= best.get_rank();
                     choice.batch.extend(is_peer.then_some(other.id));
                 }
-                Some(best) if best.dismisses(other) => {}
+                Some(best) if best.dismisses(other, profile.is_other_loggers(best, self)) => {}
                 _ if is_settled_by_config => {}
                 Some(best) if is_same_id(best.id, other.id) => self.depends_on_digits = true,
                 _ => choice.rivals.push(*other),

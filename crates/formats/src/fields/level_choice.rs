@@ -28,13 +28,12 @@ impl Record<'_> {
             .passed_over
             .iter()
             .filter(|it| it.role == Role::Level && it.rank == number_rank);
-        let Some(&number) = candidates.find_map(|candidate| self.fields.get(candidate.field_index))
-        else {
+        let Some(&number) = candidates.find_map(|candidate| {
+            (self.fields.get(candidate.field_index)).filter(|field| field.value.len() >= 2)
+        }) else {
             return;
         };
-        if number.value.len() < 2
-            || self.names.look_up(number.name).meaning.encoding != Encoding::Plain
-        {
+        if self.names.look_up(number.name).meaning.encoding != Encoding::Plain {
             return;
         }
         // Many vocabularies have no name for `trace`.

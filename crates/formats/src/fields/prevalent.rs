@@ -1,22 +1,24 @@
-//! The fields in which most records of a file have their time and level. A logger writes its own fields on every line,
+//! The fields in which most records of a file have their time, level and service. A logger writes its own fields on every line,
 //! so another name for the same role on a few of its lines belongs to their payload.
 
-use crate::Role;
+use crate::fields::name_choice::NameUsages;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::structured::otlp;
+use crate::{Format, LineFormat, Role};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const ROLES: [Role; 2] = [Role::Time, Role::Level];
+const ROLES: [Role; 3] = [Role::Time, Role::Level, Role::Service];
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrevalentNames {
     /// For each of [`ROLES`]: the field's [`Record::hash_position`].
     position_hashes: [Option<u64>; ROLES.len()],
     /// The [`Record::hash_position`] of a second logger's time, if both loggers start their records with their time.
     second_time_hash: Option<u64>,
+    usages: NameUsages,
 }
 
 impl PrevalentNames {
@@ -27,19 +29,43 @@ impl PrevalentNames {
 
     /// Makes the prevalent fields of `record` supply their roles. Call it after the last field.
     #[inline]
-    pub fn apply(&self, record: &mut Record<'_>) {
-        for (role, hash) in ROLES.into_iter().zip(self.position_hashes) {
-            if let Some((hash, current)) = hash.zip(record.get_supplier_index(role))
-                && (Rank::new(Origin::Record, 0)..Rank::new(Origin::Record, priority::HEADER))
-                    .contains(&record.get_rank(role))
-                && record.hash_position(current) != hash
-                && !(current == 0 && Some(record.hash_position(0)) == self.second_time_hash)
+    pub fn apply(&self, record: &mut Record<'_>, format: &Format) {
+        self.prefer_name(record, Role::Time, self.position_hashes[0]);
+        if !record.passed_over.is_empty() {
+            self.compare_names(record, format);
+        }
+    }
+
+    /// Settles the level and the service, if `record` has several fields for them.
+    #[inline(never)]
+    fn compare_names(&self, record: &mut Record<'_>, format: &Format) {
+        for (role, hash) in ROLES.into_iter().zip(self.position_hashes).skip(1) {
+            if !(record.passed_over.iter()).any(|candidate| candidate.role == role) {
+                continue;
+            }
+            self.prefer_name(record, role, hash);
+            if role == Role::Level {
+                record.compare_level_number();
+            }
+            if record.format != LineFormat::Otlp
+                && !format.names_role(role)
+                && !format.absent_roles.contains(&role)
             {
-                record.prefer_field(role, hash);
+                self.usages.mark_rivals(record, role);
             }
         }
-        if (record.passed_over.iter()).any(|candidate| candidate.role == Role::Level) {
-            record.compare_level_number();
+    }
+
+    /// Makes the field whose [`Record::hash_position`] is `hash` supply `role`.
+    #[inline(always)]
+    fn prefer_name(&self, record: &mut Record<'_>, role: Role, hash: Option<u64>) {
+        if let Some((hash, current)) = hash.zip(record.get_supplier_index(role))
+            && (Rank::new(Origin::Record, 0)..Rank::new(Origin::Record, priority::HEADER))
+                .contains(&record.get_rank(role))
+            && record.hash_position(current) != hash
+            && !(current == 0 && Some(record.hash_position(0)) == self.second_time_hash)
+        {
+            record.prefer_field(role, hash);
         }
     }
 }
@@ -51,7 +77,7 @@ fn hash_names(name: &[u8], message_name: &[u8], precedes_message: bool) -> u64 {
 impl Record<'_> {
     /// Hashes the name of the field at `index`, the name of the message, and their order. These tell the loggers of one
     /// file apart.
-    fn hash_position(&self, index: usize) -> u64 {
+    pub(super) fn hash_position(&self, index: usize) -> u64 {
         let message = self
             .get_supplier_index(Role::Message)
             .filter(|&message| !self.fields[message].name.is_empty());
@@ -81,7 +107,9 @@ impl Record<'_> {
         let is_weak = meaning.priority < priority::ALTERNATIVE
             && self.get_rank(role) >= Rank::new(Origin::Record, priority::ALTERNATIVE)
             || role == Role::Level && matches!(field.value, [b'0'..=b'9']);
+        let is_transport = role == Role::Service && !self.is_comparable(index, role);
         if !is_weak
+            && !is_transport
             && meaning.role == role
             && self.replace_supplier(index, meaning)
             && role == Role::Level
@@ -100,10 +128,11 @@ pub struct NameCounts {
     supplier_counts: [BTreeMap<u64, usize>; ROLES.len()],
     /// By hash of a time's supplier: the field hashes of each record that it starts.
     leading_time_records: BTreeMap<u64, Vec<Vec<u64>>>,
+    usages: NameUsages,
 }
 
 impl NameCounts {
-    pub fn add_record(&mut self, record: &Record<'_>) {
+    pub fn add_record(&mut self, record: &mut Record<'_>) {
         // OTLP's specification ranks its fields.
         if record
             .get_field(Role::Time)
@@ -111,6 +140,7 @@ impl NameCounts {
         {
             return;
         }
+        self.usages.add_record(record);
         let mut hashes =
             Vec::from_iter((0..record.fields.len()).map(|index| record.hash_position(index)));
         hashes.sort_unstable();
@@ -134,7 +164,7 @@ impl NameCounts {
     }
 
     /// For each role: the most frequent of its suppliers, if most of the records with that role have it.
-    pub fn find_prevalent_names(&self) -> PrevalentNames {
+    pub fn find_prevalent_names(self) -> PrevalentNames {
         let position_hashes = self.supplier_counts.each_ref().map(|counts| {
             let mut candidates = Vec::from_iter(
                 counts
@@ -146,7 +176,7 @@ impl NameCounts {
             let is_tied = candidates.last().is_some_and(|other| other.0 == score);
             (!is_tied && 2 * score.0 > counts.values().sum()).then_some(hash)
         });
-        let [time_hash, _] = position_hashes;
+        let [time_hash, ..] = position_hashes;
         let time_hash = time_hash.filter(|hash| self.leading_time_records.contains_key(hash));
         PrevalentNames {
             position_hashes,
@@ -157,6 +187,7 @@ impl NameCounts {
                 })?;
                 Some(hash)
             }),
+            usages: self.usages,
         }
     }
 }

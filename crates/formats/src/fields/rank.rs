@@ -46,6 +46,10 @@ impl Rank {
         Rank(origin as u8 | priority)
     }
 
+    pub fn has_origin_of(self, other: Rank) -> bool {
+        self.0 >> 4 == other.0 >> 4
+    }
+
     pub fn get_priority(self) -> u8 {
         self.0 & 0x0f
     }

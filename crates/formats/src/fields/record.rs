@@ -73,6 +73,8 @@ pub struct Record<'a> {
     pub has_plain_messages: bool,
     /// The file's logger writes an ID in its messages, so a field outside them does not outrank it.
     pub has_id_in_message: bool,
+    /// The first byte of the event's text, unless that is JSON.
+    pub first_byte: u8,
     /// What says that the values that are added next are IDs.
     pub cue: Cue,
     /// The fields that have the name or the form of a trace or request ID.
@@ -106,6 +108,7 @@ impl<'a> Record<'a> {
             is_undated: false,
             has_plain_messages: false,
             has_id_in_message: false,
+            first_byte: b'{',
             cue: Cue::Name,
             offers: ArenaVec::new_in(arena),
             has_text_after_object: false,

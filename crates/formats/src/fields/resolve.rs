@@ -108,6 +108,12 @@ impl<'a> Record<'a> {
             Role::Level if rank <= self.get_rank(role) && matches!(value, [b'1'..=b'9', _, ..]) => {
                 false
             }
+            // `prevalent` and `name_choice` compare it with the supplier.
+            Role::Level | Role::Service
+                if rank <= self.get_rank(role) && rank.has_origin_of(self.get_rank(role)) =>
+            {
+                false
+            }
             _ if rank <= self.get_rank(role) => return false,
             _ => {
                 self.canonical.decode(value, meaning, self.arena).is_some()

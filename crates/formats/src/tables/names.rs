@@ -70,6 +70,9 @@ pub const OTHER_NAMES: &[NameRow] = &[
     (SpanId, LAST_RESORT, LongId, "transactionid"),
 ];
 
+/// The name for the service that a transport adds to every record, whatever the logger states.
+pub const TRANSPORT_SERVICE_NAME: &str = "syslogidentifier";
+
 /// These names count only in exactly this spelling. journald's `PRIORITY` is a syslog severity.
 pub const EXACT_NAMES: &[NameRow] = &[(Level, ALTERNATIVE, Plain, "PRIORITY")];
 
@@ -127,8 +130,18 @@ pub static CLIENT_OBJECTS: super::WordTable<()> = super::WordTable::new(&[(
 )]);
 
 /// In the name of a timestamp, these say that it is not the time of the event, as in `expireTime`.
-pub const OTHER_TIME_WORDS: [&str; 10] = [
-    "expir", "deadline", "due", "next", "last", "prev", "valid", "sched", "birth", "boot",
+pub const OTHER_TIME_WORDS: [&str; 11] = [
+    "monotonic",
+    "expir",
+    "deadline",
+    "due",
+    "next",
+    "last",
+    "prev",
+    "valid",
+    "sched",
+    "birth",
+    "boot",
 ];
 
 /// The usual names of the columns that a file's header names: those of IIS and CloudFront.

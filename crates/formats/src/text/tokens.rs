@@ -364,15 +364,43 @@ pub fn replace_unicode_spaces<'a>(line: &[u8], arena: &'a Bump) -> Option<&'a [u
     }
 }
 
+/// Like [`replace_unicode_spaces`], but also if only the JSON object at the end of `line` has one between its tokens.
+#[inline]
+pub fn replace_header_or_object_spaces<'a>(line: &[u8], arena: &'a Bump) -> Option<&'a [u8]> {
+    let may_end_in_object = matches!(line, [.., b'}' | 0x80..] | [.., b'}', b' ']);
+    if may_end_in_object && !line.is_ascii() && has_space_beside_delimiter(line) {
+        replace_spaces(line, line.len(), arena)
+    } else {
+        replace_unicode_spaces(line, arena)
+    }
+}
+
+fn is_unicode_space(character: char) -> bool {
+    character.is_whitespace() && !character.is_ascii()
+}
+
+/// Whether a Unicode space of `line` may be white space in or around a JSON object, where the JSON parser rejects it.
+#[cold]
+fn has_space_beside_delimiter(line: &[u8]) -> bool {
+    line.contains(&b'{')
+        && line.utf8_chunks().any(|chunk| {
+            let text = chunk.valid();
+            text.match_indices(is_unicode_space).any(|(index, space)| {
+                let (before, after) = (&text[..index], &text[index + space.len()..]);
+                before.ends_with(['{', '}', '[', ':', ','])
+                    || after.starts_with(['{', '}', ']', ':', ','])
+            })
+        })
+}
+
 #[cold]
 fn replace_spaces<'a>(line: &[u8], searched_length: usize, arena: &'a Bump) -> Option<&'a [u8]> {
-    let is_space = |character: char| character.is_whitespace() && !character.is_ascii();
     line[..line.len().min(searched_length)]
         .utf8_chunks()
-        .find(|chunk| chunk.valid().contains(is_space))?;
+        .find(|chunk| chunk.valid().contains(is_unicode_space))?;
     let mut replaced = Vec::with_capacity(line.len());
     for chunk in line.utf8_chunks() {
-        replaced.extend(chunk.valid().replace(is_space, " ").bytes());
+        replaced.extend(chunk.valid().replace(is_unicode_space, " ").bytes());
         replaced.extend(chunk.invalid());
     }
     Some(arena.alloc_slice_copy(&replaced))

@@ -30,6 +30,9 @@ const ZONE_STEP: Micros = 900 * MICROS_PER_SECOND;
 pub struct TimeEvidence {
     /// The [`hash_time_name`] of each field that is the only time of some record, and so is a logger's.
     logger_names: BTreeSet<u64>,
+    /// The same for each field that some record has without any other time, or that two consecutive records have with
+    /// a usual step between them.
+    confirmed_names: BTreeSet<u64>,
     /// Some record has a time without a zone, and the same instant with one.
     has_zoned_duplicates: bool,
     /// At least half of the records do.
@@ -46,6 +49,8 @@ pub struct TimeSample {
     evidence: TimeEvidence,
     record_count: usize,
     duplicate_count: usize,
+    /// The [`hash_time_name`] and the timestamp of the last record.
+    previous: Option<(u64, Timestamp)>,
 }
 
 impl TimeSample {
@@ -56,8 +61,14 @@ impl TimeSample {
             return;
         };
         let hash = hash_time_name(field, &record.fields);
-        let others = list_other_times(&record.fields, record.names);
+        let others = list_other_times(&record.fields, record.names, false);
         let zoned = others.iter().find_map(|other| other.supply_zone(own));
+        let is_steady = self.previous.replace((hash, own)).is_some_and(|previous| {
+            previous.0 == hash && (0..=MAX_USUAL_STEP).contains(&own.measure_since(previous.1))
+        });
+        if is_steady || others.is_empty() {
+            self.evidence.confirmed_names.insert(hash);
+        }
         self.record_count += 1;
         self.add_zone(zoned.unwrap_or(own));
         if zoned.is_some() {
@@ -145,11 +156,12 @@ fn hash_time_name(time: &Field<'_>, fields: &[Field<'_>]) -> u64 {
     xxh3_64_with_seed(time.name, xxh3_64(message.map_or(b"", |field| field.name)))
 }
 
-fn list_other_times(fields: &[Field<'_>], names: &mut NameTable) -> Vec<OtherTime> {
+/// With `is_text`, the pairs of the message count too, since the logger may have written them.
+fn list_other_times(fields: &[Field<'_>], names: &mut NameTable, is_text: bool) -> Vec<OtherTime> {
     let parse_field = |field: &Field<'_>| {
         // Every timestamp with a date has this many bytes.
         let is_candidate = field.role == Role::Other
-            && !field.is_mention
+            && (!field.is_mention || is_text)
             && !field.name.is_empty()
             && field.value.len() >= 10;
         let meaning = is_candidate.then(|| names.look_up(field.name).meaning)?;
@@ -199,7 +211,7 @@ pub fn review_time(
             if record.format != LineFormat::Regex
                 && record.names.look_up(fields[index].name).meaning.priority < priority::HEADER =>
         {
-            let others = list_other_times(fields, record.names);
+            let others = list_other_times(fields, record.names, record.format == LineFormat::Text);
             let name_hash = hash_time_name(&fields[index], fields);
             let is_usually_alone = !clock.evidence.are_duplicates_usual
                 && clock.evidence.logger_names.contains(&name_hash);
@@ -213,7 +225,7 @@ pub fn review_time(
                     (own, other_reading) = (clock.convert(zoned), None);
                 }
             } else if let Some((other_time, is_nearer)) =
-                find_competing_time(&others, time, index == 0, clock)
+                find_competing_time(&others, time, name_hash, index == 0, clock)
             {
                 clock.has_used_context = true;
                 reference_time = is_nearer.then_some(other_time);
@@ -250,10 +262,11 @@ fn is_mention(text: &[u8], timestamp: &[u8], step: Micros, has_level: bool) -> b
 }
 
 /// The time of one of `others` that is as likely to be the logger's as `time`, and whether it fits the previous event
-/// better. `is_first` tells that `time` is from the record's first field.
+/// better. `name_hash` is the [`hash_time_name`] of the field of `time`, and `is_first` tells that it is the record's first.
 fn find_competing_time(
     others: &[OtherTime],
     time: Micros,
+    name_hash: u64,
     is_first: bool,
     clock: &mut Clock,
 ) -> Option<(Micros, bool)> {
@@ -267,8 +280,15 @@ fn find_competing_time(
     others.iter().find_map(|other| {
         let loggers = &clock.evidence.logger_names;
         let is_other_logger = loggers.contains(&other.name_hash);
-        let has_no_evidence = previous.is_none() && loggers.is_empty();
-        let other_time = (other.has_logger_name || is_other_logger)
+        let has_no_evidence = previous.is_none()
+            && match other.has_logger_name {
+                true => !loggers.contains(&name_hash),
+                false => {
+                    matches!(other.timestamp.date, Date::Days(_))
+                        && !clock.evidence.confirmed_names.contains(&name_hash)
+                }
+            };
+        let other_time = (other.has_logger_name || is_other_logger || has_no_evidence)
             .then(|| clock.peek_time(other.timestamp))??;
         let is_nearer = rank_step(other_time) < rank_step(time);
         let is_competing = match (time - other_time).abs() {

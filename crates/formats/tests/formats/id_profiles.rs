@@ -190,7 +190,6 @@ fn the_usual_request_id_dismisses_that_of_an_sdk_or_a_response() {
     const MONOLOG: &str = r#"[TIME] app.INFO: received {"request_id":"OWN"} []"#;
     check(&[
         ["TIME INFO received req_id=OWN", "TIME ERROR failed (Request ID: OTHER) req_id=OWN", "OWN"],
-        ["TIME INFO received req_id=OWN", "TIME INFO received X-Request-ID: OTHER req_id=OWN", "OWN"],
         [MONOLOG, r#"[TIME] app.ERROR: failed (Request ID: 7QX2M4K9ZB1T6W3E) {"request_id":"OWN"} []"#, "OWN"],
         [MONOLOG, r#"[TIME] app.ERROR: failed (Request ID: OTHER) {"key":"a"} {"request_id":"OWN"}"#, "OWN"],
         [MONOLOG, r#"[TIME] app.ERROR: answered {"requestId":"OTHER"} [] {"request_id":"OWN"}"#, "OWN"],
@@ -312,45 +311,18 @@ fn a_payload_in_the_usual_slot_counts_as_the_loggers_until_the_source_names_that
     }
 }
 
-/// Requires that the last `line` after `head` has the `expected` reading, alone or as one of several.
-#[track_caller]
-fn check_right_or_undecided([head, line, expected]: [&str; 3]) {
-    let log = format!("{head}\n").repeat(3) + line;
-    let actual = describe_last_event(&create_config(&[]), &log);
-    let has_expected =
-        (actual.split(" or ")).any(|reading| reading.split(' ').next() == Some(expected));
-    assert!(
-        has_expected,
-        "the only reading is {actual}, expected {expected}"
-    );
-}
-
 #[test]
-#[should_panic(expected = "the only reading is OTHER,")]
 #[rustfmt::skip]
-fn known_issue_payload_with_the_name_of_the_loggers_trace_id_does_not_replace_it() {
-    check_right_or_undecided([r#"TIME INFO job started {"trace_id":"OTHER"}"#, r#"TIME INFO job skipped trace_id=TRACE {"trace_id":"OTHER"}"#, "TRACE"]);
-}
-
-#[test]
-#[should_panic(expected = "the only reading is OTHER,")]
-#[rustfmt::skip]
-fn known_issue_request_body_in_the_usual_slot_supplies_no_id() {
-    check_right_or_undecided([r#"TIME info: received {"requestId":"OWN"}"#, r#"TIME info: invalid body {"requestId":"OTHER"}"#, "-"]);
-}
-
-#[test]
-#[should_panic(expected = "the only reading is OTHER,")]
-#[rustfmt::skip]
-fn known_issue_response_in_the_usual_slot_does_not_replace_a_labelled_request_id() {
-    check_right_or_undecided([r#"[TIME] app.INFO: received {"request_id":"OWN"} []"#, r#"TIME ERROR failed, RequestId: OWN, got {"request_id":"OTHER"} []"#, "OWN"]);
-}
-
-#[test]
-#[should_panic(expected = "the only reading is OTHER,")]
-#[rustfmt::skip]
-fn known_issue_usual_slot_does_not_dismiss_a_received_request_id_header() {
-    check_right_or_undecided(["TIME INFO received req_id=OTHER", "TIME INFO received X-Request-ID: OWN req_id=OTHER", "OWN"]);
+fn the_usual_slot_dismisses_no_namesake_no_received_header_and_no_id_of_another_logger() {
+    const NAMESAKES: [&str; 2] = [r#"TIME INFO job started {"trace_id":"OTHER"}"#, r#"TIME INFO job skipped trace_id=TRACE {"trace_id":"OTHER"}"#];
+    check(&[
+        [NAMESAKES[0], NAMESAKES[1], "OTHER or TRACE (fields.trace_id)"],
+        [r#"[TIME] app.INFO: received {"request_id":"OWN"} []"#, r#"TIME ERROR failed, RequestId: OWN, got {"request_id":"OTHER"} []"#, "OTHER or OWN (fields.request_id)"],
+        ["TIME INFO received req_id=OTHER", "TIME INFO received X-Request-ID: OWN req_id=OTHER", "OTHER or OWN (fields.request_id)"],
+        ["TIME INFO received req_id=OWN", "TIME INFO received X-Request-ID: OTHER req_id=OWN", "OWN or OTHER (fields.request_id)"],
+    ]);
+    check_with(&[("trace_id", "trace_id")], &[[NAMESAKES[0], NAMESAKES[1], "OTHER or TRACE (extract)"]]);
+    check_with(&[("request_id", "req_id")], &[["TIME INFO received req_id=OWN", "TIME INFO received X-Request-ID: OTHER req_id=OWN", "OWN"]]);
 }
 
 #[test]
@@ -363,21 +335,23 @@ fn a_setting_selects_the_own_id_beside_another_in_the_usual_slot() {
     assert_eq!(describe_last_event(&config, &log), "TRACE");
 }
 
-/// Bug 1255.
+/// Bugs 1255 and 1305, which have the same bytes.
 #[test]
 #[rustfmt::skip]
-fn the_context_after_a_word_of_a_request_counts_in_the_usual_slot() {
+fn the_context_after_a_word_of_a_request_is_undecided_in_the_usual_slot() {
     const HEAD: &str = r#"TIME info: received {"requestId":"OWN"}"#;
     const LINE: &str = r#"TIME warn: Slow query {"requestId":"OWN"}"#;
     check(&[
-        [HEAD, LINE, "OWN"],
+        [HEAD, LINE, "- or OWN (fields.request_id)"],
+        [HEAD, r#"TIME info: invalid body {"requestId":"OTHER"}"#, "- or OTHER (fields.request_id)"],
+        [r#"[TIME] app.INFO: received {"request_id":"OWN"}"#, r#"[TIME] app.ERROR: Slow query {"request_id":"OWN","ms":900} "#, "- or OWN (fields.request_id)"],
         ["", LINE, "- or OWN (fields.request_id)"],
         [HEAD, r#"TIME warn: invalid body: {"requestId":"OTHER"}"#, "-"],
         [HEAD, r#"TIME warn: invalid body {"request_id":"OTHER"}"#, "-"],
         ["TIME info: received request_id=OWN", r#"TIME warn: invalid body {"requestId":"OTHER"}"#, "-"],
         ["", r#"TIME warn: [request_id=OWN] invalid body {"requestId":"OTHER"}"#, "OWN"],
     ]);
-    check_with(&[("request_id", "requestId")], &[["", LINE, "OWN"]]);
+    check_with(&[("request_id", "requestId")], &[["", LINE, "OWN"], [HEAD, LINE, "OWN"]]);
     check_with(&[("request_id", "")], &[["", LINE, "-"]]);
 }
 
@@ -569,4 +543,28 @@ fn an_empty_name_says_that_the_source_has_no_such_field() {
         error.to_string(),
         "invalid fields: the name of \"time\" cannot be empty"
     );
+}
+
+#[test]
+fn unicode_spaces_in_a_trailing_object_keep_its_ids() {
+    let objects = [
+        r#"{"request_id":~"OWN",~"trace_id":~"TRACE"}"#,
+        r#"{~"request_id"~:~"OWN",~"trace_id"~:~"TRACE"~}"#,
+        r#"{"name":"Ann~Lee","request_id":"OWN","trace_id":"TRACE"}"#,
+        r#"{"mdc":~{"request_id":~"OWN",~"trace_id":~"TRACE"}}~"#,
+    ];
+    for message in [
+        "paid ",
+        "paid~",
+        "paid the last open order of the day ",
+        "paid the last open order of the day~",
+    ] {
+        for (object, space) in objects
+            .iter()
+            .flat_map(|object| [" ", "\u{a0}", "\u{202f}"].map(|space| (object, space)))
+        {
+            let line = format!("TIME INFO {message}{object}").replace('~', space);
+            check(&[[&line, &line, "TRACE+OWN"], ["", &line, "TRACE+OWN"]]);
+        }
+    }
 }

@@ -12,6 +12,7 @@ mod invariants;
 mod layouts;
 mod level_numbers;
 mod limits;
+mod name_choices;
 mod precedence;
 mod properties;
 mod quoted_ids;

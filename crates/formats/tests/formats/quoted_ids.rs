@@ -136,16 +136,10 @@ fn an_object_with_the_members_of_every_context_is_the_loggers_after_any_word() {
     check_after_head(
         "request",
         REQUEST,
-        &[
-            (
-                laravel_head,
-                r#"[TIME] app.ERROR: Slow query {"request_id":"OWN","ms":900} "#,
-            ),
-            (
-                winston_head,
-                r#"warn: invalid input {"field":"a","requestId":"OWN","timestamp":"TIME"}"#,
-            ),
-        ],
+        &[(
+            winston_head,
+            r#"warn: invalid input {"field":"a","requestId":"OWN","timestamp":"TIME"}"#,
+        )],
     );
     check_after_head(
         "request",

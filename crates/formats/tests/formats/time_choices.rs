@@ -290,3 +290,69 @@ fn a_payload_far_from_the_previous_event_leaves_the_time_decided() {
         assert_eq!(list_times(&[ZEROLOG, ZEROLOG, &line])[2], own);
     }
 }
+
+#[test]
+fn a_first_record_is_undecided_unless_the_sample_confirms_its_time_field() {
+    const FIRST: &str =
+        r#"{"date":"2026-10-30T10:00:00Z","time":"2026-10-30T15:00:00Z","msg":"a"}"#;
+    assert_eq!(list_times(&[FIRST]), ["15:00:00|10:00:00"]);
+    let pair = r#"INFO paid time=2026-10-30T10:00:00Z {"timestamp":"2026-10-30T15:00:00Z"}"#;
+    assert_eq!(list_times(&[pair]), ["15:00:00|10:00:00"]);
+    let config = FormatConfig {
+        fields: [("time".to_owned(), "date".to_owned())].into(),
+        ..make_config("UTC")
+    };
+    assert_eq!(list_times_with(&config, MODIFIED, &[FIRST]), ["10:00:00"]);
+    for second in [
+        r#"{"time":"2026-10-30T18:00:00Z","msg":"a"}"#,
+        r#"{"date":"2020-01-01T00:00:00Z","time":"2026-10-30T15:00:01Z","msg":"a"}"#,
+    ] {
+        assert_eq!(list_times(&[FIRST, second])[0], "15:00:00");
+    }
+}
+
+/// The assumption of `docs/promises.md`. The last line is go-kit's with a payload's `time`, or zerolog's with a payload's `ts`.
+#[test]
+fn a_time_within_an_hour_of_the_previous_event_counts_until_the_source_names_another_field() {
+    let line = r#"{"level":"info","ts":"2026-10-30T10:00:01Z","time":"2026-10-30T10:30:00Z","message":"b"}"#;
+    let lines = [ZEROLOG, ZEROLOG, line];
+    assert_eq!(list_times(&lines)[2], "10:30:00");
+    for (name, expected) in [("ts", "10:00:01"), ("time", "10:30:00")] {
+        let config = FormatConfig {
+            fields: [("time".to_owned(), name.to_owned())].into(),
+            ..make_config("UTC")
+        };
+        assert_eq!(list_times_with(&config, MODIFIED, &lines)[2], expected);
+    }
+}
+
+#[test]
+fn a_record_in_a_syslog_line_is_undecided_if_the_header_has_another_time() {
+    let config = FormatConfig {
+        fields: [("time".to_owned(), "time".to_owned())].into(),
+        ..make_config("UTC")
+    };
+    for header in [
+        "Oct 30 10:00:00",
+        "2026-10-30T10:00:00Z",
+        "<14>Oct 30 10:00:00",
+    ] {
+        for record in [
+            r#"{"level":"info","time":"2026-10-30TVALUEZ","msg":"paid"}"#,
+            r#"{"time":"2026-10-30TVALUEZ","message":"paid"}"#,
+            "level=info time=2026-10-30TVALUEZ msg=paid",
+        ] {
+            let format_line =
+                |time| format!("{header} web1 shop[8]: {}", record.replace("VALUE", time));
+            let (usual, other) = (format_line("09:59:05"), format_line("09:58:55"));
+            let lines = [&[usual.as_str(); 40][..], &[other.as_str(); 2]].concat();
+            let times = list_times(&lines);
+            assert_eq!(times[..40], ["09:59:05"; 40], "{usual}");
+            assert_eq!(times[40..], ["09:58:55|10:00:00"; 2], "{other}");
+            assert_eq!(list_times_with(&config, MODIFIED, &lines)[41], "09:58:55");
+        }
+    }
+    // The header is in the host's zone, which the source does not state.
+    let line = r#"Oct 30 12:00:01 web1 shop[8]: {"level":"info","time":"2026-10-30T10:00:00Z","msg":"paid"}"#;
+    assert_eq!(list_times(&[line]), ["10:00:00"]);
+}

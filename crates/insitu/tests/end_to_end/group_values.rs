@@ -486,8 +486,8 @@ fn pair_that_an_exception_repeats_is_summed_once() {
         "repeated amount=5\na.CardException: declined amount=5\n\tat a.B.c(B.java:1)\nCaused by: a.Denial: amount=5",
         "chained\na.CardException: sku=a amount=5\nCaused by: a.Denial: sku=b amount=5",
         "several amount=5 amount=7\na.CardException: amount=5 amount=7",
-        "listed\namount=5\namount=5",
-        "thrown\na.CardException: amount=5 amount=5",
+        "listed\nsku=a amount=5\nsku=b amount=5",
+        "thrown\na.CardException: sku=a amount=5 sku=b amount=5",
     ];
     check_prices(
         &messages.map(|message| json!({"message": message})),

@@ -216,14 +216,24 @@ fn a_repeated_key_with_one_value_is_a_gap_for_its_sum() {
         r#""msg":"different","amount":5,"amount":7"#,
     ];
     let lines = members.map(|members| format!("{{\"time\":\"2024-03-05T10:00:00Z\",{members}}}\n"));
-    let log = lines.concat() + "time=2024-03-05T10:00:00Z msg=paired amount=5 amount=5\n";
-    let ambiguous: [&[&str]; 3] = [
+    let log = lines.concat()
+        + "time=2024-03-05T10:00:00Z msg=paired amount=5 amount=5\n"
+        + "2024-03-05T10:00:00Z ERROR charge amount=5 failed: declined amount=5\n"
+        + "time=2024-03-05T10:00:00Z msg=\"refund amount=5 failed: declined amount=5\"\n"
+        + "{\"time\":\"2024-03-05T10:00:00Z\",\"msg\":\"rows\\namount=5\\namount=5\"}\n"
+        + "2024-03-05T10:00:00Z ERROR thrown\na.CardException: amount=5 amount=5\n"
+        + "2024-03-05T10:00:00Z INFO split amount=5 amount=7\n";
+    let ambiguous: [&[&str]; 7] = [
+        &["stats", "rows", "--value=amount"],
+        &["stats", "thrown", "--value=amount"],
+        &["stats", "charge", "--value=amount"],
+        &["stats", "refund", "--value=amount"],
         &["stats", "repeated", "--value=amount"],
         &["stats", "paired", "--value=amount"],
         &["stats", "--value=amount", "--by=message"],
     ];
     let exact: [&[&str]; 3] = [
-        &["stats", "listed or different", "--value=amount"],
+        &["stats", "listed or different or split", "--value=amount"],
         &["stats", "nested", "--value=amount.amount"],
         &["stats", "--by=amount"],
     ];

@@ -2,8 +2,8 @@
 
 use super::{SourceFields, Target};
 use crate::names::{get_spelling_distance, is_same_name};
-use insitu_formats::{Event, has_exception_name, is_exception_head};
-use std::collections::BTreeSet;
+use insitu_formats::{Event, Field, has_exception_name, is_exception_head};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Where in an event a value is from.
 #[derive(Clone, Copy, Debug)]
@@ -30,8 +30,8 @@ impl Target {
             .map(|(_, value)| value)
     }
 
-    /// Whether the record has this target's key several times with one value. A logger may have repeated a binding, or
-    /// written the values of two items.
+    /// Whether the record or its message has this target's key several times with one value. A logger may have repeated a
+    /// binding or a pair, or written the values of two items.
     pub fn has_repeated_key(&self, event: &Event<'_>, source: &SourceFields) -> bool {
         let fields =
             (self.list_positioned_elements(event, source)).filter_map(|element| match element.0 {
@@ -39,9 +39,10 @@ impl Target {
                 _ => None,
             });
         let mut values = BTreeSet::new();
-        let mut own_fields = fields.filter(|field| !field.is_mention && field.nesting.depth == 0);
-        own_fields
+        let mut outer_fields = fields.filter(|field| field.nesting.depth == 0);
+        outer_fields
             .find(|field| !values.insert(field.value))
+            .filter(|field| !field.is_mention || !has_item_key(event.fields, field.name))
             .is_some_and(|field| {
                 // The elements of an array of scalars are fields of one name too, but their key occurs once.
                 let key = field
@@ -53,9 +54,11 @@ impl Target {
                     let mut rest = event.raw[start + key.len()..]
                         .iter()
                         .filter(|byte| !b"\\\"' ".contains(byte));
-                    !event.raw[..start]
-                        .last()
-                        .is_some_and(|&byte| byte.is_ascii_alphanumeric() || byte == b'_')
+                    let starts_word = match event.raw[..start] {
+                        [] | [.., b'\\', b'n' | b'r' | b't'] => true,
+                        [.., byte] => !byte.is_ascii_alphanumeric() && byte != b'_',
+                    };
+                    starts_word
                         && matches!(rest.next(), Some(b':' | b'='))
                         && rest.next() != Some(&b'[')
                 };
@@ -125,6 +128,14 @@ impl Target {
             .chain(elements.map(move |index| (ElementPosition::Field(index), fields[index].value)))
             .chain(other_value.map(|value| (ElementPosition::Event, value)))
     }
+}
+
+/// Whether a pair of the message other than `name` has several values, as `sku` has in `sku=a price=1 sku=b price=1`.
+fn has_item_key(fields: &[Field<'_>], name: &[u8]) -> bool {
+    let mut first_values = BTreeMap::new();
+    (fields.iter())
+        .filter(|field| field.is_mention && !field.name.is_empty() && field.name != name)
+        .any(|field| *first_values.entry(field.name).or_insert(field.value) != field.value)
 }
 
 /// Whether `value` is one of `own_values`, and its line of `message` starts with an exception. A `value` of any other

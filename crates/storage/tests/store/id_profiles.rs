@@ -3,7 +3,7 @@
 use crate::support::*;
 use std::io::Write;
 
-const OWN: &str = "3f2b8c1e7a4d4e9b";
+const OWN: &str = "3f2b8c1e-7a4d-4e9b-b1c6-5d8e2f0a9c47";
 
 fn create_banner() -> String {
     "2023-11-14T22:00:00Z INFO loaded one more module of the shop\n".repeat(3_000)
@@ -11,11 +11,11 @@ fn create_banner() -> String {
 
 /// Its ID counts only once the file shows the slot to be usual.
 fn create_slow_query() -> String {
-    format!("2023-11-14T22:00:01Z WARN Slow query {{\"requestId\":\"{OWN}\"}}\n")
+    format!("2023-11-14T22:00:01Z WARN database [{OWN}] slow query\n")
 }
 
 fn create_usual_lines() -> String {
-    format!("2023-11-14T22:00:02Z INFO paid {{\"requestId\":\"{OWN}\"}}\n").repeat(2)
+    format!("2023-11-14T22:00:02Z INFO payments [{OWN}] paid\n").repeat(2)
 }
 
 #[test]
