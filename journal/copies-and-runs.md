@@ -89,6 +89,8 @@ The 275 wrong counts above are all A2, after `cp` or `sed -i.DATE`. Of the wrong
 A first listing gave up on files whose first KiB over 32 streams share, because comparing each pair was quadratic, and so missed a copy among them. Such files are now sorted by the chained
 hashes of their lines, which finds a file's prefixes and extensions by binary search. Hashes of 256-byte blocks, as before, cannot separate logs with only a few lines after the banner.
 
+A first listing of 5,000 files with one 2 KB banner now takes 273, 260 and 219 ms, against 198, 170 and 180 (development profile, loaded machine, alternating). With one constant line, both take about 300 ms.
+
 ## Access groups
 
 The old rules read directory names and dates to decide whether a file may be another group's, and leaked where they guessed no. Now any
