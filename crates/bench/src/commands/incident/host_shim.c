@@ -14,6 +14,7 @@
 #include <string.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -62,7 +63,11 @@ static ssize_t wait_for_disk(ssize_t result) {
     do end = (idle_time > now ? idle_time : now) + operation_count * operation_nanos;
     while (!atomic_compare_exchange_weak(&disk_idle_time, &idle_time, end));
     struct timespec deadline = {end / NANOS_PER_SECOND, end % NANOS_PER_SECOND};
-    while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL) == EINTR) {}
+    // The parent of vfork(2) is in the state D, as after a real read. The agent's scheduler tells that from a sleep.
+    pid_t child = vfork();
+    if (child <= 0) while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL) == EINTR) {}
+    if (child == 0) _exit(0);
+    if (child > 0) waitpid(child, NULL, 0);
     return result;
 }
 
