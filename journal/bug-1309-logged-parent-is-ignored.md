@@ -12,6 +12,8 @@
 
 **Third fix.** Under any other name, the header that a server received and the one that a client sends give the same record. The second names a child, so taking it would reverse a right order. A node cannot tell whether it matters,
 and flagging every such line would flag ordinary request logs. So the client, which has the stitched trace, adds an `ambiguous` gap if the named span starts later on another node and does not name this span as its parent.
-It finds the header in the line's text, so the format of lines is unchanged. Test: `a_traceparent_is_a_gap_if_its_span_starts_later_on_another_node`.
+It finds the header in the line's text, so the format of lines is unchanged. Test: `a_traceparent_is_a_gap_if_its_other_reading_reorders_the_spans`.
 
-A sent header whose child precedes its caller only by clock skew is not flagged: that is the same order as that of an ordinary received header, and no log has named either span a parent.
+**Fourth fix.** A sent header whose child precedes its caller by clock skew has the order of an ordinary received header. The clocks tell them apart: a child cannot start earlier by more than their error,
+which is about 1 ms once they are measured. Within it, the line has the gap too, unless the earlier span is the longer one or names a parent. The test moved into the stitching, which has the clocks and
+also runs for `--by first_error`. Test: `undecided_traceparent_is_a_gap_in_timelines_and_groups`.

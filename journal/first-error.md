@@ -15,10 +15,22 @@ error, and succeeds. With `route` killed, `--by first_error.service` blamed `dri
 The first three were rejected on paper, by shapes that the generated test now has. With the fourth, HotROD gives `frontend` for 60 of 60: the killed
 service logs nothing, and its caller has the error. The generator's failures have the same origins as before, 9,441 in `payment` and 412 in `checkout`.
 
-Two pairs of histories have the same shape, and the rule picks the more common: an optional call that fails before the real failure, against a cleanup
+Two pairs of histories have the same shape: an optional call that fails before the real failure, against a cleanup
 that fails after it; and a retry that succeeds, against a cleanup call to the failed service. An error of the caller between them decides for the earlier call.
 
-The text matters only through one bit, so an outline raises the level of such a line to `warn`, and the messages between agents are unchanged. Without
+The first version picked the more common of each pair, which blamed a cleanup in a `complete` result.
+
+| Option | Why not, or why |
+| --- | --- |
+| Words for a cleanup, such as `refund` | A missing word gives a wrong answer without a flag |
+| Flag every recovery | Flags each of HotROD's requests |
+| Require evidence of the recovery, and flag the rest | Built. A missing word costs only a gap |
+
+The evidence is a retry, a fallback, or a success in the failed span. An equal first line of two calls was at first meant to prove a retry, but a
+service logs `request received` for each operation, so such a line counts only with a route or a method. A test then showed another case: with unmeasured
+clocks, a caller's own failure ranked behind the error of its cleanup call, as if that were its cause. It is a candidate now.
+
+An outline has no text. It carries this evidence and the line's `traceparent` values, and raises the level of a line without progress to `warn`. Without
 that, 8% of the generated requests had another group than their timeline's mark.
 
 ## The cost
@@ -31,6 +43,9 @@ Not built: if the other errors are all callers of the earliest, only that error'
 events would parse about a tenth of the lines. Outlines from the index, without the parser, would help every case.
 
 ## Tests
+
+`cleanup_is_not_taken_for_a_recovery` has both histories of each pair, with and without each kind of evidence. The oracle accepts the gap only on an error that
+may have been recovered from, and then checks the answer as if it were `complete`.
 
 `first_error_is_none_that_the_request_recovered_from` generates 1,000 requests with known origins. The oracle derives the possible and the certain
 recoveries from each returned timeline: it rejects a mark on a certain one, and otherwise checks the earliest error as before. For a group without

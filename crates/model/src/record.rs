@@ -152,6 +152,10 @@ pub struct Placement {
     pub offset: Micros,
     /// The failure began with this event.
     pub is_first_error: bool,
+    /// It is one of several errors with which the failure may have begun. One of them has `is_first_error`.
+    pub may_be_first_error: bool,
+    /// The timeline depends on whether the event's `traceparent` was received or sent.
+    pub has_undecided_parent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

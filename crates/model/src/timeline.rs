@@ -6,24 +6,30 @@
 
 mod ambiguous_duration;
 mod clocks;
+mod evidence;
 mod first_error;
 mod logged_duration;
 mod merge;
+mod named_spans;
 mod nesting;
 mod proxies;
 mod recovery;
 mod spans;
+mod undecided;
 
 pub use ambiguous_duration::find_duration_readings;
 pub use clocks::NodeClock;
+pub use evidence::RecoveryEvidence;
 pub use logged_duration::{LoggedDuration, find_logged_duration};
+pub use named_spans::list_traceparents;
 pub use proxies::is_proxy;
 pub use recovery::shows_progress;
+pub use undecided::UndecidedLines;
 
 use crate::record::{Line, Placement, Span};
 use crate::store::get_log_id;
 use clocks::Schedule;
-use first_error::find_first_error_line;
+use first_error::list_first_error_lines;
 use insitu_query::{Level, Micros};
 use recovery::Timeline;
 use spans::SpanTree;
@@ -32,8 +38,17 @@ use spans::SpanTree;
 /// event precedes its children's unless file order forbids it. Sets each line's [`Placement`], and also returns the
 /// spans in pre-order. `get_clock` takes a node's name and the time of one of its lines.
 pub fn stitch_timeline(
+    lines: Vec<Line>,
+    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+) -> (Vec<Line>, Vec<Span>) {
+    stitch_outline(lines, get_clock, &RecoveryEvidence::read)
+}
+
+/// [`stitch_timeline`] for lines without their text, from which `get_evidence` has been read before.
+pub fn stitch_outline(
     mut lines: Vec<Line>,
     get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+    get_evidence: &dyn Fn(&Line) -> RecoveryEvidence,
 ) -> (Vec<Line>, Vec<Span>) {
     lines.sort_unstable_by(|left, right| get_file_position(left).cmp(&get_file_position(right)));
     let order = merge::interleave_overlapping_streams(&lines);
@@ -54,15 +69,19 @@ pub fn stitch_timeline(
         order: &order,
         tree: &tree,
         schedule: &schedule,
+        get_evidence,
     };
-    let first_error = find_first_error_line(timeline, get_clock);
+    let first_errors = list_first_error_lines(timeline, get_clock);
+    let undecided_lines = named_spans::list_undecided_lines(timeline);
     let line_spans = tree.line_spans;
     let start = schedule.get_start();
     for (index, line) in lines.iter_mut().enumerate() {
         line.placement = Placement {
             span: span_indexes[line_spans[index]],
             offset: schedule.times[index] - start,
-            is_first_error: first_error == Some(index),
+            is_first_error: first_errors.last() == Some(&index),
+            may_be_first_error: first_errors.len() > 1 && first_errors.contains(&index),
+            has_undecided_parent: undecided_lines.binary_search(&index).is_ok(),
         };
     }
     permute_lines(&mut lines, order);
@@ -88,6 +107,7 @@ pub fn place_as_logged(lines: &mut [Line], spans: &mut [Span]) {
             span: span.copied().unwrap_or(0),
             offset: line.key.time - start,
             is_first_error: first_error.as_ref() == Some(&line.key),
+            ..Placement::default()
         }
     }));
     for (line, placement) in lines.iter_mut().zip(placements) {

@@ -19,6 +19,7 @@ export interface Line {
   span?: number;
   offset_ms?: number;
   first_error?: boolean;
+  possible_first_error?: boolean;
   whole_second?: boolean;
 }
 

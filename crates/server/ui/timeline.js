@@ -135,7 +135,7 @@ function createSpanRow({ span, events }, traceDuration) {
 function createEventRow(event, span, highlighter) {
   return createElement(
     "div",
-    `row event${event.matched ? " matched" : ""}${event.first_error ? " first-error" : ""}`,
+    `row event${event.matched ? " matched" : ""}${event.first_error || event.possible_first_error ? " first-error" : ""}`,
     createIndent(span),
     createElement("span", "offset muted", `+${formatMilliseconds(event.offset_ms ?? 0)}`),
     createElement("span", `level level-${event.level}`, event.level ?? ""),

@@ -5,7 +5,6 @@ mod best_revision;
 mod candidates;
 mod failover;
 mod inventory;
-mod named_spans;
 mod received_lines;
 mod records;
 mod returned_lines;

@@ -1,9 +1,9 @@
 //! Makes the last coordinator's summary true of all the records that the user has.
 
-use super::named_spans::UndecidedParents;
 use insitu_model::coverage::{Gap, GapReason, NodeStatus, Round};
 use insitu_model::record::{Certainty, Count, Record, Status, Summary};
 use insitu_model::request::{Operation, Request};
+use insitu_model::timeline::UndecidedLines;
 use insitu_protocol::Resume;
 use std::path::Path;
 
@@ -18,7 +18,7 @@ pub(super) struct TimelineNotes {
     /// The matches of which no event with the ID could be fetched.
     unknown_count: u64,
     truncation: Option<String>,
-    undecided_parents: UndecidedParents,
+    undecided_lines: UndecidedLines,
 }
 
 impl TimelineNotes {
@@ -29,7 +29,7 @@ impl TimelineNotes {
             };
             let event_count = trace.events.len();
             self.trace_count += 1;
-            self.undecided_parents.add_trace(trace);
+            (trace.events.iter()).for_each(|line| self.undecided_lines.add_line(line));
             self.certain_count += u64::from(trace.certainty == Certainty::Certain);
             let is_named = (trace.events.iter()).any(|line| line.get_trace_name().is_some());
             self.unknown_count += u64::from(!is_named && trace.trace_id.starts_with("unknown-"));
@@ -117,7 +117,7 @@ impl TimelineNotes {
             _ => return,
         }
         summary.returned = self.trace_count;
-        self.undecided_parents.add_gaps(summary);
+        self.undecided_lines.add_gaps(summary);
         if self.trace_count > summary.count.total {
             match has_uncounted_node(summary) {
                 true => summary.notices.push(

@@ -14,6 +14,7 @@ use insitu_join::links::MAX_PARENT_COUNT;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{self, Count, Progress, Record, Status, Summary};
 use insitu_model::request::Request;
+use insitu_model::timeline::UndecidedLines;
 use insitu_protocol::runtime::{run_until, to_duration};
 use insitu_protocol::timelines::TimelinePage;
 use insitu_protocol::timeouts::{LATE_ROUND_TIMEOUT, REPEATED_SCAN_TIMEOUT};
@@ -62,6 +63,8 @@ pub(super) struct Pass<'a> {
     pub round_timeout: Option<Duration>,
     pub manifest: Manifest,
     pub summary: SummaryDraft,
+    /// Of the timelines that the coordinator has stitched.
+    pub undecided_lines: UndecidedLines,
     pub has_first_round: bool,
     /// See [`insitu_join::CopyEvidence`].
     pub copy_free_nodes: Vec<NodeIndex>,
@@ -208,6 +211,7 @@ impl<'a> Pass<'a> {
             round_timeout: None,
             manifest: Manifest::new(session, &context.plan.scopes),
             summary: SummaryDraft::default(),
+            undecided_lines: UndecidedLines::default(),
             has_first_round: false,
             copy_free_nodes: Vec::new(),
             logs_with_copies: Vec::new(),
@@ -401,7 +405,7 @@ impl<'a> Pass<'a> {
             rounds: self.calls.usage.list_round_stats(self.session.get_nodes()),
             log_read_causes: self.calls.usage.log_read_causes.clone(),
         });
-        Summary {
+        let mut summary = Summary {
             revision,
             is_final: self.manifest.list_pending_nodes().is_empty(),
             status,
@@ -423,6 +427,8 @@ impl<'a> Pass<'a> {
                 .usage
                 .get_total_stats(self.context.started.elapsed()),
             plan,
-        }
+        };
+        self.undecided_lines.add_gaps(&mut summary);
+        summary
     }
 }

@@ -7,7 +7,7 @@ use insitu_model::aggregate::pack_elements;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{ContentFields, Line};
 use insitu_model::request::Operation;
-use insitu_model::timeline::shows_progress;
+use insitu_model::timeline::{RecoveryEvidence, list_traceparents, shows_progress};
 use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_query::Level;
 use insitu_query::time::Window;
@@ -29,15 +29,18 @@ tag_struct!(ReadOutlines {
 /// One event of a trace.
 pub(crate) struct OutlineEvent {
     pub node: NodeIndex,
-    /// Without its text, path and trace ID.
+    /// See [`remove_text`].
     pub line: Line,
     /// For an error, that of the field of `--by`.
     pub value: Option<Bytes>,
+    /// A node of 0.3.0 sends none.
+    pub evidence: Option<RecoveryEvidence>,
 }
 tag_struct!(OutlineEvent {
     1: node,
     2: line,
-    3: value
+    3: value,
+    4: evidence,
 });
 
 /// By the fingerprint of their trace.
@@ -86,12 +89,16 @@ fn limit_events(events: &mut Vec<OutlineEvent>, max_count: usize) {
     }
 }
 
+/// Leaves only the `traceparent` values of the text, with their trace ID, and the path of a line that a gap may name.
 fn remove_text(line: &mut Line) {
+    let text = Vec::from_iter(list_traceparents(line)).join(&b' ');
+    let fields = line.content.get_fields();
+    let needs_path = is_error(line) || !text.is_empty();
     let content = ContentFields {
-        trace_id: None,
-        path: "",
-        text: b"",
-        ..line.content.get_fields()
+        trace_id: fields.trace_id.filter(|_| !text.is_empty()),
+        path: if needs_path { fields.path } else { "" },
+        text: &text,
+        ..fields
     };
     line.content = content.into();
     line.parts = Vec::new();
@@ -121,7 +128,8 @@ fn read_outlines(
             let value = (parsed.filter(|_| is_error(&line))).and_then(|parsed| {
                 pack_elements(target.list_elements(parsed.event, parsed.source))
             });
-            // The first error depends on the text only through this.
+            // The first error depends on the text only through these.
+            let evidence = Some(RecoveryEvidence::read(&line));
             if !shows_progress(&line) {
                 line.level = line.level.max(Some(Level::Warn));
             }
@@ -132,6 +140,7 @@ fn read_outlines(
                 node: leaf.node,
                 line,
                 value: value.map(Bytes::from_owner),
+                evidence,
             });
             if events.len() > 2 * max_count {
                 limit_events(events, max_count);

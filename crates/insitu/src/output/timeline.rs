@@ -34,7 +34,8 @@ struct Event<'a> {
 
 impl Event<'_> {
     fn is_pinned(&self) -> bool {
-        self.line.is_matched || self.line.placement.is_first_error
+        let placement = self.line.placement;
+        self.line.is_matched || placement.is_first_error || placement.may_be_first_error
     }
 
     fn get_depth(&self) -> u32 {
@@ -268,7 +269,17 @@ fn write_heading(
             "certain match",
         ),
         (has_match, "* matched"),
-        (trace.get_first_error().is_some(), "! first error"),
+        (
+            trace.get_first_error().is_some(),
+            match trace
+                .events
+                .iter()
+                .any(|line| line.placement.may_be_first_error)
+            {
+                true => "? possible first error",
+                false => "! first error",
+            },
+        ),
         (
             trace.spans.iter().any(|span| span.is_inferred),
             "nesting inferred from timestamps",
@@ -362,7 +373,9 @@ impl Waterfall<'_> {
             terminal.paint(BOLD, if event.line.is_matched { '*' } else { ' ' }),
             terminal.paint(
                 ERROR,
-                if event.line.placement.is_first_error {
+                if event.line.placement.may_be_first_error {
+                    '?'
+                } else if event.line.placement.is_first_error {
                     '!'
                 } else {
                     ' '

@@ -28,6 +28,13 @@ pub fn write_trace_row(
         write!(output, "  {}", terminal.paint(WARNING, "(possible)"))?;
     }
     if let Some(error) = trace.get_first_error() {
+        if error.placement.may_be_first_error {
+            write!(
+                output,
+                "  {}",
+                terminal.paint(WARNING, "(first error undecided)")
+            )?;
+        }
         let mut text = parser.parse_line(error);
         text.remove_ids(error);
         let message = escape_text(text.message.lines().next().unwrap_or(&text.fields));

@@ -72,10 +72,35 @@ fn add_random_request(logs: &mut Logs, rng: &mut StdRng, index: i64) {
     }
 }
 
+/// The file names of the `ambiguous` gaps, without which `summary` must be `complete`.
+fn list_ambiguous_paths(summary: &Value) -> BTreeSet<&str> {
+    let nodes = summary["coverage"]["nodes"].as_array().unwrap();
+    let gaps = nodes
+        .iter()
+        .filter_map(|node| node["gaps"].as_array())
+        .flatten();
+    let paths = gaps
+        .filter(|gap| gap["reason"] != "before_oldest_log")
+        .map(|gap| {
+            assert_eq!(gap["reason"], "ambiguous", "{summary}");
+            gap["path"].as_str().unwrap().rsplit('/').next().unwrap()
+        });
+    let paths = BTreeSet::from_iter(paths);
+    let status = if paths.is_empty() {
+        "complete"
+    } else {
+        "partial"
+    };
+    assert_eq!(summary["status"], status, "{summary}");
+    paths
+}
+
 /// The values of `field` in the events that the timelines mark, and the groups of `--by first_error.FIELD`.
+/// Both results have a gap if, and only if, a timeline has several possible first errors.
 fn list_first_errors(client: &Client, field: &str, flags: &[&str]) -> [BTreeSet<String>; 2] {
     let arguments = [&["traces", "{level:error}"], flags].concat();
-    let (traces, _) = run_command(client, &[&arguments[..], &["--limit=all"]].concat());
+    let (traces, timeline_summary) =
+        run_command(client, &[&arguments[..], &["--limit=all"]].concat());
     let find_marked = |trace: &Value| {
         let mut events = trace["events"].as_array().unwrap().iter();
         let marked = events.find(|event| event["first_error"] == true).unwrap();
@@ -84,7 +109,17 @@ fn list_first_errors(client: &Client, field: &str, flags: &[&str]) -> [BTreeSet<
     };
     let group = format!("first_error.{field}");
     let (rows, summary) = run_command(client, &[&arguments[..], &["--by", &group]].concat());
-    assert_eq!(summary["status"], "complete", "{summary}");
+    let mut events = traces
+        .iter()
+        .flat_map(|it| it["events"].as_array().unwrap());
+    let is_undecided = events.any(|event| event["possible_first_error"] == true);
+    for summary in [timeline_summary, summary] {
+        assert_eq!(
+            list_ambiguous_paths(&summary).is_empty(),
+            !is_undecided,
+            "{summary}"
+        );
+    }
     let get_group = |row: &Value| row["group"][&group].as_str().unwrap().to_owned();
     [
         traces.iter().map(find_marked).collect(),
@@ -259,7 +294,10 @@ fn add_failing_request(logs: &mut Logs, rng: &mut StdRng, index: i64) {
                 script.call(service, &[START, SUCCESS], false);
             }
             // The caller does without this service.
-            _ => script.call(service, &[START, ERROR], false),
+            _ => {
+                script.call(service, &[START, ERROR], false);
+                script.log("front", ("warn", "continuing without it"), false);
+            }
         }
         script.log("front", NEXT, false);
     }
@@ -297,6 +335,134 @@ fn first_error_is_none_that_the_request_recovered_from() {
     let cluster = start_cluster(directory.path());
     for first_errors in list_first_errors(&cluster.client, "role", &[]) {
         assert_eq!(Vec::from_iter(first_errors), ["origin"]);
+    }
+    let (_, summary) = run_command(&cluster.client, &["traces", "{level:error}", "--limit=all"]);
+    assert_eq!(summary["status"], "complete", "{summary}");
+}
+
+#[test]
+fn cleanup_is_not_taken_for_a_recovery() {
+    const START: Step = ("info", "request received");
+    const CHARGE: Step = ("info", "POST /charges/17");
+    const ERROR: Step = ("error", "timeout");
+    const DONE: Step = ("info", "finished");
+    const NEXT: (&str, &[Step]) = ("front", &[("info", "next step")]);
+    const RETRY: (&str, &[Step]) = ("front", &[("warn", "retrying")]);
+    const FAILED: (&str, &[Step]) = ("payment", &[START, CHARGE, ERROR]);
+    const CART: (&str, &[Step]) = ("cart", &[START, ERROR]);
+    type Case = (
+        &'static [(&'static str, &'static [Step])],
+        &'static [&'static str],
+    );
+    // The calls before the last error of `front`, and the services of the possible first errors.
+    #[rustfmt::skip]
+    let cases: [Case; 14] = [
+        (&[FAILED, NEXT, CART], &["payment", "cart"]),
+        (&[FAILED, RETRY, NEXT, CART], &["payment", "cart"]),
+        (&[FAILED, ("payment", &[START, ("info", "POST /refunds/17"), DONE]), NEXT], &["payment", "front"]),
+        (&[FAILED, ("payment", &[START, ("info", "served")]), CART], &["payment", "cart"]),
+        (&[FAILED, ("front", &[("warn", "not retrying")]), ("payment", &[START, DONE]), NEXT], &["payment", "front"]),
+        (&[("payment", &[START, ERROR, DONE]), NEXT], &["payment", "front"]),
+        (&[("payment", &[START, ERROR, ("info", "refund succeeded")]), NEXT], &["payment", "front"]),
+        (&[("front", &[ERROR, ("info", "status=200")]), CART], &["front", "cart"]),
+        (&[FAILED, ("front", &[ERROR]), NEXT, CART], &["payment"]),
+        (&[FAILED, ("front", &[("info", "rolling back")]), CART], &["payment"]),
+        (&[FAILED, ("front", &[("info", "falling back")]), CART], &["cart"]),
+        (&[FAILED, RETRY, ("payment", &[START, DONE]), NEXT, CART], &["cart"]),
+        (&[FAILED, ("payment", &[START, ("info", "POST /charges/18"), DONE]), NEXT], &["front"]),
+        (&[("payment", &[START, ERROR, ("info", "Search successful")]), NEXT], &["front"]),
+    ];
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut logs = Logs::default();
+    let requests = || (0..).zip(cases.iter().flat_map(|case| [(case, true), (case, false)]));
+    for (index, ((calls, _), has_parent_ids)) in requests() {
+        let mut script = Script {
+            logs: &mut logs,
+            index,
+            has_parent_ids,
+            time: index * 10 * SECOND,
+            span_count: 0,
+        };
+        script.log("front", ("info", "checkout"), false);
+        for (service, steps) in *calls {
+            script.call(service, steps, false);
+        }
+        script.log("front", ERROR, false);
+    }
+    logs.write_files(directory.path());
+    let cluster = start_cluster(directory.path());
+    for (index, ((calls, expected), _)) in requests() {
+        let pattern = format!("{{trace_id:{:032x}}}", 0xdef_0000 + index);
+        let (traces, timeline_summary) = run_command(&cluster.client, &["traces", &pattern]);
+        let events = traces[0]["events"].as_array().unwrap().iter();
+        let mark = if expected.len() > 1 {
+            "possible_first_error"
+        } else {
+            "first_error"
+        };
+        let marked = events.filter(|event| event[mark] == true);
+        let services = Vec::from_iter(marked.map(|event| event["service"].as_str().unwrap()));
+        assert_eq!(services, *expected, "{index}: {calls:?}");
+        let by_service = ["traces", &pattern, "--by=first_error.service"];
+        let (rows, group_summary) = run_command(&cluster.client, &by_service);
+        let (last, others) = expected.split_last().unwrap();
+        assert_eq!(
+            rows[0]["group"]["first_error.service"], *last,
+            "{index}: {calls:?}"
+        );
+        let paths = Vec::from_iter(others.iter().map(|service| format!("{service}.log")));
+        for summary in [timeline_summary, group_summary] {
+            assert_eq!(
+                Vec::from_iter(list_ambiguous_paths(&summary)),
+                paths,
+                "{index}: {calls:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn undecided_traceparent_is_a_gap_in_timelines_and_groups() {
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    // The time of the named span's event, its other fields, the clock skew, and whether the order is undecided.
+    let cases = [
+        (1_100, json!({}), "500ms", true),
+        (900, json!({}), "500ms", true),
+        (900, json!({}), "0s", false),
+        (400, json!({}), "500ms", false),
+        (990, json!({"duration_ms": 80}), "500ms", false),
+        (
+            900,
+            json!({"parent_span_id": "1111111111111111"}),
+            "500ms",
+            false,
+        ),
+    ];
+    let mut logs = Logs::default();
+    let format_trace_id = |index: i64| format!("{:032x}", 0xdef_0000 + index);
+    for (index, (time_ms, fields, ..)) in (0..).zip(&cases) {
+        let (trace_id, start) = (format_trace_id(index), index * 10 * SECOND);
+        let naming = json!({
+            "trace_id": trace_id, "span_id": "b7ad6b7169203331", "duration_ms": 20,
+            "traceparent": format!("00-{trace_id}-00f067aa0ba902b7-01"),
+        });
+        logs.add_event("front", start + SECOND, "error", naming);
+        let mut named = fields.clone();
+        (named["trace_id"], named["span_id"]) = (trace_id.into(), "00f067aa0ba902b7".into());
+        logs.add_event("cart", start + time_ms * MILLISECOND, "error", named);
+    }
+    logs.write_files(directory.path());
+    let cluster = start_cluster(directory.path());
+    for (index, (_, _, skew, is_undecided)) in (0..).zip(cases) {
+        let pattern = format!("{{trace_id:{}}}", format_trace_id(index));
+        for flag in ["--limit=1", "--by=first_error.service"] {
+            let arguments = ["traces", &pattern, "--clock-skew", skew, flag];
+            let (_, summary) = run_command(&cluster.client, &arguments);
+            let expected = BTreeSet::from_iter(is_undecided.then_some("front.log"));
+            assert_eq!(list_ambiguous_paths(&summary), expected, "{index} {flag}");
+        }
     }
 }
 

@@ -334,7 +334,7 @@ fn a_trace_whose_only_ids_are_undecided_is_possible() {
 }
 
 #[test]
-fn a_traceparent_is_a_gap_if_its_span_starts_later_on_another_node() {
+fn a_traceparent_is_a_gap_if_its_other_reading_reorders_the_spans() {
     let format_line = |time: &str, members: &str| {
         format!(
             "{{\"time\":\"2024-03-05T10:00:00.{time}Z\",\"msg\":\"served\",\"trace_id\":\"{TRACE}\",{members}}}\n"
@@ -356,7 +356,14 @@ fn a_traceparent_is_a_gap_if_its_span_starts_later_on_another_node() {
             Status::Complete,
             "named",
         ),
-        ("100", named, "", Status::Complete, "named"),
+        ("100", named, "", Status::Partial, "named"),
+        (
+            "100",
+            named,
+            "fields = { parent_span_id = 'traceparent' }",
+            Status::Complete,
+            "named",
+        ),
         ("300", child, "", Status::Complete, "naming"),
     ] {
         let logs = [("naming", &*naming), ("named", &format_line(time, members))];

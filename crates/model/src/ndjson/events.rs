@@ -168,6 +168,8 @@ pub(super) struct JsonLine {
     offset_ms: Option<JsonMillis>,
     #[serde(default, skip_serializing_if = "is_false")]
     first_error: bool,
+    #[serde(default, skip_serializing_if = "is_false")]
+    possible_first_error: bool,
     /// The event of a trace has a timestamp in whole seconds.
     #[serde(default, skip_serializing_if = "is_false")]
     whole_second: bool,
@@ -223,6 +225,7 @@ impl JsonLine {
             span: None,
             offset_ms: None,
             first_error: false,
+            possible_first_error: false,
             whole_second: false,
             steps: list_steps(line.steps),
         }
@@ -273,6 +276,8 @@ impl From<JsonLine> for Line {
                 span: line.span.unwrap_or(0),
                 offset: line.offset_ms.map_or(0, |offset| offset.0),
                 is_first_error: line.first_error,
+                may_be_first_error: line.possible_first_error,
+                has_undecided_parent: false,
             },
             ids: None,
         }
@@ -366,6 +371,7 @@ impl JsonTrace {
             span: Some(line.placement.span),
             offset_ms: Some(JsonMillis(line.placement.offset)),
             first_error: line.placement.is_first_error,
+            possible_first_error: line.placement.may_be_first_error,
             whole_second: line.resolution.is_whole_second(),
             ..JsonLine::new(line, parser.as_deref_mut())
         };

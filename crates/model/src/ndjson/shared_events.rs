@@ -16,6 +16,8 @@ pub(super) struct JsonSharedEvent {
     steps: Vec<usize>,
     offset_ms: JsonMillis,
     first_error: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    possible_first_error: bool,
     /// The `trace_id` of the record that has the text.
     shared_with: String,
     /// The event's position among all events of the trace.
@@ -37,6 +39,7 @@ impl JsonSharedEvent {
                 steps: list_steps(line.steps),
                 offset_ms: JsonMillis(line.placement.offset),
                 first_error: line.placement.is_first_error,
+                possible_first_error: line.placement.may_be_first_error,
                 index,
                 span: line.placement.span,
                 time: JsonTime(line.key.time),
@@ -76,6 +79,8 @@ impl JsonSharedEvent {
                 span: self.span,
                 offset: self.offset_ms.0,
                 is_first_error: self.first_error,
+                may_be_first_error: self.possible_first_error,
+                has_undecided_parent: false,
             },
             ids: Some(Box::new(LineIds {
                 may_be_shared: true,

@@ -1,6 +1,6 @@
 //! Finds the error at which a failure began.
 
-use super::recovery::{Timeline, find_recovered_errors};
+use super::recovery::{Recovery, Timeline, find_recovered_errors};
 use super::{NodeClock, is_error, is_proxy};
 use crate::record::trim_span_id;
 use foldhash::HashMap;
@@ -14,23 +14,45 @@ const MAX_EVIDENT_DEPTH: usize = 64;
 /// Limits the work on a trace that recovers again and again.
 const MAX_RECOVERY_COUNT: usize = 64;
 
-/// The line of the error at which the failure began: the first of those that the request did not recover from.
-pub(super) fn find_first_error_line(
+/// The lines of the errors at which the failure may have begun. The last is the first error that the request shows no
+/// recovery from. The others precede it, and what follows each of them may be a recovery or a cleanup.
+pub(super) fn list_first_error_lines(
     timeline: Timeline<'_>,
     get_clock: &dyn Fn(&str, Micros) -> NodeClock,
-) -> Option<usize> {
+) -> Vec<usize> {
     let lines = timeline.lines;
     let mut indexes = Vec::from_iter((0..lines.len()).filter(|index| is_error(&lines[*index])));
-    let mut origin = find_origin(timeline, &indexes, get_clock)?;
+    let Some(mut origin) = find_origin(timeline, &indexes, get_clock) else {
+        return Vec::new();
+    };
+    let mut origins = Vec::new();
     for _ in 0..MAX_RECOVERY_COUNT {
-        let Some(mut recovered) = find_recovered_errors(timeline, origin, &indexes) else {
+        let Some(Recovery {
+            errors: mut recovered,
+            is_proven,
+        }) = find_recovered_errors(timeline, origin, &indexes)
+        else {
             break;
         };
+        origins.extend((!is_proven).then_some(origin));
         recovered.sort_unstable();
         indexes.retain(|index| recovered.binary_search(index).is_err());
         origin = find_origin(timeline, &indexes, get_clock).unwrap_or(origin);
     }
-    Some(origin)
+    // The clocks' error can put a callee's error first although its caller had failed before it began that call.
+    let tree = timeline.tree;
+    let is_error_left = |index: &usize| indexes.binary_search(index).is_ok();
+    if let Some(earliest) = timeline.order.iter().copied().find(is_error_left) {
+        let get_parent = |span: &usize| tree.spans[*span].parent;
+        let mut callers = std::iter::successors(get_parent(&tree.line_spans[origin]), get_parent);
+        if callers.any(|span| span == tree.line_spans[earliest])
+            && find_recovered_errors(timeline, earliest, &indexes).is_some_and(|it| !it.is_proven)
+        {
+            origins.push(earliest);
+        }
+    }
+    origins.push(origin);
+    origins
 }
 
 /// The first of the errors at the lines `indexes`. If the logged spans and the measured clocks do not decide it, the

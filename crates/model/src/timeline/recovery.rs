@@ -1,13 +1,14 @@
 //! Finds the errors that a request recovered from before it failed for another reason.
 
 use super::clocks::Schedule;
-use super::is_error;
 use super::spans::SpanTree;
+use super::{RecoveryEvidence, is_error};
 use crate::record::Line;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use insitu_query::time::MILLISECOND;
 use insitu_query::{Level, Micros};
 use regex::bytes::Regex;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 /// A word for a failure, or a status of 400 or higher. The group `empty` is a value that denies it, as in `err=null`.
@@ -35,6 +36,14 @@ pub(super) struct Timeline<'a> {
     pub order: &'a [usize],
     pub tree: &'a SpanTree,
     pub schedule: &'a Schedule,
+    pub get_evidence: &'a dyn Fn(&Line) -> RecoveryEvidence,
+}
+
+pub(super) struct Recovery {
+    /// The lines of the errors that the request has left behind.
+    pub errors: Vec<usize>,
+    /// Otherwise a failure and its cleanup would give the same events.
+    pub is_proven: bool,
 }
 
 /// The lines of the errors that belong to the error at line `origin`, if the request recovered from it and has a later
@@ -46,12 +55,13 @@ pub(super) fn find_recovered_errors(
     timeline: Timeline<'_>,
     origin: usize,
     errors: &[usize],
-) -> Option<Vec<usize>> {
+) -> Option<Recovery> {
     let Timeline {
         lines,
         order,
         tree,
         schedule,
+        ..
     } = timeline;
     let service = lines[origin].content.get_service();
     let is_other_error = |index: &usize| {
@@ -66,7 +76,7 @@ pub(super) fn find_recovered_errors(
     let mut attempt = Attempt::default();
     // The position on the path of the innermost caller that has logged an error.
     let mut failed_caller: Option<usize> = None;
-    for &index in following {
+    for (position, &index) in (start..).zip(following) {
         let line = &lines[index];
         let span = tree.line_spans[index];
         let time = schedule.times[index];
@@ -104,7 +114,11 @@ pub(super) fn find_recovered_errors(
             let is_within_failed_caller = failed_caller
                 .is_none_or(|failed| path_position.is_some_and(|position| position <= failed));
             if has_recovered && is_within_failed_caller || is_new_call && failed_caller.is_none() {
-                return Some(recovered);
+                let is_proven = is_recovery_proven(timeline, &path, start - 1..position);
+                return Some(Recovery {
+                    errors: recovered,
+                    is_proven,
+                });
             }
             if is_on_path {
                 if attempt.has_succeeded {
@@ -116,6 +130,61 @@ pub(super) fn find_recovered_errors(
         }
     }
     None
+}
+
+/// Whether the events at the positions `range` of the timeline, from an error up to the next failure, rule out a cleanup.
+///
+/// They do if the error's service or a caller reports a fallback, or if that service makes progress in a retry, which is
+/// announced or repeats the failed operation. They also do if a failed span reports a success, and the failure is outside it.
+fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usize>) -> bool {
+    let Timeline {
+        lines,
+        order,
+        tree,
+        get_evidence,
+        ..
+    } = timeline;
+    let service = lines[order[range.start]].content.get_service();
+    let is_own = |index: usize| lines[index].content.get_service() == service;
+    let is_on_path = |span: usize| path.positions[span].is_some_and(|it| path.spans[it] == span);
+    let is_own_error =
+        |position: &usize| is_own(order[*position]) && is_error(&lines[order[*position]]);
+    let last_error = range.clone().rfind(is_own_error).unwrap_or(range.start);
+    let error_spans = range.clone().filter(is_own_error);
+    let mut failed_spans = HashSet::from_iter(error_spans.map(|it| tree.line_spans[order[it]]));
+    let own_events = order.iter().copied().filter(|index| is_own(*index));
+    let own_spans = own_events.map(|index| tree.line_spans[index]);
+    failed_spans.extend(own_spans.filter(|span| is_on_path(*span)));
+    let is_in_failed_span = |index: &usize| failed_spans.contains(&tree.line_spans[*index]);
+    let failed_events = order[..=last_error]
+        .iter()
+        .copied()
+        .filter(is_in_failed_span);
+    let failed_operations =
+        HashSet::from_iter(failed_events.filter_map(|index| get_evidence(&lines[index]).operation));
+    let failure_caller = path.positions[tree.line_spans[order[range.end]]];
+    let is_failure_outside =
+        failure_caller.is_none_or(|it| !failed_spans.contains(&path.spans[it]));
+
+    let mut is_retried = false;
+    for &index in &order[last_error..range.end] {
+        let (line, span) = (&lines[index], tree.line_spans[index]);
+        let evidence = get_evidence(line);
+        is_retried |= evidence.is_retry;
+        if evidence.is_fallback && (is_own(index) || is_on_path(span)) {
+            return true;
+        }
+        let is_repeated = (evidence.operation).is_some_and(|it| failed_operations.contains(&it));
+        // Without a span ID, a later call is in the same span. In one with an ID, each line may name the operation.
+        let has_succeeded = match is_in_failed_span(&index) && tree.spans[span].has_id {
+            true => evidence.is_success && is_failure_outside,
+            false => is_repeated,
+        };
+        if is_own(index) && shows_progress(line) && (is_retried || has_succeeded) {
+            return true;
+        }
+    }
+    false
 }
 
 /// What has happened since the latest error of the origin's service.

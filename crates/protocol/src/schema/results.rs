@@ -10,7 +10,7 @@ use insitu_model::record::{
     RoundStats, RunningQuery, Span, Stats, Status, Summary, Trace,
 };
 use insitu_model::store::{SnapshotReport, StoreStatus};
-use insitu_model::timeline::LoggedDuration;
+use insitu_model::timeline::{LoggedDuration, RecoveryEvidence};
 use insitu_query::Level;
 
 tag_enum!(Record {
@@ -62,7 +62,15 @@ tag_struct!(LineIds {
 tag_struct!(Placement {
     1: span,
     2: offset,
-    3: is_first_error
+    3: is_first_error,
+    4: may_be_first_error,
+    5: has_undecided_parent,
+});
+tag_struct!(RecoveryEvidence {
+    1: is_retry,
+    2: is_fallback,
+    3: is_success,
+    4: operation,
 });
 tag_struct!(Part {
     1: path,

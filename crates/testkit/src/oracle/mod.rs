@@ -31,6 +31,7 @@ use std::collections::HashSet;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+pub(crate) use timelines::undecided::remove_first_error_gaps;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -224,6 +225,7 @@ pub fn check_answer(source: &dyn EventSource, query: &Query, answer: &Answer) ->
 fn check_revision(source: &dyn EventSource, query: &Query, answer: &Answer) -> Result<()> {
     let timing = source.get_timing();
     let query_start = timing.period.start + timing.clock_offsets.iter().min().unwrap_or(&0);
+    let answer = &*remove_first_error_gaps(query, answer)?;
     flags::check_flags(query, answer, query_start)?;
     if answer.summary.status == Status::Refused {
         return Ok(());

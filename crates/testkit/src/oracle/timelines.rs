@@ -1,6 +1,7 @@
 //! Checks the timelines of an answer.
 
 mod recovery;
+pub(super) mod undecided;
 
 use super::claims::Inclusion;
 use super::groups::list_first_errors;

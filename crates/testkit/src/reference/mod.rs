@@ -151,7 +151,8 @@ impl Reference {
 
     /// Checks that `answer` is right, is not truncated, and covers exactly the nodes that are not missing.
     pub fn check(&self, query: &Query, answer: &Answer) -> Result<()> {
-        let summary = &answer.summary;
+        let decided = crate::oracle::remove_first_error_gaps(query, answer)?;
+        let summary = &decided.summary;
         ensure!(
             summary.status <= Status::Partial || summary.reports_constant(),
             "{query}: the status is {:?} ({:?})",

@@ -10,7 +10,8 @@ use insitu_join::links::LinkGraph;
 use insitu_join::{Clocks, JoinResult};
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::GapReason;
-use insitu_model::timeline::stitch_timeline;
+use insitu_model::record::Line;
+use insitu_model::timeline::stitch_outline;
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -46,7 +47,14 @@ pub(super) async fn group_by_timelines(
             let traces = traces[range.clone()].to_vec();
             match read_first_errors(pass, (traces, &members), event_count, clocks.clone()).await {
                 Ok(values) => {
-                    for ((_, time), value) in page[range].iter().zip(values) {
+                    for ((_, time), first_error) in page[range].iter().zip(values) {
+                        let FirstError {
+                            value,
+                            undecided_lines,
+                        } = first_error;
+                        undecided_lines
+                            .iter()
+                            .for_each(|line| pass.undecided_lines.add_line(line));
                         (result.aggregate).add(spec, *time, &[value.as_deref()], 1, None);
                     }
                 }
@@ -80,13 +88,21 @@ fn split_page(
     parts
 }
 
-/// The group value of each of `traces`, which have `event_count` events together.
+#[derive(Default)]
+struct FirstError {
+    /// The trace's group.
+    value: Option<Bytes>,
+    /// The lines with another reading that may give another group.
+    undecided_lines: Vec<Line>,
+}
+
+/// The first error of each of `traces`, which have `event_count` events together.
 async fn read_first_errors(
     pass: &mut Pass<'_>,
     (traces, members): (Vec<u64>, &Members),
     event_count: u64,
     clocks: Clocks,
-) -> Result<Vec<Option<Bytes>>, GapReason> {
+) -> Result<Vec<FirstError>, GapReason> {
     let arguments = members.list_arguments(pass, &traces);
     let max_event_count = (event_count > EVENTS_PER_ROUND).then(|| {
         pass.truncate(format!(
@@ -103,7 +119,11 @@ async fn read_first_errors(
         pass.truncate("a node or a log was lost after the count, so some first errors are chosen without its events");
     }
     let list_values = move || {
-        let find_value = |trace| find_first_error_value(outlines.remove(&trace)?, &clocks);
+        let find_value = |trace| {
+            (outlines.remove(&trace)).map_or_else(FirstError::default, |events| {
+                find_first_error(events, &clocks)
+            })
+        };
         Vec::from_iter(traces.into_iter().map(find_value))
     };
     run_blocking(
@@ -114,22 +134,37 @@ async fn read_first_errors(
     .await
 }
 
-fn find_first_error_value(events: Vec<OutlineEvent>, clocks: &Clocks) -> Option<Bytes> {
+fn find_first_error(events: Vec<OutlineEvent>, clocks: &Clocks) -> FirstError {
+    let mut evidences = HashMap::default();
     let mut node_indexes = HashMap::default();
     let mut values = HashMap::default();
-    let lines = Vec::from_iter(
-        events
-            .into_iter()
-            .map(|OutlineEvent { node, line, value }| {
-                node_indexes.insert(line.key.node.clone(), node);
-                values.extend(value.map(|value| (line.key.clone(), value)));
-                line
-            }),
-    );
+    let lines = Vec::from_iter(events.into_iter().map(
+        |OutlineEvent {
+             node,
+             line,
+             value,
+             evidence,
+         }| {
+            evidences.extend(evidence.map(|evidence| (line.key.clone(), evidence)));
+            node_indexes.insert(line.key.node.clone(), node);
+            values.extend(value.map(|value| (line.key.clone(), value)));
+            line
+        },
+    ));
     let get_clock = |node: &str, time| clocks.get_node_clock(node_indexes.get(node).copied(), time);
-    let (lines, _) = stitch_timeline(lines, &get_clock);
-    let first_error = lines.iter().find(|line| line.placement.is_first_error)?;
-    values.remove(&first_error.key)
+    let get_evidence = |line: &Line| evidences.get(&line.key).copied().unwrap_or_default();
+    let (mut lines, _) = stitch_outline(lines, &get_clock, &get_evidence);
+    let first_error = lines.iter().find(|line| line.placement.is_first_error);
+    let value = first_error.and_then(|line| values.get(&line.key));
+    lines.retain_mut(|line| {
+        line.placement.may_be_first_error &= values.get(&line.key) != value;
+        line.placement.may_be_first_error || line.placement.has_undecided_parent
+    });
+    lines.shrink_to_fit();
+    FirstError {
+        value: value.cloned(),
+        undecided_lines: lines,
+    }
 }
 
 #[cfg(test)]

@@ -1,0 +1,72 @@
+//! Finds the lines whose timeline depends on whether their `traceparent` was received or sent.
+//!
+//! A received header names the parent of its line's span, and a sent one a child.
+
+use super::recovery::Timeline;
+use crate::record::{Line, trim_span_id};
+use foldhash::HashMap;
+use std::cell::LazyCell;
+
+const VERSION: &[u8] = b"00-";
+const SPAN_ID_DIGITS: usize = 16;
+
+/// The `traceparent` values of `line` that have its own trace ID, each up to the hyphen before its flags.
+pub fn list_traceparents(line: &Line) -> impl Iterator<Item = &[u8]> {
+    let (text, trace_id) = (line.content.get_text(), line.content.get_trace_id());
+    trace_id.into_iter().flat_map(move |trace_id| {
+        memchr::memmem::find_iter(text, trace_id).filter_map(move |start| {
+            let end = start + trace_id.len();
+            let value = text.get(start.checked_sub(VERSION.len())?..end + SPAN_ID_DIGITS + 2)?;
+            (value.starts_with(VERSION) && text[end] == b'-' && value.ends_with(b"-"))
+                .then_some(value)
+        })
+    })
+}
+
+/// The lines of spans without a logged parent that name a span of another node, which the other reading would reorder.
+pub(super) fn list_undecided_lines(timeline: Timeline<'_>) -> Vec<usize> {
+    let Timeline {
+        lines,
+        order,
+        tree,
+        schedule,
+        ..
+    } = timeline;
+    // By span ID: the position in `order` of its first event, and that event's span.
+    let first_events = LazyCell::new(|| {
+        let events = order.iter().enumerate().rev();
+        HashMap::from_iter(events.filter_map(|(position, &index)| {
+            let span_id = lines[index].content.get_span_bytes().span_id?;
+            Some((span_id, (position, tree.line_spans[index])))
+        }))
+    });
+    let is_undecided = |index: usize, traceparent: &[u8]| {
+        let span_id = lines[index].content.get_span_bytes().span_id?;
+        let named_id = &traceparent[traceparent.len() - SPAN_ID_DIGITS - 1..][..SPAN_ID_DIGITS];
+        let (named_position, named_index) = *first_events.get(trim_span_id(named_id))?;
+        let own_index = tree.line_spans[index];
+        let [own, named] = [own_index, named_index].map(|span| &tree.spans[span]);
+        let parent_id = (named.parent_id_line)
+            .and_then(|line| lines[line].content.get_span_bytes().parent_span_id);
+        if named.node == own.node || parent_id == Some(span_id) {
+            return None;
+        }
+        if named_position > first_events[span_id].0 {
+            return Some(true);
+        }
+        // The earlier span may be a child on a slow clock, unless it has another parent or is too long or too early.
+        let [(own_start, own_end), (start, end)] =
+            [own_index, named_index].map(|span| schedule.extents[span]);
+        let slack = own.resolution.max(named.resolution).as_micros() - 1;
+        let is_longer = own.has_duration && end - start > own_end - own_start + slack;
+        let max_lead = schedule.get_tolerance(own.node, named.node) + slack;
+        Some(parent_id.is_none() && !is_longer && own_start - start <= max_lead && max_lead > 0)
+    };
+    let has_undecided_header = |index: &usize| {
+        let span = &tree.spans[tree.line_spans[*index]];
+        span.has_id
+            && span.parent_id_line.is_none()
+            && list_traceparents(&lines[*index]).any(|it| is_undecided(*index, it) == Some(true))
+    };
+    (0..lines.len()).filter(has_undecided_header).collect()
+}

@@ -1,0 +1,64 @@
+//! Reports the lines whose timeline has two readings as `ambiguous` gaps. Only a stitched trace shows them, so no node can.
+
+use crate::coverage::{Gap, GapReason, NodeStatus, Round};
+use crate::record::{Line, Status, Summary};
+use insitu_query::time::Window;
+use std::collections::BTreeMap;
+
+const PARENT_DETAIL: &str = "ambiguous: a `traceparent` may name the parent or a child of its line's span; if it was received, set `fields.parent_span_id` in its source";
+const RECOVERY_DETAIL: &str = "ambiguous: a request may have recovered from an error in it, or failed with that error and then cleaned up, so its first error is undecided; no setting decides that, but a caller's line that reports the failure, a retry or a fallback does";
+
+/// By the gap's detail, and then by node and path, the times of such lines.
+#[derive(Default)]
+pub struct UndecidedLines(BTreeMap<&'static str, BTreeMap<(String, String), Window>>);
+
+impl UndecidedLines {
+    /// `line` is stitched into its timeline.
+    pub fn add_line(&mut self, line: &Line) {
+        let placement = line.placement;
+        let is_other_origin = placement.may_be_first_error && !placement.is_first_error;
+        let details = [
+            placement.has_undecided_parent.then_some(PARENT_DETAIL),
+            is_other_origin.then_some(RECOVERY_DETAIL),
+        ];
+        for detail in details.into_iter().flatten() {
+            let key = (line.key.node.to_string(), line.content.get_path().into());
+            let instant = Window::at(line.key.time);
+            let files = self.0.entry(detail).or_default();
+            let window = files.entry(key).or_insert(instant);
+            *window = window.unite(instant);
+        }
+    }
+
+    pub fn add_gaps(&self, summary: &mut Summary) {
+        for (detail, files) in &self.0 {
+            for node in &mut summary.coverage.nodes {
+                let node_files = files.range((node.node.clone(), String::new())..);
+                for ((_, path), &window) in node_files.take_while(|it| it.0.0 == node.node) {
+                    if !node.status.is_failed() {
+                        node.status = NodeStatus::Partial;
+                        node.reason = Some(GapReason::Ambiguous);
+                    }
+                    let gap = Gap {
+                        window,
+                        reason: GapReason::Ambiguous,
+                        path: Some(path.clone()).filter(|path| !path.is_empty()),
+                        round: Some(Round::Fetch),
+                        detail: Some((*detail).into()),
+                    };
+                    match (node.gaps.iter_mut()).find(|known| known.get_key() == gap.get_key()) {
+                        Some(known) => known.window = known.window.unite(window),
+                        None => node.gaps.push(gap),
+                    }
+                }
+            }
+            if summary.status == Status::Complete {
+                summary.status = Status::Partial;
+            }
+            if !summary.notices.iter().any(|it| it.ends_with(detail)) {
+                let describe = |(node, path): &(_, _)| format!("{node}: {path} is {detail}");
+                summary.notices.extend(files.keys().next().map(describe));
+            }
+        }
+    }
+}
