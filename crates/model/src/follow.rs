@@ -7,6 +7,9 @@ use insitu_query::time::Window;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A change of a growing file's detected format can make a poll return earlier events from this many bytes at its start.
+pub const MAX_RETESTED_BYTES: u64 = insitu_formats::SAMPLE_BYTES as u64;
+
 /// Makes a search return only what each node has got since the last poll that the follower has received from it.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FollowPoll {
@@ -91,6 +94,10 @@ pub struct FileCursor {
     pub is_compressed: bool,
     /// The parser's state at a frame boundary shortly before `length`, in the store's encoding. It may be empty.
     pub boundary: Vec<u8>,
+    /// What the parser has detected of the file, in the store's encoding. Empty once growth cannot change that.
+    pub format_context: Vec<u8>,
+    /// The file's modification time.
+    pub modified: Micros,
     /// See [`crate::store::FileIdentity::identity`].
     pub identity: u64,
     pub path: String,

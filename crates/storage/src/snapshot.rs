@@ -6,3 +6,4 @@ pub mod listed_lengths;
 pub mod listing_history;
 pub mod log_file;
 pub mod stream;
+pub mod write_watches;

@@ -2,10 +2,12 @@
 
 use crate::config::{OpenError, SourceConfig, StoreConfig};
 use insitu_formats::{Format, find_path_fields};
+use insitu_logfiles::SourcePaths;
 use insitu_logfiles::Stream;
 use insitu_query::filter::SourceFields;
 use regex::Regex;
 use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 pub struct Source {
@@ -14,10 +16,27 @@ pub struct Source {
     pub has_copies: bool,
     /// See [`insitu_logfiles::IdentityOptions::overwrites`].
     pub overwrites: bool,
+    /// The directories below which it finds its files.
+    pub roots: Vec<PathBuf>,
     /// The node's name and labels.
     node_fields: SourceFields,
     service: Option<String>,
     path_pattern: Option<Regex>,
+}
+
+/// Each glob up to its last directory before a wildcard, or whole if it names a directory.
+fn list_roots(paths: &SourcePaths) -> Vec<PathBuf> {
+    let find_root = |glob: &String| {
+        let literal = glob.split(['*', '?', '[', '{', '\\']).next()?;
+        match literal == glob && std::path::Path::new(glob).is_dir() {
+            true => Some(glob.into()),
+            false => Some(literal[..=literal.rfind('/')?].into()),
+        }
+    };
+    match paths {
+        SourcePaths::Globs(globs) => globs.iter().filter_map(find_root).collect(),
+        SourcePaths::Directory(directory) => vec![directory.clone()],
+    }
 }
 
 impl Source {
@@ -39,6 +58,7 @@ impl Source {
             format: Arc::new(format),
             has_copies: source.has_copies,
             overwrites: source.identity.overwrites,
+            roots: list_roots(&source.paths),
             node_fields: SourceFields {
                 node: store.node.clone(),
                 labels: store.labels.clone(),

@@ -5,6 +5,7 @@
 
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
+use insitu_model::follow::MAX_RETESTED_BYTES;
 use insitu_model::record::{ContentFields, Line, Part};
 use insitu_query::Micros;
 use std::collections::BTreeMap;
@@ -52,6 +53,8 @@ struct FileEvents {
     events: BTreeMap<u64, ReturnedEvent>,
     /// An offset and a time: every match before the offset was returned, and none of them is after the time.
     covered: Option<(u64, Micros)>,
+    /// The offsets of the covered events that a change of the file's format can put new matches between, ascending.
+    early_offsets: Vec<u32>,
     /// The node has sent every match before this offset, and none of them can gain lines.
     confirmed_offset: u64,
 }
@@ -200,7 +203,10 @@ impl FileEvents {
     }
 
     fn covers(&self, line: &Line) -> bool {
-        (self.covered).is_some_and(|(end, time)| line.key.id.offset < end && line.key.time <= time)
+        let offset = line.key.id.offset;
+        (self.covered).is_some_and(|(end, time)| offset < end && line.key.time <= time)
+            && (offset >= MAX_RETESTED_BYTES
+                || self.early_offsets.binary_search(&(offset as u32)).is_ok())
     }
 
     fn cover_older_half(&mut self) {
@@ -208,10 +214,12 @@ impl FileEvents {
             return;
         };
         let end = middle.min(self.confirmed_offset);
-        for (_, event) in self.events.extract_if(..end, |_, _| true) {
+        for (offset, event) in self.events.extract_if(..end, |_, _| true) {
+            (self.early_offsets).extend((offset < MAX_RETESTED_BYTES).then_some(offset as u32));
             let (covered_end, time) = self.covered.unwrap_or((end, event.time));
             self.covered = Some((covered_end.max(end), time.max(event.time)));
         }
+        self.early_offsets.sort_unstable();
     }
 }
 

@@ -1,8 +1,10 @@
 //! Narrows a snapshot to the events that a follower's cursors have not passed. `journal/follow.md` has the design.
 
+mod changed_formats;
 mod fragments;
 mod lost_files;
 mod new_events;
+mod unlisted_writes;
 
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::snapshot::log_file::{LogFile, group_by_segment};
@@ -65,6 +67,8 @@ impl NodeSnapshot {
         };
         if let Some(previous) = search.cursors {
             cursors.files = poll.report_lost_files(previous, &listed_ids, &cursors.unread_paths);
+            poll.report_lost_empty_files(previous);
+            poll.report_outage(previous);
         }
         let mut snapshot = self.apply_current_index();
         for (index, file) in snapshot.files.iter_mut().enumerate() {
@@ -135,6 +139,9 @@ impl Poll<'_> {
                 cursor.times = cursor.times.unite(previous.times);
                 cursor.boundary.clone_from(&previous.boundary);
                 cursor.has_fragment_notice = previous.has_fragment_notice;
+                if !has_fragment {
+                    self.report_undone_write(file, previous, &mut cursor);
+                }
                 Some(NewEvents::default())
             }
             None => {
@@ -148,7 +155,10 @@ impl Poll<'_> {
             cursor.has_fragment_notice = self.report_fragment(file, &whole_content, &cursor)?;
         }
         if let Some(new_events) = new_events {
-            new_events.apply_to(file);
+            let retested = previous
+                .map(|it| self.retest_passed_events(file, it, &cursor))
+                .transpose()?;
+            new_events.unite(retested.flatten()).apply_to(file);
         }
         Ok(cursor)
     }
@@ -246,6 +256,8 @@ impl Poll<'_> {
             end: generation.get_end(),
             is_compressed: generation.is_compressed,
             boundary: Vec::new(),
+            format_context: changed_formats::encode_format_context(&file.content),
+            modified: generation.modified,
             identity: generation.compute_file_identity(),
             path: file.get_path().into_owned(),
             stream_path: file.get_stream_path(),

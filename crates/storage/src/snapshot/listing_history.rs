@@ -1,24 +1,32 @@
 //! The last listing of each file, while the node has a follower. It shows what a deleted file had that no poll has read.
 
-use foldhash::HashMap;
+use super::write_watches::{WriteState, WriteWatches};
+use foldhash::{HashMap, HashSet};
 use insitu_logfiles::{Listing, Stream};
 use insitu_query::Micros;
-use insitu_query::time::{HOUR, get_current_time};
+use insitu_query::time::{HOUR, SECOND, get_current_time};
 use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::path::PathBuf;
 
 /// Listings are recorded for this long after a poll.
 const RECORDING_DURATION: Micros = HOUR;
 /// Past this, the half that vanished first is dropped.
 const MAX_VANISHED_COUNT: usize = 4_096;
+/// A shorter time between two listings is not recorded as a pause.
+const MIN_PAUSE_DURATION: Micros = 2 * SECOND;
 
 #[derive(Clone)]
 pub struct ListedGeneration {
     /// Has only that generation.
     pub stream: Stream,
+    first_listed_time: Micros,
     /// The end of the last listing that had it.
     pub listed_time: Micros,
     /// The start of the first listing that has lacked it since.
     pub vanished_time: Option<Micros>,
+    /// A remote or compressed file is not watched.
+    pub write_state: WriteState,
 }
 
 #[derive(Default)]
@@ -29,6 +37,14 @@ struct State {
     /// By generation ID.
     files: HashMap<u64, ListedGeneration>,
     poll_time: Option<Micros>,
+    watches: Option<WriteWatches>,
+    /// By path and inode.
+    empty_files: HashMap<(PathBuf, u64), WriteState>,
+    /// The empty files that were written and then vanished, each with the time at which a listing showed that.
+    lost_empty_files: VecDeque<(PathBuf, Micros)>,
+    listed_time: Option<Micros>,
+    /// The start and the end of each time without a listing. The first has no start.
+    pauses: Vec<(Micros, Micros)>,
 }
 
 impl ListingHistory {
@@ -53,6 +69,25 @@ impl ListingHistory {
         }
     }
 
+    /// The empty files that were written and deleted after `since`.
+    pub fn list_lost_empty_files(&self, since: Micros) -> Vec<PathBuf> {
+        let state = self.0.lock();
+        let files = state.lost_empty_files.iter().filter(|it| it.1 > since);
+        files.map(|it| it.0.clone()).collect()
+    }
+
+    /// The first time from `since` on that is in a pause of the listings of over `max_duration`.
+    pub fn find_outage_start(&self, since: Micros, max_duration: Micros) -> Option<Micros> {
+        let state = self.0.lock();
+        let pauses = state
+            .pauses
+            .iter()
+            .map(|&(start, end)| (start, end.saturating_sub(start), end));
+        let mut outages =
+            pauses.filter(|&(_, duration, end)| duration > max_duration && end > since);
+        outages.next().map(|(start, ..)| start.max(since))
+    }
+
     /// Each with its ID.
     pub fn list_files(
         &self,
@@ -70,18 +105,79 @@ impl ListingHistory {
 impl State {
     fn add_files(&mut self, listing: &Listing) {
         let now = get_current_time();
+        let last_time = self.listed_time.replace(now).unwrap_or(Micros::MIN);
+        if now.saturating_sub(last_time) > MIN_PAUSE_DURATION {
+            self.pauses
+                .retain(|(_, end)| now - end < RECORDING_DURATION);
+            self.pauses.push((last_time, now));
+        }
+        let watches = self.watches.get_or_insert_with(WriteWatches::open);
+        let fired = watches.take_fired_watches();
+        let present_files = self
+            .files
+            .values_mut()
+            .filter(|it| it.vanished_time.is_none());
+        let states = present_files.map(|file| &mut file.write_state);
+        (states.chain(self.empty_files.values_mut())).for_each(|state| fired.update_state(state));
         for stream in &listing.streams {
             for generation in &stream.generations {
                 let file = (self.files.entry(generation.id)).or_insert_with(|| ListedGeneration {
                     stream: stream.clone(),
+                    first_listed_time: now,
                     listed_time: now,
                     vanished_time: None,
+                    write_state: WriteState::Unknown,
                 });
+                let is_moved =
+                    (file.stream.generations.iter()).all(|it| it.path != generation.path);
+                let is_stale = file.write_state == WriteState::Unknown
+                    || is_moved
+                    || file.vanished_time.is_some();
+                if is_stale && !generation.is_compressed && !generation.is_remote() {
+                    file.write_state = watches.watch_file(&generation.path, generation.file_size);
+                }
                 file.stream.generations.clear();
                 file.stream.generations.push(generation.clone());
                 (file.listed_time, file.vanished_time) = (now, None);
             }
         }
+        self.add_empty_files(listing, now);
+    }
+
+    fn add_empty_files(&mut self, listing: &Listing, now: Micros) {
+        let mut earlier_files = std::mem::take(&mut self.empty_files);
+        let watches = self.watches.get_or_insert_with(WriteWatches::open);
+        for (path, stamp) in &listing.empty_files {
+            let key = (path.clone(), stamp.inode);
+            let state = earlier_files
+                .remove(&key)
+                .filter(|it| *it != WriteState::Unknown);
+            self.empty_files
+                .insert(key, state.unwrap_or_else(|| watches.watch_file(path, 0)));
+        }
+        earlier_files.retain(|_, state| *state == WriteState::Unknown);
+        if earlier_files.is_empty() {
+            return;
+        }
+        // The lines of a written file are in a generation that is new in this listing, under its name or in its stream.
+        let new_files = self
+            .files
+            .values()
+            .filter(|file| file.first_listed_time == now);
+        let paths = HashSet::from_iter(
+            new_files.flat_map(|it| [&it.stream.path, &it.stream.generations[0].path]),
+        );
+        let lost_paths = earlier_files
+            .into_keys()
+            .map(|(path, _)| path)
+            .filter(|path| !paths.contains(path));
+        self.lost_empty_files
+            .extend(lost_paths.map(|path| (path, now)));
+        let excess = self
+            .lost_empty_files
+            .len()
+            .saturating_sub(MAX_VANISHED_COUNT);
+        self.lost_empty_files.drain(..excess);
     }
 
     fn mark_vanished_files(&mut self, start: Micros) {

@@ -145,6 +145,179 @@ fn polls_return_each_match_once() {
     }
 }
 
+impl Follower {
+    /// The first lines of the matches of one poll, and the reasons of its gaps.
+    fn read_poll(&mut self, store: &dyn LogStore, filter: &str) -> (Vec<String>, Vec<GapReason>) {
+        let search = CursorSearch {
+            filter: &parse_filter(filter).unwrap(),
+            window: Window::ALL,
+            cursors: self.cursors.as_ref(),
+            groups: None,
+            has_missed_poll: false,
+            is_last: true,
+        };
+        let snapshot = store.open_snapshot(Default::default());
+        let (snapshot, cursors) = snapshot.apply_cursors(&search).unwrap();
+        self.cursors = Some(cursors);
+        let (_, keys) = find_lines(&*snapshot, filter, Window::ALL, usize::MAX);
+        let lines = snapshot.read_lines(&keys, 0);
+        let texts = lines
+            .iter()
+            .map(|it| String::from_utf8_lossy(it.content.get_text()).into());
+        let reasons = (snapshot.get_report(Window::ALL).gaps.into_iter()).map(|gap| gap.reason);
+        let reasons =
+            reasons.filter(|it| !matches!(it, GapReason::BeforeOldestLog | GapReason::Deleted));
+        (texts.collect(), reasons.collect())
+    }
+}
+
+fn append_text(path: &Path, text: &str) {
+    let file = File::options().create(true).append(true).open(path);
+    file.unwrap().write_all(text.as_bytes()).unwrap();
+}
+
+#[test]
+fn earlier_lines_are_tested_again_with_a_changed_format() {
+    // The pair names the line's service only while most lines of the file end in one.
+    let [paired, plain] = ["calling service=billing", "served"].map(|message| {
+        move |second: usize| format!("2023-11-14T10:00:{second:02}Z INFO {message}\n")
+    });
+    let [pairs, plain_lines] = [paired, plain].map(|format_line| {
+        move |seconds: std::ops::Range<usize>| String::from_iter(seconds.map(format_line))
+    });
+    for (start, rest, expected_count, expected_gaps) in [
+        (plain_lines(0..9) + &paired(9), pairs(10..59), 50, &[][..]),
+        (
+            pairs(0..10),
+            plain_lines(10..59),
+            0,
+            &[GapReason::Ambiguous],
+        ),
+        (pairs(0..10), pairs(10..59), 49, &[]),
+    ] {
+        let logs = tempfile::tempdir().unwrap();
+        let (path, store) = (logs.path().join("app.log"), open_scanning(logs.path()));
+        let mut follower = Follower::default();
+        append_text(&path, &start);
+        follower.read_poll(&*store, "service:billing");
+        append_text(&path, &rest);
+        let (lines, gaps) = follower.read_poll(&*store, "service:billing");
+        assert_eq!(
+            (lines.len(), &*gaps),
+            (expected_count, expected_gaps),
+            "{start}"
+        );
+        assert_eq!(
+            follower.read_poll(&*store, "service:billing"),
+            Default::default()
+        );
+    }
+}
+
+const IDLE_LINE: &str = "2023-11-14T10:00:00Z ERROR idle\n";
+const LOST_LINE: &str = "2023-11-14T10:00:01Z ERROR lost\n";
+
+/// The gaps of the poll after `change`, which gets a directory with the idle `app.log` and `large.log`, and the empty `empty.log`.
+fn list_gaps_after(has_restart: bool, change: &dyn Fn(&Path)) -> Vec<GapReason> {
+    let logs = tempfile::tempdir().unwrap();
+    let idle_time = std::time::SystemTime::now() - std::time::Duration::from_secs(600);
+    let large_text = "2023-11-14T09:00:00Z INFO served\n".repeat(5_000);
+    for (name, text) in [
+        ("app.log", IDLE_LINE),
+        ("large.log", &large_text),
+        ("empty.log", ""),
+    ] {
+        append_text(&logs.path().join(name), text);
+        File::open(logs.path().join(name))
+            .unwrap()
+            .set_modified(idle_time)
+            .unwrap();
+    }
+    let (mut store, mut follower) = (open_scanning(logs.path()), Follower::default());
+    follower.read_poll(&*store, FILTER);
+    follower.read_poll(&*store, FILTER);
+    // File times come from a clock that advances only with each timer tick.
+    std::thread::sleep(std::time::Duration::from_millis(30));
+    change(logs.path());
+    if has_restart {
+        store = open_scanning(logs.path());
+    }
+    follower.read_poll(&*store, FILTER).1
+}
+
+#[test]
+fn line_that_is_deleted_before_a_listing_is_a_gap() {
+    for name in ["app.log", "empty.log"] {
+        for (text, expected) in [(LOST_LINE, &[GapReason::Gone][..]), ("", &[])] {
+            let gaps = list_gaps_after(false, &|directory| {
+                append_text(&directory.join(name), text);
+                fs::remove_file(directory.join(name)).unwrap();
+            });
+            assert_eq!(gaps, expected, "{name} {text}");
+        }
+        let gaps = list_gaps_after(false, &|directory| {
+            append_text(&directory.join(name), LOST_LINE)
+        });
+        assert_eq!(gaps, [], "{name}");
+    }
+    for (name, has_restart) in [
+        ("app.log", false),
+        ("app.log", true),
+        ("large.log", false),
+        ("large.log", true),
+    ] {
+        let gaps = list_gaps_after(has_restart, &|directory| {
+            let path = directory.join(name);
+            let length = fs::metadata(&path).unwrap().len();
+            append_text(&path, LOST_LINE);
+            File::options()
+                .write(true)
+                .open(path)
+                .unwrap()
+                .set_len(length)
+                .unwrap();
+        });
+        assert!(gaps.contains(&GapReason::Ambiguous), "{name} {has_restart}");
+    }
+}
+
+fn create_and_delete_log(directory: &Path) {
+    append_text(&directory.join("job.log"), LOST_LINE);
+    fs::remove_file(directory.join("job.log")).unwrap();
+}
+
+#[test]
+fn log_that_comes_and_goes_during_an_outage_is_a_gap() {
+    assert_eq!(
+        list_gaps_after(true, &create_and_delete_log),
+        [GapReason::Ambiguous]
+    );
+    assert_eq!(list_gaps_after(true, &|_| {}), []);
+}
+
+/// The twin histories of `journal/follow-unlisted-lines.md`. Each pair leaves the same files.
+#[test]
+fn lost_lines_that_leave_an_ordinary_history_have_no_gap() {
+    for has_loss in [false, true] {
+        let rotate_during_outage = |directory: &Path| {
+            if has_loss {
+                create_and_delete_log(directory);
+            }
+            fs::rename(directory.join("app.log"), directory.join("app.log.1")).unwrap();
+            append_text(&directory.join("app.log"), "");
+        };
+        assert_eq!(list_gaps_after(true, &rotate_during_outage), []);
+        let truncate_empty_log = |directory: &Path| {
+            append_text(
+                &directory.join("empty.log"),
+                if has_loss { LOST_LINE } else { "" },
+            );
+            fs::write(directory.join("empty.log"), "").unwrap();
+        };
+        assert_eq!(list_gaps_after(false, &truncate_empty_log), []);
+    }
+}
+
 #[test]
 fn rewritten_log_is_new_only_if_its_source_overwrites() {
     for (overwrites, expected) in [(false, (0, true)), (true, (1, false))] {

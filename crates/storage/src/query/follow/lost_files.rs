@@ -1,13 +1,13 @@
 //! Adds a gap for each file that has vanished with lines, or perhaps with lines, that a follower has not read.
 
 use super::{Poll, is_excluded_path};
-use crate::query::report::findings::MAX_TIMESTAMP_LEAD;
 use crate::snapshot::listing_history::ListedGeneration;
+use crate::snapshot::write_watches::WriteState;
 use foldhash::HashSet;
 use insitu_logfiles::{Listing, ReadError};
 use insitu_model::follow::{Cursors, FileCursor};
 use insitu_query::Micros;
-use insitu_query::time::{SECOND, Window};
+use insitu_query::time::SECOND;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -35,13 +35,7 @@ impl Poll<'_> {
             let is_followed = |cursor: &FileCursor| cursor.absent_since.is_none() || is_unseen;
             !listed_ids.contains(&id) && previous.files.get(&id).map_or(is_unseen, is_followed)
         });
-        let add_gap = |path: &str| {
-            let window = Window {
-                since: Micros::MIN,
-                until: now.saturating_add(MAX_TIMESTAMP_LEAD),
-            };
-            self.add_gap(path, window, &ReadError::Gone)
-        };
+        let add_gap = |path: &str| self.add_gap(path, self.get_unread_window(), &ReadError::Gone);
         let mut absent_cursors = Vec::new();
         for (id, cursor) in previous
             .files
@@ -96,6 +90,13 @@ impl Poll<'_> {
             .collect()
     }
 
+    pub(super) fn get_max_unlisted_duration(&self) -> Micros {
+        match self.search.has_missed_poll {
+            true => MAX_UNLISTED_OUTAGE_DURATION,
+            false => MAX_UNLISTED_DURATION,
+        }
+    }
+
     /// Whether a problem of the listing, which is a gap itself, may explain the absence of the file of `cursor`.
     fn is_hidden(&self, cursor: &FileCursor) -> bool {
         let paths = [&cursor.path, &cursor.stream_path].map(Path::new);
@@ -119,10 +120,10 @@ impl Poll<'_> {
             Some((length, read_length)) => length > read_length,
             None => generation.get_end() != cursor.end && is_live,
         };
-        let max_unlisted_duration = match self.search.has_missed_poll {
-            true => MAX_UNLISTED_OUTAGE_DURATION,
-            false => MAX_UNLISTED_DURATION,
-        };
+        // Each run of a source that `overwrites` truncates its log, which is a write too.
+        let was_written = listed.write_state == WriteState::Unknown
+            && !generation.is_remote()
+            && !self.snapshot.shared.sources[generation.source_index].overwrites;
         let unlisted_duration =
             listed.vanished_time.unwrap_or(self.snapshot.time) - listed.listed_time;
         let is_new_rotation = || {
@@ -136,7 +137,8 @@ impl Poll<'_> {
         has_grown
             || is_live
                 && (listed.listed_time.abs_diff(generation.modified) < ACTIVE_DURATION as u64
-                    || unlisted_duration > max_unlisted_duration
+                    || was_written
+                    || unlisted_duration > self.get_max_unlisted_duration()
                     || is_new_rotation())
     }
 }

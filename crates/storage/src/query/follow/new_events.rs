@@ -19,6 +19,11 @@ const MAX_SCANNED_BYTES: u64 = 2 << 20;
 pub(super) struct NewEvents(Option<(u64, FrameCursor)>);
 
 impl NewEvents {
+    pub fn unite(self, other: Option<NewEvents>) -> NewEvents {
+        let starts = self.0.into_iter().chain(other.and_then(|it| it.0));
+        NewEvents(starts.min_by_key(|(offset, _)| *offset))
+    }
+
     /// Hides the other events of `file`.
     pub fn apply_to(self, file: &mut LogFile) {
         let Some((offset, boundary)) = self.0 else {
