@@ -22,7 +22,7 @@ each as a record and as a past, recent and current line of a message, with three
 | It counts only if its time is strictly after the previous record's, and not after the next one's | Kept. A message cannot mention a time that lies after its record and before the next, except by chance |
 
 Of the rest, a time over 1 s in the past continues the record, and any other starts a marked event. 18 of 120 stay wrong: a record whose time is
-quoted or has no message after it, and a whole syslog line inside a message. Marking those would mark every HTTP dump and every syslog line.
+quoted or has no message after it, and a whole syslog line inside a message. [lines-inside-messages.md](lines-inside-messages.md) reduces them to 3.
 
 The mark must be a function of the frame and the file's first bytes, because a frame is also read alone. So it cannot use the previous
 event's time, and a second logger that first writes after 8 KiB would be marked on every line. A source location after the time, which Go's

@@ -5,6 +5,7 @@ use crate::fields::prevalent::{NameCounts, PrevalentNames};
 use crate::fields::record::Record;
 use crate::framing::envelope::Envelope;
 use crate::framing::line::decode_text;
+use crate::framing::message_lines::SampledLoggers;
 use crate::framing::prefixed;
 use crate::framing::time_prefix::TimePrefixes;
 use crate::profile::{Profile, SAMPLE_BYTES, Sample};
@@ -66,6 +67,7 @@ pub(crate) struct FileLayout {
     /// Under a tenth of the text lines have winston's header without its object, so they may be another program's.
     pub may_have_winston_objects: bool,
     pub time_prefixes: TimePrefixes,
+    pub loggers: SampledLoggers,
     pub prevalent_names: PrevalentNames,
     pub time_evidence: TimeEvidence,
     pub context_members: ContextMembers,
@@ -267,6 +269,7 @@ impl FileLayout {
                 name_counts.add_record(&mut record);
             }
         }
+        self.loggers = SampledLoggers::detect(headers, time_sample.has_records());
         self.time_evidence = time_sample.finish(headers);
         let is_event = |header: &Header<'_>| header.time.is_some() || header.is_level_leading;
         let event_count = headers

@@ -36,6 +36,8 @@ pub struct FormatConfig {
     /// `auto` if absent.
     pub format: Option<String>,
     pub pattern: Option<String>,
+    /// A regex that matches the first line of each event, and no other line.
+    pub event_start: Option<String>,
     /// Regexes whose named groups become fields, beside those that the parser finds.
     pub extract: Vec<String>,
     /// Canonical name or alias to name in the log.
@@ -65,6 +67,7 @@ pub(crate) enum Syntax {
 #[derive(Clone, Debug)]
 pub struct Format {
     pub(crate) syntax: Syntax,
+    pub(crate) event_start: Option<Regex>,
     pub(crate) configured_names: Vec<(Vec<u8>, Role)>,
     /// Those of `configured_names` and of the groups of `extract`.
     pub(crate) configured_roles: Vec<Role>,
@@ -85,6 +88,11 @@ pub struct Format {
 impl Format {
     pub fn new(config: &FormatConfig) -> Result<Format, FormatError> {
         let syntax = compile_syntax(config)?;
+        let event_start = config.event_start.as_deref().map(Regex::new).transpose();
+        let event_start = event_start.map_err(|error| FormatError {
+            key: "event_start",
+            cause: error.to_string(),
+        })?;
         let (mut configured_names, mut absent_roles) = (Vec::new(), Vec::new());
         let mut added_fields = AddedFields::new(&config.extract)?;
         for (name, logged) in &config.fields {
@@ -119,6 +127,7 @@ impl Format {
         let identity = (
             PARSER_VERSION,
             &syntax,
+            &config.event_start,
             &config.extract,
             &config.fields,
             date_order,
@@ -127,6 +136,7 @@ impl Format {
         let digest = xxh3_64(format!("{identity:?}").as_bytes());
         Ok(Format {
             syntax,
+            event_start,
             configured_names,
             configured_roles,
             added_fields,

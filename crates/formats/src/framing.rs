@@ -6,6 +6,7 @@ pub mod envelope;
 pub mod frame;
 pub mod interleaved;
 pub mod line;
+pub mod message_lines;
 pub mod prefixed;
 pub mod repeated_header;
 pub mod stack_trace;

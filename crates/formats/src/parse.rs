@@ -103,11 +103,14 @@ fn mark_continuation(record: &mut Record<'_>, format: &Format, line: &[u8]) {
     if record.format == LineFormat::Access {
         return;
     }
-    if repeated_header::is_frame_with_header(line, file.header_rules) {
+    if repeated_header::is_frame_with_header(line, file.header_rules)
+        && format.event_start.is_none()
+    {
         record.mark_undecided(Reading::Continuation, None);
     } else if record.envelope.is_none()
         && !matches!(format.syntax, Syntax::Regex(_))
         && time_prefix::may_be_continuation(record, file, line)
+        && format.event_start.is_none()
     {
         record.mark_undecided(Reading::Continuation, Some("pattern"));
     }

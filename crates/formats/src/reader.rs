@@ -8,13 +8,12 @@ use crate::framing::envelope::Envelope;
 use crate::framing::frame::{Frame, Framer, Piece};
 use crate::framing::interleaved::Run;
 use crate::framing::line::{Line, decode_text, trim_line};
-use crate::framing::stack_trace;
+use crate::framing::{message_lines, stack_trace};
 use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::delimited::Columns;
 use crate::structured::{json, otlp};
 use crate::time::clock::{Clock, ReadState};
 use crate::time::layout::TimeLayout;
-use crate::time::review::review_time;
 use crate::time::syslog_time::compare_syslog_time;
 use crate::{Event, Format, Micros, Skeleton, TimeSource, parse};
 use bumpalo::Bump;
@@ -209,7 +208,15 @@ impl EventReader {
                     parts,
                     raw: &bytes[part.clone()],
                 };
-                emit_event(&mut record, raw, None, location, &mut self.clock, visit);
+                emit_event(
+                    &mut record,
+                    raw,
+                    None,
+                    location,
+                    &self.classifier.format,
+                    &mut self.clock,
+                    visit,
+                );
             }
             return;
         }
@@ -404,7 +411,15 @@ impl TextParser<'_> {
                     .map(|skeleton| (key, skeleton));
             }
         }
-        emit_event(&mut record, text, skeleton, location, self.clock, visit);
+        emit_event(
+            &mut record,
+            text,
+            skeleton,
+            location,
+            &self.classifier.format,
+            self.clock,
+            visit,
+        );
         drop(record);
         if let Some((key, skeleton)) = created {
             table.insert(key, skeleton);
@@ -419,6 +434,7 @@ fn emit_event(
     text: &[u8],
     skeleton: Option<&Skeleton>,
     location: Location<'_>,
+    format: &Format,
     clock: &mut Clock,
     visit: &mut impl FnMut(&Event<'_>),
 ) {
@@ -430,10 +446,8 @@ fn emit_event(
     {
         compare_syslog_time(record, text, clock, own);
     }
-    let (time, resolution, time_source) = match own {
-        Some(own) if clock.needs_review(own.1) => review_time(record, text, clock, own, layout),
-        own => clock.advance(own, layout),
-    };
+    let (time, resolution, time_source) =
+        message_lines::advance_clock(record, text, format, clock, own, layout);
     let (canonical, fields) = (&record.canonical, record.get_fields());
     visit(&Event {
         frame: location.frame.range.clone(),

@@ -281,6 +281,7 @@ pub fn is_word_byte(byte: u8) -> bool {
 }
 
 /// The value of `digits`, or `None` if it is empty, has another byte or overflows.
+#[inline(always)]
 pub fn parse_decimal(digits: &[u8]) -> Option<u64> {
     if digits.is_empty() {
         return None;

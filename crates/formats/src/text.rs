@@ -12,7 +12,7 @@ pub mod header;
 pub mod ids;
 mod inner_objects;
 pub mod inner_record;
-mod inner_time;
+pub mod inner_time;
 pub mod layout;
 pub mod pairs;
 pub mod syslog;

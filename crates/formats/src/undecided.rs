@@ -113,6 +113,10 @@ impl<'a> Event<'a> {
 }
 
 impl<'a> Record<'a> {
+    pub fn may_be_continuation(&self) -> bool {
+        (self.alternatives.iter()).any(|other| other.reading == Reading::Continuation)
+    }
+
     /// Call it once for each other reading. A marked record gets no skeleton. If the same text with other digits would
     /// be marked and this one is not, set [`Record::depends_on_digits`].
     #[cold]

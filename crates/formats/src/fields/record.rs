@@ -90,7 +90,7 @@ pub struct Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(arena: &'a Bump, names: &'a mut NameTable) -> Record<'a> {
         Record {
             arena,

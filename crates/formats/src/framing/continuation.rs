@@ -35,6 +35,7 @@ use crate::time::suffix::SuffixRules;
 use crate::time::timestamp::{MICROS_PER_SECOND, Timestamp};
 use crate::{Format, Level, Micros};
 use bumpalo::Bump;
+use regex::bytes::Regex;
 use std::cell::LazyCell;
 use std::sync::{Arc, LazyLock};
 
@@ -147,6 +148,8 @@ pub struct MultilineState {
     /// The first line ends in a colon, and no line has followed yet. `has_list` stays set until a stack frame.
     announces_body: bool,
     has_list: bool,
+    /// The previous line ends the first line with a colon, or is an unindented line of the message that names no exception.
+    is_in_body: bool,
     /// The previous line is a record without a level. It is a logged body only if a stack trace follows.
     awaits_stack_trace: bool,
     level: Option<Level>,
@@ -203,6 +206,7 @@ impl Classifier {
         self.arena.reset();
         Trial {
             syntax: &self.format.syntax,
+            event_start: self.format.event_start.as_ref(),
             file: &self.format.context.layout,
             names: &mut self.names,
             arena: &self.arena,
@@ -396,6 +400,7 @@ fn measure_indent(line: &[u8]) -> usize {
 
 struct Trial<'a> {
     syntax: &'a Syntax,
+    event_start: Option<&'a Regex>,
     file: &'a FileLayout,
     names: &'a mut NameTable,
     arena: &'a Bump,
@@ -471,6 +476,7 @@ impl<'a> Trial<'a> {
                         is_time_leading: false,
                     }
                 }
+                header if self.file.loggers.is_message_time(spaced_head, header) => HeadKind::Other,
                 header @ Header { time: Some(_), .. } => {
                     time_start = header.time.as_ref().map(|(_, range)| range.start);
                     header_time = time_prefix::find_header_time(spaced_head, header);
@@ -504,6 +510,7 @@ impl<'a> Trial<'a> {
             is_pattern_match,
             announces_body,
             has_list: announces_body,
+            is_in_body: announces_body,
             awaits_stack_trace: false,
             level,
             awaits_first_frame: false,
@@ -570,6 +577,9 @@ impl<'a> Trial<'a> {
 
     /// No form identifies the lines of a message or the name of an exception, so the stack frame after them does.
     fn classify_line(&mut self, state: &mut MultilineState, line: &[u8]) -> Membership {
+        if let Some(regex) = self.event_start {
+            return (!regex.is_match(line)).into();
+        }
         // A traceback from the outermost frame is a crash, and no part of an earlier record that reports no failure.
         if std::mem::take(&mut state.awaits_first_frame) {
             if stack_trace::is_outermost_frame(line) {
@@ -617,6 +627,8 @@ impl<'a> Trial<'a> {
         }
         if state.kind != HeadKind::Other {
             let is_member = self.continues_event(state, line);
+            state.is_in_body =
+                is_member && measure_indent(line) == 0 && !stack_trace::has_exception_name(line);
             state.awaits_detail = !is_member && self.repeats_error_level(state, line);
             return if state.awaits_detail {
                 Membership::Tentative
@@ -892,15 +904,34 @@ impl<'a> Trial<'a> {
         }
         let line = replace_unicode_spaces(line, self.arena).unwrap_or(line);
         let header = Header::parse(line, self.file.header_rules);
+        let prefixes = &self.file.time_prefixes;
+        let may_follow = |prefixed: &PrefixedLine<'_>| {
+            matches!(self.syntax, Syntax::Auto | Syntax::Text)
+                && (state.header_time)
+                    .is_some_and(|time| prefixed.may_follow(time, state.is_in_body))
+        };
+        let may_be_record = |value: &PrefixedLine<'_>| {
+            prefixes.are_unusual
+                && header.level.is_none()
+                && may_follow(value)
+                && !stack_trace::has_exception_name(line)
+                && !stack_trace::is_trace_line(line)
+        };
         match PrefixedLine::new(line, &header).filter(|_| !header.is_time_trailing) {
-            Some(prefixed) if prefixed.is_value() && !state.has_value_time => false,
+            Some(prefixed) if prefixed.is_value() && !state.has_value_time => {
+                may_be_record(&prefixed) || prefixed.has_logger_header(prefixes)
+            }
             Some(prefixed) if state.header_time.is_some() || state.is_pattern_match => {
-                state
-                    .header_time
-                    .is_some_and(|time| !prefixed.is_before(time))
-                    && matches!(self.syntax, Syntax::Auto | Syntax::Text)
-                    || prefixed.has_logger_header(&self.file.time_prefixes)
+                may_follow(&prefixed)
+                    || prefixed.has_logger_header(prefixes)
                     || time_prefix::has_known_layout(line, self.file, self.names, self.arena)
+            }
+            None if header.time.is_none()
+                && !state.is_in_body
+                && PrefixedLine::find_value(line, self.file.header_rules)
+                    .is_some_and(|value| may_be_record(&value)) =>
+            {
+                true
             }
             _ => is_event_header(line, &header, needs_leading_time),
         }

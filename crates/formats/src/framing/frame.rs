@@ -72,6 +72,7 @@ impl<'a> Framer<'a> {
                             columns.is_header_boundary(previous, line.bytes)
                         })
                         && (multiline.is_some()
+                            || classifier.format.event_start.is_some()
                             || !is_obvious_boundary(
                                 &classifier.format.context.layout,
                                 head.bytes,

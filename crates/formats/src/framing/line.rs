@@ -81,6 +81,7 @@ impl<'a> Line<'a> {
         self.get_end() + usize::from(self.ending == Ending::Newline)
     }
 
+    #[inline(always)]
     pub fn is_blank(&self) -> bool {
         self.bytes
             .iter()

@@ -7,8 +7,11 @@ use crate::fields::name_table::NameTable;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::Record;
 use crate::scan::{is_word_byte, skip_while};
-use crate::text::header::Header;
-use crate::time::timestamp::{Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone};
+use crate::text::header::{Header, HeaderRules};
+use crate::text::inner_time::find_first_timestamp;
+use crate::time::timestamp::{
+    Date, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp, Zone, count_days,
+};
 use crate::{LineFormat, Micros, Role, text};
 use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
@@ -18,19 +21,22 @@ use xxhash_rust::xxh3::xxh3_64;
 /// How much earlier than the previous event a record of the same process may be.
 const MAX_REORDERING: Micros = MICROS_PER_SECOND;
 
+/// The largest difference between two zones.
+pub const MAX_ZONE_LAG: Micros = 26 * 3600 * MICROS_PER_SECOND;
+
 /// What the first lines of a file show about prefixes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimePrefixes {
     /// The [`PrefixedLine::hash_prefix`] of each logger.
     logger_hashes: BTreeSet<u32>,
     /// The file's main logger writes no prefix.
-    are_unusual: bool,
+    pub are_unusual: bool,
 }
 
 /// A line with a prefix.
 pub struct PrefixedLine<'a> {
     prefix: &'a [u8],
-    timestamp: Timestamp,
+    pub timestamp: Timestamp,
     /// The text after the timestamp.
     rest: &'a [u8],
 }
@@ -43,13 +49,21 @@ pub fn find_header_time(line: &[u8], header: &Header<'_>) -> Option<Timestamp> {
 }
 
 /// The time from `earlier` to `later`, which different loggers may have written. `None` if their dates are not comparable.
-fn measure_lead(later: Timestamp, earlier: Timestamp) -> Option<Micros> {
+pub fn measure_lead(later: Timestamp, earlier: Timestamp) -> Option<Micros> {
     let day_count = match (later.date, earlier.date) {
         (Date::Days(days), Date::Days(earlier_days)) => days - earlier_days,
         (Date::Absent, _) | (_, Date::Absent) => 0,
         (date, earlier_date) if date == earlier_date => 0,
         (Date::Ambiguous(readings), Date::Days(earlier_days)) => {
             i32::from(readings.into_iter().max()?) - earlier_days
+        }
+        (Date::WithoutYear { month, day }, Date::Days(earlier_days)) => {
+            let year = 1970 + earlier_days.unsigned_abs() / 365;
+            let candidates =
+                (year - 2..=year + 1).filter_map(|year| count_days(year, month.into(), day.into()));
+            candidates
+                .map(|days| days - earlier_days)
+                .min_by_key(|count| count.abs())?
         }
         _ => return None,
     };
@@ -59,6 +73,14 @@ fn measure_lead(later: Timestamp, earlier: Timestamp) -> Option<Micros> {
     };
     let lead = Micros::from(day_count) * MICROS_PER_DAY + later.time_of_day - earlier.time_of_day;
     Some(lead - Micros::from(zone_lead) * MICROS_PER_SECOND)
+}
+
+/// Whether a record in another zone is `lag` before the previous record if it is written up to a minute after that.
+pub fn is_zone_lag(lag: Micros) -> bool {
+    const ZONE_STEP: Micros = 1800 * MICROS_PER_SECOND;
+    const MAX_PAUSE: Micros = 60 * MICROS_PER_SECOND;
+    (ZONE_STEP - MAX_PAUSE..=MAX_ZONE_LAG).contains(&lag)
+        && (lag + MAX_PAUSE) % ZONE_STEP <= MAX_PAUSE + MAX_REORDERING
 }
 
 /// Whether all instants that `later` stands for follow those of `earlier`.
@@ -80,6 +102,18 @@ impl<'a> PrefixedLine<'a> {
         })
     }
 
+    /// `None` unless the first timestamp of `line`, which may follow any number of words, [is a value](Self::is_value).
+    pub fn find_value(line: &'a [u8], rules: HeaderRules) -> Option<PrefixedLine<'a>> {
+        let (timestamp, range) = find_first_timestamp(line, 0, rules.suffixes)?;
+        let (prefix, rest) = (&line[..range.start], &line[range.end..]);
+        Some(PrefixedLine {
+            prefix,
+            timestamp,
+            rest,
+        })
+        .filter(PrefixedLine::is_value)
+    }
+
     /// Whether the timestamp is a value: quotes enclose it, or no message follows it.
     pub fn is_value(&self) -> bool {
         let is_quoted = matches!(self.prefix.last(), Some(b'\'' | b'"'))
@@ -87,9 +121,17 @@ impl<'a> PrefixedLine<'a> {
         is_quoted || !self.rest.iter().any(|&byte| is_word_byte(byte))
     }
 
-    /// Whether the timestamp is too early for a record that follows one of `event_time`.
-    pub fn is_before(&self, event_time: Timestamp) -> bool {
-        measure_lead(self.timestamp, event_time).is_some_and(|lead| lead < -MAX_REORDERING)
+    /// Whether the line may be a record that follows one of `event_time`. `is_in_body` tells that it directly follows
+    /// a colon or another line of a list or a dump.
+    pub fn may_follow(&self, event_time: Timestamp, is_in_body: bool) -> bool {
+        if self.is_value() && (is_in_body || self.prefix.first() == Some(&b' ')) {
+            return false;
+        }
+        let lag = -measure_lead(self.timestamp, event_time).unwrap_or(0);
+        let may_have_other_zone = [self.timestamp.zone, event_time.zone].contains(&Zone::Absent);
+        let is_row = is_in_body || !self.prefix.iter().any(u8::is_ascii_alphabetic);
+        lag <= MAX_REORDERING
+            || may_have_other_zone && (is_zone_lag(lag) || !is_row && lag <= MAX_ZONE_LAG)
     }
 
     /// Whether the file's first lines, or a source location such as `pool.go:368:`, show that a logger wrote the prefix.
@@ -135,6 +177,10 @@ pub fn has_known_layout(
 }
 
 impl TimePrefixes {
+    pub fn has_loggers(&self) -> bool {
+        !self.logger_hashes.is_empty()
+    }
+
     /// A prefix is a logger's if a line with it precedes all other records, or if its time lies after that of the
     /// previous record and not after that of the next. A message does not mention such a time.
     pub fn detect(headers: &[(&[u8], Header<'_>)]) -> TimePrefixes {
@@ -142,13 +188,17 @@ impl TimePrefixes {
         let (mut previous_time, mut header_count) = (None, 0);
         // The hashes and times of the lines that are later than the previous record.
         let mut later_lines: Vec<(u32, Timestamp)> = Vec::new();
+        // A value is a record only outside a body: after a record that announces none.
+        let mut follows_record = false;
         for (line, header) in headers {
+            let may_be_record = std::mem::take(&mut follows_record);
             if let Some(time) = find_header_time(line, header) {
                 let is_in_order = |(_, line_time): &(u32, Timestamp)| !is_after(*line_time, time);
                 logger_hashes.extend(later_lines.drain(..).filter(is_in_order).map(|line| line.0));
                 (previous_time, header_count) = (Some(time), header_count + 1);
+                follows_record = !line.trim_ascii_end().ends_with(b":");
             } else if let Some(line) =
-                PrefixedLine::new(line, header).filter(|line| !line.is_value())
+                PrefixedLine::new(line, header).filter(|line| may_be_record || !line.is_value())
             {
                 let hash = line.hash_prefix();
                 hashes.push(hash);
@@ -189,7 +239,7 @@ pub fn may_be_continuation(record: &mut Record<'_>, file: &FileLayout, line: &[u
         return false;
     }
     let header = Header::parse(line, file.header_rules);
-    let prefixed = PrefixedLine::new(line, &header).filter(|line| !line.is_value());
+    let prefixed = PrefixedLine::new(line, &header);
     // A hex ID in the prefix has other forms.
     record.depends_on_digits |= prefixed.is_some();
     prefixed.is_some_and(|line| !line.has_logger_header(&file.time_prefixes))

@@ -68,12 +68,10 @@ pub fn hash_text(text: &[u8]) -> u64 {
             chunk.saturating_sub(u8x32::splat(b'f')) - u8x32::splat(b'0').saturating_sub(chunk);
         sums * u16x16::splat(0x9e35) + cast::<_, u16x16>(distances)
     };
+    let sums = text.as_chunks().0.iter().fold(u16x16::ZERO, add_chunk);
     let sums = text
-        .as_chunks()
-        .0
-        .iter()
-        .chain(text.last_chunk())
-        .fold(u16x16::ZERO, add_chunk);
+        .last_chunk()
+        .map_or(sums, |chunk| add_chunk(sums, chunk));
     let [first, second, third, fourth]: [u64; 4] = cast(sums);
     let low = first ^ third.rotate_left(23) ^ 0xff51_afd7_ed55_8ccd;
     let high = second ^ fourth.rotate_left(41) ^ text.len() as u64 ^ 0xc4ce_b9fe_1a85_ec53;

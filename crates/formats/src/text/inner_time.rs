@@ -17,6 +17,23 @@ pub fn find_inner_time(
     start: usize,
     rules: SuffixRules,
 ) -> Option<(Timestamp, Range<usize>)> {
+    let (timestamp, range) = find_first_timestamp(line, start, rules)?;
+    let before = &line[..range.start];
+    let is_value = before
+        .rsplit(|byte| b" \t|".contains(byte))
+        .next()
+        .is_some_and(|column| column.contains(&b'='));
+    (!is_value && !matches!(before, [.., b'"' | b'\'' | b'/' | b'_']) && !ends_with_mention(before))
+        .then_some((timestamp, range))
+}
+
+/// The first timestamp with a date at or after `start`.
+#[inline]
+pub fn find_first_timestamp(
+    line: &[u8],
+    start: usize,
+    rules: SuffixRules,
+) -> Option<(Timestamp, Range<usize>)> {
     let searched = &line[..line.len().min(MAX_SEARCHED_BYTES)];
     let is_time_of_day = |&colon: &usize| {
         colon > start
@@ -42,7 +59,7 @@ pub fn find_inner_time(
     let starts_word = |&index: &usize| {
         is_word_byte(line[index]) && (index == start || !is_word_byte(line[index - 1]))
     };
-    let (timestamp, range) = (colon.saturating_sub(MAX_DATE_BYTES).max(start)..colon)
+    (colon.saturating_sub(MAX_DATE_BYTES).max(start)..colon)
         .filter(starts_word)
         .find_map(|index| {
             let (timestamp, length) = Timestamp::parse_prefix(&line[index..], rules)?;
@@ -51,14 +68,7 @@ pub fn find_inner_time(
                 .is_some_and(|&byte| is_word_byte(byte));
             (timestamp.date != Date::Absent && index + length > colon && is_whole)
                 .then_some((timestamp, index..index + length))
-        })?;
-    let before = &line[..range.start];
-    let is_value = before
-        .rsplit(|byte| b" \t|".contains(byte))
-        .next()
-        .is_some_and(|column| column.contains(&b'='));
-    (!is_value && !matches!(before, [.., b'"' | b'\'' | b'/' | b'_']) && !ends_with_mention(before))
-        .then_some((timestamp, range))
+        })
 }
 
 /// Whether the last word of `text` is one after which a sentence mentions a timestamp.

@@ -1,5 +1,6 @@
 //! Turns written timestamps into UTC, supplying the year, date or zone that they leave out.
 
+use crate::framing::message_lines::MessageEnd;
 use crate::structured::delimited::Columns;
 use crate::tables::times::ABBREVIATIONS;
 use crate::time::layout::TimeLayout;
@@ -35,6 +36,7 @@ pub struct ReadState {
     year_start: Option<YearStart>,
     /// The first timestamp is in the second pass of an hour that daylight saving repeats.
     pub starts_in_second_pass: bool,
+    pub(crate) message_end: MessageEnd,
     /// Those of the last header, unless they are the file's initial ones.
     pub(crate) columns: Option<Arc<Columns>>,
 }
@@ -140,7 +142,7 @@ pub enum DateOrder {
 pub struct Clock {
     zone: TimeZone,
     date_order: Option<DateOrder>,
-    modified: Micros,
+    pub(crate) modified: Micros,
     /// The date in the file's name, in days since the epoch.
     file_date: Option<i32>,
     /// Direct-mapped: dates without a year, and their days since the epoch.
@@ -190,7 +192,7 @@ impl Clock {
     }
 
     /// The time of `timestamp`, which is not the next event's own.
-    pub(super) fn peek_time(&mut self, timestamp: Timestamp) -> Option<Micros> {
+    pub(crate) fn peek_time(&mut self, timestamp: Timestamp) -> Option<Micros> {
         let pass = self.pass;
         let time = self.convert_to_utc(timestamp);
         self.pass = pass;
@@ -205,7 +207,7 @@ impl Clock {
     }
 
     /// Ends the review of an event. Returns its other reading, if it may be in either pass of a repeated hour.
-    pub(super) fn finish_review(&mut self) -> Option<Micros> {
+    pub(crate) fn finish_review(&mut self) -> Option<Micros> {
         let (first_pass, other_time) = std::mem::take(&mut self.pass);
         self.state.first_pass = first_pass;
         self.review_distance = match first_pass {

@@ -31,7 +31,8 @@ impl TimeLayout {
         ((is_iso || is_number()) && !is_whole_second_header).then(|| {
             let offset = value.as_ptr().addr().wrapping_sub(text.as_ptr().addr());
             let previous_byte = text.get(offset.wrapping_sub(1));
-            let [is_quoted, is_bracketed] = [b'"', b'['].map(|byte| previous_byte == Some(&byte));
+            let is_quoted = previous_byte == Some(&b'"');
+            let is_bracketed = previous_byte == Some(&b'[');
             let message = fields.iter().find(|field| field.role == Role::Message);
             let level = fields.iter().find(|field| field.role == Role::Level);
             let is_level_lowercase = level.is_some_and(|field| {

@@ -78,6 +78,10 @@ impl TimeSample {
         }
     }
 
+    pub fn has_records(&self) -> bool {
+        self.record_count > 0
+    }
+
     fn add_zone(&mut self, timestamp: Timestamp) {
         self.evidence.has_zone_kinds[usize::from(timestamp.zone == Zone::Absent)] = true;
     }
@@ -176,7 +180,7 @@ fn list_other_times(fields: &[Field<'_>], names: &mut NameTable, is_text: bool) 
 }
 
 /// Like [`Clock::advance`] for `timestamp` of `record`, which `clock` has converted to `time`. It reviews that first, and
-/// marks `record` if it has another reading.
+/// marks `record` if it has another reading. Without `may_be_mention`, a logger is known to have written `timestamp`.
 #[cold]
 #[inline(never)]
 pub fn review_time(
@@ -185,6 +189,7 @@ pub fn review_time(
     clock: &mut Clock,
     (timestamp, time): (Timestamp, Micros),
     layout: Option<TimeLayout>,
+    may_be_mention: bool,
 ) -> (Micros, Resolution, TimeSource) {
     let fields: &[Field<'_>] = match record.fields.is_empty() {
         // The time of an access log has its column, and a container runtime's is that of the write.
@@ -199,7 +204,8 @@ pub fn review_time(
         Some(index) if fields[index].name.is_empty() => {
             let step = previous.map_or(0, |previous| time - previous);
             let has_level = record.canonical.level.is_some();
-            if clock.evidence.has_leading_times
+            if may_be_mention
+                && clock.evidence.has_leading_times
                 && record.format == LineFormat::Text
                 && is_mention(text, fields[index].value, step, has_level)
             {

@@ -37,6 +37,8 @@ pub struct OwnedEvent {
     pub columns: Option<Arc<Columns>>,
     /// The setting that decides each other reading as a continuation or of the service.
     pub doubts: Vec<Option<&'static str>>,
+    /// It may be a continuation because of the previous event. Like the time, this depends on the [`ReadState`].
+    pub has_sequence_doubt: bool,
 }
 
 pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
@@ -69,7 +71,10 @@ pub fn copy_event(event: &Event, offset: usize) -> OwnedEvent {
         doubts: (event.alternatives.iter())
             .filter(|other| matches!(other.reading, Reading::Continuation | Reading::Service(_)))
             .map(|other| other.setting)
+            .filter(|&setting| setting != Some("event_start"))
             .collect(),
+        has_sequence_doubt: (event.alternatives.iter())
+            .any(|other| other.setting == Some("event_start")),
     }
 }
 
@@ -141,6 +146,7 @@ pub fn check_invariants(
                 time,
                 time_source,
                 resolution,
+                has_sequence_doubt,
                 ..
             } = *event;
             assert_eq!(
@@ -149,6 +155,7 @@ pub fn check_invariants(
                     time,
                     time_source,
                     resolution,
+                    has_sequence_doubt,
                     ..alone
                 }
             );

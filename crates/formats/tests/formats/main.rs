@@ -12,6 +12,7 @@ mod invariants;
 mod layouts;
 mod level_numbers;
 mod limits;
+mod message_lines;
 mod name_choices;
 mod precedence;
 mod properties;

@@ -17,6 +17,7 @@ struct SourceKeys {
     path_pattern: Option<String>,
     format: Option<String>,
     pattern: Option<String>,
+    event_start: Option<String>,
     #[serde(default)]
     extract: Vec<String>,
     #[serde(default)]
@@ -54,6 +55,7 @@ impl TryFrom<SourceKeys> for SourceTable {
             path_pattern,
             format,
             pattern,
+            event_start,
             extract,
             fields,
             timezone,
@@ -92,6 +94,7 @@ impl TryFrom<SourceKeys> for SourceTable {
         let format = FormatConfig {
             format,
             pattern,
+            event_start,
             extract,
             fields,
             timezone,

@@ -50,6 +50,7 @@ struct SourceConfig {
     fields: BTreeMap<String, String>,
     timezone: Option<String>,
     date_order: Option<String>,
+    event_start: Option<String>,
 }
 
 #[derive(Clone)]
@@ -86,6 +87,7 @@ pub fn find_streams(node: &str, directory: &Path) -> Result<Vec<Stream>> {
             fields: source.fields.clone(),
             timezone: source.timezone.clone(),
             date_order: source.date_order.clone(),
+            event_start: source.event_start.clone(),
         })?;
         if source.service.is_some() {
             format = format.with_configured_service();
