@@ -72,4 +72,5 @@ pub use skeleton::{Skeleton, Variability};
 pub use structured::delimited::Columns;
 pub use time::clock::{MAX_DAYS_BACK, ReadState, YearStart};
 pub use time::resolution::{Resolution, TimeBounds};
+pub use time::suffix::find_abbreviation_offset;
 pub use undecided::{Alternative, Aspects, Reading};

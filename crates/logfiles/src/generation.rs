@@ -110,6 +110,11 @@ impl Generation {
         self.fingerprint.stamp.changed.div_euclid(1000)
     }
 
+    /// When the file was created, in microseconds since the Unix epoch, if its file system records that.
+    pub fn get_birth_time(&self) -> Option<i64> {
+        (self.fingerprint.stamp.born).map(|time| time.div_euclid(1000))
+    }
+
     /// Whether the file is on a network or FUSE mount.
     pub fn is_remote(&self) -> bool {
         self.remote_mount.is_some()

@@ -22,8 +22,17 @@ pub enum FirstPass {
     Decided,
     /// The event is in a burst that began at this time after a pause of about an hour, as those of an hourly job do.
     HourlyBurst(Micros),
-    /// The event may be in the second pass. A return to this time ends the doubt.
-    Undecided(Micros),
+    /// The event may be in the second pass.
+    Undecided(Doubt),
+}
+
+/// Why an event may be in the second pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It follows a step back or a pause. A return to this time ends the doubt.
+    Step(Micros),
+    /// It closely follows the start of a [`FirstPass::HourlyBurst`] at this time, so it may be of a short job's next run.
+    ShortRun(Micros),
 }
 
 /// The times of a timestamp in both passes, and what precedes it.
@@ -40,6 +49,10 @@ impl Readings {
     /// `None` for the second pass. `previous` is of the previous event.
     pub fn choose_first(&self, previous: FirstPass) -> Option<FirstPass> {
         let (shift, step_back) = (self.second - self.first, self.previous_time - self.first);
+        let previous = match previous {
+            FirstPass::Undecided(Doubt::ShortRun(start)) => FirstPass::HourlyBurst(start),
+            previous => previous,
+        };
         let is_second = match previous {
             _ if step_back >= 2 * shift => return Some(FirstPass::Decided),
             _ if step_back < MAX_THREAD_DELAY => false,
@@ -52,17 +65,23 @@ impl Readings {
         };
         let pause_excess = -step_back - shift;
         let first_pass = match previous {
-            _ if step_back >= MAX_LINE_DELAY => FirstPass::Undecided(self.previous_time),
+            _ if step_back >= MAX_LINE_DELAY => {
+                FirstPass::Undecided(Doubt::Step(self.previous_time))
+            }
             // A log with such pauses may have no line in the first pass.
-            _ if pause_excess > MAX_LINE_DELAY => FirstPass::Undecided(Micros::MAX),
+            _ if pause_excess > MAX_LINE_DELAY => FirstPass::Undecided(Doubt::Step(Micros::MAX)),
             _ if pause_excess >= -MAX_LINE_DELAY => FirstPass::HourlyBurst(self.first),
             FirstPass::HourlyBurst(_) if step_back >= MAX_THREAD_DELAY => {
-                FirstPass::Undecided(Micros::MAX)
+                FirstPass::Undecided(Doubt::Step(Micros::MAX))
             }
-            FirstPass::Undecided(time)
+            FirstPass::Undecided(Doubt::Step(time))
                 if time.abs_diff(self.first) <= MAX_RETURN_DISTANCE as u64 =>
             {
                 FirstPass::Decided
+            }
+            // The second run of a job that is shorter than `MAX_THREAD_DELAY` has no step back that shows it.
+            FirstPass::HourlyBurst(start) if self.first - start < 2 * MAX_THREAD_DELAY => {
+                FirstPass::Undecided(Doubt::ShortRun(start))
             }
             _ => previous,
         };

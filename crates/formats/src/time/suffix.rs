@@ -11,6 +11,14 @@ use crate::time::timestamp::{Date, Zone};
 use jiff::tz::{Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 
+/// The offset from UTC in seconds of `name`, one of the abbreviations that are more often a word.
+pub fn find_abbreviation_offset(name: &str) -> Option<i32> {
+    let (_, minutes) = AMBIGUOUS_ABBREVIATIONS
+        .iter()
+        .find(|entry| entry.0 == name)?;
+    Some(minutes * 60)
+}
+
 /// What the first lines of a file show about one kind of suffix.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Evidence {

@@ -106,10 +106,14 @@ fn format_rails_log(next_second: i64) -> String {
 }
 
 fn count_matches(cluster: &LocalCluster, pattern: &str) -> (u64, u64) {
+    get_counts(&find_matches(cluster, pattern))
+}
+
+fn find_matches(cluster: &LocalCluster, pattern: &str) -> Summary {
     let query = Query::traces(pattern, ALL_TIME).with_clock_skew(SECOND / 2);
     let answer = cluster.client.run_query(&query).unwrap();
     assert_eq!(answer.traces.len() as u64, answer.summary.count.total);
-    get_counts(&answer.summary)
+    answer.summary
 }
 
 #[test]
@@ -250,7 +254,7 @@ fn absence_is_not_certain_in_the_time_of_a_deleted_log() {
 
 /// Counts `{started} and not {charged}` for one charged and one uncharged trace. `change` gets the log and the node
 /// directory of `payment` while its agent is down.
-fn count_uncharged_after_outage(change: impl FnOnce(&Path, &Path)) -> (u64, u64) {
+fn find_uncharged_after_outage(change: impl FnOnce(&Path, &Path)) -> Summary {
     let _machine = share_machine();
     let mut logs = ScriptedLogs::new(&["payment", "shop"]).unwrap();
     logs.add_event("shop", FLEET_START, 0, "started");
@@ -271,7 +275,11 @@ fn count_uncharged_after_outage(change: impl FnOnce(&Path, &Path)) -> (u64, u64)
     change(&logs.get_log_path("payment"), &directory);
     cluster.restart_agent("payment").unwrap();
     cluster.wait_until_complete().unwrap();
-    count_matches(&cluster, pattern)
+    find_matches(&cluster, pattern)
+}
+
+fn count_uncharged_after_outage(change: impl FnOnce(&Path, &Path)) -> (u64, u64) {
+    get_counts(&find_uncharged_after_outage(change))
 }
 
 #[test]
@@ -282,11 +290,12 @@ fn absence_is_not_certain_after_a_deletion_while_the_agent_is_down() {
 
 #[test]
 fn absence_is_not_certain_after_a_log_has_lost_its_end() {
-    let counts = count_uncharged_after_outage(|log, _| {
+    let summary = find_uncharged_after_outage(|log, _| {
         let text = fs::read_to_string(log).unwrap();
         fs::write(log, text.split_inclusive('\n').next().unwrap()).unwrap();
     });
-    assert_eq!(counts, (2, 0));
+    assert_eq!(summary.status, Status::Partial);
+    assert_eq!((summary.count.total, summary.count.certain), (2, 0));
 }
 
 #[test]

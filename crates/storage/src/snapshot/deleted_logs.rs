@@ -339,6 +339,13 @@ fn subtract_new_files(
                     since: time + 1,
                     ..window
                 }),
+                // The unindexed events may have any time up to the last write, also that of the last remaining one.
+                Some(time) if time < listed.content_until && listed.has_unknown_end() => {
+                    Some(Window {
+                        since: time.min(window.until - 1),
+                        ..window
+                    })
+                }
                 // An edit has kept the last known event.
                 Some(time) if time <= listed.content_until => None,
                 // The file has grown again, which hides where it was cut.

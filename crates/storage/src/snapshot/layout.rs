@@ -80,7 +80,14 @@ impl Layout {
                     assume_dates(&mut content, &mut head, &segments, &shared.scan_cache, work);
                     parts = split_content(&content, &segments, work);
                 } else if head.is_year_assumed {
-                    assume_years(&mut content, &mut head, &segments, &shared.scan_cache, work);
+                    assume_years(
+                        &mut content,
+                        &mut head,
+                        stream,
+                        &segments,
+                        &shared.scan_cache,
+                        work,
+                    );
                     if content.year_start.is_some() {
                         parts = split_content(&content, &segments, work);
                     }

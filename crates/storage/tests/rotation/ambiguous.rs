@@ -10,15 +10,15 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
 /// When Berlin's clocks go back from 03:00 to 02:00.
-const TRANSITION: Micros = 1_792_890_000 * SECOND;
+pub const TRANSITION: Micros = 1_792_890_000 * SECOND;
 
-fn format_time(time: Micros, zone: &str, form: &str) -> String {
+pub fn format_time(time: Micros, zone: &str, form: &str) -> String {
     let zone = TimeZone::get(zone).unwrap_or_else(|_| TimeZone::system());
     let time = Timestamp::from_microsecond(time).unwrap();
     time.to_zoned_datetime(zone).strftime(form).to_string()
 }
 
-fn write_log(node: &Node, name: &str, text: &str, modified: Micros) {
+pub fn write_log(node: &Node, name: &str, text: &str, modified: Micros) {
     let bytes = match name.ends_with(".gz") {
         true => compress_gzip(text.as_bytes()),
         false => text.into(),
@@ -27,13 +27,13 @@ fn write_log(node: &Node, name: &str, text: &str, modified: Micros) {
     set_modified(&node.get_log_path(name), modified);
 }
 
-fn surround(time: Micros) -> Window {
+pub fn surround(time: Micros) -> Window {
     Window::at(time).widen(5 * MINUTE, 5 * MINUTE)
 }
 
 /// The count of `filter`, or the detail of its gap. Both are the same from a scan, from the index and after a restart.
 #[track_caller]
-fn count_matches(node: &mut Node, filter: &str, window: Window) -> Result<u64, String> {
+pub fn count_matches(node: &mut Node, filter: &str, window: Window) -> Result<u64, String> {
     let results = [(); 3].map(|()| {
         let snapshot = node.open_snapshot();
         let (count, _) = search_lines(&*snapshot, filter, window);
@@ -55,7 +55,7 @@ fn count_matches(node: &mut Node, filter: &str, window: Window) -> Result<u64, S
 }
 
 #[track_caller]
-fn check_gap(node: &mut Node, filter: &str, window: Window, setting: &str) {
+pub fn check_gap(node: &mut Node, filter: &str, window: Window, setting: &str) {
     let detail = count_matches(node, filter, window).expect_err("the result has no gap");
     assert!(detail.contains(setting), "{detail}");
 }
@@ -161,7 +161,7 @@ fn a_date_in_a_name_that_may_be_the_rotations_is_a_gap_on_both_days() {
 }
 
 /// The file `name` has the lines `serial 0`, `serial 1` and so on at `times`.
-fn create_yearless_node(name: &str, form: &str, times: &[Micros]) -> Node {
+pub fn create_yearless_node(name: &str, form: &str, times: &[Micros]) -> Node {
     let node = Node::new(true);
     let format_line =
         |(time, index)| format!("{} serial {index}\n", format_time(time, "UTC", form));
@@ -170,7 +170,7 @@ fn create_yearless_node(name: &str, form: &str, times: &[Micros]) -> Node {
     node
 }
 
-const YEARLESS_FORMS: [&str; 3] = [
+pub const YEARLESS_FORMS: [&str; 3] = [
     "%b %e %T web1 cron[9]:",
     "I%m%d %T.000000 7 a.go:1]",
     "%m-%d %T.000 7 7 I job:",

@@ -1,6 +1,7 @@
 //! A store's answers while its log files grow, rotate and are compressed, with and without an index.
 
 mod ambiguous;
+mod cuts;
 mod damage;
 mod duplicates;
 mod framing;
@@ -9,6 +10,7 @@ mod model_log;
 mod order;
 mod support;
 mod time_bounds;
+mod time_evidence;
 mod times;
 mod undated;
 mod zones;

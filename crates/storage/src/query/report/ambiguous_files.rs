@@ -5,7 +5,7 @@ use crate::query::select::selection::{Batch, Projection, Selection, Sink};
 use crate::snapshot::log_file::LogFile;
 use crate::snapshot::stream::ambiguous_times::AmbiguousTimes;
 use crate::snapshot::stream::split_line::PossibleSplit;
-use crate::snapshot::stream::zone_check::check_zone;
+use crate::snapshot::stream::zone_check::find_ambiguous_zone;
 use insitu_index::events::Locator;
 use insitu_logfiles::ReadError;
 use insitu_query::filter::{Filter, Target};
@@ -13,7 +13,7 @@ use insitu_query::time::Window;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-const SPLIT_DETAIL: &str = "it ends without a newline, and its last line matches only if the next file starts with the rest of it; \
+const SPLIT_DETAIL: &str = "it ends without a newline, and the matches depend on whether the next file starts with the rest of its last line; \
      no setting decides that, so log timestamps or end each line";
 
 /// Ends a selection at the first match among the events in doubt of one generation.
@@ -42,9 +42,8 @@ impl NodeSnapshot {
     /// Call it after `selection` has run.
     pub(super) fn report_ambiguous_files(&self, selection: &Selection<'_>) {
         for files in (self.files).chunk_by(|left, right| left.stream_index == right.stream_index) {
-            let newest = &files[files.len() - 1];
-            let wrong_zone = check_zone(newest, self.time, &self.shared.scan_cache, &self.work);
-            let zone_times = wrong_zone.and_then(|zone| zone.times);
+            let zone_times =
+                find_ambiguous_zone(files, self.time, &self.shared.scan_cache, &self.work);
             for file in files {
                 for times in file.content.ambiguous_times.iter().chain(&zone_times) {
                     self.report_ambiguous_times(file, times, selection);
@@ -101,7 +100,7 @@ impl NodeSnapshot {
     ) {
         let needs_id = selection.ids.is_some();
         if (selection.steps.iter()).any(|&(filter, window)| {
-            window.overlaps(split.window) && split.matches_only_joined(file, filter, needs_id)
+            window.overlaps(split.window) && split.affects_matches(file, filter, needs_id)
         }) {
             self.add_ambiguous_gap(file, split.window, SPLIT_DETAIL);
         }

@@ -87,6 +87,11 @@ pub struct DeletionDetails {
 }
 
 impl ListedLog {
+    /// Whether unindexed content may have events after `window`.
+    pub fn has_unknown_end(&self) -> bool {
+        self.content_until > self.window.until
+    }
+
     /// `known` is from another listing, which may be the later one, or have read the first events that this one could not.
     pub fn keep_known_times(&mut self, known: &ListedLog) {
         self.first_listed_at = known.first_listed_at;

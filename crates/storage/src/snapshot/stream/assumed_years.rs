@@ -12,9 +12,9 @@ use insitu_formats::{MAX_DAYS_BACK, Micros, ReadState, TimeSource, YearStart};
 use insitu_index::SegmentSet;
 use insitu_index::chunk::{Chunk, Head};
 use insitu_index::events::LocatedEvent;
-use insitu_logfiles::ReadError;
+use insitu_logfiles::{Generation, ReadError, Stream};
 use insitu_model::store::Work;
-use insitu_query::time::{DAY, HOUR, Window};
+use insitu_query::time::{DAY, HOUR, MINUTE, Window};
 use jiff::{Timestamp, ToSpan, tz::TimeZone};
 use std::sync::Arc;
 
@@ -35,6 +35,8 @@ const SAMPLE_COUNT: u64 = 64;
 const FIRST_SAMPLE_COUNT: u64 = 3;
 /// A stale clock may jump this many times before it returns.
 const MAX_STALE_RUNS: usize = 8;
+/// How much the start of a periodic job varies, and how far a clock may be set back when it is corrected.
+const MAX_JITTER: Micros = 5 * MINUTE;
 
 const UNDECIDED_DETAIL: &str = "its timestamps have no year, and a jump back in them is either a stale clock or a pause of months, \
      which puts the lines before it in an earlier year; put the date of its first line in its name";
@@ -59,6 +61,7 @@ struct Samples {
 pub fn assume_years(
     content: &mut Content,
     head: &mut Head,
+    stream: &Stream,
     segments: &SegmentSet,
     scan_cache: &ScanCache,
     work: &Arc<Work>,
@@ -96,7 +99,7 @@ pub fn assume_years(
             // A start stays right as the file grows, but a file without one may come to need it.
             let known_start =
                 (indexed_start.flatten()).or(cached.and_then(|check| check.year_start));
-            let check = check_years(content, &samples, known_start);
+            let check = check_years(content, stream, &samples, known_start);
             scan_cache.set_year_check(generation, check);
             check
         }),
@@ -147,7 +150,12 @@ fn sample_years(
 }
 
 /// Chooses the start of `content` from its `samples`, unless that is `known_start`.
-fn check_years(content: &Content, samples: &Samples, known_start: Option<YearStart>) -> YearCheck {
+fn check_years(
+    content: &Content,
+    stream: &Stream,
+    samples: &Samples,
+    known_start: Option<YearStart>,
+) -> YearCheck {
     let (times, modified) = (&samples.times[..], content.generation.modified);
     let mut check = YearCheck {
         modified,
@@ -179,7 +187,15 @@ fn check_years(content: &Content, samples: &Samples, known_start: Option<YearSta
     let earliest = get_time(start_with_pauses);
     if get_time(check.year_start) - earliest > YEAR / 2
         && !is_named(check.year_start)
-        && let Some(index) = find_last_unexplained_jump(times)
+        && let Some(index) = find_last_unexplained_jump(
+            times,
+            !fits_earlier_start(
+                &content.generation,
+                stream,
+                earliest,
+                get_time(check.year_start),
+            ),
+        )
     {
         // The parser gives a line the year nearest to the modification time, or to the previous line.
         let steps = times[..=index].array_windows().scan(
@@ -203,6 +219,26 @@ fn check_years(content: &Content, samples: &Samples, known_start: Option<YearSta
         ));
     }
     check
+}
+
+/// Whether the creation of `generation`, its first listing or the end of its predecessor in `stream` suggests that it
+/// starts at `earliest`, and not at `assumed`.
+fn fits_earlier_start(
+    generation: &Generation,
+    stream: &Stream,
+    earliest: Micros,
+    assumed: Micros,
+) -> bool {
+    let own_times = [
+        generation.get_birth_time(),
+        Some(generation.write_history.get_write_time(0)),
+    ];
+    let previous_end = (stream.generations.iter())
+        .filter(|other| other.id != generation.id && other.modified <= generation.modified)
+        .map(|other| other.modified)
+        .max();
+    (own_times.into_iter().flatten()).any(|time| time.abs_diff(earliest) <= MAX_STEP_BACK as u64)
+        || previous_end.is_some_and(|end| end < assumed - YEAR / 2)
 }
 
 /// The time of the first event, if the modification time alone would put it in another year. `times` is not empty.
@@ -242,7 +278,8 @@ fn measure_sample_distance(times: &[Micros]) -> Micros {
 }
 
 /// The index in `times` of the time before the last jump back after which the clock does not return to where it left.
-fn find_last_unexplained_jump(times: &[Micros]) -> Option<usize> {
+/// Without `accepts_returns`, a return explains no jump.
+fn find_last_unexplained_jump(times: &[Micros], accepts_returns: bool) -> Option<usize> {
     let measure = |from: usize, to: usize| measure_step(times[from], times[to], YEAR / 2);
     let jumps = Vec::from_iter(
         (1..times.len()).filter(|&index| measure(index - 1, index).abs() > MAX_STEP_BACK),
@@ -250,12 +287,22 @@ fn find_last_unexplained_jump(times: &[Micros]) -> Option<usize> {
     // Each of the two jumps also has the time between two samples, unless the samples are all lines.
     let tolerance = DAY
         + 2 * measure_sample_distance(times) * Micros::from(times.len() > SAMPLE_COUNT as usize);
+    let has_same_time_of_day = |from: usize, to: usize| {
+        (times[to] - times[from] + MAX_JITTER).rem_euclid(DAY) <= 2 * MAX_JITTER
+    };
+    // A correct clock does not go back, and a stale one does not keep the time of day of a periodic job.
+    let is_return = |departure: usize, index: usize| {
+        let is_periodic = has_same_time_of_day(departure - 1, departure)
+            && has_same_time_of_day(departure - 1, index);
+        accepts_returns
+            && !is_periodic
+            && (-MAX_JITTER..=tolerance).contains(&measure(departure - 1, index))
+    };
     let has_return = |position: usize| {
         let mut departures = jumps[..=position].iter().rev().take(MAX_STALE_RUNS);
         departures.any(|&departure| {
             let mut returns = jumps[position..].iter().take(MAX_STALE_RUNS);
-            returns
-                .any(|&index| index > departure && measure(departure - 1, index).abs() <= tolerance)
+            returns.any(|&index| index > departure && is_return(departure, index))
         })
     };
     let is_back = |position: usize| measure(jumps[position] - 1, jumps[position]) < 0;

@@ -1,7 +1,7 @@
 //! Gives each frame that a rotation has split to the generation in which it starts.
 
 use super::split_line::{
-    LineRest, PossibleSplit, complete_timestamp, ends_inside_line, find_line_rest,
+    LineRest, PossibleSplit, complete_timestamp, ends_inside_line, find_line_rest, has_cut_evidence,
 };
 use crate::cache::scans::{HEAD_BYTES, ScanCache};
 use crate::content::{Content, Continuation, EventStream};
@@ -18,6 +18,8 @@ use std::sync::Arc;
 
 /// Two files without timestamps that start with this many equal bytes are from two runs.
 const RUN_START_LENGTH: usize = 4;
+/// How much of the start of two files shows what their whole lines look like.
+const SAMPLE_BYTES: usize = 8 << 10;
 
 impl Layout {
     /// Moves the first lines of each file that continue the last frame of its predecessor to that frame.
@@ -107,13 +109,17 @@ fn join_continuation(
         Some(LineRest::Possible) => {
             let older = &owner.content.generation;
             let first_bytes = &bytes[..length.min(RUN_START_LENGTH)];
-            if (owner.content.open_reader(work)).read_prefix(older.start, first_bytes.len())?
-                != first_bytes
-            {
+            let read_head = |content: &Content| {
+                (content.open_reader(work)).read_prefix(content.generation.start, SAMPLE_BYTES)
+            };
+            let older_head = read_head(&owner.content)?;
+            if !older_head.starts_with(first_bytes) {
+                let heads = [&older_head[..], &read_head(&file.content)?];
+                let is_cut = has_cut_evidence(&frame, frame_end, &bytes, heads);
                 let last_write = Window::at(older.write_history.get_write_time(u64::MAX));
                 let window = last_write.unite(Window::at(boundary.newer_first_write));
                 owner.content.possible_split =
-                    Some(Arc::new(PossibleSplit::new(&frame, &bytes, window)));
+                    Some(Arc::new(PossibleSplit::new(&frame, &bytes, is_cut, window)));
             }
             false
         }

@@ -11,6 +11,10 @@ use serde::de::IgnoredAny;
 
 /// The number of bytes in which the starts of two lines are compared.
 const SHAPE_LENGTH: usize = 6;
+/// The buffer of a writer, and the size limit of a rotator that counts bytes, are multiples of this.
+const BLOCK_LENGTH: u64 = 512;
+/// The number of bytes in which a part of a line is compared with the start or the end of another line.
+const AFFIX_LENGTH: usize = 4;
 
 pub enum LineRest {
     /// Only both parts together are valid JSON, or have a timestamp and start like the next line.
@@ -25,22 +29,30 @@ pub struct PossibleSplit {
     bytes: Vec<u8>,
     /// The length of the older file's part of `bytes`.
     older_length: usize,
+    /// See [`has_cut_evidence`].
+    has_cut_evidence: bool,
     /// Contains the write times of both parts.
     pub window: Window,
 }
 
 impl PossibleSplit {
-    pub fn new(older_frame: &[u8], newer_lines: &[u8], window: Window) -> PossibleSplit {
+    pub fn new(
+        older_frame: &[u8],
+        newer_lines: &[u8],
+        has_cut_evidence: bool,
+        window: Window,
+    ) -> PossibleSplit {
         PossibleSplit {
             bytes: [older_frame, newer_lines].concat(),
             older_length: older_frame.len(),
+            has_cut_evidence,
             window,
         }
     }
 
-    /// Whether both parts together match `filter`, and neither does alone. With `needs_id`, a part must also be in
-    /// the same trace. `file` is the older file.
-    pub fn matches_only_joined(&self, file: &LogFile, filter: &Filter, needs_id: bool) -> bool {
+    /// Whether both parts together match `filter` and neither does alone or, with evidence of a cut, any of them matches.
+    /// With `needs_id`, a part must also be in the same trace. `file` is the older file.
+    pub fn affects_matches(&self, file: &LogFile, filter: &Filter, needs_id: bool) -> bool {
         let list_matches = |bytes: &[u8]| {
             let mut parser = file.content.create_parser(file.content.get_start().state);
             let mut ids = Vec::new();
@@ -54,8 +66,49 @@ impl PossibleSplit {
         };
         let parts = <[&[u8]; 2]>::from(self.bytes.split_at(self.older_length));
         let part_matches = parts.map(list_matches).concat();
-        (list_matches(&self.bytes).iter()).any(|id| !part_matches.contains(id))
+        // The older frame can start with whole events, which both readings have.
+        let whole_length = memchr::memrchr(b'\n', parts[0]).map_or(0, |index| index + 1);
+        self.has_cut_evidence && part_matches.len() > list_matches(&parts[0][..whole_length]).len()
+            || (list_matches(&self.bytes).iter()).any(|id| !part_matches.contains(id))
     }
+}
+
+/// Whether the last line of `older_frame` and the first of `newer_lines` look like the parts of one line: the older
+/// file ends at a block boundary, or they resemble the start or the end of the whole lines in `heads`, the first bytes of
+/// the older and the newer file.
+pub fn has_cut_evidence(
+    older_frame: &[u8],
+    older_length: u64,
+    newer_lines: &[u8],
+    heads: [&[u8]; 2],
+) -> bool {
+    let split_lines = |bytes| <[u8]>::split(bytes, |&byte| byte == b'\n');
+    let fragment = split_lines(older_frame).next_back().unwrap_or_default();
+    let rest = split_lines(newer_lines).next().unwrap_or_default();
+    // The last element of a split has no newline, and the first of the newer file is `rest`.
+    let lines = (heads.into_iter().zip([0, 1])).flat_map(|(head, skipped_count)| {
+        let mut lines = split_lines(head);
+        lines.next_back();
+        lines.skip(skipped_count)
+    });
+    let lines = Vec::from_iter(lines);
+    let mask_digit = |byte: &u8| if byte.is_ascii_digit() { b'0' } else { *byte };
+    let starts_like = |part: &[u8], line: &[u8]| {
+        let length = part.len().min(AFFIX_LENGTH);
+        (line.iter().take(length).map(mask_digit)).eq(part[..length].iter().map(mask_digit))
+    };
+    let ends_like_rest = |line: &&[u8]| {
+        let length = rest.len().min(AFFIX_LENGTH);
+        let [own, other] = [rest, line].map(|line| line.iter().rev().take(length).map(mask_digit));
+        line.len() > rest.len() && own.eq(other)
+    };
+    let starts_like_fragment =
+        |line: &&[u8]| line.len() > fragment.len() && starts_like(fragment, line);
+    let is_rest_a_line_start =
+        rest.len() >= AFFIX_LENGTH && lines.iter().any(|line| starts_like(rest, line));
+    older_length.is_multiple_of(BLOCK_LENGTH)
+        || !is_rest_a_line_start
+            && (lines.iter().any(starts_like_fragment) || lines.iter().any(ends_like_rest))
 }
 
 /// Whether the first line of `head` looks unlike a whole line of its file.
