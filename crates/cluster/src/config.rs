@@ -74,6 +74,7 @@ pub struct Metrics {
     pub query_count: AtomicU64,
     pub coordinated_query_count: AtomicU64,
     pub refused_query_count: AtomicU64,
+    pub round_durations: crate::RoundDurations,
     /// The calls repeated because a relay or an owner was silent or failed.
     pub hedge_count: AtomicU64,
     /// The calls to the log store that stopped making progress.

@@ -32,6 +32,7 @@ mod liveness;
 mod membership;
 mod operators;
 mod resources;
+mod round_timing;
 mod service;
 mod session;
 mod state_file;
@@ -40,4 +41,5 @@ pub use config::{AgentConfig, Limits, Metrics};
 #[cfg(fuzzing)]
 pub use fuzzing::decode_every_message;
 pub use membership::AgentStatus;
+pub use round_timing::RoundDurations;
 pub use service::{UNCONFIRMED_INVENTORY_MESSAGE, run_agent, run_agent_on};

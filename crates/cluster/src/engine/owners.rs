@@ -5,6 +5,7 @@ use super::pass::Pass;
 use crate::fanout::Updates;
 use crate::leaf::{Operator, OwnerOutput, Senders};
 use crate::operators::probe::Probe;
+use crate::round_timing::RoundTimer;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use insitu_model::coverage::GapReason;
@@ -44,7 +45,8 @@ impl Pass<'_> {
         T: Value,
         O: Operator<Argument = (), Output = OwnerOutput<T>>,
     {
-        let started = Instant::now();
+        let timer = RoundTimer::start(self.session, O::ROUND);
+        let started = timer.started;
         let had_gaps = self.manifest.has_tuple_gaps();
         let number = self.calls.take_call_number();
         let call_owner = |(index, operator): (usize, &O)| {
@@ -94,7 +96,9 @@ impl Pass<'_> {
             }
         }
         drop(replies);
-        self.calls.usage.add_elapsed(O::ROUND, started.elapsed());
+        self.calls
+            .usage
+            .add_elapsed(O::ROUND, timer.finish(self.session));
         if !unreached.is_empty() {
             self.check_unreached_senders(unreached).await;
             return Err(ManifestChanged);

@@ -5,6 +5,7 @@ use super::pass::Pass;
 use crate::fanout::Merger;
 use crate::leaf::{Operator, Reply, ReplyMerger, encode_task};
 use crate::operators::probe::Probe;
+use crate::round_timing::RoundTimer;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_protocol::timeouts::{MIN_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use insitu_protocol::{
@@ -234,7 +235,8 @@ impl Pass<'_> {
         if targets.is_empty() {
             return Vec::new();
         }
-        let started = Instant::now();
+        let timer = RoundTimer::start(self.session, request.round);
+        let started = timer.started;
         let target_count = targets.len();
         let is_first = request.mode == CallMode::First;
         let mut unanswered =
@@ -362,7 +364,7 @@ impl Pass<'_> {
         }
         self.calls
             .usage
-            .add_elapsed(request.round, started.elapsed());
+            .add_elapsed(request.round, timer.finish(self.session));
         if let Some(node) = last_node {
             self.calls
                 .usage

@@ -16,6 +16,7 @@ use tracing::level_filters::LevelFilter;
 use tracing::{Level, Metadata};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::MakeWriter;
+use tracing_subscriber::fmt::format::FmtSpan;
 use tracing_subscriber::prelude::*;
 
 const AUDIT_TARGET: &str = "audit";
@@ -86,6 +87,7 @@ impl Logger {
         let format = tracing_subscriber::fmt::layer()
             .json()
             .flatten_event(true)
+            .with_span_events(FmtSpan::CLOSE)
             .with_writer(logger.clone());
         tracing_subscriber::registry()
             .with(filter)

@@ -81,6 +81,11 @@ impl Monitor {
             "The agent's release",
             Info::new([("version", env!("CARGO_PKG_VERSION"))]),
         );
+        registry.register(
+            "round_duration_seconds",
+            "Rounds of the queries that this node coordinated",
+            self.queries.round_durations.0.clone(),
+        );
         let (queries, traffic, log) = (&self.queries, &self.traffic, &self.log_counters);
         for (name, help, counter) in [
             (

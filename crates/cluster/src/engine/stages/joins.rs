@@ -13,6 +13,7 @@ use crate::operators::join_partition::{
 use crate::operators::read_partition::{ReadPartition, SelectedTuples};
 use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::NodeTuples;
+use crate::round_timing::RoundTimer;
 use insitu_join::Clocks;
 use insitu_join::JoinResult;
 use insitu_join::presence::has_exact_times;
@@ -23,7 +24,7 @@ use insitu_protocol::timelines::Matcher;
 use insitu_query::Micros;
 use insitu_query::pattern::{Pattern, StepMask};
 use insitu_query::time::Window;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 /// The winners that all owners together return from one join. An export joins again for each such page.
 const WINNERS_PER_JOIN: u64 = 200_000;
@@ -279,7 +280,7 @@ async fn join_on_coordinator(
         .frames;
     selections.retain_counted(&pass.manifest);
     batches.extend(selections.batches.iter().cloned());
-    let started = Instant::now();
+    let timer = RoundTimer::start(pass.session, Round::Join);
     let join = join_batches(pass.session, build_join(pass, selections, bounds), batches);
     // The client interrupts an export without progress. A join waits for nothing, and its work for each trace has a limit.
     let report_progress = async {
@@ -295,7 +296,9 @@ async fn join_on_coordinator(
     };
     let join = run_with(join, report_progress);
     let result = run_until(join, pass.context.wait_until_overdue()).await;
-    pass.calls.usage.add_elapsed(Round::Join, started.elapsed());
+    pass.calls
+        .usage
+        .add_elapsed(Round::Join, timer.finish(pass.session));
     result.unwrap_or(Err(GapReason::Deadline))
 }
 

@@ -17,3 +17,4 @@ mod package;
 mod playbook;
 mod replaced_files;
 mod retirement;
+mod round_timing;

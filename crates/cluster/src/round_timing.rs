@@ -1,0 +1,74 @@
+//! The latency histogram and the tracing span of each round that this agent coordinates.
+
+use crate::session::Session;
+use insitu_model::coverage::Round;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const FIRST_BUCKET_SECONDS: f64 = 0.001;
+/// Each bucket is twice as wide as the last, so the bounds end at 65.536 s.
+const BUCKET_COUNT: u16 = 17;
+
+/// In seconds, with the label `round`.
+#[derive(Debug)]
+pub struct RoundDurations(pub Family<[(&'static str, &'static str); 1], Histogram>);
+
+impl Default for RoundDurations {
+    fn default() -> RoundDurations {
+        let durations = RoundDurations(Family::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(FIRST_BUCKET_SECONDS, 2.0, BUCKET_COUNT))
+        }));
+        // A series that first appears with an observation loses it in a rate.
+        for round in [Round::Count, Round::Join, Round::Fetch] {
+            drop(
+                durations
+                    .0
+                    .get_or_create(&[("round", get_round_name(round))]),
+            );
+        }
+        durations
+    }
+}
+
+fn get_round_name(round: Round) -> &'static str {
+    match round {
+        Round::Count => "count",
+        Round::Join => "join",
+        Round::Fetch => "fetch",
+    }
+}
+
+/// Its span closes when it is dropped. The span of a cancelled round has no `elapsed_ms`.
+pub(crate) struct RoundTimer {
+    round: Round,
+    pub started: Instant,
+    span: tracing::Span,
+}
+
+impl RoundTimer {
+    pub fn start(session: &Session, round: Round) -> RoundTimer {
+        RoundTimer {
+            round,
+            started: Instant::now(),
+            span: tracing::debug_span!(
+                "round",
+                query_id = format_args!("{:016x}", session.query.id),
+                round = get_round_name(round),
+                elapsed_ms = tracing::field::Empty
+            ),
+        }
+    }
+
+    /// Records and returns the round's duration.
+    pub fn finish(self, session: &Session) -> Duration {
+        let elapsed = self.started.elapsed();
+        self.span.record("elapsed_ms", elapsed.as_secs_f64() * 1e3);
+        let RoundDurations(histograms) = &session.resources.config.metrics.round_durations;
+        histograms
+            .get_or_create(&[("round", get_round_name(self.round))])
+            .observe(elapsed.as_secs_f64());
+        elapsed
+    }
+}
