@@ -1,6 +1,7 @@
 //! An agent's settings and counters.
 
 use crate::membership::AgentStatus;
+use insitu_memory::MemoryPool;
 use insitu_protocol::FeatureLevel;
 use insitu_query::Micros;
 use std::num::NonZeroU64;
@@ -23,6 +24,8 @@ pub struct AgentConfig {
     pub state_directory: Option<PathBuf>,
     /// A new value applies to running queries too, but takes nothing from them that they hold.
     pub limits: watch::Receiver<Limits>,
+    /// The agent keeps its limit at [`Limits::query_memory_bytes`].
+    pub memory: Arc<MemoryPool>,
     pub metrics: Arc<Metrics>,
     pub status: Arc<AgentStatus>,
 }
@@ -39,7 +42,7 @@ pub struct Limits {
     pub queue_timeout_ms: u64,
     /// The queries that may be in the first 50 ms of their scan at the same time.
     pub max_running_scans: usize,
-    /// The memory for tuples and timelines that all queries share.
+    /// The memory that all queries and caches share.
     pub query_memory_bytes: u64,
     /// A pattern query with more tuples in the fleet gets a later `since`.
     pub max_join_tuples: u64,
@@ -85,6 +88,4 @@ pub struct Metrics {
     pub active_query_count: AtomicU64,
     /// Current: the peers that do not answer.
     pub suspect_count: AtomicU64,
-    /// Current: the reserved part of `query_memory_bytes`.
-    pub reserved_memory_bytes: AtomicU64,
 }

@@ -26,7 +26,6 @@ pub mod shape_table;
 pub mod shared_slice;
 pub mod stored_rows;
 pub mod summary;
-pub mod table_cache;
 pub mod text;
 pub mod trace_directory;
 pub mod words;
@@ -37,19 +36,23 @@ use block::Block;
 use codec::Result;
 use directory::Entry;
 use foldhash::HashSet;
+use insitu_memory::{Cache, MemoryPool};
 use insitu_model::store::Work;
 use key_filter::KeyFilter;
 use parking_lot::Mutex;
 use segment::Segment;
 use shape_table::{ShapeHead, ShapeTable};
-use std::any::Any;
+use std::any::{Any, TypeId};
 use std::sync::Arc;
-use std::time::Instant;
-use table_cache::TableCache;
+use std::time::Duration;
 use trace_directory::TraceDirectory;
 
 /// The memory for decoded tables and key filters. It holds those of four full-size hours of wide events.
-const CACHE_BYTES: usize = 32 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
+/// An agent without queries frees a table after this time.
+const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Queries visit segments in a cycle, so a large table evicts only those that have been idle for this time.
+const CACHE_PROTECTION_TIME: Duration = Duration::from_secs(30);
 /// A lookup of fewer keys asks for no key filter.
 const MIN_FILTERED_KEY_COUNT: usize = 16;
 /// A larger directory covers several hours, so its one read per key is a small share of a long query.
@@ -58,7 +61,8 @@ const MAX_KEY_FILTER_BYTES: usize = 6 << 20;
 /// No lock is held during a read.
 pub struct Index {
     segments: Mutex<Arc<SegmentSet>>,
-    cache: Mutex<TableCache>,
+    /// By segment ID and type.
+    cache: Cache<(u64, TypeId), Arc<dyn Any + Send + Sync>>,
     /// The IDs of the files whose trace directories queries have searched without a key filter.
     unfiltered_ids: Mutex<HashSet<u64>>,
 }
@@ -68,7 +72,12 @@ impl Default for Index {
         Index {
             segments: Mutex::default(),
             unfiltered_ids: Mutex::default(),
-            cache: Mutex::new(TableCache::new(CACHE_BYTES)),
+            cache: Cache::new(
+                MemoryPool::get_process_pool(),
+                CACHE_BYTES,
+                CACHE_IDLE_TIMEOUT,
+            )
+            .resist_scans(CACHE_PROTECTION_TIME),
         }
     }
 }
@@ -82,11 +91,7 @@ impl Index {
         let set = Arc::new(SegmentSet::new(segments));
         let ids = HashSet::from_iter(set.segments.iter().map(|segment| segment.id));
         *self.segments.lock() = set;
-        self.cache.lock().retain_segments(|id| ids.contains(&id));
-    }
-
-    pub fn release_expired_tables(&self) {
-        self.cache.lock().remove_expired(Instant::now());
+        self.cache.retain(|(id, _)| ids.contains(id));
     }
 
     /// [`TraceDirectory::find_entries`], which reads nothing for the keys that a key filter rules out.
@@ -97,7 +102,7 @@ impl Index {
         work: &Work,
     ) -> Result<Vec<Entry>> {
         let file = &directory.file;
-        let filter = self.cache.lock().get::<KeyFilter>(file.id, Instant::now());
+        let filter = self.get_cached::<KeyFilter>(file);
         let Some(filter) = filter else {
             if keys.len() >= MIN_FILTERED_KEY_COUNT {
                 self.unfiltered_ids.lock().insert(file.id);
@@ -118,7 +123,7 @@ impl Index {
         let segments = self.get_segments();
         for file in segments.segments.iter().filter(is_needed) {
             let size = KeyFilter::get_size(file);
-            if size <= MAX_KEY_FILTER_BYTES && self.cache.lock().make_room(size, Instant::now()) {
+            if size <= MAX_KEY_FILTER_BYTES && self.cache.make_room(size) {
                 // A query that reads a damaged page reports it.
                 let _ = self.load(file, || Ok((KeyFilter::build(file, work)?, size)));
             }
@@ -137,17 +142,23 @@ impl Index {
         self.load(segment, || segment.read_block_table(work))
     }
 
+    fn get_cached<T: Any + Send + Sync>(&self, segment: &Segment) -> Option<Arc<T>> {
+        let table = self.cache.get(&(segment.id, TypeId::of::<T>()))?;
+        table.downcast().ok()
+    }
+
     fn load<T: Any + Send + Sync>(
         &self,
         segment: &Segment,
         read: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
-        if let Some(value) = self.cache.lock().get(segment.id, Instant::now()) {
+        if let Some(value) = self.get_cached(segment) {
             return Ok(value);
         }
         let (value, size) = read()?;
         let value = Arc::new(value);
-        (self.cache.lock()).insert(segment.id, value.clone(), size, Instant::now());
+        self.cache
+            .insert((segment.id, TypeId::of::<T>()), value.clone(), size);
         Ok(value)
     }
 }

@@ -125,6 +125,15 @@ pub enum GapReason {
     Pending,
 }
 
+impl From<insitu_memory::ReserveError> for GapReason {
+    fn from(error: insitu_memory::ReserveError) -> GapReason {
+        match error {
+            insitu_memory::ReserveError::TooLarge => GapReason::Budget,
+            insitu_memory::ReserveError::Shed => GapReason::Overloaded,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Round {

@@ -174,15 +174,22 @@ pub struct Reader {
     permit: Option<LongFramePermit>,
 }
 
+fn create_cancellation_error() -> ReadError {
+    ReadError::Unreadable("the query was cancelled".to_owned())
+}
+
 impl Reader {
     /// Gives `buffer` at least `length` bytes. A short buffer only grows, so that it is zeroed only once.
-    fn grow_buffer(&mut self, buffer: &mut Vec<u8>, length: usize) {
+    fn grow_buffer(&mut self, buffer: &mut Vec<u8>, length: usize) -> Result<(), ReadError> {
         if length > MAX_SHORT_BUFFER_BYTES {
-            self.permit
-                .get_or_insert_with(|| LongFramePermit::acquire(&self.work));
+            if self.permit.is_none() {
+                let permit = LongFramePermit::acquire(&self.work);
+                self.permit = Some(permit.ok_or_else(create_cancellation_error)?);
+            }
             buffer.reserve_exact(length.saturating_sub(buffer.len()));
         }
         buffer.resize(buffer.len().max(length), 0);
+        Ok(())
     }
 
     /// Frees all but the first `length` bytes of a long `buffer`, and returns its permit.
@@ -204,7 +211,7 @@ impl Reader {
         while self.inner.step_toward(offset).inspect_err(record_error)? {
             self.work.report_progress();
             if self.work.is_cancelled.load(Ordering::Relaxed) {
-                return Err(ReadError::Unreadable("the query was cancelled".to_owned()));
+                return Err(create_cancellation_error());
             }
         }
         let length = self
@@ -226,7 +233,7 @@ impl Reader {
     ) -> Result<&'b [u8], ReadError> {
         let length = (range.end - range.start) as usize;
         self.shrink_buffer(buffer, 0);
-        self.grow_buffer(buffer, length + CACHE_LINE_BYTES);
+        self.grow_buffer(buffer, length + CACHE_LINE_BYTES)?;
         // The kernel copies fastest between equally aligned addresses.
         let padding =
             (range.start as usize).wrapping_sub(buffer.as_ptr().addr()) % CACHE_LINE_BYTES;
@@ -267,7 +274,7 @@ impl Reader {
             .map(|range| range.end - range.start)
             .sum::<u64>() as usize;
         self.shrink_buffer(buffer, 0);
-        self.grow_buffer(buffer, length);
+        self.grow_buffer(buffer, length)?;
         let report_progress = || self.work.report_progress();
         self.inner
             .read_ranges(ranges, &mut buffer[..length], &report_progress)?;
@@ -340,7 +347,7 @@ impl EventStream {
             .min((MAX_FRAME_BYTES + READ_BYTES).saturating_sub(self.pending_length));
         let length = remaining.min(READ_BYTES.max(doubling_length) as u64) as usize;
         let range = self.pending_length..self.pending_length + length;
-        self.reader.grow_buffer(&mut self.buffer, range.end);
+        self.reader.grow_buffer(&mut self.buffer, range.end)?;
         let count = if length == 0 {
             0
         } else {

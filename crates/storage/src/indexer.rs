@@ -164,10 +164,7 @@ impl Indexer {
     fn run_pass(&mut self, demands: &[Arc<Demand>]) -> Duration {
         self.disk.close_deleted_segments();
         self.disk.yield_space();
-        self.shared.index.release_expired_tables();
-        self.shared.tail_cache.remove_expired();
-        self.shared.tuple_cache.evict_entries();
-        self.shared.id_row_cache.evict_entries();
+        insitu_memory::MemoryPool::get_process_pool().remove_expired_entries();
         self.shared.index.build_key_filters(&self.control.work);
         let layout = Layout::create(&self.shared, None, &self.control.work);
         self.disk.update_cache(&layout.listing);

@@ -2,10 +2,11 @@
 
 mod identities;
 
+use crate::cache::create_result_cache;
 use crate::cache::id_rows::IdRowCache;
 use crate::cache::scans::ScanCache;
 use crate::cache::tails::TailCache;
-use crate::cache::tuples::{TUPLE_CACHE_BYTES, TupleCache};
+use crate::cache::tuples::TUPLE_CACHE_BYTES;
 use crate::config::{AgentDirectories, OpenError, StoreConfig};
 use crate::content::EventStream;
 use crate::indexer::IndexerHandle;
@@ -108,7 +109,7 @@ impl Store {
             catalog,
             scan_cache: ScanCache::default(),
             tail_cache: TailCache::default(),
-            tuple_cache: TupleCache::new(TUPLE_CACHE_BYTES),
+            tuple_cache: create_result_cache(TUPLE_CACHE_BYTES),
             id_row_cache: IdRowCache::default(),
             index: Index::default(),
             listed_lengths: Default::default(),

@@ -8,12 +8,12 @@ use crate::fanout::{Tree, Updates};
 use crate::leaf::Operator;
 use crate::liveness::Contact;
 use crate::operators::probe::Probe;
-use crate::resources::admission::Reservation;
 use crate::resources::aggregate_memory::FREE_AGGREGATE_BYTES;
 use crate::session::Session;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll};
+use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_protocol::timeouts::ROUND_TIMEOUT;
 use insitu_protocol::{Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update};
@@ -315,7 +315,7 @@ impl Calls {
             self.session.resources.services.set_services(node, services);
         }
         self.usage.add_usage(open.round, update.usage);
-        let budget = &self.session.resources.budgets.revision_memory;
+        let budget = self.session.resources.get_budget(Purpose::Retained);
         if let Some(block) = update
             .block
             .as_ref()

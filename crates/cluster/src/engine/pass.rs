@@ -7,10 +7,10 @@ use super::manifest::Manifest;
 use super::output::ResultWriter;
 use super::plan::{Decision, Plan};
 use crate::liveness::Contact;
-use crate::resources::admission::Reservation;
 use crate::resources::aggregate_memory::AggregateMemory;
 use crate::session::Session;
 use insitu_join::links::MAX_PARENT_COUNT;
+use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{self, Count, Progress, Record, Status, Summary};
 use insitu_model::request::Request;
@@ -218,7 +218,7 @@ impl<'a> Pass<'a> {
             held_links: None,
             excluded_readers: Vec::new(),
             aggregate_memory: AggregateMemory::new(
-                &session.resources.budgets.merge_memory,
+                &session.resources.get_budget(Purpose::Merge),
                 session.get_rank(),
             ),
             announced_losses: None,

@@ -2,8 +2,8 @@
 
 use super::{Leaf, Operator, Reply};
 use crate::liveness::Contact;
-use crate::resources::admission::Reservation;
 use crate::session::Session;
+use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_model::store::SnapshotReport;
 use insitu_protocol::{Block, CallMode, FeatureLevel, Frame, Value};
@@ -75,7 +75,7 @@ impl NodeCall {
 
     /// Reserves up to `byte_count` until the reply has been sent.
     pub async fn reserve_reply_memory(&self, byte_count: u64) -> Result<(), GapReason> {
-        let budget = &self.session.resources.budgets.reply_memory;
+        let budget = self.session.resources.get_budget(Purpose::Reply);
         let reservation = budget
             .reserve_at_most(self.session.get_rank(), byte_count)
             .await?;

@@ -3,8 +3,8 @@
 use super::scan_state::{FirstRound, ScanState};
 use super::slicer::{IndexUse, Slicer, Slicing, lacks_index};
 use super::{Leaf, NodeCall, Operator, Reply, ReplyMerger};
-use crate::resources::admission::{Rank, Reservation};
 use crate::resources::aggregate_memory::AggregateMemory;
+use insitu_memory::{Purpose, Rank, Reservation};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_protocol::runtime::{run_with, to_duration};
@@ -47,13 +47,8 @@ impl ScanState {
         };
         call.hold_until_sent(reservation);
         let byte_count = self.latest.iter().flatten().map(Block::get_size_bytes);
-        let (byte_count, budgets) = (
-            byte_count.sum::<usize>() as u64,
-            &call.session.resources.budgets,
-        );
-        self.cache_reservation = [&budgets.cache_memory, &budgets.revision_memory]
-            .into_iter()
-            .find_map(|budget| budget.try_reserve(byte_count));
+        let budget = call.session.resources.get_budget(Purpose::Retained);
+        self.cache_reservation = budget.try_reserve(byte_count.sum::<usize>() as u64);
         match self.cache_reservation {
             Some(_) => self.latest.clone(),
             None => self.latest.take(),
@@ -151,7 +146,10 @@ impl NodeCall {
             deadline: options
                 .limit
                 .map(|_| Instant::now() + to_duration(options.timeout)),
-            memory: AggregateMemory::new(&session.resources.budgets.scan_memory, rank),
+            memory: AggregateMemory::new(
+                &session.resources.get_budget(Purpose::AggregateReply),
+                rank,
+            ),
             is_repeated,
         };
         let leaf = session.leaf.clone();
@@ -166,7 +164,7 @@ async fn run_scan<O: Operator>(
     first_round: Arc<FirstRound>,
 ) {
     let scan_all = async {
-        let permit = leaf.resources.budgets.scans.reserve(rank, 1).await?;
+        let permit = leaf.resources.admission.scans.reserve(rank, 1).await?;
         let release_permit = async {
             sleep(MAX_PERMIT_DURATION).await;
             drop(permit);

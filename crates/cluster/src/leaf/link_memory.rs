@@ -1,11 +1,11 @@
-//! Charges the IDs and links that a node keeps to its `link_memory`.
+//! Charges the IDs and links that a node keeps to its memory pool.
 
 use super::link_state::{
     BYTES_PER_ID, LinkMemory, ReservedIds, UNCHARGED_ID_COUNT, get_charged_bytes,
 };
 use super::{Leaf, NodeCall, SelectionKey};
-use crate::resources::admission::Reservation;
 use insitu_join::links::{KeylessCollector, LinkGraph, SortedIds};
+use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::GapReason;
 use parking_lot::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +14,8 @@ use tokio::time::timeout;
 
 /// The most IDs that a node links for one selection.
 const MAX_ID_COUNT: usize = 2_000_000;
+/// The most that a read of all pairs of a window takes.
+const LINK_SCAN_BYTES: u64 = 45_000_000;
 /// Two queries may each hold the memory of a node that the other waits for. After this, a query takes what is left.
 const LINK_MEMORY_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -35,7 +37,7 @@ impl NodeCall {
 
     async fn reserve_link_memory(&self, tuple_count: u64) {
         let leaf = &self.session.leaf;
-        let budget = &self.session.resources.budgets.link_memory;
+        let budget = self.session.resources.get_budget(Purpose::Links);
         let byte_count = get_charged_bytes(get_max_id_count(tuple_count) * BYTES_PER_ID);
         let mut reservation = budget.try_reserve(byte_count);
         if reservation.is_none() {
@@ -50,10 +52,10 @@ impl NodeCall {
         *leaf.links.awaited_memory.lock() = reservation;
     }
 
-    /// Waits for the permit to read all pairs of a window.
+    /// Waits for the memory to read all pairs of a window.
     pub async fn reserve_link_scan(&self) -> Result<Reservation, GapReason> {
-        let budget = &self.session.resources.budgets.link_scans;
-        budget.reserve(self.session.get_rank(), 1).await
+        let budget = self.session.resources.get_budget(Purpose::LinkScan);
+        Ok((budget.reserve_at_most(self.session.get_rank(), LINK_SCAN_BYTES)).await?)
     }
 }
 
@@ -62,8 +64,7 @@ impl Leaf {
         LinkMemory {
             reservation: self
                 .resources
-                .budgets
-                .link_memory
+                .get_budget(Purpose::Links)
                 .create_empty_reservation(),
             byte_count: 0,
             query_bytes: self.links.query_bytes.clone(),

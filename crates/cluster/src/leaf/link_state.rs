@@ -1,9 +1,9 @@
 //! The IDs and links that a node keeps for one query, with their memory.
 
-use crate::resources::admission::Reservation;
 use bytes::Bytes;
 use insitu_join::links::KeylessTuples;
 use insitu_join::links::{LinkGraph, LinkGraphBuilder, SortedIds};
+use insitu_memory::Reservation;
 use insitu_query::ids::Rank;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
@@ -85,7 +85,9 @@ pub(super) fn get_charged_bytes(byte_count: usize) -> u64 {
 impl LinkMemory {
     /// Returns false, and changes nothing, if the budget has no room for `byte_count`.
     pub fn try_resize(&mut self, byte_count: usize) -> bool {
-        let is_resized = self.reservation.try_resize(get_charged_bytes(byte_count));
+        let is_resized = self
+            .reservation
+            .try_resize_borrowing(get_charged_bytes(byte_count));
         if is_resized {
             self.set_size(byte_count);
         }

@@ -1,6 +1,6 @@
 //! The encoded partitions of one pass, which the owners' pulls share.
 
-use crate::resources::admission::Reservation;
+use insitu_memory::Reservation;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::{Block, Frame};
 use parking_lot::Mutex;

@@ -5,6 +5,7 @@
 use super::{NodeCall, Operator, Reply, ReplyMerger, encode_task};
 use crate::fanout::{Merger, Tree};
 use futures::StreamExt;
+use insitu_memory::Purpose;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::run_until;
 use insitu_protocol::timeouts::ROUND_TIMEOUT;
@@ -58,7 +59,7 @@ impl NodeCall {
         let is_direct = session.get_request().options.plan.direct_shuffle;
         let tree = Tree::new_root(session.clone(), is_direct);
         // One trace is in one partition, which can therefore be much larger than planned.
-        tree.limit_frame_bytes(session.resources.budgets.working_memory.get_capacity() / 4);
+        tree.limit_frame_bytes(session.resources.get_budget(Purpose::Join).get_capacity() / 4);
         for node in senders.ineligible_nodes {
             tree.add_ineligible_node(node);
         }

@@ -1,6 +1,6 @@
 //! The state of a query's first scan, which its calls share.
 
-use crate::resources::admission::Reservation;
+use insitu_memory::Reservation;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::Block;
 use std::sync::atomic::AtomicBool;

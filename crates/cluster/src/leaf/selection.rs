@@ -1,9 +1,9 @@
 //! The tuples that a node has selected for a pattern, and the key that names them.
 
 use super::link_state::{MAX_COORDINATOR_IDS, ReservedGraph, ReservedIds};
-use crate::resources::admission::Reservation;
 use bytes::Bytes;
 use insitu_join::{IdFilter, filter_run};
+use insitu_memory::Reservation;
 use insitu_model::sample::TraceSample;
 use insitu_model::store::{StepScan, Tuple, TupleRun};
 use insitu_protocol::tag_struct;

@@ -4,6 +4,7 @@ use super::link_state::ReservedIds;
 use super::selection::{Selection, SelectionKey, SemiJoinFilter};
 use super::{Leaf, narrow_window};
 use insitu_join::{IdFilter, measure_groups};
+use insitu_memory::Purpose;
 use insitu_model::coverage::GapReason;
 use insitu_model::facts::FactSpec;
 use insitu_model::sample::TraceSample;
@@ -115,8 +116,7 @@ impl Leaf {
             Some((
                 runs,
                 self.resources
-                    .budgets
-                    .cache_memory
+                    .get_budget(Purpose::Retained)
                     .try_reserve(byte_count)?,
             ))
         });

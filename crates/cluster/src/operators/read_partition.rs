@@ -4,9 +4,9 @@ use crate::fanout::RelayKind;
 use crate::leaf::{
     ENCODED_TUPLE_BYTES, Leaf, NodeCall, Operator, PartitionScan, Presence, Reply, SelectionKey,
 };
-use crate::resources::admission::{Budget, Reservation};
 use insitu_join::MAX_PARTITIONS;
 use insitu_join::presence::unite_sets;
+use insitu_memory::{Budget, Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::runtime::run_until;
@@ -141,7 +141,7 @@ impl ReadPartition {
             pass.scan = None;
             let pass_count = u64::from(self.count / self.count_per_pass);
             let byte_count = tuples.tuple_count.saturating_mul(ENCODED_TUPLE_BYTES) / pass_count;
-            let budget = &session.resources.budgets.reply_memory;
+            let budget = session.resources.get_budget(Purpose::Reply);
             let reserve = budget.reserve(session.get_rank(), byte_count);
             if let Ok(Ok(reservation)) = timeout(PASS_MEMORY_TIMEOUT, reserve).await {
                 let first_index = self.index - self.index % self.count_per_pass;
@@ -169,7 +169,11 @@ impl ReadPartition {
     ) -> Arc<PartitionScan> {
         let scan = Arc::new(PartitionScan {
             indexes,
-            max_bytes: call.session.resources.budgets.working_memory.get_capacity(),
+            max_bytes: call
+                .session
+                .resources
+                .get_budget(Purpose::Join)
+                .get_capacity(),
             state: Mutex::default(),
             has_changed: Notify::new(),
             abandoned: CancellationToken::new(),
@@ -214,7 +218,7 @@ impl ReadPartition {
         if scan.reservation.is_some() {
             let pulled_indexes = scan.pulled_indexes.subscribe();
             let leaf = Arc::downgrade(&call.session.leaf);
-            let budget = call.session.resources.budgets.reply_memory.clone();
+            let budget = call.session.resources.get_budget(Purpose::Reply);
             let call_number = call.number;
             // The next pass, and the end of the session, must be able to free the partitions earlier.
             drop((scan, call));
@@ -244,9 +248,10 @@ impl PartitionScan {
 
     /// Fails once the scan's only pull has been abandoned.
     async fn reserve_permit(&self, call: &NodeCall) -> Result<Reservation, GapReason> {
-        let budget = &call.session.resources.budgets.partition_scans;
+        let budget = &call.session.resources.admission.partition_scans;
         let reserve = budget.reserve(call.session.get_rank(), 1);
-        (run_until(reserve, self.abandoned.cancelled()).await).unwrap_or(Err(GapReason::Deadline))
+        let result = run_until(reserve, self.abandoned.cancelled()).await;
+        Ok(result.ok_or(GapReason::Deadline)??)
     }
 }
 

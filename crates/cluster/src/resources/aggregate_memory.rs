@@ -3,15 +3,14 @@
 //! A holder that cannot grow discards its aggregate, waits without a reservation, and computes the aggregate again. So no
 //! two holders wait for each other.
 
-use super::admission::{Budget, Rank, Reservation};
+use insitu_memory::{Budget, Rank, Reservation};
 use insitu_model::coverage::GapReason;
-use std::sync::Arc;
 
 /// This much needs no reservation, so a query with a few thousand groups never waits.
 pub(crate) const FREE_AGGREGATE_BYTES: u64 = 1 << 20;
 
 pub(crate) struct AggregateMemory {
-    budget: Arc<Budget>,
+    budget: Budget,
     rank: Rank,
     reservation: Reservation,
     /// The amount that [`Self::try_grow`] has failed to reserve.
@@ -20,7 +19,7 @@ pub(crate) struct AggregateMemory {
 }
 
 impl AggregateMemory {
-    pub fn new(budget: &Arc<Budget>, rank: Rank) -> AggregateMemory {
+    pub fn new(budget: &Budget, rank: Rank) -> AggregateMemory {
         AggregateMemory {
             budget: budget.clone(),
             // A waiting query is no load, so its user's later queries would have a lower share and overtake it.
@@ -98,12 +97,12 @@ impl AggregateMemory {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::resources::admission::Budgets;
     use futures::FutureExt;
+    use insitu_memory::{MemoryPool, Purpose};
 
     #[test]
     fn large_aggregate_overtakes_no_earlier_waiter() {
-        let budget = Budgets::new(&crate::Limits::default(), &Arc::default()).merge_memory;
+        let budget = MemoryPool::new(160 << 20).get_budget(Purpose::Merge);
         let [mut holder, mut waiter, mut large, mut small] =
             [(0, 0), (7, 1), (0, 2), (0, 3)].map(|(user_share, started)| {
                 AggregateMemory::new(

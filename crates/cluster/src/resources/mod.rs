@@ -1,4 +1,4 @@
-//! What all queries on one node share: its memory budgets, store, clock, caches and peers.
+//! What all queries on one node share: its memory, store, clock, caches and peers.
 
 pub(crate) mod admission;
 pub(crate) mod aggregate_memory;
@@ -20,12 +20,13 @@ use crate::config::AgentConfig;
 use crate::fanout::{Routes, Topology};
 use crate::liveness::Peers;
 use crate::membership::Membership;
-use admission::Budgets;
+use admission::Admission;
 use clock_history::{ClockHistory, build_peer_key};
 use clock_steps::ClockSteps;
 use file_lists::FileLists;
 use followed_paths::FollowedPaths;
 use insitu_join::ClockOffset;
+use insitu_memory::{Budget, Purpose};
 use insitu_model::coverage::GapReason;
 use insitu_model::store::LogStore;
 use insitu_protocol::runtime::{JobKind, run_blocking};
@@ -57,7 +58,7 @@ pub(crate) struct Resources {
     pub membership: Membership,
     pub services: services::Services,
     pub uptimes: uptimes::Uptimes,
-    pub budgets: Budgets,
+    pub admission: Admission,
     pacer: pacer::Pacer,
     pub store_calls: Arc<StoreCalls>,
     pub file_lists: FileLists,
@@ -106,10 +107,10 @@ impl Resources {
             uptimes: uptimes::Uptimes::new(membership.instance_id),
             membership,
             services: services::Services::default(),
-            budgets: Budgets::new(&limits, metrics),
+            admission: Admission::new(&limits, config.memory.clone()),
             pacer: pacer::Pacer::default(),
             store_calls: Arc::default(),
-            file_lists: FileLists::default(),
+            file_lists: FileLists::new(&config.memory),
             followed_paths: FollowedPaths::default(),
             followers: followers::Followers::default(),
             cancelled_queries: cancelled_queries::CancelledQueries::default(),
@@ -129,6 +130,10 @@ impl Resources {
             verifier,
             network,
         }
+    }
+
+    pub fn get_budget(&self, purpose: Purpose) -> Budget {
+        self.config.memory.get_budget(purpose)
     }
 
     /// Runs `task` until it completes or the agent stops.

@@ -397,7 +397,7 @@ async fn send_event(
 /// Returns once an owner whose caller is silent keeps another query waiting.
 async fn wait_until_blocking(session: &Session) {
     sleep(ABANDONED_OWNER_TIMEOUT).await;
-    (session.resources.budgets)
+    (session.resources.admission)
         .wait_until_blocking(session.query.id)
         .await;
 }

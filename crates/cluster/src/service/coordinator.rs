@@ -129,7 +129,7 @@ pub(super) async fn serve_client(
     let wait_until_blocked = || {
         let wait_for_waiters = async {
             sleep(BLOCKED_WRITE_TIMEOUT).await;
-            resources.budgets.wait_until_blocking(query_id).await;
+            resources.admission.wait_until_blocking(query_id).await;
         };
         timeout(write_timeout, wait_for_waiters)
     };

@@ -3,11 +3,11 @@
 use super::local_call::run_call;
 use crate::fanout::{Host, Route, RouteChecker, Routes, Topology, Updates};
 use crate::liveness::{Contact, Peers};
-use crate::resources::admission::Reservation;
 use crate::session::Session;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
+use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::IDLE_TRANSFER_TIMEOUT;
 use insitu_protocol::{Call, Delegation, Hello, NodeIndex, Open, ToCallee, Wire};
@@ -117,7 +117,9 @@ impl Host for Session {
     }
 
     fn reserve_frame(&self, bytes: Bytes) -> Option<Bytes> {
-        let reservation = (self.resources.budgets.frame_memory).try_reserve(bytes.len() as u64)?;
+        let mut reservation =
+            (self.resources.get_budget(Purpose::Frame)).create_empty_reservation();
+        (reservation.try_resize_borrowing(bytes.len() as u64)).then_some(())?;
         Some(Bytes::from_owner(ReservedBytes {
             bytes,
             _reservation: reservation,
@@ -125,7 +127,7 @@ impl Host for Session {
     }
 
     fn reserve_transfer(&self, byte_count: u64) -> Option<watch::Sender<()>> {
-        let budget = &self.resources.budgets.transfer_memory;
+        let budget = self.resources.get_budget(Purpose::Transfer);
         let reservation = budget.try_reserve(byte_count.min(budget.get_capacity() / 2))?;
         let (sender, mut progress) = watch::channel(());
         // A task of its own frees it even if nothing polls the call, so two relays cannot wait for each other.

@@ -14,7 +14,6 @@ pub use pings::UNCONFIRMED_INVENTORY_MESSAGE;
 
 use crate::config::AgentConfig;
 use crate::resources::Resources;
-use crate::resources::admission::Budgets;
 use crate::resources::served_queries::{QueryFile, write_served_queries};
 use crate::session::table::Sessions;
 use agent::Agent;
@@ -98,8 +97,7 @@ pub async fn run_agent_on(
 async fn apply_limit_changes(resources: &Resources) {
     let mut limits = resources.config.limits.clone();
     while limits.changed().await.is_ok() {
-        let budgets = Budgets::new(&limits.borrow_and_update(), &resources.config.metrics);
-        resources.budgets.resize_like(budgets);
+        (resources.admission).apply_limits(&limits.borrow_and_update());
     }
 }
 

@@ -5,9 +5,9 @@ pub(crate) mod table;
 
 use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
-use crate::resources::admission::{Rank, Reservation};
 use crate::resources::{Resources, find_node};
 use access::Access;
+use insitu_memory::{Purpose, Rank, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::Request;
 use insitu_protocol::runtime::{JobKind, to_duration};
@@ -225,11 +225,8 @@ impl Session {
     }
 
     pub async fn reserve_memory(&self, byte_count: u64) -> Result<Reservation, GapReason> {
-        self.resources
-            .budgets
-            .working_memory
-            .reserve(self.get_rank(), byte_count)
-            .await
+        let budget = self.resources.get_budget(Purpose::Join);
+        Ok(budget.reserve(self.get_rank(), byte_count).await?)
     }
 
     pub fn get_relay_tree(self: &Arc<Self>) -> Arc<Tree> {

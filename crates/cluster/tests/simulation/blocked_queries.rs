@@ -88,7 +88,7 @@ fn paused_export_gives_its_memory_to_another_query_and_continues() {
         export.options.limit = None;
         let response = fleet.create_client("alice", [0]).run(export.clone());
         sleep(Duration::from_secs(10)).await;
-        assert!(fleet.get_metrics(0).reserved_memory_bytes.load(Relaxed) > 15_000_000);
+        assert!(fleet.get_memory_usage(0).reserved_bytes > 15_000_000);
         let mut request = export.clone();
         request.options.limit = Some(128);
         request.options.timeout = 20 * SECOND;

@@ -5,6 +5,7 @@ use crate::runtime::{Process, START_TIME};
 use crate::store::{Event, FINGERPRINT_SEED, Logs, Store};
 use insitu_client::{Client, ClientError, Response};
 use insitu_cluster::{AgentConfig, AgentStatus, Limits, Metrics, run_agent_on};
+use insitu_memory::{MemoryPool, MemoryUsage};
 use insitu_model::coverage::{GapReason, NodeStatus};
 use insitu_model::record::{Line, Record, Summary, Trace};
 use insitu_model::request::{Operation, Options, Request};
@@ -35,6 +36,8 @@ const SIGNATURE_BYTES: usize = 190;
 /// In virtual time. An export that hangs would otherwise keep its test running.
 const MAX_QUERY_DURATION: Duration = Duration::from_secs(600);
 
+type RunningAgent = (Arc<Process>, Arc<Metrics>, Arc<MemoryPool>);
+
 pub struct Fleet {
     pub switch: Arc<Switch>,
     pub nodes: Vec<SimulatedNode>,
@@ -50,7 +53,7 @@ pub struct SimulatedNode {
     pub feature_level: u32,
     /// Of the agent that started last.
     pub status: Mutex<Arc<AgentStatus>>,
-    process: Mutex<Option<(Arc<Process>, Arc<Metrics>)>>,
+    process: Mutex<Option<RunningAgent>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,6 +217,7 @@ impl Fleet {
     pub fn start_agent(&self, index: usize) {
         let (node, metrics) = (&self.nodes[index], Arc::<Metrics>::default());
         let process = Process::new(self.rng.lock().random(), self.epoch, node.clock_offset);
+        let memory = MemoryPool::new(0);
         let config = AgentConfig {
             node: node.logs.node.clone(),
             clock_skew: CLOCK_SKEW,
@@ -222,6 +226,7 @@ impl Fleet {
             feature_level: node.feature_level,
             state_directory: None,
             limits: tokio::sync::watch::channel(self.limits.clone()).1,
+            memory: memory.clone(),
             metrics: metrics.clone(),
             status: Arc::default(),
         };
@@ -238,7 +243,7 @@ impl Fleet {
             network,
             incoming,
         )));
-        *node.process.lock() = Some((process, metrics));
+        *node.process.lock() = Some((process, metrics, memory));
     }
 
     fn create_endpoint(&self, address: usize, identity: Peer) -> Arc<Endpoint> {
@@ -252,6 +257,11 @@ impl Fleet {
 
     pub fn get_process(&self, index: usize) -> Arc<Process> {
         self.nodes[index].process.lock().as_ref().unwrap().0.clone()
+    }
+
+    pub fn get_memory_usage(&self, index: usize) -> MemoryUsage {
+        let process = self.nodes[index].process.lock();
+        process.as_ref().unwrap().2.get_usage()
     }
 
     pub fn get_metrics(&self, index: usize) -> Arc<Metrics> {
@@ -356,7 +366,7 @@ impl Fleet {
             let metrics = self.get_metrics(index);
             let usage = (
                 metrics.active_query_count.load(Relaxed),
-                metrics.reserved_memory_bytes.load(Relaxed),
+                self.get_memory_usage(index).reserved_bytes,
             );
             assert_eq!(usage, (0, 0), "sessions and memory of node {index}");
             assert_eq!(

@@ -15,6 +15,7 @@ use crate::deployment::ADOPTED_INVENTORY_FILE_NAME;
 use crate::host;
 use anyhow::{Context, anyhow, ensure};
 use insitu_cluster::{AgentConfig, Limits, run_agent};
+use insitu_memory::MemoryPool;
 use insitu_model::store::LogStore;
 use insitu_query::Micros;
 use insitu_query::time::DAY;
@@ -195,6 +196,7 @@ fn build_agent_config(
             .unwrap_or(insitu_protocol::FEATURE_LEVEL),
         state_directory: Some(config.state_directory.clone()),
         limits,
+        memory: MemoryPool::get_process_pool().clone(),
         metrics: Arc::default(),
         status: Arc::default(),
     }

@@ -146,6 +146,7 @@ impl Monitor {
             );
         }
         let load = |gauge: &AtomicU64| Some(gauge.load(Ordering::Relaxed));
+        let memory = insitu_memory::MemoryPool::get_process_pool().get_usage();
         let to_seconds = |time: i64| u64::try_from(time / SECOND).ok();
         for (name, help, value) in [
             (
@@ -171,7 +172,17 @@ impl Monitor {
             (
                 "query_memory_bytes",
                 "Memory that queries have reserved",
-                load(&queries.reserved_memory_bytes),
+                Some(memory.reserved_bytes),
+            ),
+            (
+                "query_memory_peak_bytes",
+                "The most memory that queries have reserved at a time",
+                Some(memory.peak_reserved_bytes),
+            ),
+            (
+                "cache_memory_bytes",
+                "Memory in caches, which queries evict",
+                Some(memory.cached_bytes),
             ),
             (
                 "inventory_serial",

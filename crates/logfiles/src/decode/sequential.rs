@@ -1,9 +1,10 @@
 //! The decoders that can only start at the beginning of a file: xz and bzip2.
 
 use super::input::FileRange;
-use super::memory::{DECODER_MEMORY, OVERHEAD_BYTES, Reservation, UNRESERVED_BYTES};
+use super::memory::{OVERHEAD_BYTES, UNRESERVED_BYTES, reserve_decoder_memory};
 use super::{Compression, INPUT_BUFFER_LENGTH};
 use bzip2::bufread::BzDecoder;
+use insitu_memory::Reservation;
 use liblzma::bufread::XzDecoder;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::RangeInclusive;
@@ -47,9 +48,11 @@ impl SequentialDecoder {
 impl Read for SequentialDecoder {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.reservation.is_none() && self.decoded_bytes >= UNRESERVED_BYTES {
-            self.reservation = Some(DECODER_MEMORY.reserve_bytes(self.measure_memory())?);
+            self.reservation = Some(reserve_decoder_memory(self.measure_memory())?);
         }
-        self.reservation.iter().for_each(Reservation::mark_used);
+        self.reservation
+            .iter()
+            .for_each(Reservation::report_progress);
         if let Some(error) = self.pending_error.take() {
             return Err(error);
         }

@@ -2,8 +2,9 @@
 
 use super::checkpoints::{Checkpoint, CheckpointWriter, MAX_WINDOW_LENGTH, SPACING};
 use super::input::FileRange;
-use super::memory::{DECODER_MEMORY, OVERHEAD_BYTES, Reservation, UNRESERVED_BYTES};
+use super::memory::{OVERHEAD_BYTES, UNRESERVED_BYTES, reserve_decoder_memory};
 use super::zstd_frames::{FrameReader, MAX_BLOCK_LENGTH};
+use insitu_memory::Reservation;
 use std::io::{self, Read};
 
 /// The content between two checkpoints is this many windows, and at least `MIN_DISTANCE`.
@@ -42,8 +43,7 @@ impl ZstdDecoder {
     }
 
     pub fn resume(input: FileRange, checkpoint: &Checkpoint) -> io::Result<ZstdDecoder> {
-        let reservation =
-            DECODER_MEMORY.reserve_bytes(checkpoint.window.len() as u64 + OVERHEAD_BYTES)?;
+        let reservation = reserve_decoder_memory(checkpoint.window.len() as u64 + OVERHEAD_BYTES)?;
         let reader = FrameReader::resume(input, checkpoint, &checkpoint.window)?;
         Ok(ZstdDecoder {
             reservation: Some(reservation),
@@ -88,9 +88,11 @@ impl ZstdDecoder {
                 Some(length) => RECORDING_WINDOW_COUNT * length as u64,
                 None => frame.window_length.min(MAX_DECODED_WINDOW_LENGTH),
             };
-            self.reservation = Some(DECODER_MEMORY.reserve_bytes(byte_count + OVERHEAD_BYTES)?);
+            self.reservation = Some(reserve_decoder_memory(byte_count + OVERHEAD_BYTES)?);
         }
-        self.reservation.iter().for_each(Reservation::mark_used);
+        self.reservation
+            .iter()
+            .for_each(Reservation::report_progress);
         Ok(())
     }
 

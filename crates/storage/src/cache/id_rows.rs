@@ -1,31 +1,33 @@
 //! Keeps the decoded IDs of the blocks that lookups visit again and again. The newest traces of different queries
 //! lie in the same few blocks, and each query looks them up in several rounds.
 
-use super::recent::RecentCache;
+use super::create_result_cache;
 use insitu_index::block::{Block, IdRows};
 use insitu_index::codec::Result;
 use insitu_index::segment::Segment;
 use insitu_index::shape_table::ShapeHead;
+use insitu_memory::Cache;
 use insitu_model::store::Work;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-const MAX_BYTES: usize = 12 << 20;
+const MAX_BYTES: u64 = 12 << 20;
 /// Decoding a block costs as much as about three lookups in its columns, so the first ones only count.
 const MIN_LOOKUP_COUNT: u32 = 3;
 
+#[derive(Clone)]
 enum Entry {
     /// The number of lookups so far.
-    Counted(AtomicU32),
+    Counted(Arc<AtomicU32>),
     Decoded(Arc<IdRows>),
 }
 
 /// By segment ID and the block's position in the segment.
-pub struct IdRowCache(RecentCache<(u64, u32), Entry>);
+pub struct IdRowCache(Cache<(u64, u32), Entry>);
 
 impl Default for IdRowCache {
     fn default() -> IdRowCache {
-        IdRowCache(RecentCache::new(MAX_BYTES))
+        IdRowCache(create_result_cache(MAX_BYTES))
     }
 }
 
@@ -38,9 +40,9 @@ impl IdRowCache {
         work: &Work,
     ) -> Result<Option<Arc<IdRows>>> {
         let key = (segment.id, block.position);
-        match self.0.get(&key).as_deref() {
-            None => self.0.insert(key, Entry::Counted(1.into()), 0),
-            Some(Entry::Decoded(rows)) => return Ok(Some(rows.clone())),
+        match self.0.get(&key) {
+            None => self.0.insert(key, Entry::Counted(Arc::new(1.into())), 0),
+            Some(Entry::Decoded(rows)) => return Ok(Some(rows)),
             Some(Entry::Counted(count)) if count.fetch_add(1, Relaxed) < MIN_LOOKUP_COUNT => {}
             Some(Entry::Counted(_)) => {
                 let rows = Arc::new(IdRows::read((&segment.reader, work), block, shapes)?);
@@ -49,9 +51,5 @@ impl IdRowCache {
             }
         }
         Ok(None)
-    }
-
-    pub fn evict_entries(&self) {
-        self.0.evict_entries();
     }
 }

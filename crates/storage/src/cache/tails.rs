@@ -7,17 +7,17 @@ use insitu_formats::{Level, fingerprint_trace_id};
 use insitu_index::build::has_only_simple_escapes;
 use insitu_index::events::{FrameCursor, LocatedEvent, Locator, TimeRange};
 use insitu_logfiles::Generation;
+use insitu_memory::{Cache, MemoryPool};
 use insitu_model::store::Work;
 use insitu_query::ids::IdKinds;
-use lru::LruCache;
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-/// The rows of all files together, at 64 bytes each. It holds the tail at which queries wait for the indexer, with lines
-/// of 128 bytes.
-const MAX_ROW_COUNT: usize = 1 << 18;
-/// A piece is freed after this time.
+/// For the rows of all files together, at 64 bytes each. It holds the tail at which queries wait for the indexer, with
+/// lines of 128 bytes.
+const MAX_BYTES: u64 = 17 << 20;
+/// A piece is not used after this time.
 const MAX_PIECE_AGE: Duration = Duration::from_secs(60);
 /// A piece that the index covers serves the later rounds of queries with older snapshots until it has this age.
 const MAX_INDEXED_PIECE_AGE: Duration = Duration::from_secs(3);
@@ -77,13 +77,8 @@ struct Tail {
     pieces: Vec<Arc<TailPiece>>,
 }
 
-struct Tails {
-    by_generation: LruCache<u64, Tail>,
-    row_count: usize,
-}
-
-/// No lock is held during a read.
-pub struct TailCache(Mutex<Tails>);
+/// By generation ID. No lock is held during a read.
+pub struct TailCache(Cache<u64, Arc<Tail>>);
 
 impl TailRows {
     /// False if `located` has one class too many, and was not added.
@@ -177,59 +172,32 @@ impl TailPiece {
     }
 }
 
-impl Tail {
-    fn count_rows(&self) -> usize {
-        self.pieces
-            .iter()
-            .map(|piece| piece.events.rows.len())
-            .sum()
-    }
-}
-
-impl Tails {
-    fn remove(&mut self, generation_id: u64) -> Option<Tail> {
-        let tail = self.by_generation.pop(&generation_id)?;
-        self.row_count -= tail.count_rows();
-        Some(tail)
-    }
-
-    fn evict(&mut self, now: Instant) {
-        while let Some((&id, oldest)) = self.by_generation.peek_lru()
-            && (self.row_count > MAX_ROW_COUNT
-                || (oldest.pieces.last()).is_none_or(|piece| now - piece.created >= MAX_PIECE_AGE))
-        {
-            self.remove(id);
-        }
-    }
-}
-
 impl Default for TailCache {
     fn default() -> TailCache {
-        TailCache(Mutex::new(Tails {
-            by_generation: LruCache::unbounded(),
-            row_count: 0,
-        }))
+        TailCache(Cache::new(
+            MemoryPool::get_process_pool(),
+            MAX_BYTES,
+            MAX_PIECE_AGE,
+        ))
     }
 }
 
 impl TailCache {
     pub fn has_tail(&self, content: &Content) -> bool {
-        (self.0.lock().by_generation).contains(&content.generation.id)
+        self.0.contains_key(&content.generation.id)
     }
 
     /// Pieces that end inside `content`. The first contains the frame boundary `start`, and each other the end of the
     /// previous one.
     pub fn get_pieces(&self, content: &Content, start: u64, work: &Work) -> Vec<Arc<TailPiece>> {
         let generation = &content.generation;
-        let mut tails = self.0.lock();
-        let tail = tails.by_generation.get(&generation.id);
+        let tail = self.0.get(&generation.id);
         let Some(tail) = tail.filter(|tail| tail.format_digest == content.format.get_digest())
         else {
             return Vec::new();
         };
         let is_inside = |piece: &&Arc<TailPiece>| Some(piece.end.offset) < generation.length;
         let mut pieces = Vec::from_iter(tail.pieces.iter().take_while(is_inside).cloned());
-        drop(tails);
         let now = Instant::now();
         let mut position = start;
         pieces.retain(|piece| {
@@ -240,7 +208,7 @@ impl TailCache {
         });
         let mut checked_pieces = pieces.iter().inspect(|_| work.report_progress());
         if !checked_pieces.all(|piece| piece.is_unchanged(generation)) {
-            self.0.lock().remove(generation.id);
+            self.0.remove(&generation.id);
             return Vec::new();
         }
         pieces
@@ -251,27 +219,22 @@ impl TailCache {
     pub fn add_piece(&self, content: &Content, piece: Arc<TailPiece>, indexed_end: u64) {
         let format_digest = content.format.get_digest();
         let now = piece.created;
-        let mut tails = self.0.lock();
-        let previous = tails.remove(content.generation.id);
-        let previous = previous.filter(|tail| tail.format_digest == format_digest);
-        let mut pieces = previous.map_or(Vec::new(), |tail| tail.pieces);
-        pieces.retain(|other| match other.end.offset <= indexed_end {
-            true => now - other.created < MAX_INDEXED_PIECE_AGE,
-            false => now - other.created < MAX_PIECE_AGE,
+        self.0.update(content.generation.id, |previous| {
+            let previous = previous.filter(|tail| tail.format_digest == format_digest);
+            let mut pieces = previous.map_or(Vec::new(), |tail| tail.pieces.clone());
+            pieces.retain(|other| match other.end.offset <= indexed_end {
+                true => now - other.created < MAX_INDEXED_PIECE_AGE,
+                false => now - other.created < MAX_PIECE_AGE,
+            });
+            let index = pieces.partition_point(|other| other.end.offset < piece.end.offset);
+            pieces.insert(index, piece);
+            let sizes = pieces.iter().map(|piece| size_of_val(&*piece.events.rows));
+            let size_bytes = sizes.sum();
+            let tail = Tail {
+                format_digest,
+                pieces,
+            };
+            (Arc::new(tail), size_bytes)
         });
-        let index = pieces.partition_point(|other| other.end.offset < piece.end.offset);
-        pieces.insert(index, piece);
-        let tail = Tail {
-            format_digest,
-            pieces,
-        };
-        tails.row_count += tail.count_rows();
-        tails.by_generation.put(content.generation.id, tail);
-        tails.evict(now);
-    }
-
-    /// Frees the tails that no query has extended lately.
-    pub fn remove_expired(&self) {
-        self.0.lock().evict(Instant::now());
     }
 }

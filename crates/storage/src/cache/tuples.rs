@@ -1,11 +1,12 @@
 //! Keeps the tuples that steps have matched in segments. In an incident, people send the same steps many times with other
 //! windows and patterns, and a segment never changes. journal/candidate-shapes.md has the gain.
 
-use super::recent::RecentCache;
+use insitu_memory::Cache;
 use insitu_model::store::Tuple;
 use insitu_query::time::Window;
+use std::sync::Arc;
 
-pub const TUPLE_CACHE_BYTES: usize = 12 << 20;
+pub const TUPLE_CACHE_BYTES: u64 = 12 << 20;
 
 /// Tuples of one file, in file order.
 pub struct CachedBatch {
@@ -24,7 +25,7 @@ pub struct SegmentTuples {
 /// The segment's ID, and a hash of the steps and of the files that use the segment.
 pub type TupleKey = (u64, u128);
 
-pub type TupleCache = RecentCache<TupleKey, SegmentTuples>;
+pub type TupleCache = Cache<TupleKey, Arc<SegmentTuples>>;
 
 impl SegmentTuples {
     /// In memory.

@@ -63,7 +63,7 @@ impl NodeSnapshot {
             by: spec.by.clone(),
             others: aggregate_with(Some(&values)),
             values,
-            stored_bytes: 0,
+            reservation: None,
         });
         if permit.is_refused() {
             return Aggregate::default();

@@ -8,7 +8,7 @@ use super::lines::get_line_cursor;
 use crate::engine::pass::Pass;
 use crate::operators::find_lines::CompactKey;
 use crate::operators::read_lines::{COPIES_PER_LINE, LineKeys, Lines, MAX_PAGE_BYTES, ReadLines};
-use crate::resources::admission::Reservation;
+use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_model::record::{Line, LineKey, Record};
 use insitu_model::request::Operation;
@@ -37,7 +37,7 @@ impl<'a> LinePager<'a> {
             // The request names its only key, so its nodes read no others.
             _ => u64::MAX,
         };
-        let budget = &pass.session.resources.budgets.working_memory;
+        let budget = pass.session.resources.get_budget(Purpose::Join);
         LinePager {
             merger: LineMerger::new(context, &pass.session.inventory, max_stored_bytes),
             key_reservation: budget
@@ -76,7 +76,9 @@ impl<'a> LinePager<'a> {
                 pass.context.flush().await;
             }
             let key_bytes = self.merger.measure_keys();
-            if !(self.key_reservation).try_resize(key_bytes.saturating_sub(UNRESERVED_KEY_BYTES)) {
+            if !(self.key_reservation)
+                .try_resize_borrowing(key_bytes.saturating_sub(UNRESERVED_KEY_BYTES))
+            {
                 pass.truncate_for(GapReason::Budget);
                 return false;
             }

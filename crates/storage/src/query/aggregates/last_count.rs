@@ -1,15 +1,9 @@
 //! The counts of a field's values, kept for a round that asks for some of them.
 
 use crate::query::aggregates::value_counts::ValueCounts;
+use insitu_memory::{MemoryPool, Purpose, Reservation};
 use insitu_model::aggregate::{Aggregate, GroupBy};
 use insitu_query::time::Window;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-/// For all snapshots together. A query holds its snapshot while it waits for other nodes, so further counts are
-/// computed again.
-const MAX_STORED_BYTES: usize = 20 << 20;
-
-static STORED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// What a snapshot keeps of its last count of a field's values. A query counts those of one filter only.
 pub struct LastCount {
@@ -18,21 +12,18 @@ pub struct LastCount {
     pub values: ValueCounts,
     /// The groups of absent values and of arrays.
     pub others: Aggregate,
-    /// Its share of [`STORED_BYTES`].
-    pub stored_bytes: usize,
+    /// Present while the snapshot keeps it.
+    pub reservation: Option<Reservation>,
 }
 
 impl LastCount {
-    /// Whether the count fits in [`MAX_STORED_BYTES`] beside those that are stored already.
+    /// Whether there is memory to keep the count. A query holds its snapshot while it waits for other nodes, so it does
+    /// not wait for that memory, and counts again instead.
     pub fn reserve_memory(&mut self) -> bool {
-        let size = self.values.get_size() + self.others.get_size_bytes();
-        STORED_BYTES.fetch_sub(std::mem::replace(&mut self.stored_bytes, size), Relaxed);
-        STORED_BYTES.fetch_add(size, Relaxed) + size <= MAX_STORED_BYTES
-    }
-}
-
-impl Drop for LastCount {
-    fn drop(&mut self) {
-        STORED_BYTES.fetch_sub(self.stored_bytes, Relaxed);
+        let size_bytes = self.values.get_size() + self.others.get_size_bytes();
+        let budget = MemoryPool::get_process_pool().get_budget(Purpose::Retained);
+        let reservation =
+            (self.reservation).get_or_insert_with(|| budget.create_empty_reservation());
+        reservation.try_resize(size_bytes as u64)
     }
 }

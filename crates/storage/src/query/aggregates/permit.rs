@@ -1,23 +1,13 @@
-//! Limits how many queries of the process compute a large aggregate, or many templates, at a time. One takes up to 80 MB, and queries share
-//! the threads in slices, so without a limit all of them would grow at once.
+//! Reserves the memory of a scan that computes a large aggregate, or many templates. Queries share the threads in slices,
+//! so without a reservation all of them would grow at once.
 
+use insitu_memory::{Budget, MemoryPool, Purpose, Reservation};
 use insitu_model::store::Work;
-use insitu_scheduler::start_wait;
-use parking_lot::{Condvar, Mutex};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// Only one of them may be [`AggregateSize::Huge`].
-const PERMIT_COUNT: usize = 2;
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
-
-static NEXT_TICKET: AtomicU64 = AtomicU64::new(0);
-/// The tickets in the order of their requests. The first [`PERMIT_COUNT`] have their permits. Each says whether its aggregate is huge.
-static QUEUE: Mutex<Vec<(u64, bool)>> = Mutex::new(Vec::new());
-/// The ticket of the huge aggregate that has its permit. It is locked after [`QUEUE`].
-static HUGE_TICKET: Mutex<Option<u64>> = Mutex::new(None);
-static RELEASED: Condvar = Condvar::new();
+const LARGE_AGGREGATE_BYTES: u64 = 32 << 20;
+const HUGE_AGGREGATE_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum AggregateSize {
@@ -27,17 +17,32 @@ pub enum AggregateSize {
     Huge,
 }
 
-/// One aggregate's position in the queue, from its first [`Self::try_acquire`] until it is dropped.
-#[derive(Default)]
+/// One aggregate's memory, from its first [`Self::try_acquire`] until it is dropped.
 pub struct LargeAggregatePermit {
-    ticket: OnceLock<u64>,
+    budget: Budget,
+    reservation: Mutex<Reservation>,
     is_huge: AtomicBool,
     is_refused: AtomicBool,
 }
 
+impl Default for LargeAggregatePermit {
+    fn default() -> LargeAggregatePermit {
+        LargeAggregatePermit::new(MemoryPool::get_process_pool().get_budget(Purpose::ScanAggregate))
+    }
+}
+
 impl LargeAggregatePermit {
+    fn new(budget: Budget) -> LargeAggregatePermit {
+        LargeAggregatePermit {
+            reservation: Mutex::new(budget.create_empty_reservation()),
+            budget,
+            is_huge: AtomicBool::new(false),
+            is_refused: AtomicBool::new(false),
+        }
+    }
+
     /// Runs `compute`, which may stop early once [`Self::try_acquire`] has failed. Its result is then discarded, and it runs
-    /// again with the permit. So a waiting query holds no buffers and only one thread.
+    /// again with the memory. So a waiting query holds no buffers and only one thread.
     pub fn run_with_retry<T: Default>(&self, work: &Work, compute: impl Fn() -> T) -> T {
         if work.has_huge_aggregate.load(Relaxed) {
             self.try_acquire(AggregateSize::Huge);
@@ -50,14 +55,12 @@ impl LargeAggregatePermit {
                     return result;
                 }
             }
-            let _wait = start_wait();
-            while !self.is_granted() {
-                if work.is_cancelled.load(Relaxed) {
-                    return T::default();
-                }
-                RELEASED.wait_for(&mut QUEUE.lock(), PROGRESS_INTERVAL);
-                work.report_progress();
-            }
+            *self.reservation.lock() = self.budget.create_empty_reservation();
+            let Some(reservation) = self.budget.reserve_blocking(self.get_needed_bytes(), work)
+            else {
+                return T::default();
+            };
+            *self.reservation.lock() = reservation;
             self.is_refused.store(false, Relaxed);
         }
     }
@@ -65,8 +68,14 @@ impl LargeAggregatePermit {
     /// Returns whether the aggregate may have `size`. Any of its threads may call it at any time.
     pub fn try_acquire(&self, size: AggregateSize) -> bool {
         self.is_huge.fetch_or(size == AggregateSize::Huge, Relaxed);
-        if !self.is_granted() {
-            self.is_refused.store(true, Relaxed);
+        let mut reservation = self.reservation.lock();
+        let (held_bytes, needed_bytes) = (reservation.get_amount(), self.get_needed_bytes());
+        if held_bytes < needed_bytes && !self.is_refused() {
+            let would_overtake = held_bytes == 0 && self.budget.has_waiters();
+            let needed_bytes = needed_bytes.min(self.budget.get_capacity()).max(held_bytes);
+            if would_overtake || !reservation.try_resize(needed_bytes) {
+                self.is_refused.store(true, Relaxed);
+            }
         }
         !self.is_refused()
     }
@@ -76,34 +85,10 @@ impl LargeAggregatePermit {
         self.is_refused.load(Relaxed)
     }
 
-    /// The first call joins the queue.
-    fn is_granted(&self) -> bool {
-        let mut queue = QUEUE.lock();
-        let ticket = self.ticket.get_or_init(|| {
-            let ticket = NEXT_TICKET.fetch_add(1, Relaxed);
-            queue.push((ticket, false));
-            ticket
-        });
-        let Some(index) = queue
-            .iter()
-            .take(PERMIT_COUNT)
-            .position(|entry| entry.0 == *ticket)
-        else {
-            return false;
-        };
-        queue[index].1 = self.is_huge.load(Relaxed);
-        let mut huge_ticket = HUGE_TICKET.lock();
-        *huge_ticket = huge_ticket.or_else(|| Some(queue.iter().find(|entry| entry.1)?.0));
-        !queue[index].1 || *huge_ticket == Some(*ticket)
-    }
-}
-
-impl Drop for LargeAggregatePermit {
-    fn drop(&mut self) {
-        if let Some(ticket) = self.ticket.get() {
-            QUEUE.lock().retain(|(other, _)| other != ticket);
-            HUGE_TICKET.lock().take_if(|other| other == ticket);
-            RELEASED.notify_all();
+    fn get_needed_bytes(&self) -> u64 {
+        match self.is_huge.load(Relaxed) {
+            true => HUGE_AGGREGATE_BYTES,
+            false => LARGE_AGGREGATE_BYTES,
         }
     }
 }
@@ -111,10 +96,13 @@ impl Drop for LargeAggregatePermit {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     #[test]
     fn a_third_aggregate_waits_for_a_release_or_its_cancellation() {
-        let [first, second, third, cancelled] = [(); 4].map(|()| LargeAggregatePermit::default());
+        let budget = MemoryPool::new(160 << 20).get_budget(Purpose::ScanAggregate);
+        let create_permit = || LargeAggregatePermit::new(budget.clone());
+        let [first, second, third, cancelled] = [(); 4].map(|()| create_permit());
         let work = Work::default();
         assert!(first.try_acquire(AggregateSize::Huge));
         assert!(
@@ -131,13 +119,13 @@ mod tests {
                 .spawn(|| third.run_with_retry(&work, || third.try_acquire(AggregateSize::Large)));
             while work.progress.load(Relaxed) < 2 {
                 assert!(!waiter.is_finished());
-                std::thread::sleep(PROGRESS_INTERVAL);
+                std::thread::sleep(Duration::from_millis(20));
             }
             drop(first);
             assert!(waiter.join().unwrap());
         });
         drop(second);
         // An earlier aggregate that is only large does not block a huge one.
-        assert!(LargeAggregatePermit::default().try_acquire(AggregateSize::Huge));
+        assert!(create_permit().try_acquire(AggregateSize::Huge));
     }
 }

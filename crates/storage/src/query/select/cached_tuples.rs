@@ -51,7 +51,7 @@ impl<'a> CachedSelection<'a> {
         sink: &'a dyn Sink,
     ) -> CachedSelection<'a> {
         let selection = predicates.selection;
-        let is_cacheable = snapshot.shared.tuple_cache.is_enabled
+        let is_cacheable = snapshot.shared.tuple_cache.is_enabled()
             && selection.ids.is_some_and(|ids| ids.is_default())
             && selection.visit.is_none()
             && !selection.needs_locators
@@ -189,7 +189,10 @@ impl Recorder<'_> {
                 batches: self.batches.into_inner(),
             };
             let size = tuples.get_size();
-            snapshot.shared.tuple_cache.insert(key, tuples, size);
+            snapshot
+                .shared
+                .tuple_cache
+                .insert(key, Arc::new(tuples), size);
         }
     }
 

@@ -1,0 +1,114 @@
+//! A part of a pool, held until it is dropped.
+
+use crate::budget::Budget;
+use std::collections::btree_map::Entry;
+
+/// A part of a [`Budget`], until it is dropped.
+pub struct Reservation {
+    budget: Budget,
+    amount: u64,
+    /// The ID of the query or thread that has waited for it.
+    holder: Option<u64>,
+    /// It was granted because the other holders had stalled.
+    is_excess: bool,
+}
+
+impl Reservation {
+    /// The account of `budget` includes `amount` already.
+    pub(crate) fn new(budget: Budget, amount: u64) -> Reservation {
+        Reservation {
+            budget,
+            amount,
+            holder: None,
+            is_excess: false,
+        }
+    }
+
+    pub(crate) fn mark_excess(mut self) -> Reservation {
+        self.is_excess = true;
+        self
+    }
+
+    /// In bytes, or in a semaphore's units.
+    pub fn get_amount(&self) -> u64 {
+        self.amount
+    }
+
+    /// The budget that it is a part of.
+    pub fn get_budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    /// Names the query for [`Budget::is_blocking`]. The reservation has no holder yet.
+    pub fn assign_holder(mut self, holder_id: u64) -> Reservation {
+        let mut state = self.budget.pool.state.lock();
+        let holders = &mut state.accounts[self.budget.index].holders;
+        *holders.entry(holder_id).or_default() += 1;
+        drop(state);
+        self.holder = Some(holder_id);
+        self
+    }
+
+    /// Tells the threads in [`Budget::reserve_blocking`] that the holder advances.
+    pub fn report_progress(&self) {
+        self.budget.pool.state.lock().accounts[self.budget.index].progress += 1;
+    }
+
+    /// Moves up to `amount` into a reservation of its own.
+    pub fn split_off(&mut self, amount: u64) -> Reservation {
+        let amount = amount.min(self.amount);
+        self.amount -= amount;
+        Reservation::new(self.budget.clone(), amount)
+    }
+
+    /// Changes the amount without waiting. Returns false, and changes nothing, if the budget lacks the difference.
+    pub fn try_resize(&mut self, amount: u64) -> bool {
+        self.resize(amount, false)
+    }
+
+    /// Like [`Self::try_resize`], but it may also take the unused guarantees of other purposes. It is for work that can
+    /// neither wait nor start again, so that a refusal would truncate an answer.
+    pub fn try_resize_borrowing(&mut self, amount: u64) -> bool {
+        self.resize(amount, true)
+    }
+
+    fn resize(&mut self, amount: u64, may_borrow: bool) -> bool {
+        let Some(growth) = amount.checked_sub(self.amount) else {
+            drop(self.split_off(self.amount - amount));
+            return true;
+        };
+        let Budget { pool, index } = &self.budget;
+        let mut state = pool.state.lock();
+        let fits = growth == 0
+            || state.can_grow(*index, self.amount, growth)
+            || (may_borrow && state.can_borrow(*index, growth));
+        if !fits {
+            return false;
+        }
+        state.add_amount(*index, growth);
+        drop(state);
+        self.amount = amount;
+        pool.evict_caches();
+        true
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let Budget { pool, index } = &self.budget;
+        let mut state = pool.state.lock();
+        let account = &mut state.accounts[*index];
+        account.reserved -= self.amount;
+        account.progress += 1;
+        account.excess_count -= usize::from(self.is_excess);
+        if let Some(holder) = self.holder
+            && let Entry::Occupied(mut entry) = account.holders.entry(holder)
+        {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+        pool.serve_waiters(state);
+    }
+}
