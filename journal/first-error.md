@@ -30,6 +30,9 @@ The evidence is a retry, a fallback, or a success in the failed span. An equal f
 service logs `request received` for each operation, so such a line counts only with a route or a method. A test then showed another case: with unmeasured
 clocks, a caller's own failure ranked behind the error of its cleanup call, as if that were its cause. It is a candidate now.
 
+On a loaded machine, HotROD's `driver` was still blamed for 4 of 19 requests that failed at `route`. Its `Search successful` had the millisecond of the caller's next events, which a
+timeline puts first. The success of an announced retry now counts before the other services' events of its timestamp.
+
 An outline has no text. It carries this evidence and the line's `traceparent` values, and raises the level of a line without progress to `warn`. Without
 that, 8% of the generated requests had another group than their timeline's mark.
 

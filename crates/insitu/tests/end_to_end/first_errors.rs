@@ -423,6 +423,40 @@ fn cleanup_is_not_taken_for_a_recovery() {
 }
 
 #[test]
+fn retry_succeeds_in_the_millisecond_in_which_its_caller_goes_on() {
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut logs = Logs::default();
+    for (index, failure_ms) in [(0, 50), (1, 51)] {
+        for (service, span, time_ms, level, detail) in [
+            ("front", 1, 0, "info", "dispatch"),
+            ("cart", 2, 10, "info", "searching"),
+            ("cart", 3, 20, "error", "timeout"),
+            ("cart", 2, 20, "error", "retrying"),
+            ("cart", 2, 50, "info", "search successful"),
+            ("front", 1, 50, "info", "finding a route"),
+            ("front", 1, failure_ms, "error", "no route"),
+        ] {
+            let event = json!({
+                "trace_id": format!("{:032x}", 0xdef_0000 + index),
+                "span_id": format!("{:016x}", 0xabc_0000 + span), "detail": detail,
+            });
+            logs.add_event(
+                service,
+                index * 10 * SECOND + time_ms * MILLISECOND,
+                level,
+                event,
+            );
+        }
+    }
+    logs.write_files(directory.path());
+    let cluster = start_cluster(directory.path());
+    for first_errors in list_first_errors(&cluster.client, "detail", &[]) {
+        assert_eq!(Vec::from_iter(first_errors), ["no route"]);
+    }
+}
+
+#[test]
 fn undecided_traceparent_is_a_gap_in_timelines_and_groups() {
     let _machine = share_machine();
     let directory = tempfile::tempdir().unwrap();

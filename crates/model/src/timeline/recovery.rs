@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashSet};
 use insitu_query::time::MILLISECOND;
 use insitu_query::{Level, Micros};
 use regex::bytes::Regex;
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -68,6 +69,11 @@ pub(super) fn find_recovered_errors(
         errors.binary_search(index).is_ok() && lines[*index].content.get_service() != service
     };
     let start = order.iter().position(|index| *index == origin)? + 1;
+    if !order[start..].iter().any(is_other_error) {
+        return None;
+    }
+    let order = &*advance_retried_successes(timeline, start - 1);
+    let timeline = Timeline { order, ..timeline };
     let following = order.get(start..=order.iter().rposition(is_other_error)?)?;
     let origin_span = tree.line_spans[origin];
     let path = CallPath::new(tree, origin_span);
@@ -130,6 +136,35 @@ pub(super) fn find_recovered_errors(
         }
     }
     None
+}
+
+/// The timeline, in which the success of an announced retry by the service of the error at `origin_position` precedes
+/// the other services' events of its timestamp. The timeline itself puts a caller's events first.
+fn advance_retried_successes(timeline: Timeline<'_>, origin_position: usize) -> Cow<'_, [usize]> {
+    let Timeline {
+        lines,
+        schedule,
+        get_evidence,
+        ..
+    } = timeline;
+    let mut order = Cow::Borrowed(timeline.order);
+    let service = lines[order[origin_position]].content.get_service();
+    let is_own = |index: usize| lines[index].content.get_service() == service;
+    let mut is_retried = false;
+    for position in (origin_position..order.len()).filter(|it| is_own(timeline.order[*it])) {
+        let index = order[position];
+        let line = &lines[index];
+        if is_error(line) {
+            is_retried = get_evidence(line).is_retry;
+        } else if is_retried && get_evidence(line).is_success && shows_progress(line) {
+            let is_tied = |other: &&usize| {
+                !is_own(**other) && schedule.times[**other] == schedule.times[index]
+            };
+            let tied_count = order[..position].iter().rev().take_while(is_tied).count();
+            order.to_mut()[position - tied_count..=position].rotate_right(1);
+        }
+    }
+    order
 }
 
 /// Whether the events at the positions `range` of the timeline, from an error up to the next failure, rule out a cleanup.
