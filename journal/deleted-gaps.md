@@ -54,3 +54,4 @@ Tests: `deleted_logs` and `operations::deleted_logs` on real agents, and `check_
 | A node had no logs before its enrolment that are gone now | A first install | Every absence before any node's first start |
 
 The oracle accepts a `deleted` gap only where the test has declared a deletion, and then demands it, with its `partial` rows, `possible` absences and timelines that are not `whole`.
+That found a fault at once: a log in a directory on a hung disk was recorded as deleted, since only a problem with its own path excused it.

@@ -133,3 +133,5 @@ across streams: a reused inode of equal size looked like an append in progress, 
 
 A mount can still hang between the probe and the listing. The listing works on a copy of the state, so a thread that waits for it probes
 again and takes over. Listing 1, 200 and 5,000 files went from 7 µs, 435 µs and 44 ms to 12 µs, 438 µs and 34 ms, in one run each on a busy machine.
+
+**Files that are created together.** Two instances that start at once write equal first lines, and a copied tree of their logs gets one creation time. A tree that held a manual copy gives the same bytes and times, so it counts twice (A2).

@@ -100,7 +100,7 @@ impl DeletedLogs {
         ids.len() != state.listed.len() || state.listed.keys().any(|id| !ids.contains(id))
     }
 
-    /// `files` are all those of `listing`, which began after `started`. It shows no deletion in a stream among its problems.
+    /// `files` are all those of `listing`, which began after `started`. It shows no deletion in a stream or directory among its problems.
     pub fn record_listing(
         &self,
         files: &[LogFile],
@@ -128,11 +128,17 @@ impl DeletedLogs {
         }
         let problems = listing.problems.iter();
         let unlisted_streams = HashSet::from_iter(problems.map(|problem| hash_path(&problem.path)));
+        let is_in_unlisted_directory = |log: &ListedLog| {
+            let path = (log.fields.as_ref()).map(|fields| Path::new(&*fields.stream_path));
+            let mut ancestors = path.into_iter().flat_map(Path::ancestors);
+            ancestors.any(|directory| unlisted_streams.contains(&hash_path(directory)))
+        };
         // A concurrent listing may have added a file that is newer than `files`.
         let is_deleted = |id: &u64, log: &mut ListedLog| {
             !listed.contains_key(id)
                 && log.first_listed_at <= started
                 && !unlisted_streams.contains(&log.stream_hash)
+                && !is_in_unlisted_directory(log)
         };
         let missing_logs = Vec::from_iter(state.listed.extract_if(is_deleted));
         let mut has_changed = !missing_logs.is_empty();
