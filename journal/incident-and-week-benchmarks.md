@@ -32,4 +32,5 @@ The CPU time of the two slow nodes includes a `getrusage` for each look at the c
 
 **The week is checked by the reference evaluator,** since the generator's model has no aggregates, regexes or templates. `patterns` on realistic logs is `truncated`, because they have more
 templates than an agent keeps; on 3.8 million events it said that a count may be 5 too low. So its check allows one in 10,000 events, and only for a truncated result.
+The first run on 24 hours found a `complete` result with a count of 2,370 instead of 2,402, whose notice allowed for 4. The check stays exact for that status.
 Thinning divides the traffic and keeps the files. At `--thinning 200` a file has 430 KB, and the cost per file dominates: the index was 7.1% of the logs.

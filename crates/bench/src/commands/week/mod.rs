@@ -11,7 +11,7 @@ use crate::model::Model;
 use crate::statistics::format_bytes;
 use crate::system;
 use crate::testbed::{get_sibling_path, parse_binary_path};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use disk_reads::DiskReads;
 use insitu_generator::{
     Fleet, FleetConfig, LogFormat, LogWriter, Manifest, Rotation, Variant, get_current_time,
@@ -295,15 +295,19 @@ impl<'a> Measurement<'a> {
     fn check_answers(&self) -> Result<()> {
         let start = Instant::now();
         let reference = Reference::open(self.log_directory)?;
+        let mut wrong_count = 0;
         for (binary, case, answer) in &self.answers {
-            (case.check_answer(&reference, answer))
-                .with_context(|| format!("{} of {} is wrong", case.name, binary.display()))?;
+            if let Err(error) = case.check_answer(&reference, answer) {
+                println!("{} of {} is wrong: {error:#}", case.name, binary.display());
+                wrong_count += 1;
+            }
         }
         println!(
-            "all {} answers are right; the check took {:.1?}",
+            "checked {} answers in {:.1?}",
             self.answers.len(),
             start.elapsed()
         );
+        ensure!(wrong_count == 0, "{wrong_count} answers were wrong");
         Ok(())
     }
 }
