@@ -29,6 +29,10 @@ cost such logs their skeletons. Testing only events that are far from the previo
 The files are equal, and both times fit the previous event, so a flag for the second flags the first. `a_time_within_an_hour_of_the_previous_event_counts_until_the_source_names_another_field` builds the file, and shows that
 `fields.time` gives each answer. Likewise a record that reaches syslog 55 s late equals a payload that is 55 s old: `a_record_in_a_syslog_line_is_undecided_if_the_header_has_another_time`.
 
+The same holds for a level or a service. If the first 8 KiB have `svc` alone and a later record has `svc` and `service`, that is a payload in an ordinary log, or the first record of a logger that has changed its name and prints the old one as data.
+
+A file's only line, `TIME INFO started service=billing`, names either its own service or one that it has started. Flagging it would flag every new log whose first line mentions a service.
+
 **IDs that 0.3.0 read rightly.** The usual slot dismissed four kinds of own ID. Each is now undecided: a value with the same name and position, which `fields` cannot tell apart; a received `X-Request-ID`; any ID in a line that starts
 unlike the sampled ones, which is another logger's; and none at all, in `invalid body {"requestId":…}`. The last has the bytes of `Slow query {"requestId":…}`, so that is undecided too, unless the logger's objects have two members in common.
 Keeping every namesake flagged `TraceID: A callee reported TraceID: B`, which the positions decide.

@@ -31,9 +31,9 @@ Flagging each match of either part would flag each job that ends its output with
 
 ## 1026: a short hourly job
 
-Two runs of under 5 s have no step back that differs from the reordering of threads. Each line within 10 s after the first of an hourly burst now has both readings, if the second precedes the last write.
-That also flags the first seconds of a longer job, once a year. A window of 5 minutes would cover a second run that starts later, but would flag the whole first run of most jobs. The right fix for
-that rest is a look ahead to the next run, which is two hours later. It is not built, and the case remains a known issue.
+Two runs of under 5 s have no step back that differs from the reordering of threads. Each line within 5 minutes after the first of an hourly burst now has both readings, if the second precedes the last write.
+That also flags one run of a longer job, once a year. The first window was 10 s, which left a second run that starts 30 s later within its hour silently wrong.
+A look ahead to the next run would lift the flag from most jobs, and is not built.
 
 ## 1163: pauses that add up to a year
 

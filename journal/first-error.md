@@ -55,3 +55,6 @@ recoveries from each returned timeline: it rejects a mark on a certain one, and 
 a timeline it only knows that an event below `warn` and an error of another service follow, which is weaker than its old rule.
 
 A tighter version of that rule failed under load, since an early revision's outline round had left slow nodes out. An error that the fetch round may lack is therefore optional too.
+
+**What stays assumed.** `timeout`, `retrying`, `charged`, then an error elsewhere: either the failed call was retried with success, which is ordinary, or another call of the same trace was, and the failed one ended the request.
+The lines are equal, so a flag for the second would flag every recovery. No setting decides it.

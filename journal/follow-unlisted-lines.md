@@ -29,7 +29,8 @@ Each pair leaves the same files, times and events, so a gap for the loss would a
 | `copytruncate` truncates an empty log, or a log gains a line | A line is written first, and truncated away. inotify reports a write and a truncation as one event |
 | A finished pod's log on NFS is deleted | Another host, or a memory map, writes a line first. inotify reports neither |
 
-A new log that comes and goes between two listings of a running agent has no watch yet. Its directory changes as for any temporary file.
+A new log that comes and goes between two listings of a running agent has no watch yet. Its directory changes as for any temporary file, so flagging it would flag each rotation and editor. With `overwrites`, each ordinary run truncates the file,
+so two runs between two listings leave the bytes and the one event of a single run.
 
 ## A format that changes
 

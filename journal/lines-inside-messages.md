@@ -44,6 +44,9 @@ Each row is one sequence of bytes. Flagging the rare history would flag the ordi
 | A dump with `Date: …` and the current time | An HTTP response | A second logger that writes `Date: …` directly after a colon |
 | A record, then `17 09:41:00 declined` | A row of a table | Worker 17 in an earlier zone, after a pause |
 
+A container's lines get no such mark. The runtime dates each of them, and a process flushes its buffered stdout after any line of stderr, so an old record can follow a colon in an ordinary log.
+A JSON, logfmt or access line is marked only after a colon. After an error, an old one has the bytes of an access log's entry for a long request.
+
 The marks that depend on the previous event are absent when a frame is read alone, as its inherited time is. The tests still compare them between whole and chunked reads.
 
 ## Cost

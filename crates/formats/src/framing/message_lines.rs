@@ -177,9 +177,11 @@ pub fn advance_clock(
     let distant = own.filter(|own| clock.needs_review(own.1));
     if !matches!(record.format, LineFormat::Text | LineFormat::Syslog) || record.envelope.is_some()
     {
-        clock.state.message_end = MessageEnd::Closed;
+        let previous_end = std::mem::take(&mut clock.state.message_end);
         if let Some(own) = distant {
-            return review_time(record, text, clock, own, layout, true);
+            let may_continue = format.event_start.is_none()
+                && matches!(previous_end, MessageEnd::Colon | MessageEnd::Undecided);
+            return review_structured_event(record, text, clock, own, layout, may_continue);
         }
     } else if own.is_none()
         || distant.is_some()
@@ -190,6 +192,28 @@ pub fn advance_clock(
         clock.state.message_end = MessageEnd::classify(text, record.canonical.level);
     }
     clock.advance(own, layout)
+}
+
+/// Like [`advance_clock`] for a structured record or a container's event whose time is far from the previous one's.
+/// With `may_continue`, the previous event announces further lines.
+#[inline(never)]
+fn review_structured_event(
+    record: &mut Record<'_>,
+    text: &[u8],
+    clock: &mut Clock,
+    own: (Timestamp, Micros),
+    layout: Option<TimeLayout>,
+    may_continue: bool,
+) -> (Micros, Resolution, TimeSource) {
+    let reference_time = (clock.state.get_time())
+        .filter(|previous| may_continue && own.1 - previous < -MAX_REORDERING);
+    let result = review_time(record, text, clock, own, layout, true);
+    if let Some(time) = reference_time {
+        mark_continuation(record, clock);
+        clock.has_used_context = true;
+        clock.set_reference_time(time);
+    }
+    result
 }
 
 /// Like [`advance_clock`] for a text event outside a container.

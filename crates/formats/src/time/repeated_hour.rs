@@ -79,8 +79,8 @@ impl Readings {
             {
                 FirstPass::Decided
             }
-            // The second run of a job that is shorter than `MAX_THREAD_DELAY` has no step back that shows it.
-            FirstPass::HourlyBurst(start) if self.first - start < 2 * MAX_THREAD_DELAY => {
+            // The second run of a short job has no step back that shows it, if it starts later within its hour than the first.
+            FirstPass::HourlyBurst(start) if self.first - start < MAX_LINE_DELAY => {
                 FirstPass::Undecided(Doubt::ShortRun(start))
             }
             _ => previous,

@@ -246,3 +246,21 @@ fn event_start_removes_the_marks_and_must_be_a_valid_regex() {
     };
     assert_eq!(Format::new(&config).unwrap_err().key, "event_start");
 }
+
+#[test]
+fn an_old_structured_record_after_a_colon_is_undecided() {
+    let sample = create_full_sample();
+    for line in [
+        "{\"time\":\"2024-03-05T09:41:00Z\",\"level\":\"error\",\"msg\":\"declined\"}\n",
+        "time=2024-03-05T09:41:00Z level=error msg=declined\n",
+        "10.0.0.1 - - [05/Mar/2024:09:41:00 +0000] \"GET / HTTP/1.1\" 500 7\n",
+    ] {
+        let marks = list_marks(&sample, &[ANNOUNCEMENT, line, line, NEXT]);
+        assert_eq!(marks, [false, true, true, false], "{line}");
+        // A second logger's record can be this late, as an access log's of a long request is.
+        assert_eq!(list_marks(&sample, &[ERROR, line]), [false; 2], "{line}");
+        let current_line = line.replace("09:41:00", "10:00:01");
+        let marks = list_marks(&sample, &[ANNOUNCEMENT, &current_line]);
+        assert_eq!(marks, [false; 2], "{line}");
+    }
+}

@@ -106,8 +106,8 @@ fn a_word_that_may_be_the_zone_is_a_gap_unless_the_last_write_or_a_setting_decid
 
 #[test]
 fn a_short_hourly_job_has_the_right_count_or_a_gap_in_the_second_pass() {
-    let second_lists: [&[Micros]; 3] = [&[0], &[0, 2], &[1, 1, 4]];
-    for (seconds, delay) in second_lists.into_iter().zip([0, 1, 3]) {
+    let second_lists: [&[Micros]; 5] = [&[0], &[0, 2], &[1, 1, 4], &[0, 2], &[0, 60]];
+    for (seconds, delay) in second_lists.into_iter().zip([0, 1, 3, 30, 200]) {
         let mut node = Node::new(true);
         node.timezone = "Europe/Berlin";
         for hour in -3..3 {
