@@ -106,3 +106,8 @@ Any line with a request ID and a duration used to count as a proxy's. Lengths ca
 work is longer than its caller. So a proxy now needs evidence in its format, its fields or its name.
 
 Behind a proxy nearly every trace first needed its timeline: 1.8 s for 5,276 matches on 100 nodes. A proxy that took longer than another error cannot be its callee, and with that rule the errors decide: 44 ms.
+
+## A bound that did not hold
+
+Past 100,000 templates a result stayed `complete`, with the notice "a count may be 4 too low". The week's benchmark found a row that was 32 too low: the bound holds for one template, and a row merges any number of them.
+Only the number of dropped events bounds a row, and that is too wide to call the result complete. It is now `truncated`.

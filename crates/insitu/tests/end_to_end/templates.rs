@@ -135,3 +135,28 @@ fn the_templates_of_the_real_stack_equal_the_reference() {
     fixture.cluster.client.wait_until_indexed().unwrap();
     check_templates(&fixture, "*", ALL_TIME);
 }
+
+#[test]
+fn row_that_may_lack_dropped_variants_is_truncated() {
+    let _machine = share_machine();
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut create_word = || String::from_iter((0..7).map(|_| rng.random_range('g'..='z')));
+    let mut log = String::new();
+    for index in 0..130_000 {
+        let message = match index % 50 {
+            0 => "cache warmed".into(),
+            1 => format!("invoice sent for {}", create_word()),
+            _ => [(); 3].map(|()| create_word()).join(" "),
+        };
+        log += &format!("{} INFO {message}\n", format_time(FLEET_START + index));
+    }
+    let logs = tempfile::tempdir().unwrap();
+    std::fs::create_dir(logs.path().join("a")).unwrap();
+    std::fs::write(logs.path().join("a/app.log"), log).unwrap();
+    let cluster = crate::support::start_cluster(logs.path());
+    let arguments = ["patterns", "--since=all", "--limit=2"];
+    let summary = cluster.client.run_ndjson(&arguments).unwrap().summary;
+    assert_eq!(summary.status, insitu_testkit::answer::Status::Truncated);
+    assert!(summary.reason.unwrap().contains("too many templates"));
+    assert_eq!(summary.count.total, 130_000);
+}

@@ -124,7 +124,7 @@ pub struct Templates {
     pub entries: HashMap<String, TemplateStats>,
     /// The number of events, also of evicted templates.
     pub total: u64,
-    /// The most by which eviction can have lowered a count.
+    /// The most by which eviction can have lowered the count of one template, before its variants are merged.
     pub count_error: u64,
 }
 

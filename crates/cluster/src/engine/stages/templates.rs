@@ -19,8 +19,6 @@ const ROWS_PER_PAGE: usize = 500;
 /// After an eviction, a template is listed as new if it has this many times more events than it can have lost.
 const MIN_ERROR_RATIO: u64 = 10;
 
-type Ranked = Vec<(String, TemplateStats)>;
-
 pub(super) async fn list_templates(
     pass: &mut Pass<'_>,
     new_since: Option<Micros>,
@@ -31,7 +29,7 @@ pub(super) async fn list_templates(
         return;
     }
     accept_line_counts(pass, &output.counts);
-    let count_error = output.templates.count_error;
+    let (count_error, total) = (output.templates.count_error, output.templates.total);
     let rank = move || output.templates.into_ranked();
     let mut ranked =
         match run_blocking(&*pass.session.resources.runtime, JobKind::Compute, rank).await {
@@ -44,7 +42,13 @@ pub(super) async fn list_templates(
     });
     let extent = extents.reduce(Window::unite).unwrap_or(Window::at(0));
     pass.summary.first_seen = (!ranked.is_empty()).then_some(extent.since);
-    report_count_error(pass, count_error, &ranked, new_since.is_some());
+    // A row merges any number of variants, so `count_error` is no bound for it.
+    if count_error > 0 {
+        let dropped_count = total.saturating_sub(ranked.iter().map(|(_, stats)| stats.count).sum());
+        pass.truncate(format!(
+            "too many templates: {dropped_count} events of rare ones are left out, and any count may be too low; narrow the filter or the window"
+        ));
+    }
 
     let coverage = pass.manifest.build_coverage();
     let before = new_since.map(|until| Window {
@@ -98,24 +102,6 @@ pub(super) async fn list_templates(
             }))
         };
         pass.emit(Vec::from_iter(page.iter().map(build_row))).await;
-    }
-}
-
-/// Evicted templates truncate a result only if one of them may belong in it.
-fn report_count_error(pass: &mut Pass<'_>, count_error: u64, ranked: &Ranked, needs_all: bool) {
-    if count_error == 0 {
-        return;
-    }
-    let text = format!(
-        "too many templates: rare ones are left out, and a count may be {count_error} too low"
-    );
-    let last_listed =
-        (pass.request.options.limit).and_then(|limit| ranked.get(limit.saturating_sub(1) as usize));
-    match last_listed {
-        Some((_, stats)) if !needs_all && stats.count > count_error => {
-            pass.summary.notices.push(text)
-        }
-        _ => pass.truncate(text),
     }
 }
 
