@@ -4,14 +4,71 @@
 
 #![expect(
     unsafe_code,
-    reason = "jemalloc is configured through an exported symbol and a C function"
+    reason = "jemalloc is configured through an exported symbol and a C function, and `GlobalAlloc` is an unsafe trait"
 )]
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::CString;
 use std::ptr::null_mut;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread::Thread;
+use tikv_jemallocator::Jemalloc;
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: WatchedAllocator = WatchedAllocator;
+
+/// Smaller blocks are not counted, so that they cost only a comparison. Whatever holds many of them has a large table too.
+const MIN_COUNTED_BYTES: usize = 32 << 10;
+const WAKEUP_INTERVAL_BYTES: usize = 4 << 20;
+
+static COUNTED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static WATCHING_THREAD: OnceLock<Thread> = OnceLock::new();
+
+/// jemalloc, which also wakes the thread of [`watch_allocations`].
+struct WatchedAllocator;
+
+// SAFETY: each method passes its arguments on to jemalloc, and `count_allocation` neither allocates nor panics.
+unsafe impl GlobalAlloc for WatchedAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count_allocation(layout.size());
+        // SAFETY: the caller's guarantees are the same.
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count_allocation(layout.size());
+        // SAFETY: the caller's guarantees are the same.
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        count_allocation(new_size.saturating_sub(layout.size()));
+        // SAFETY: the caller's guarantees are the same.
+        unsafe { Jemalloc.realloc(block, layout, new_size) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller's guarantees are the same.
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+}
+
+#[inline]
+fn count_allocation(byte_count: usize) {
+    if byte_count >= MIN_COUNTED_BYTES
+        && COUNTED_BYTES.fetch_add(byte_count, Relaxed) % WAKEUP_INTERVAL_BYTES + byte_count
+            >= WAKEUP_INTERVAL_BYTES
+        && let Some(thread) = WATCHING_THREAD.get()
+    {
+        thread.unpark();
+    }
+}
+
+/// Unparks `thread` whenever the process has allocated another 4 MiB in large blocks. Only the first call has an effect.
+pub fn watch_allocations(thread: Thread) {
+    WATCHING_THREAD.get_or_init(|| thread);
+}
 
 // SAFETY: jemalloc declares this symbol as a pointer to a NUL-terminated string, and defines it only weakly.
 #[unsafe(export_name = "_rjem_malloc_conf")]

@@ -3,33 +3,45 @@
 //! The allocator keeps freed pages for 5 s, which saves the next query its page faults. Under many large
 //! queries, or a backfill on several threads, those pages would double the resident size.
 
-use crate::allocator::set_immediate_purge;
+use crate::allocator::{set_immediate_purge, watch_allocations};
 use insitu_cluster::Limits;
 use std::time::Duration;
 use std::{fs, io, thread};
 use tokio::sync::watch;
 
-/// Even an idle agent can grow by 50 MB in this time, once queries or the indexer meet long lines.
-const CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// What an agent has resident besides `query_memory_bytes`: its code, stacks, connections and index headers.
+const BASE_BYTES: u64 = 32 << 20;
+/// The purge ends this far below the size at which it starts.
+const HYSTERESIS_BYTES: u64 = 16 << 20;
+/// The time between two checks while the agent allocates. It can grow by 25 MB meanwhile.
+const MIN_CHECK_PERIOD: Duration = Duration::from_millis(10);
+/// The same otherwise, for what grows only in small blocks.
+const MAX_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
-/// Starts a thread that makes the allocator purge at once from when over `query_memory_bytes` are resident,
-/// until half as many are.
+/// Starts a thread that makes the allocator purge at once while the agent is larger than `query_memory_bytes` explains.
 pub fn start_purge_thread(limits: watch::Receiver<Limits>) -> io::Result<()> {
     let watch_resident_size = move || {
         let mut is_purging = false;
         loop {
-            let threshold = limits.borrow().query_memory_bytes / if is_purging { 2 } else { 1 };
-            let must_purge = read_resident_bytes().is_some_and(|byte_count| byte_count > threshold);
+            let limit_bytes = limits.borrow().query_memory_bytes;
+            let resident_bytes = read_resident_bytes().unwrap_or(0);
+            let must_purge = needs_immediate_purge(resident_bytes, limit_bytes, is_purging);
             if std::mem::replace(&mut is_purging, must_purge) != must_purge {
                 set_immediate_purge(must_purge);
             }
-            thread::sleep(CHECK_PERIOD);
+            thread::sleep(MIN_CHECK_PERIOD);
+            // An allocation ends this wait, so an idle agent with a purge that is still on pays nothing for it.
+            thread::park_timeout(MAX_CHECK_PERIOD);
         }
     };
-    thread::Builder::new()
-        .name("jemalloc-purge".into())
-        .spawn(watch_resident_size)
-        .map(drop)
+    let builder = thread::Builder::new().name("jemalloc-purge".into());
+    watch_allocations(builder.spawn(watch_resident_size)?.thread().clone());
+    Ok(())
+}
+
+fn needs_immediate_purge(resident_bytes: u64, limit_bytes: u64, is_purging: bool) -> bool {
+    let margin_bytes = BASE_BYTES - if is_purging { HYSTERESIS_BYTES } else { 0 };
+    resident_bytes > limit_bytes.saturating_add(margin_bytes)
 }
 
 fn read_resident_bytes() -> Option<u64> {
@@ -40,4 +52,19 @@ fn read_resident_bytes() -> Option<u64> {
         .parse()
         .ok()?;
     Some(page_count * rustix::param::page_size() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn purge_ends_once_the_agent_is_within_its_limit_again() {
+        let mut is_purging = false;
+        let states = [150, 190, 200, 180, 170, 180].map(|resident_mebibytes: u64| {
+            is_purging = needs_immediate_purge(resident_mebibytes << 20, 160 << 20, is_purging);
+            is_purging
+        });
+        assert_eq!(states, [false, false, true, true, false, false]);
+    }
 }
