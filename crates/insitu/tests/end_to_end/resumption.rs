@@ -158,8 +158,7 @@ fn deleted_log_is_a_gap_although_new_lines_replace_its_count() {
 }
 
 #[test]
-#[should_panic(expected = "the export lacks lines")]
-fn known_issue_1389_log_is_edited_and_renamed_during_an_export() {
+fn log_that_is_edited_and_renamed_during_an_export_is_still_read() {
     let _machine = share_machine();
     let logs = Logs::new();
     logs.append_lines("app.log", 0..LINE_COUNT, "request");
@@ -173,8 +172,8 @@ fn known_issue_1389_log_is_edited_and_renamed_during_an_export() {
         fs::remove_file(logs.get_path("app.log")).unwrap();
         fs::rename(logs.get_path(".edited"), logs.get_path("app.log.1")).unwrap();
     });
-    assert!(answer.lines.len() == LINE_COUNT || answer.summary.status != Status::Complete);
     assert_eq!(answer.lines.len(), LINE_COUNT, "the export lacks lines");
+    assert_eq!(list_gaps(&answer), [("gone", Some("app.log"))]);
 }
 
 #[test]

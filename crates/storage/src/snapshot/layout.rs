@@ -15,7 +15,7 @@ use insitu_index::chunk::Head;
 use insitu_logfiles::{Generation, Listing, Stream};
 use insitu_model::store::{SnapshotBounds, Work};
 use insitu_query::time::get_current_time;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -159,6 +159,7 @@ impl Layout {
     }
 }
 
+/// Keeps only the content inside `bounds`, and the files that may have replaced a lost generation.
 fn apply_bounds(listing: &mut Listing, bounds: &SnapshotBounds) {
     let generations = listing
         .streams
@@ -166,15 +167,31 @@ fn apply_bounds(listing: &mut Listing, bounds: &SnapshotBounds) {
         .flat_map(|stream| &stream.generations);
     let listed_ids = HashSet::from_iter(generations.map(|generation| generation.id));
     let lost_bounds = bounds.iter().filter(|(id, _)| !listed_ids.contains(id));
-    let lost_paths = HashSet::from_iter(lost_bounds.map(|(_, bound)| bound.path.as_str()));
-    let limit_generation = |generation: &Arc<Generation>| match bounds.get(&generation.id) {
-        Some(bound) => Some(generation.limit_length(bound.length)),
-        None => lost_paths
-            .contains(&*generation.path.to_string_lossy())
-            .then(|| generation.clone()),
-    };
+    let lost_bounds = Vec::from_iter(lost_bounds.map(|(_, bound)| bound));
+    let lost_paths = HashSet::from_iter(lost_bounds.iter().map(|bound| bound.path.as_str()));
+    // By stream, whether it has lost the file at its own path, which was its newest.
+    let mut has_lost_newest = HashMap::default();
+    for bound in lost_bounds {
+        *has_lost_newest.entry(bound.stream_hash).or_default() |=
+            hash_path(Path::new(&bound.path)) == bound.stream_hash;
+    }
     for stream in &mut listing.streams {
-        stream.generations = Vec::from_iter(stream.generations.iter().filter_map(limit_generation));
+        // An edited copy of a lost file may have been rotated since. Files after the newest known one are new instead.
+        let is_known = |generation: &Arc<Generation>| bounds.contains_key(&generation.id);
+        let replacement_end = match has_lost_newest.get(&hash_path(&stream.path)) {
+            Some(true) => stream.generations.len(),
+            Some(false) => stream.generations.iter().rposition(is_known).unwrap_or(0),
+            None => 0,
+        };
+        let limit_generation =
+            |(index, generation): (usize, &Arc<Generation>)| match bounds.get(&generation.id) {
+                Some(bound) => Some(generation.limit_length(bound.length)),
+                None => (index < replacement_end
+                    || lost_paths.contains(&*generation.path.to_string_lossy()))
+                .then(|| generation.clone()),
+            };
+        let generations = stream.generations.iter().enumerate();
+        stream.generations = Vec::from_iter(generations.filter_map(limit_generation));
     }
     restore_streams(&mut listing.streams, bounds);
     (listing.streams).retain(|stream| !stream.generations.is_empty());
