@@ -10,8 +10,9 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use tokio::time::timeout;
 
-/// Holders that do not advance for this long may be blocked by a hung disk or a slow client.
+/// After this long, a waiter assumes that the holders wait for it, or are blocked by a hung disk or a slow client.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(15);
 
@@ -175,7 +176,7 @@ impl Budget {
         amount: u64,
         may_overtake: bool,
     ) -> Result<Reservation, ReserveError> {
-        let receiver = {
+        let (ticket, mut receiver, mut progress) = {
             let mut state = self.pool.state.lock();
             if amount > state.get_capacity(self.index) {
                 return Err(ReserveError::TooLarge);
@@ -187,10 +188,38 @@ impl Budget {
                     .grant_amount(state, amount)
                     .assign_holder(rank.query_id));
             }
-            self.enqueue_waiter(&mut state, rank, amount).1
+            let (ticket, receiver) = self.enqueue_waiter(&mut state, rank, amount);
+            (ticket, receiver, state.accounts[self.index].progress)
         };
-        let reservation = receiver.await.map_err(|_| ReserveError::Shed)?;
+        let reservation = loop {
+            if let Ok(result) = timeout(STALL_TIMEOUT, &mut receiver).await {
+                break result.map_err(|_| ReserveError::Shed)?;
+            }
+            let state = self.pool.state.lock();
+            let previous_progress =
+                std::mem::replace(&mut progress, state.accounts[self.index].progress);
+            if previous_progress == progress
+                && let Some(reservation) = self.end_stall(state, ticket)
+            {
+                break reservation;
+            }
+        };
         Ok(reservation.assign_holder(rank.query_id))
+    }
+
+    /// Serves the waiter with `ticket` beyond the limit, if it is the first and its purpose holds nothing, or allows an excess.
+    fn end_stall(&self, mut state: MutexGuard<'_, PoolState>, ticket: u64) -> Option<Reservation> {
+        let account = &mut state.accounts[self.index];
+        account.remove_cancelled_waiters();
+        let is_excess = account.reserved > 0;
+        if is_excess && account.excess_count >= account.share.max_excess_count {
+            return None;
+        }
+        let first = account.waiters.first_entry()?;
+        let (amount, _) = (first.key().1 == ticket).then(|| first.remove())?;
+        account.excess_count += usize::from(is_excess);
+        account.is_overdrawn |= !is_excess;
+        Some(self.grant_amount(state, amount).set_excess(is_excess))
     }
 
     /// `Ok(None)` if `work` is cancelled.
@@ -207,21 +236,18 @@ impl Budget {
             if let Some(reservation) = receiver.try_recv()? {
                 return Ok(Some(reservation));
             }
-            let account = &mut state.accounts[self.index];
-            if account.progress != last_progress.0 {
-                last_progress = (account.progress, Instant::now());
+            let progress = state.accounts[self.index].progress;
+            if progress != last_progress.0 {
+                last_progress = (progress, Instant::now());
             }
-            if last_progress.1.elapsed() >= STALL_TIMEOUT
-                && account.excess_count < account.share.max_excess_count
-                && let Some(first) =
-                    (account.waiters.first_entry()).filter(|first| first.key().1 == ticket)
-            {
-                let (amount, _) = first.remove();
-                account.excess_count += 1;
-                return Ok(Some(self.grant_amount(state, amount).mark_excess()));
+            if last_progress.1.elapsed() < STALL_TIMEOUT {
+                self.pool.granted.wait_for(&mut state, PROGRESS_INTERVAL);
+                drop(state);
+            } else if let Some(reservation) = self.end_stall(state, ticket) {
+                return Ok(Some(reservation));
+            } else {
+                last_progress.1 = Instant::now();
             }
-            self.pool.granted.wait_for(&mut state, PROGRESS_INTERVAL);
-            drop(state);
             work.report_progress();
         }
         drop(receiver);

@@ -6,10 +6,10 @@
 //! - **The total.** Reservations and caches together stay within the pool's limit.
 //! - **Shares.** A purpose has a guaranteed share, which no waiter of another purpose gets, and a maximum.
 //! - **No deadlock.** An owner holds memory while it waits for senders on other nodes, and those wait for their scans. So
-//!   a purpose that holds nothing never waits for another: it gets one reservation, even above the limit. Work must not
-//!   wait for a purpose of which it holds memory.
-//! - **Overdrafts.** Only that rule, and [`Budget::reserve_blocking`]'s for a stalled holder, can exceed the limit. The
-//!   caches are then empty, and every purpose gets only its guaranteed share or its one reservation.
+//!   a waiter whose purpose holds nothing comes before other purposes, and after 2 s gets its amount even above the limit.
+//!   Work must not wait for a purpose of which it holds memory.
+//! - **Overdrafts.** Only that rule, its like in [`Budget::reserve_blocking`], and a guarantee that was borrowed can exceed
+//!   the limit. The caches are then empty, and every other reservation outside a guarantee waits.
 
 #![warn(missing_docs)]
 

@@ -10,6 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 
+/// A purpose's only reservation fills the pool up to this, which leaves the rest to small ones within their guarantees.
+const MAX_BORROWING_PERCENT: u64 = 90;
+
 /// The memory of one node's queries and caches. The crate's documentation has its rules.
 pub struct MemoryPool {
     pub(crate) state: Mutex<PoolState>,
@@ -52,6 +55,8 @@ pub(crate) struct Account {
     pub progress: u64,
     /// The reservations that were granted because the other holders had stalled.
     pub excess_count: usize,
+    /// A waiter has needed an overdraft, and the pool is still as full. The next one then does not wait for it again.
+    pub is_overdrawn: bool,
 }
 
 impl Account {
@@ -86,15 +91,34 @@ impl PoolState {
         if reserved > self.get_capacity(index) {
             return false;
         }
-        let get_guarantee =
-            |account: &Account| self.get_percentage(account.share.guaranteed_percent);
-        let is_alone = account.reserved == held && !account.share.is_optional;
-        if growth == 0 || is_alone || reserved <= get_guarantee(account) {
+        if growth == 0 || reserved <= self.get_percentage(account.share.guaranteed_percent) {
             return true;
         }
         let others = (self.accounts.iter().enumerate()).filter(|(other, _)| *other != index);
-        let claims = others.map(|(_, other)| other.reserved.max(get_guarantee(other)));
-        claims.sum::<u64>().saturating_add(reserved) <= self.limit
+        let claims = others.map(|(_, other)| self.get_claim(other));
+        claims.fold(reserved, u64::saturating_add) <= self.limit
+            || (account.reserved == held && self.can_grow_alone(index, growth))
+    }
+
+    /// What other accounts must leave to `account`. If it holds nothing, that includes its first waiter's amount.
+    fn get_claim(&self, account: &Account) -> u64 {
+        let first_waiter = account
+            .waiters
+            .values()
+            .find(|(_, sender)| !sender.is_canceled());
+        let needed = match (account.reserved, first_waiter) {
+            (0, Some(&(amount, _))) => amount,
+            (reserved, _) => reserved,
+        };
+        needed.max(self.get_percentage(account.share.guaranteed_percent))
+    }
+
+    /// The only reservation of a purpose may take most of the others' unused guarantees, since they may wait for it.
+    fn can_grow_alone(&self, index: usize, growth: u64) -> bool {
+        let account = &self.accounts[index];
+        let total = self.sum_reserved().saturating_add(growth);
+        !account.share.is_optional
+            && (account.is_overdrawn || total <= self.get_percentage(MAX_BORROWING_PERCENT))
     }
 
     /// Whether `growth` fits in the account `index` if other accounts claim only what they have reserved.
@@ -109,12 +133,18 @@ impl PoolState {
         account.progress += 1;
         let total = self.sum_reserved();
         self.peak_reserved = self.peak_reserved.max(total);
+        if total <= self.get_percentage(MAX_BORROWING_PERCENT) {
+            self.accounts[index].is_overdrawn = false;
+        }
         self.overdraft_count += u64::from(amount > 0 && total > self.limit);
     }
 
     /// Whether a waiter for `amount` can be served. One above the capacity is served once it is alone.
     pub fn can_serve(&self, index: usize, amount: u64) -> bool {
-        self.accounts[index].reserved == 0 || self.can_grow(index, 0, amount)
+        let can_never_fit = amount > self.get_percentage(MAX_BORROWING_PERCENT);
+        self.can_grow(index, 0, amount)
+            || (self.accounts[index].reserved == 0
+                && (can_never_fit || self.can_grow_alone(index, amount)))
     }
 }
 
@@ -139,6 +169,7 @@ impl MemoryPool {
             holders: BTreeMap::new(),
             progress: 0,
             excess_count: 0,
+            is_overdrawn: false,
         };
         Arc::new(MemoryPool {
             state: Mutex::new(PoolState {
@@ -231,7 +262,9 @@ impl MemoryPool {
     /// Serves each account's waiters in order, as far as they fit.
     pub(crate) fn serve_waiters(self: &Arc<Self>, mut state: MutexGuard<'_, PoolState>) {
         let mut grants = Vec::new();
+        let is_half_empty = state.sum_reserved() <= state.limit / 2;
         for index in 0..state.accounts.len() {
+            state.accounts[index].is_overdrawn &= !is_half_empty;
             state.accounts[index].remove_cancelled_waiters();
             while let Some((_, &(amount, _))) = state.accounts[index].waiters.first_key_value()
                 && state.can_serve(index, amount)

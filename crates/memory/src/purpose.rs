@@ -36,7 +36,7 @@ pub(crate) struct Share {
     pub max_percent: u64,
     /// Bounds work that gains nothing from a higher limit.
     pub max_bytes: u64,
-    /// The work can do without the memory, so it never gets an overdraft.
+    /// The work can do without the memory, so it takes no guarantee of another purpose.
     pub is_optional: bool,
     /// How many blocking reservations may be granted beyond the share because its holders have stalled.
     pub max_excess_count: usize,

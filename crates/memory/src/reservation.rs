@@ -24,8 +24,8 @@ impl Reservation {
         }
     }
 
-    pub(crate) fn mark_excess(mut self) -> Reservation {
-        self.is_excess = true;
+    pub(crate) fn set_excess(mut self, is_excess: bool) -> Reservation {
+        self.is_excess = is_excess;
         self
     }
 

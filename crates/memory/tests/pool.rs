@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::time::{Instant, timeout};
 
 const MIB: u64 = 1 << 20;
 
@@ -19,8 +20,8 @@ fn get_rank(user_share: u32, started: i64) -> Rank {
     }
 }
 
-#[test]
-fn full_queue_sheds_the_highest_rank_and_runs_the_lowest() {
+#[tokio::test]
+async fn full_queue_sheds_the_highest_rank_and_runs_the_lowest() {
     let budget = Budget::create_semaphore(1, 2);
     let running = budget.try_reserve(1).unwrap();
     let mut waiters = [(5, 1), (0, 3), (0, 2)]
@@ -39,8 +40,8 @@ fn full_queue_sheds_the_highest_rank_and_runs_the_lowest() {
     assert!(matches!(later.now_or_never(), Some(Ok(_))));
 }
 
-#[test]
-fn resizing_serves_the_waiters_that_fit_and_sheds_those_that_never_will() {
+#[tokio::test]
+async fn resizing_serves_the_waiters_that_fit_and_sheds_those_that_never_will() {
     let budget = Budget::create_semaphore(10, 8);
     let _reservation = budget.try_reserve(8).unwrap();
     let mut large = budget.reserve(get_rank(0, 0), 10).boxed();
@@ -53,8 +54,8 @@ fn resizing_serves_the_waiters_that_fit_and_sheds_those_that_never_will() {
     assert!(matches!(small.now_or_never(), Some(Ok(_))));
 }
 
-#[test]
-fn amount_waits_until_it_fits_unless_it_never_can() {
+#[tokio::test]
+async fn amount_waits_until_it_fits_unless_it_never_can() {
     let budget = Budget::create_semaphore(10, 8);
     let reservation = budget.try_reserve(6).unwrap();
     let too_large = budget.reserve(get_rank(0, 0), 11).now_or_never();
@@ -69,8 +70,8 @@ fn amount_waits_until_it_fits_unless_it_never_can() {
     assert!(matches!(waiter.now_or_never(), Some(Ok(_))));
 }
 
-#[test]
-fn memory_of_one_purpose_is_lacking_for_another_until_it_is_released() {
+#[tokio::test]
+async fn memory_of_one_purpose_is_lacking_for_another_until_it_is_released() {
     let pool = MemoryPool::new(100);
     let [links, join, reply] =
         [Purpose::Links, Purpose::Join, Purpose::Reply].map(|purpose| pool.get_budget(purpose));
@@ -87,21 +88,43 @@ fn memory_of_one_purpose_is_lacking_for_another_until_it_is_released() {
     assert!(matches!(second_join.now_or_never(), Some(Ok(_))));
 }
 
-#[test]
-fn only_the_first_reservation_of_a_necessary_purpose_overdraws() {
+#[tokio::test(start_paused = true)]
+async fn only_a_stalled_waiter_whose_purpose_holds_nothing_overdraws() {
     let pool = MemoryPool::new(100);
-    let [links, join, retained] =
-        [Purpose::Links, Purpose::Join, Purpose::Retained].map(|purpose| pool.get_budget(purpose));
-    let _held = (
-        links.try_reserve(60).unwrap(),
-        join.try_reserve(50).unwrap(),
-    );
-    assert!(join.try_reserve(1).is_none() && retained.try_reserve(1).is_none());
+    let [links, join] = [Purpose::Links, Purpose::Join].map(|purpose| pool.get_budget(purpose));
+    let held_links = links.try_reserve(60).unwrap();
+    assert!(join.try_reserve(50).is_none());
+    let started = Instant::now();
+    let first_join = join.reserve(Rank::default(), 50).await.unwrap();
+    assert_eq!(started.elapsed(), Duration::from_secs(2));
+    let second_join = timeout(Duration::from_secs(60), join.reserve(Rank::default(), 1));
+    assert!(second_join.await.is_err());
     let usage = pool.get_usage();
     assert_eq!((usage.peak_reserved_bytes, usage.overdraft_count), (110, 1));
+    drop(first_join);
+    assert!(
+        join.try_reserve(50).is_some(),
+        "the same stall costs no second wait"
+    );
+    drop(held_links);
+    let _held_links = links.try_reserve(60).unwrap();
+    assert!(join.try_reserve(50).is_none());
 }
 
-/// Each purpose first takes one byte, so that none gets an overdraft.
+#[tokio::test]
+async fn waiter_whose_purpose_holds_nothing_is_not_starved_by_other_purposes() {
+    let pool = MemoryPool::new(100);
+    let [join, merge] = [Purpose::Join, Purpose::Merge].map(|purpose| pool.get_budget(purpose));
+    let _links = pool.get_budget(Purpose::Links).try_reserve(30).unwrap();
+    let merges = [10, 10].map(|amount| merge.try_reserve(amount).unwrap());
+    let mut waiter = join.reserve(Rank::default(), 45).boxed();
+    assert!((&mut waiter).now_or_never().is_none() && merge.try_reserve(1).is_none());
+    drop(merges);
+    assert!(matches!(waiter.now_or_never(), Some(Ok(_))));
+    assert_eq!(pool.get_usage().overdraft_count, 0);
+}
+
+/// Each purpose first takes one byte, so that none borrows a guarantee.
 #[test]
 fn reservations_and_caches_stay_within_the_limit_in_random_histories() {
     const LIMIT: u64 = 100 * MIB;

@@ -100,8 +100,8 @@ mod tests {
     use futures::FutureExt;
     use insitu_memory::{MemoryPool, Purpose};
 
-    #[test]
-    fn large_aggregate_overtakes_no_earlier_waiter() {
+    #[tokio::test]
+    async fn large_aggregate_overtakes_no_earlier_waiter() {
         let budget = MemoryPool::new(160 << 20).get_budget(Purpose::Merge);
         let [mut holder, mut waiter, mut large, mut small] =
             [(0, 0), (7, 1), (0, 2), (0, 3)].map(|(user_share, started)| {
