@@ -11,6 +11,8 @@ pub enum Purpose {
     ScanAggregate,
     /// A read of all ID pairs of a window.
     LinkScan,
+    /// A partition that is encoded for one pull, and what a pass has beyond its plan.
+    Partition,
     /// A node's own aggregate, until it has been sent.
     AggregateReply,
     /// Encoded partitions that their owners have yet to pull, and very long lines until they are sent.
@@ -38,7 +40,7 @@ pub(crate) struct Share {
     pub max_bytes: u64,
     /// The work can do without the memory, so it takes no guarantee of another purpose.
     pub is_optional: bool,
-    /// How many blocking reservations may be granted beyond the share because its holders have stalled.
+    /// How many reservations may be granted beyond the share because its holders have stalled.
     pub max_excess_count: usize,
 }
 
@@ -55,11 +57,12 @@ impl Share {
 
 impl Purpose {
     /// In the order in which waiters get released memory: first those that others wait for.
-    pub const ALL: [Purpose; 12] = [
+    pub const ALL: [Purpose; 13] = [
         Purpose::Decoder,
         Purpose::LongFrame,
         Purpose::ScanAggregate,
         Purpose::LinkScan,
+        Purpose::Partition,
         Purpose::AggregateReply,
         Purpose::Reply,
         Purpose::Frame,
@@ -76,6 +79,7 @@ impl Purpose {
             Purpose::LongFrame => (0, 60, Some(96)),
             Purpose::ScanAggregate => (0, 60, Some(96)),
             Purpose::LinkScan => (0, 30, Some(48)),
+            Purpose::Partition => (0, 60, None),
             Purpose::AggregateReply => (0, 20, None),
             Purpose::Reply => (10, 30, None),
             Purpose::Frame => (20, 50, None),
@@ -92,7 +96,7 @@ impl Purpose {
             is_optional: self == Purpose::Retained,
             max_excess_count: match self {
                 Purpose::Decoder => 1,
-                Purpose::LongFrame => usize::MAX,
+                Purpose::LongFrame | Purpose::Partition => usize::MAX,
                 _ => 0,
             },
         }

@@ -83,7 +83,7 @@ impl NodeCall {
         Ok(())
     }
 
-    pub(super) fn hold_until_sent(&self, reservation: Reservation) {
+    pub fn hold_until_sent(&self, reservation: Reservation) {
         self.notifications
             .send(Notification::Reservation(reservation))
             .ok();

@@ -1,6 +1,6 @@
 //! The encoded partitions of one pass, which the owners' pulls share.
 
-use insitu_memory::Reservation;
+use insitu_memory::{Budget, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::{Block, Frame};
 use parking_lot::Mutex;
@@ -21,8 +21,10 @@ pub(crate) struct PendingPass {
 /// costs no scan.
 pub(crate) struct PartitionScan {
     pub indexes: Range<u32>,
-    /// The scan fails past this size, which only a pass that is much larger than planned reaches.
-    pub max_bytes: u64,
+    /// The estimated size of those partitions, which is reserved before they are encoded.
+    pub planned_bytes: u64,
+    /// For a single partition, and for the batches beyond the plan, as with a hot trace. The scan fails if those do not fit.
+    pub budget: Budget,
     pub state: Mutex<ScanState>,
     /// It wakes the pulls in their order, which a `watch` channel does not, so that a simulation repeats.
     pub has_changed: Notify,
@@ -30,7 +32,8 @@ pub(crate) struct PartitionScan {
     pub abandoned: CancellationToken,
     /// The indexes of the partitions that a pull has taken whole.
     pub pulled_indexes: watch::Sender<BTreeSet<u32>>,
-    /// For all partitions. Without it there is one, which has a permit of `partition_scans` while it is encoded.
+    /// For all partitions. Without it there is one, which has a permit of `partition_scans` while it is encoded, and
+    /// whose pull holds its memory.
     pub reservation: Option<Reservation>,
 }
 

@@ -50,7 +50,7 @@ impl Leaf {
     }
 
     /// The latest one with `key`, in any range.
-    pub(super) fn find_latest_selection(&self, key: SelectionKey) -> Option<Arc<Selection>> {
+    pub fn find_latest_selection(&self, key: SelectionKey) -> Option<Arc<Selection>> {
         let selections = self.selections.lock();
         (selections.iter().rfind(|selection| selection.key == key)).cloned()
     }

@@ -4,6 +4,7 @@ use crate::fanout::RelayKind;
 use crate::leaf::{
     ENCODED_TUPLE_BYTES, Leaf, NodeCall, Operator, PartitionScan, Presence, Reply, SelectionKey,
 };
+use crate::resources::reserved_bytes::reserve_bytes;
 use insitu_join::MAX_PARTITIONS;
 use insitu_join::presence::unite_sets;
 use insitu_memory::{Budget, Purpose, Reservation};
@@ -26,6 +27,8 @@ use tokio_util::sync::CancellationToken;
 /// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
 const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
 const BURST_BYTES: usize = 1 << 20;
+/// A scan may exceed its plan by this much before it reserves more, since the plan is an estimate.
+const UNRESERVED_BYTES: u64 = 2 << 20;
 
 /// One of `count` hash ranges. A node encodes `count_per_pass` consecutive ones from one scan.
 #[derive(Clone, Copy, Debug)]
@@ -94,7 +97,7 @@ impl Operator for ReadPartition {
                     .batches
                     .get(&self.index)
                     .map_or(&[][..], Vec::as_slice);
-                (batches[sent_count..].iter())
+                (batches.iter().skip(sent_count))
                     .for_each(|batch| call.add_early_frame(batch.clone()));
                 sent_count = batches.len();
                 state.result.clone()
@@ -139,14 +142,13 @@ impl ReadPartition {
         let mut pass = session.leaf.partitions.lock().await;
         if pass.call_number < call.number {
             pass.scan = None;
-            let pass_count = u64::from(self.count / self.count_per_pass);
-            let byte_count = tuples.tuple_count.saturating_mul(ENCODED_TUPLE_BYTES) / pass_count;
+            let byte_count = self.estimate_bytes(call, tuples, self.count_per_pass);
             let budget = session.resources.get_budget(Purpose::Reply);
             let reserve = budget.reserve(session.get_rank(), byte_count);
             if let Ok(Ok(reservation)) = timeout(PASS_MEMORY_TIMEOUT, reserve).await {
                 let first_index = self.index - self.index % self.count_per_pass;
                 let indexes = first_index..first_index + self.count_per_pass;
-                pass.scan = Some(self.start_scan(call, tuples.key, indexes, Some(reservation)));
+                pass.scan = Some(self.start_scan(call, tuples, indexes, Some(reservation)));
             }
             // Only now, so that the next pull reserves again if this one is abandoned while it waits.
             pass.call_number = call.number;
@@ -155,32 +157,37 @@ impl ReadPartition {
             Some(scan) if pass.call_number == call.number && scan.indexes.contains(&self.index) => {
                 scan.clone()
             }
-            _ => self.start_scan(call, tuples.key, self.index..self.index + 1, None),
+            _ => self.start_scan(call, tuples, self.index..self.index + 1, None),
         }
+    }
+
+    /// The encoded size of `partition_count` partitions.
+    fn estimate_bytes(self, call: &NodeCall, tuples: SelectedTuples, partition_count: u32) -> u64 {
+        let selection = call.session.leaf.find_latest_selection(tuples.key);
+        let group_bytes = selection.map_or(0, |selection| selection.group_bytes);
+        let tuple_bytes = tuples.tuple_count.saturating_mul(ENCODED_TUPLE_BYTES);
+        tuple_bytes.saturating_add(group_bytes) / u64::from(self.count / partition_count)
     }
 
     /// Starts to encode the partitions with `indexes`, which include this one.
     fn start_scan(
         self,
         call: &NodeCall,
-        key: SelectionKey,
+        tuples: SelectedTuples,
         indexes: Range<u32>,
         reservation: Option<Reservation>,
     ) -> Arc<PartitionScan> {
         let scan = Arc::new(PartitionScan {
+            planned_bytes: self.estimate_bytes(call, tuples, indexes.len() as u32),
+            budget: call.session.resources.get_budget(Purpose::Partition),
             indexes,
-            max_bytes: call
-                .session
-                .resources
-                .get_budget(Purpose::Join)
-                .get_capacity(),
             state: Mutex::default(),
             has_changed: Notify::new(),
             abandoned: CancellationToken::new(),
             pulled_indexes: watch::Sender::default(),
             reservation,
         });
-        let task = self.run_scan(call.clone(), key, scan.clone());
+        let task = self.run_scan(call.clone(), tuples.key, scan.clone());
         call.session.resources.spawn(task);
         scan
     }
@@ -235,23 +242,35 @@ impl ReadPartition {
 impl PartitionScan {
     fn add_burst(&self, burst: Burst) {
         let mut state = self.state.lock();
-        state.byte_count += burst.byte_count as u64;
-        if state.byte_count > self.max_bytes {
-            state.result = Some(Err(GapReason::Budget));
-        } else {
-            for (index, batch) in burst.batches {
-                state.batches.entry(index).or_default().push(batch);
+        if state.result.is_some() {
+            return;
+        }
+        let is_abandoned = self.reservation.is_none() && self.abandoned.is_cancelled();
+        for (index, mut batch) in burst.batches.into_iter().filter(|_| !is_abandoned) {
+            state.byte_count += batch.bytes.len() as u64;
+            if state.byte_count > self.planned_bytes.saturating_add(UNRESERVED_BYTES) {
+                let Some(bytes) = reserve_bytes(&self.budget, batch.bytes) else {
+                    state.result = Some(Err(GapReason::Budget));
+                    state.batches.clear();
+                    break;
+                };
+                batch.bytes = bytes;
             }
+            state.batches.entry(index).or_default().push(batch);
         }
         self.has_changed.notify_waiters();
     }
 
-    /// Fails once the scan's only pull has been abandoned.
+    /// Waits for a permit, and for the memory that `call` then holds. Fails once the scan's only pull has been abandoned.
     async fn reserve_permit(&self, call: &NodeCall) -> Result<Reservation, GapReason> {
-        let budget = &call.session.resources.admission.partition_scans;
-        let reserve = budget.reserve(call.session.get_rank(), 1);
-        let result = run_until(reserve, self.abandoned.cancelled()).await;
-        Ok(result.ok_or(GapReason::Deadline)??)
+        let (admission, rank) = (&call.session.resources.admission, call.session.get_rank());
+        let reserve = async {
+            let permit = admission.partition_scans.reserve(rank, 1).await?;
+            let memory = self.budget.reserve_at_most(rank, self.planned_bytes);
+            call.hold_until_sent(memory.await?);
+            Ok(permit)
+        };
+        (run_until(reserve, self.abandoned.cancelled()).await).unwrap_or(Err(GapReason::Deadline))
     }
 }
 

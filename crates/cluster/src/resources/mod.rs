@@ -10,6 +10,7 @@ pub(crate) mod followed_paths;
 pub(crate) mod followers;
 pub(crate) mod overload;
 mod pacer;
+pub(crate) mod reserved_bytes;
 pub(crate) mod served_queries;
 mod services;
 pub(crate) mod store_calls;

@@ -3,11 +3,12 @@
 use super::local_call::run_call;
 use crate::fanout::{Host, Route, RouteChecker, Routes, Topology, Updates};
 use crate::liveness::{Contact, Peers};
+use crate::resources::reserved_bytes::reserve_bytes;
 use crate::session::Session;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
-use insitu_memory::{Purpose, Reservation};
+use insitu_memory::Purpose;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::IDLE_TRANSFER_TIMEOUT;
 use insitu_protocol::{Call, Delegation, Hello, NodeIndex, Open, ToCallee, Wire};
@@ -18,17 +19,6 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 const END_TIMEOUT: Duration = Duration::from_secs(5);
-
-struct ReservedBytes {
-    bytes: Bytes,
-    _reservation: Reservation,
-}
-
-impl AsRef<[u8]> for ReservedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
 
 impl Host for Session {
     fn get_own_node(&self) -> NodeIndex {
@@ -117,13 +107,7 @@ impl Host for Session {
     }
 
     fn reserve_frame(&self, bytes: Bytes) -> Option<Bytes> {
-        let mut reservation =
-            (self.resources.get_budget(Purpose::Frame)).create_empty_reservation();
-        (reservation.try_resize_borrowing(bytes.len() as u64)).then_some(())?;
-        Some(Bytes::from_owner(ReservedBytes {
-            bytes,
-            _reservation: reservation,
-        }))
+        reserve_bytes(&self.resources.get_budget(Purpose::Frame), bytes)
     }
 
     fn reserve_transfer(&self, byte_count: u64) -> Option<watch::Sender<()>> {
