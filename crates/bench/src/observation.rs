@@ -170,7 +170,9 @@ impl Observation {
                 coverage::NodeStatus::Missing => NodeStatus::Missing,
                 coverage::NodeStatus::Partial => NodeStatus::Partial,
                 coverage::NodeStatus::Pending => NodeStatus::Pending,
-                coverage::NodeStatus::Complete | coverage::NodeStatus::Excluded => return None,
+                coverage::NodeStatus::Complete
+                | coverage::NodeStatus::Excluded
+                | coverage::NodeStatus::Terminated => return None,
             };
             let reason = node.reason.or(node.gaps.last().map(|gap| gap.reason));
             Some(UncoveredNode {

@@ -16,6 +16,7 @@
 //! | `session` | One node's state for one query, and the table of those |
 //! | `resources` | What all queries share: memory budgets, the store, clock offsets and caches |
 //! | `membership` | Spreads the inventory, and finds clones, shared files and wrong clocks |
+//! | `registry` | In a fleet with registrars: agrees on the roster, spreads it, and confirms it for each query |
 //!
 //! The network, the log store, trust and the runtime are traits, so `tests/simulation` runs this same code
 //! on virtual time.
@@ -31,6 +32,7 @@ mod leaf;
 mod liveness;
 mod membership;
 mod operators;
+mod registry;
 mod resources;
 mod round_timing;
 mod service;

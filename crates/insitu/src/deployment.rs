@@ -46,7 +46,7 @@ const DEFAULTS_FILE_NAME: &str = "defaults.toml";
 const ROLES_FILE_NAME: &str = "roles.toml";
 const USER_GROUPS_FILE_NAME: &str = "user-groups.toml";
 const OUTDATED_COMMENT: &str = "# From a backup. `insitu init` writes this file again.\n";
-const FIRST_USER: &str = "admin";
+pub const FIRST_USER: &str = "admin";
 
 const OPERATOR_LIFETIME: Micros = HOUR;
 
@@ -56,11 +56,15 @@ pub struct NodeSettings {
     /// See [`AgentFile::find_unused_log_directory`].
     pub unused_log_directory: Option<PathBuf>,
     pub source_count: usize,
+    pub is_registrar: bool,
     table: toml::Table,
 }
 
 impl NodeSettings {
-    pub fn new(table: toml::Table) -> anyhow::Result<NodeSettings> {
+    pub fn new(mut table: toml::Table) -> anyhow::Result<NodeSettings> {
+        let is_registrar = table
+            .remove("registrar")
+            .map_or(Ok(false), toml::Value::try_into)?;
         let file: AgentFile = table.clone().try_into()?;
         file.check_sources()?;
         let unused_log_directory = file.find_unused_log_directory().map(Path::to_owned);
@@ -73,6 +77,7 @@ impl NodeSettings {
         Ok(NodeSettings {
             node,
             unused_log_directory,
+            is_registrar,
             source_count: file.source.len(),
             table,
         })
@@ -96,8 +101,8 @@ pub struct Deployment {
     pub operator: Credential,
     /// The inventories of the running agents that have answered, each with its node's name.
     pub agent_inventories: Vec<(String, SignedInventory)>,
+    pub authority: Authority,
     directory: PathBuf,
-    authority: Authority,
     published: SignedInventory,
     /// The directory is a copy that no agent has been compared with.
     is_unverified_copy: bool,
@@ -126,7 +131,7 @@ impl Deployment {
             let inventory = Inventory {
                 serial: 0,
                 fingerprint_seed: rand::random(),
-                nodes: Vec::new(),
+                ..Inventory::default()
             };
             let signed = authority.sign_inventory(inventory, Revocations::new());
             write_atomically(

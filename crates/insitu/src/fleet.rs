@@ -2,6 +2,7 @@
 
 use crate::deployment::Deployment;
 use crate::inventory_sample::{InventorySample, sample_inventories};
+use crate::registrars::publish_to_registrars;
 use crate::{ExitStatus, host};
 use anyhow::{bail, ensure};
 use futures::StreamExt;
@@ -277,7 +278,7 @@ pub async fn deliver_inventory(
         deployment.get_published_inventory(),
         deployment.inventory.serial,
     );
-    let deliver = async |node: &Node| {
+    let deliver = async |network: &TlsNetwork, node: &Node| {
         let cause = match network
             .exchange_inventory(&node.name, &node.address, Some(signed))
             .await
@@ -297,13 +298,29 @@ pub async fn deliver_inventory(
         .iter()
         .filter(|node| node.retired.is_none() || retired_names.contains(&node.name));
     let deliveries = futures::stream::iter(nodes)
-        .map(deliver)
+        .map(|node| deliver(network, node))
         .buffer_unordered(MAX_CONCURRENT_DELIVERIES);
     let mut failures: Vec<(String, String)> =
         deliveries.filter_map(std::future::ready).collect().await;
+    let mut node_count = signed.inventory.list_active_nodes().count();
+    let mut is_adopted = true;
+    if let Some(publication) = publish_to_registrars(deployment).await? {
+        let nodes = (publication.roster.iter()).flat_map(|it| it.inventory.list_active_nodes());
+        let nodes = Vec::from_iter(nodes.filter(|node| node.get_key().is_some()));
+        node_count += nodes.len();
+        let deliveries = futures::stream::iter(nodes)
+            .map(|node| deliver(&publication.client.network, node))
+            .buffer_unordered(MAX_CONCURRENT_DELIVERIES);
+        failures.extend(deliveries.collect::<Vec<_>>().await.into_iter().flatten());
+        if let Err(error) = publication.result {
+            is_adopted = false;
+            println!(
+                "the registrars have not confirmed inventory {serial}, so nodes of pools may lack it: {error}"
+            );
+        }
+    }
     failures.sort();
 
-    let node_count = signed.inventory.list_active_nodes().count();
     println!(
         "{} of {node_count} nodes enforce inventory {serial}",
         node_count - failures.len()
@@ -311,7 +328,7 @@ pub async fn deliver_inventory(
     for (name, cause) in &failures {
         println!("not yet enforced on {name}: {cause}");
     }
-    if failures.is_empty() {
+    if failures.is_empty() && is_adopted {
         return Ok(ExitStatus::Complete);
     }
     println!(

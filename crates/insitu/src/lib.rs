@@ -21,6 +21,8 @@ mod local_cluster;
 mod name_service;
 mod negations;
 mod output;
+mod registrars;
+mod registry_client;
 
 use clap::{CommandFactory, Parser};
 

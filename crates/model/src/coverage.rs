@@ -40,6 +40,8 @@ pub enum NodeStatus {
     Excluded,
     /// The query still waits for some of the node's ranges. It never occurs in a final summary.
     Pending,
+    /// It has left an ephemeral pool, and its logs with it. Their time is in [`NodeCoverage::deleted`].
+    Terminated,
 }
 
 impl NodeStatus {

@@ -7,7 +7,7 @@ use insitu_trust::{Inventory, Node};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct InventoryVersion {
     pub serial: u64,
-    /// See [`Inventory::hash_nodes`].
+    /// [`Inventory::roster_hash`], or else [`Inventory::hash_nodes`].
     pub node_hash: [u8; 8],
 }
 tag_struct!(InventoryVersion {
@@ -19,7 +19,7 @@ impl InventoryVersion {
     pub fn new(inventory: &Inventory) -> InventoryVersion {
         InventoryVersion {
             serial: inventory.serial,
-            node_hash: inventory.hash_nodes(),
+            node_hash: (inventory.roster_hash).unwrap_or_else(|| inventory.hash_nodes()),
         }
     }
 }

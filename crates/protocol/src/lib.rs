@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! | --- | --- |
 //! | `messages`, `call`, `gossip`, `sharing` | The messages. `docs/protocol.md` describes their order |
+//! | [`registry`] | The requests about a fleet's roster |
 //! | [`codec`], `schema`, `frames`, `wire` | Their encoding, and that of other crates' types |
 //! | `features` | The feature levels of mixed fleets |
 //! | [`statement`] | A parsed request |
@@ -21,6 +22,7 @@ mod gossip;
 mod inventory;
 mod messages;
 pub mod race;
+pub mod registry;
 pub mod runtime;
 mod schema;
 mod sharing;

@@ -34,6 +34,8 @@ pub enum Hello {
     RouteCheck {
         forward_to: Option<NodeIndex>,
     },
+    /// A [`crate::registry::RegistryRequest`].
+    Registry(Bytes),
 }
 tag_enum!(Hello {
     1: Query {
@@ -45,6 +47,7 @@ tag_enum!(Hello {
     2: Open(value),
     3: Pings,
     4: RouteCheck { 1: forward_to },
+    5: Registry(value),
 });
 
 /// What a client has waited for before it turned to this coordinator.
@@ -55,11 +58,14 @@ pub struct ClientHedge {
     pub elapsed: Micros,
     /// The client has another coordinator to turn to after [`ToClient::Saturated`].
     pub may_decline: bool,
+    /// The client starts the query again after [`ToClient::RosterChanged`].
+    pub may_repeat: bool,
 }
 tag_struct!(ClientHedge {
     1: silent_coordinators,
     2: elapsed,
-    3: may_decline
+    3: may_decline,
+    4: may_repeat,
 });
 
 /// What a user signs.
@@ -144,6 +150,8 @@ pub struct Losses {
     pub query_id: u64,
     /// The first coordinator's [`Parameters::started`].
     pub first_started: Option<Micros>,
+    /// Of the coordinator's inventory.
+    pub serial: u64,
 }
 tag_struct!(Losses {
     1: nodes,
@@ -154,6 +162,7 @@ tag_struct!(Losses {
     6: first_total,
     7: query_id,
     8: first_started,
+    9: serial,
 });
 
 #[derive(Clone, Copy, PartialEq)]
@@ -217,6 +226,8 @@ pub enum ToClient {
     FileLengths(Vec<(String, Vec<FileLength>)>),
     /// In a resumed search, some of the matches that are not behind the cursor, of the nodes that may have restarted.
     PrecedingLines(Vec<LineKey>),
+    /// In place of any result: the registrars have not confirmed the query's roster. The client must start it again.
+    RosterChanged,
 }
 tag_enum!(ToClient {
     1: Heartbeat,
@@ -237,6 +248,7 @@ tag_enum!(ToClient {
     13: FileOwners(value),
     14: FileLengths(value),
     15: PrecedingLines(value),
+    20: RosterChanged,
 });
 
 /// What a coordinator queues for its client.
@@ -329,6 +341,8 @@ pub struct Parameters {
     pub excludes_late_lines: bool,
     /// The coordinator knows the step of undecided IDs, so a node may send that in place of a gap.
     pub accepts_candidates: bool,
+    /// No majority of the registrars has confirmed `inventory`.
+    pub is_unconfirmed: bool,
 }
 tag_struct!(Parameters {
     1: coordinator,
@@ -341,6 +355,7 @@ tag_struct!(Parameters {
     8: first_started,
     9: excludes_late_lines,
     10: accepts_candidates,
+    20: is_unconfirmed,
 });
 
 impl Parameters {
@@ -392,6 +407,8 @@ pub enum ToCaller {
     Refusal(GapReason),
     /// An update with an output of this many bytes waits for [`ToCallee::Accept`].
     Offer(u64),
+    /// Like [`ToCaller::NeedInventory`], for the changes of a roster after this serial number.
+    NeedUpdate(u64),
 }
 tag_enum!(ToCaller {
     1: Heartbeat,
@@ -400,6 +417,7 @@ tag_enum!(ToCaller {
     4: Update(value),
     5: Refusal(value),
     6: Offer(value),
+    7: NeedUpdate(value),
 });
 
 pub struct Ping {

@@ -68,7 +68,7 @@ export interface Row {
 
 export interface NodeCoverage {
   node: string;
-  status: "complete" | "partial" | "pending" | "missing" | "excluded";
+  status: "complete" | "partial" | "pending" | "missing" | "excluded" | "terminated";
   reason?: string;
   services?: string[];
   last_seen?: string;

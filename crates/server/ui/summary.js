@@ -35,7 +35,8 @@ export function createSummary({ count, returned, first_seen, notices, stats }, n
  */
 export function createCoverage({ status, final, reason, query, coverage, groups }, logStart) {
   const since = query.since ? coverage.since : logStart;
-  const searched = coverage.nodes.filter((node) => node.status !== "excluded");
+  const searched = coverage.nodes.filter((node) => !["excluded", "terminated"].includes(node.status));
+  const terminated = coverage.nodes.filter((node) => node.status === "terminated");
   const incomplete = listFailedNodes(coverage.nodes);
   const names = incomplete.slice(0, NAMED_NODE_COUNT).map(describeState);
   const hasShortLogs = searched.some((node) => node.gaps.some((gap) => gap.reason === "before_oldest_log"));
@@ -47,14 +48,15 @@ export function createCoverage({ status, final, reason, query, coverage, groups 
     incomplete.length > names.length && `+${formatCount(incomplete.length - names.length)} more`,
     `${since ? formatTime(since) : "all logs up"} to ${formatTime(coverage.until)} UTC`,
     groups && `only the groups ${groups.join(", ")}`,
-    describeDeletedLogs(searched),
+    terminated.length > 0 && `${formatCount(terminated.length)} terminated`,
+    describeDeletedLogs([...searched, ...terminated]),
     hasShortLogs && "some logs start later",
   ];
   const heading = createElement("summary", "", facts.filter(Boolean).join(" · "));
   const finalState = status === "complete" ? "" : "incomplete";
   const details = createElement("details", `coverage ${final ? finalState : "pending"}`, heading);
   const listNodes = () => {
-    const nodes = [...incomplete, ...searched.filter((node) => node.status === "complete")];
+    const nodes = [...incomplete, ...searched.filter((node) => node.status === "complete"), ...terminated];
     details.append(createElement("pre", "", nodes.map(describeNode).join("\n")));
   };
   details.addEventListener("toggle", listNodes, { once: true });
@@ -95,7 +97,7 @@ export function createCoverageNote({ status, reason, coverage, notices }, shownN
 function listFailedNodes(nodes) {
   const getRank = (/** @type {NodeCoverage} */ { reason, last_seen }) =>
     reason === "retired" ? 0 : Date.parse(last_seen ?? "") || Number.MAX_SAFE_INTEGER;
-  const failed = nodes.filter((node) => !["complete", "excluded"].includes(node.status));
+  const failed = nodes.filter((node) => !["complete", "excluded", "terminated"].includes(node.status));
   return failed.sort((left, right) => getRank(right) - getRank(left));
 }
 

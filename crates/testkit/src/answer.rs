@@ -276,6 +276,7 @@ pub enum NodeStatus {
     Missing,
     Pending,
     Excluded,
+    Terminated,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -43,6 +43,11 @@ pub(crate) async fn answer_offer(
     trust: Arc<TrustStore>,
 ) -> Result<(), TransportError> {
     peer.check_expiry(get_current_time())?;
+    trust.get_inventory().check_issued_identity(peer)?;
+    if peer.role == Role::Token {
+        let cause = "a join token cannot fetch or deliver an inventory";
+        return Err(TransportError::Unauthorized(cause.into()));
+    }
     let exchange = async {
         let mut offered = read_inventory(&mut stream).await?;
         if peer.role == Role::Node && !offered.is_empty() {
@@ -62,7 +67,8 @@ pub(crate) async fn answer_offer(
         {
             tracing::warn!(%error, "cannot adopt a delivered inventory");
         }
-        let mut current = trust.export_inventory();
+        // The operator's directory has no roster, so only the authority's own inventory is compared.
+        let mut current = trust.get_charter().as_bytes().to_vec();
         if current == offered {
             if peer.name == OPERATOR_USER {
                 trust.confirm_inventory();

@@ -4,12 +4,13 @@
 //! accepts connections and hands their channels over as [`Incoming`]. Only the side that connected opens
 //! channels, so it can close an idle connection without a race.
 //!
-//! From the bottom up: `socket` buffers and counts bytes, `tls` authenticates both ends and agrees on the
+//! From the bottom up: `socket` buffers and counts bytes, `tls` and `certificates` authenticate both ends and agree on the
 //! protocol version, `frame` is the wire format, `multiplexer` holds the channels' queues and flow control
 //! without doing I/O, and `connection` moves frames between the two, on the TCP connections of `lanes`.
 //! `inventory` is a separate protocol of one
 //! exchange, with which an operator delivers or fetches an inventory.
 
+mod certificates;
 mod connection;
 mod frame;
 mod inventory;
@@ -64,6 +65,8 @@ pub struct Incoming {
 pub enum Peer {
     Node(String),
     User(String),
+    /// The holder of this pool's join token.
+    Token(String),
 }
 
 /// Ordered messages in both directions. Dropping both halves cancels the channel: what was sent still

@@ -21,8 +21,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_rustls::TlsStream;
 
-/// Further connections wait in the kernel's backlog.
-const MAX_CONNECTIONS: usize = 8192;
+/// Further connections wait in the kernel's backlog. A registrar can have one from every node.
+const MAX_CONNECTIONS: usize = 32_768;
 const BACKLOG: i32 = 4096;
 const INCOMING_QUEUE_LENGTH: usize = 256;
 /// The pause after a failed `accept`, which usually means that the process is out of descriptors.
@@ -191,7 +191,7 @@ impl ChannelAcceptor for PeerAcceptor<'_> {
     fn get_max_message_bytes(&self) -> usize {
         match self.peer.role {
             Role::Node => MAX_MESSAGE_BYTES,
-            Role::User => MAX_USER_MESSAGE_BYTES,
+            Role::User | Role::Token => MAX_USER_MESSAGE_BYTES,
         }
     }
 
@@ -209,6 +209,7 @@ impl ChannelAcceptor for PeerAcceptor<'_> {
         let peer = match self.peer.role {
             Role::Node => Peer::Node(self.peer.name.clone()),
             Role::User => Peer::User(self.peer.name.clone()),
+            Role::Token => Peer::Token(self.peer.name.clone()),
         };
         let result = self
             .listener

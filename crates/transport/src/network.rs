@@ -8,7 +8,10 @@ use async_trait::async_trait;
 use foldhash::HashMap;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
-use insitu_trust::{Credential, SignedInventory, Signer, TrustStore, UserSigner, get_current_time};
+use insitu_trust::{
+    Credential, Inventory, SignedInventory, Signer, TrustStore, UserSigner, Verifier,
+    get_current_time,
+};
 use parking_lot::Mutex;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
@@ -172,9 +175,20 @@ impl TlsNetwork {
 
     /// After a renewal of the credential in `trust`, new channels use new connections.
     pub fn for_node(trust: Arc<TrustStore>) -> Result<TlsNetwork, TransportError> {
-        Ok(TlsNetwork::new(Endpoint::new(move || {
-            trust.get_credential()
-        })?))
+        let store = trust.clone();
+        let network = TlsNetwork::new(Endpoint::new(move || store.get_credential())?);
+        Ok(network.with_inventory(move || trust.get_inventory()))
+    }
+
+    /// Accepts the nodes of pools, by the inventory that `get_inventory` returns. Without it, only the authority's own
+    /// certificates are accepted.
+    #[must_use]
+    pub fn with_inventory(
+        self,
+        get_inventory: impl Fn() -> Arc<Inventory> + Send + Sync + 'static,
+    ) -> TlsNetwork {
+        (self.endpoint.get_inventory).get_or_init(|| Box::new(get_inventory));
+        self
     }
 
     fn new(endpoint: Endpoint) -> TlsNetwork {

@@ -1,15 +1,16 @@
 //! Mutual TLS 1.3 under the cluster's authority, with the protocol and its version agreed through ALPN.
 
+use crate::certificates::CertificateVerifier;
 use crate::socket::{Socket, TrafficCounters};
 use crate::{PROTOCOL_VERSION, TransportError};
-use insitu_trust::{Credential, Identity, NODE_DNS_NAME, TrustError};
+use insitu_trust::{Credential, Identity, Inventory, NODE_DNS_NAME, TrustError};
 use parking_lot::Mutex;
 use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::{AlertDescription, CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+use rustls::server::NoServerSessionStorage;
+use rustls::{AlertDescription, CipherSuite, ClientConfig, ServerConfig};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -77,6 +78,7 @@ impl Session {
 /// One process's end of all its connections.
 pub(crate) struct Endpoint {
     pub get_credential: Box<dyn Fn() -> Arc<Credential> + Send + Sync>,
+    pub get_inventory: OnceLock<Box<dyn Fn() -> Arc<Inventory> + Send + Sync>>,
     pub counters: Arc<TrafficCounters>,
     /// One for each outgoing connection that has further lanes.
     pub lane_permits: Semaphore,
@@ -102,27 +104,23 @@ impl Configs {
         // The provider's first choice is P-384, which makes a handshake several times slower.
         provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from(
-            credential.authority_certificate.clone(),
-        ))?;
-        let roots = Arc::new(roots);
-        let chain = vec![CertificateDer::from(credential.certificate.clone())];
+        let verifier = Arc::new(CertificateVerifier::new(credential.clone(), &provider)?);
+        let chain = [&credential.certificate].into_iter();
+        let chain = chain.chain(&credential.issuer_certificate).cloned();
+        let chain = Vec::from_iter(chain.map(CertificateDer::from));
         let key = PrivateKeyDer::Pkcs8(credential.private_key.clone().into());
 
         // Sessions are not resumed, so that each connection checks the certificates anew.
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots.clone())
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         client.resumption = Resumption::disabled();
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(
-                verifier.map_err(|error| rustls::Error::General(error.to_string()))?,
-            )
+            .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
         server.alpn_protocols = Protocol::ALL.map(Protocol::get_alpn_name).to_vec();
         server.session_storage = Arc::new(NoServerSessionStorage {});
@@ -142,6 +140,7 @@ impl Endpoint {
         let configs = Mutex::new(Configs::new(get_credential())?);
         Ok(Endpoint {
             get_credential: Box::new(get_credential),
+            get_inventory: OnceLock::new(),
             counters: Arc::default(),
             lane_permits: Semaphore::new(MAX_CONNECTIONS_WITH_LANES),
             configs,
@@ -179,6 +178,12 @@ impl Endpoint {
                 .await?
                 .into(),
         )?;
+        if session.peer.issuer.is_some() {
+            let inventory = self.get_inventory.get().map(|get| get());
+            inventory
+                .unwrap_or_default()
+                .check_issued_identity(&session.peer)?;
+        }
         if session.peer.name != node {
             return Err(TransportError::Unreachable(format!(
                 "{address} is {}, not {node:?}",
@@ -188,6 +193,8 @@ impl Endpoint {
         Ok(session)
     }
 
+    /// Any node can have issued the peer's certificate. The caller must check that with the inventory, and can then
+    /// tell the peer why it is refused.
     pub(crate) async fn accept(&self, stream: TcpStream) -> Result<Session, TransportError> {
         let socket = Socket::new(stream, INCOMING_PEER_TIMEOUT, self.counters.clone())?;
         let handshake = TlsAcceptor::from(self.get_configs()?.server.clone()).accept(socket);

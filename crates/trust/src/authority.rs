@@ -4,7 +4,10 @@ use crate::credential::{CERTIFICATE_TAG, PRIVATE_KEY_TAG, PemBlocks, encode_pem}
 use crate::files::parse_file;
 use crate::request::Grant;
 use crate::signature::{Purpose, parse_private_key, sign_value};
-use crate::{Credential, Inventory, NODE_DNS_NAME, Revocations, Role, SignedInventory, TrustError};
+use crate::{
+    Credential, Inventory, JoinToken, NODE_DNS_NAME, Revocations, Role, SignedInventory,
+    TokenGrant, TrustError,
+};
 use pem::Pem;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -129,7 +132,38 @@ impl Authority {
         )
     }
 
-    /// The certificate keeps the default start in 1975, so that a host whose clock is behind accepts it.
+    /// Issues a token with a new key, with which machines join `pool` through `registrars` until `expiry`.
+    pub fn issue_join_token(
+        &self,
+        pool: &str,
+        expiry: i64,
+        max_node_count: Option<u32>,
+        registrars: Vec<(String, String)>,
+    ) -> Result<JoinToken, TrustError> {
+        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        // Registrars check the grant's expiry, and so can name it as the cause of a refusal.
+        let certificate = self.issue_certificate(Role::Token, pool, i64::MAX, &key)?;
+        let authority_certificate = self.certificate.clone();
+        let mut credential = Credential::new(
+            key.serialize_der(),
+            certificate,
+            authority_certificate,
+            None,
+        )?;
+        let grant = TokenGrant {
+            pool: pool.to_owned(),
+            key: credential.identity.key,
+            expiry,
+            max_node_count,
+        };
+        credential.grant = Some(sign_value(Purpose::TokenGrant, &grant, &self.signing_key));
+        Ok(JoinToken {
+            credential,
+            grant,
+            registrars,
+        })
+    }
+
     fn issue_certificate(
         &self,
         role: Role,
@@ -137,27 +171,39 @@ impl Authority {
         expiry: i64,
         key: &KeyPair,
     ) -> Result<Vec<u8>, TrustError> {
-        let is_node = role == Role::Node;
-        let mut parameters =
-            CertificateParams::new(Vec::from_iter(is_node.then(|| NODE_DNS_NAME.to_owned())))?;
-        parameters.distinguished_name = DistinguishedName::new();
-        parameters
-            .distinguished_name
-            .push(DnType::OrganizationalUnitName, role.as_str());
-        parameters.distinguished_name.push(DnType::CommonName, name);
-        parameters
-            .extended_key_usages
-            .push(ExtendedKeyUsagePurpose::ClientAuth);
-        parameters
-            .extended_key_usages
-            .extend(is_node.then_some(ExtendedKeyUsagePurpose::ServerAuth));
-        let expiry_seconds = (expiry / 1_000_000)
-            .clamp(0, MAX_EXPIRY_SECONDS)
-            .unsigned_abs();
-        parameters.not_after =
-            rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(expiry_seconds);
+        let parameters = build_certificate_parameters(role, name, expiry)?;
         Ok(parameters.signed_by(key, &self.issuer)?.der().to_vec())
     }
+}
+
+pub(crate) fn build_distinguished_name(role: Role, name: &str) -> DistinguishedName {
+    let mut distinguished_name = DistinguishedName::new();
+    distinguished_name.push(DnType::OrganizationalUnitName, role.as_str());
+    distinguished_name.push(DnType::CommonName, name);
+    distinguished_name
+}
+
+/// The certificate keeps the default start in 1975, so that a host whose clock is behind accepts it.
+pub(crate) fn build_certificate_parameters(
+    role: Role,
+    name: &str,
+    expiry: i64,
+) -> Result<CertificateParams, TrustError> {
+    let is_node = role == Role::Node;
+    let mut parameters =
+        CertificateParams::new(Vec::from_iter(is_node.then(|| NODE_DNS_NAME.to_owned())))?;
+    parameters.distinguished_name = build_distinguished_name(role, name);
+    parameters
+        .extended_key_usages
+        .push(ExtendedKeyUsagePurpose::ClientAuth);
+    parameters
+        .extended_key_usages
+        .extend(is_node.then_some(ExtendedKeyUsagePurpose::ServerAuth));
+    let expiry_seconds = (expiry / 1_000_000)
+        .clamp(0, MAX_EXPIRY_SECONDS)
+        .unsigned_abs();
+    parameters.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(expiry_seconds);
+    Ok(parameters)
 }
 
 fn build_authority_parameters() -> CertificateParams {

@@ -21,6 +21,8 @@ const GRANT_TAG: &str = "INSITU USER GRANT";
 pub enum Role {
     Node,
     User,
+    /// The holder of a pool's join token. Its name is the pool's.
+    Token,
 }
 
 impl Role {
@@ -29,6 +31,7 @@ impl Role {
         match self {
             Role::Node => "node",
             Role::User => "user",
+            Role::Token => "token",
         }
     }
 }
@@ -39,6 +42,9 @@ pub struct Identity {
     pub role: Role,
     pub name: String,
     pub expiry: i64,
+    pub key: PublicKey,
+    /// The node that has signed the certificate. `None` is the authority.
+    pub issuer: Option<String>,
 }
 
 impl Identity {
@@ -49,7 +55,7 @@ impl Identity {
         let unit = subject
             .iter_organizational_unit()
             .find_map(|unit| unit.as_str().ok());
-        let role = [Role::Node, Role::User]
+        let role = [Role::Node, Role::User, Role::Token]
             .into_iter()
             .find(|role| Some(role.as_str()) == unit);
         let name = subject
@@ -60,11 +66,20 @@ impl Identity {
                 "the certificate of {subject} is neither a node's nor a user's"
             )));
         };
+        let issuer = certificate.issuer();
         let expiry = certificate.validity().not_after.timestamp() * 1_000_000;
         Ok(Identity {
             role,
             name: name.to_owned(),
             expiry,
+            key: read_public_key(&certificate)?,
+            // Only the authority's name has no unit.
+            issuer: issuer.iter_organizational_unit().next().map(|_| {
+                let name = issuer
+                    .iter_common_name()
+                    .find_map(|name| name.as_str().ok());
+                name.unwrap_or_default().to_owned()
+            }),
         })
     }
 
@@ -92,8 +107,10 @@ pub struct Credential {
     pub private_key: Vec<u8>,
     pub certificate: Vec<u8>,
     pub authority_certificate: Vec<u8>,
+    /// That of the registrar that has signed `certificate`, for a pool's node.
+    pub issuer_certificate: Option<Vec<u8>>,
     pub(crate) authority_key: PublicKey,
-    /// Only a user has one.
+    /// Only a user and a token have one.
     pub(crate) grant: Option<Vec<u8>>,
 }
 
@@ -105,18 +122,13 @@ impl Credential {
         grant: Option<Vec<u8>>,
     ) -> Result<Credential, TrustError> {
         let identity = Identity::from_certificate(&certificate)?;
-        let authority_key = PublicKey::try_from(
-            parse_certificate(&authority_certificate)?
-                .public_key()
-                .subject_public_key
-                .as_ref(),
-        )
-        .map_err(|_| TrustError("the authority's key is not an Ed25519 key".into()))?;
+        let authority_key = read_public_key(&parse_certificate(&authority_certificate)?)?;
         Ok(Credential {
             identity,
             private_key,
             certificate,
             authority_certificate,
+            issuer_certificate: None,
             authority_key,
             grant,
         })
@@ -126,12 +138,13 @@ impl Credential {
     pub fn load(path: &Path, expected_role: Role) -> Result<Credential, TrustError> {
         parse_file(path, |text| {
             let mut blocks = PemBlocks::parse(text)?;
-            let credential = Credential::new(
+            let mut credential = Credential::new(
                 blocks.take_block(PRIVATE_KEY_TAG)?,
                 blocks.take_block(CERTIFICATE_TAG)?,
                 blocks.take_block(CERTIFICATE_TAG)?,
                 blocks.take_block(GRANT_TAG).ok(),
             )?;
+            credential.issuer_certificate = blocks.take_block(CERTIFICATE_TAG).ok();
             if credential.identity.role != expected_role {
                 let (role, identity) = (expected_role.as_str(), &credential.identity);
                 return Err(TrustError(format!(
@@ -144,13 +157,13 @@ impl Credential {
     }
 
     /// Fails if the file was cut or altered, so that its parts do not belong together.
-    fn check_integrity(&self) -> Result<(), TrustError> {
+    pub(crate) fn check_integrity(&self) -> Result<(), TrustError> {
         let certificate = parse_certificate(&self.certificate)?;
         let key = parse_private_key(&self.private_key)?;
-        let signature = UnparsedPublicKey::new(&ED25519, self.authority_key).verify(
-            certificate.tbs_certificate.as_ref(),
-            &certificate.signature_value.data,
-        );
+        let signature = match &self.issuer_certificate {
+            Some(issuer) => self.verify_chain(&self.certificate, issuer, i64::MIN),
+            None => verify_certificate_signature(&self.certificate, &self.authority_key),
+        };
         let cause =
             if *certificate.public_key().subject_public_key.data != *key.public_key().as_ref() {
                 "the private key is not that of the certificate"
@@ -175,6 +188,8 @@ impl Credential {
             Pem::new(CERTIFICATE_TAG, self.certificate.clone()),
             Pem::new(CERTIFICATE_TAG, self.authority_certificate.clone()),
         ];
+        let issuer_certificate = self.issuer_certificate.clone();
+        blocks.extend(issuer_certificate.map(|der| Pem::new(CERTIFICATE_TAG, der)));
         blocks.extend(self.grant.clone().map(|grant| Pem::new(GRANT_TAG, grant)));
         encode_pem(&blocks)
     }
@@ -184,6 +199,19 @@ fn parse_certificate(der: &[u8]) -> Result<X509Certificate<'_>, TrustError> {
     let (_, certificate) = X509Certificate::from_der(der)
         .map_err(|error| TrustError::with_cause("invalid certificate", error))?;
     Ok(certificate)
+}
+
+fn read_public_key(certificate: &X509Certificate<'_>) -> Result<PublicKey, TrustError> {
+    PublicKey::try_from(certificate.public_key().subject_public_key.as_ref())
+        .map_err(|_| TrustError("a certificate's key is not an Ed25519 key".into()))
+}
+
+pub(crate) fn verify_certificate_signature(der: &[u8], key: &PublicKey) -> Result<(), TrustError> {
+    let certificate = parse_certificate(der)?;
+    let message = certificate.tbs_certificate.as_ref();
+    UnparsedPublicKey::new(&ED25519, key)
+        .verify(message, &certificate.signature_value.data)
+        .map_err(|_| TrustError("the certificate is from another cluster's authority".into()))
 }
 
 pub(crate) fn encode_pem(blocks: &[Pem]) -> String {

@@ -2,7 +2,7 @@
 
 use crate::files::parse_file;
 use crate::signature::{Purpose, decode_value, sign_value, verify_signature};
-use crate::{Credential, TrustError};
+use crate::{Credential, Enrolment, Registry, Terminations, TrustError};
 use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Follows the revocations, where release 0.2.0 has nothing and ignores what it finds. The indexes of the pending
-/// nodes come after it, and then each node's [`Node::enrolled`].
+/// nodes come after it, and then each node's [`Node::enrolled`], and the [`Registry`].
 const CONTENT_VERSION: u8 = 2;
 
 /// The nodes that should exist. Times are microseconds since the Unix epoch.
@@ -19,8 +19,17 @@ pub struct Inventory {
     /// The highest serial number wins, unless that inventory undoes a change: see [`SignedInventory::find_loss`].
     pub serial: u64,
     pub fingerprint_seed: u64,
-    /// While agents run, nodes are only appended, so an index names the same node under every serial number.
+    /// While agents run, an index names the same node under every serial number from its [`Node::admission_serial`] on.
+    /// Only the index of a terminated node is reused.
     pub nodes: Vec<Node>,
+    /// `None` in a fleet without registrars.
+    #[serde(skip)]
+    pub registry: Option<Arc<Registry>>,
+    #[serde(skip)]
+    pub terminations: Arc<Terminations>,
+    /// Only a roster has it: the start of the hash that its registrars have signed.
+    #[serde(skip)]
+    pub roster_hash: Option<[u8; 8]>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +47,12 @@ pub struct Node {
     /// When the node was added. `None` if a release up to 0.3.0 has added it, or has signed the inventory since.
     #[serde(skip)]
     pub enrolled: Option<i64>,
+    /// In a roster, the serial number of the change that gave the node its index, or that terminated it.
+    #[serde(skip)]
+    pub admission_serial: u64,
+    /// `None` for a fixed node.
+    #[serde(skip)]
+    pub enrolment: Option<Arc<Enrolment>>,
 }
 
 impl Inventory {
@@ -69,7 +84,7 @@ pub type Revocations = BTreeMap<String, u64>;
 pub struct SignedInventory {
     pub inventory: Arc<Inventory>,
     pub revocations: Revocations,
-    bytes: Vec<u8>,
+    pub(crate) bytes: Vec<u8>,
 }
 
 impl SignedInventory {
@@ -83,7 +98,10 @@ impl SignedInventory {
         let content = (&inventory, &revocations, CONTENT_VERSION);
         let enrolment_times = Vec::from_iter(inventory.nodes.iter().map(|node| node.enrolled));
         let sections = (content, pending_indexes, enrolment_times);
-        let bytes = sign_value(Purpose::Inventory, &sections, key);
+        let bytes = match &inventory.registry {
+            Some(registry) => sign_value(Purpose::Inventory, &(sections, registry), key),
+            None => sign_value(Purpose::Inventory, &sections, key),
+        };
         SignedInventory {
             inventory: Arc::new(inventory),
             revocations,
@@ -117,6 +135,9 @@ impl SignedInventory {
                 node.enrolled = time;
             }
         }
+        if let Ok((_, registry)) = decode_value::<(Sections, Registry)>(Purpose::Inventory, bytes) {
+            inventory.registry = Some(Arc::new(registry));
+        }
         Ok(SignedInventory {
             inventory: Arc::new(inventory),
             revocations,
@@ -142,6 +163,9 @@ impl SignedInventory {
                 }
                 Some(_) => {}
             }
+        }
+        if older.inventory.registry.is_some() && self.inventory.registry.is_none() {
+            return Some("the addition of registrars".into());
         }
         let mut revocations = older.revocations.iter();
         let (user, _) =

@@ -5,28 +5,42 @@
 //! compact form of the certificate that travels with every request that a [`UserSigner`] signs. An agent keeps
 //! its credential and the newest inventory in a [`TrustStore`], which is the cluster protocol's [`Verifier`].
 //!
+//! In a fleet with registrars, nodes join pools with a [`JoinToken`], and the list of nodes is a [`Roster`].
+//!
 //! Times are microseconds since the Unix epoch.
 
 mod authority;
 mod credential;
+mod enrolled;
 mod files;
 mod inventory;
 mod query_secret;
+mod registry;
 mod request;
+mod roster;
 mod signature;
 mod store;
+mod token;
 
 use std::sync::Arc;
 
 pub use authority::Authority;
 pub use credential::{Credential, Identity, NODE_DNS_NAME, Role};
+pub use enrolled::{CertificateChain, NodeKey};
 pub use files::{Visibility, write_atomically};
 pub use inventory::{Inventory, Node, Revocations, SignedInventory};
 pub use query_secret::{
     PermitKey, QuerySecret, Token, derive_pull_token, verify_gateway_certificate, verify_permit,
 };
+pub use registry::{Enrolment, Pool, Registry, Termination, Terminations, count_majority};
 pub use request::UserSigner;
-pub use store::{TrustPaths, TrustStore};
+pub use roster::{
+    Applicant, Ballot, Batch, Commit, Decision, FIRST_ROSTER_SERIAL, LogRange, OperatorAction,
+    Proposal, Roster, Update, Vote, is_roster_serial,
+};
+pub use signature::PublicKey;
+pub use store::{PoolSetup, ROSTER_FILE_NAME, TrustPaths, TrustStore};
+pub use token::{JoinToken, TokenGrant};
 
 /// How long before a credential expires each result gets a notice: 14 days.
 pub const EXPIRY_NOTICE_PERIOD: i64 = 14 * 86_400 * 1_000_000;
@@ -62,6 +76,16 @@ pub trait Verifier: Send + Sync {
 
     /// The current inventory with its signature, to send to a peer that has an older one.
     fn export_inventory(&self) -> Vec<u8>;
+
+    /// Like [`Verifier::export_inventory`], but only the changes since inventory `serial` if this node has them.
+    fn export_update(&self, _serial: u64) -> Vec<u8> {
+        self.export_inventory()
+    }
+
+    /// What a fleet with registrars needs beyond this trait.
+    fn get_store(&self) -> Option<&TrustStore> {
+        None
+    }
 
     /// Adopts and stores a peer's inventory if its signature is valid and it supersedes the current one. One with
     /// a higher serial number that does not is an error.

@@ -23,6 +23,14 @@ pub(crate) fn decode_groups(signed_grant: &[u8]) -> Option<Vec<String>> {
     Some(value.1)
 }
 
+pub(crate) fn verify_grant(
+    signed_grant: &[u8],
+    authority_key: &PublicKey,
+) -> Result<(), TrustError> {
+    let purpose = decode_groups(signed_grant).map_or(Purpose::Grant, |_| Purpose::LimitedGrant);
+    verify_signature(purpose, signed_grant, authority_key)
+}
+
 #[derive(Serialize, Deserialize)]
 struct Request<'a> {
     signed_grant: &'a [u8],

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 const FORMAT_VERSION: u8 = 1;
 const SIGNATURE_BYTES: usize = 64;
 
-pub(crate) type PublicKey = [u8; 32];
+pub type PublicKey = [u8; 32];
 
 /// What a signature is for. It is part of the signed bytes, so a signature is valid for one purpose only.
 #[derive(Clone, Copy)]
@@ -18,6 +18,11 @@ pub(crate) enum Purpose {
     /// An agent that knows no access groups must refuse it.
     LimitedGrant,
     Request,
+    TokenGrant,
+    Join,
+    Update,
+    Leave,
+    Vote,
 }
 
 impl Purpose {
@@ -27,6 +32,11 @@ impl Purpose {
             Purpose::Grant => "user grant",
             Purpose::LimitedGrant => "limited user grant",
             Purpose::Request => "request",
+            Purpose::TokenGrant => "join token",
+            Purpose::Join => "join request",
+            Purpose::Update => "node update",
+            Purpose::Leave => "leave request",
+            Purpose::Vote => "vote",
         }
     }
 
@@ -44,10 +54,17 @@ pub(crate) fn sign_value(
     value: &impl Serialize,
     key: &Ed25519KeyPair,
 ) -> Vec<u8> {
-    let mut signed = vec![FORMAT_VERSION];
-    postcard::to_extend(value, &mut signed).expect("writing to a Vec cannot fail");
+    let mut signed = attach_signature(value, &[]);
     let signature = key.sign(&purpose.build_message(&signed));
     signed.extend_from_slice(signature.as_ref());
+    signed
+}
+
+/// What [`sign_value`] has returned for `value`, given its `signature`.
+pub(crate) fn attach_signature(value: &impl Serialize, signature: &[u8]) -> Vec<u8> {
+    let mut signed = vec![FORMAT_VERSION];
+    postcard::to_extend(value, &mut signed).expect("writing to a Vec cannot fail");
+    signed.extend_from_slice(signature);
     signed
 }
 

@@ -22,6 +22,7 @@ fn build_inventory(serial: u64) -> Inventory {
         serial,
         fingerprint_seed: 7,
         nodes: nodes.into(),
+        ..Inventory::default()
     }
 }
 
@@ -196,6 +197,8 @@ fn retired_and_expired_peers_are_refused_and_unlisted_ones_accepted() {
                     role,
                     name: name.into(),
                     expiry,
+                    key: [0; 32],
+                    issuer: None,
                 },
                 NOW,
             )

@@ -42,6 +42,8 @@ pub(super) enum Event {
     Saturated,
     /// See [`ToClient::FileOwners`].
     FileOwners(Vec<FileOwner>),
+    /// See [`ToClient::RosterChanged`].
+    RosterChanged,
     Failed(WireError),
 }
 
@@ -134,6 +136,7 @@ impl Connection {
             ToClient::Error(cause) => return Ok(Some(Event::Rejected(cause))),
             ToClient::FileOwners(owners) => return Ok(Some(Event::FileOwners(owners))),
             ToClient::Saturated => return Ok(Some(Event::Saturated)),
+            ToClient::RosterChanged => return Ok(Some(Event::RosterChanged)),
             ToClient::Outdated(cause) => return Ok(Some(Event::Outdated(cause))),
             ToClient::Frame { header, group } => {
                 let frame = Frame::receive(header, &mut self.wire.reader).await?;

@@ -64,6 +64,8 @@ pub(super) struct Failover {
     failed_coordinators: HashSet<usize>,
     rejection_count: usize,
     decline_count: usize,
+    /// The query has started again for another roster. Coordinators then confirm theirs first.
+    has_repeated: bool,
     file_owners: Vec<FileOwner>,
     sharing_restart_count: usize,
     overdue_heartbeat_count: u32,
@@ -111,6 +113,7 @@ impl Failover {
             failed_coordinators: HashSet::new(),
             rejection_count: 0,
             decline_count: 0,
+            has_repeated: false,
             file_owners: Vec::new(),
             sharing_restart_count: 0,
             overdue_heartbeat_count: 0,
@@ -197,6 +200,11 @@ impl Failover {
                 let ended = self.race.end_other_attempts(index);
                 (self.candidates).extend(ended.iter().map(|attempt| attempt.coordinator_index));
                 let attempt = self.race.attempts.remove(0).key;
+                self.candidates.push_front(attempt.coordinator_index);
+            }
+            Event::RosterChanged => {
+                self.has_repeated = true;
+                let attempt = self.race.attempts.remove(index).key;
                 self.candidates.push_front(attempt.coordinator_index);
             }
             Event::Outdated(cause) => self.remove_rejected_attempt(index, &cause)?,
@@ -342,6 +350,7 @@ impl Failover {
                     && self.race.attempts.is_empty()
                     && self.failed_coordinators.is_empty()
                     && self.decline_count < MAX_DECLINES,
+                may_repeat: !self.has_repeated,
             },
             inventory: client.inventory.as_ref().map(|inventory| inventory.version),
         }

@@ -5,6 +5,7 @@
 
 mod deleted_logs;
 mod resumption;
+mod roster;
 mod snapshots;
 
 use super::plan::NodeScope;
@@ -23,6 +24,7 @@ use insitu_protocol::{
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
+use roster::RosterGaps;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -32,6 +34,7 @@ const MAX_NOTICES: usize = 20;
 pub(super) struct Manifest {
     session: Arc<Session>,
     nodes: Vec<NodeState>,
+    roster_gaps: RosterGaps,
     /// The nodes of each notice.
     notices: BTreeMap<String, BTreeSet<NodeIndex>>,
     /// Later than the request's if a budget moved it.
@@ -107,7 +110,8 @@ impl Manifest {
             let has_logs =
                 !is_administrative(&request.operation) && get_lifetime(node).overlaps(read_window);
             let is_excluded = matches!(scope, NodeScope::Excluded | NodeScope::Deselected { .. })
-                || (is_retired && !has_logs);
+                || (is_retired && !has_logs)
+                || node.is_vacant();
             NodeState {
                 is_excluded,
                 has_no_tuples: scope == NodeScope::TimelinesOnly
@@ -124,12 +128,13 @@ impl Manifest {
                 .map(get_initial_state),
         );
         if let Some(resume) = &session.query.resume {
-            resumption::restore_losses(&mut nodes, &resume.lost);
+            resumption::restore_losses(&mut nodes, session.get_nodes(), &resume.lost);
         }
         let is_limited = session.leaf.statement.groups.is_some();
         Manifest {
             session: session.clone(),
             nodes,
+            roster_gaps: RosterGaps::new(session),
             notices: BTreeMap::new(),
             covered_since: request.window.since,
             is_count_frozen: false,
@@ -462,13 +467,18 @@ impl Manifest {
         self.covered_since == self.session.get_request().window.since
     }
 
+    /// Whether the pass stands for the whole window, and for a list of nodes that is beyond doubt.
+    fn has_whole_scope(&self) -> bool {
+        self.is_whole_window_searched() && self.roster_gaps.doubt.is_none()
+    }
+
     pub fn is_complete(&self) -> bool {
-        self.is_whole_window_searched() && self.nodes.iter().all(NodeState::is_complete)
+        self.has_whole_scope() && self.nodes.iter().all(NodeState::is_complete)
     }
 
     /// Whether a timeline has all events of its trace, outside [`Manifest::list_timeline_gaps`].
     pub fn has_whole_timelines(&self) -> bool {
-        self.is_whole_window_searched()
+        self.has_whole_scope()
             && self.nodes.iter().all(NodeState::has_all_events)
             && !self.has_hidden_lines
     }
@@ -479,7 +489,7 @@ impl Manifest {
         self.frozen_tuple_gaps.unwrap_or_else(|| {
             self.has_hidden_tuples
                 || self.has_unlinked_tuples
-                || !self.is_whole_window_searched()
+                || !self.has_whole_scope()
                 || self.nodes.iter().any(has_gap)
         })
     }
@@ -518,7 +528,7 @@ impl Manifest {
                     .iter()
                     .all(|gap| is_retention_gap(gap) || gap.round == Some(Round::Fetch))
         };
-        self.is_whole_window_searched()
+        self.has_whole_scope()
             && !self.has_unlinked_tuples
             && self
                 .nodes
@@ -553,6 +563,7 @@ impl Manifest {
             .take(MAX_NOTICES)
             .map(format_notice)
             .collect();
+        notices.extend(self.roster_gaps.list_notices());
         if let Some(filter) = &self.session.get_request().options.nodes
             && self.nodes.iter().all(|state| state.is_excluded)
         {
@@ -598,12 +609,13 @@ impl Manifest {
         let end = self
             .find_snapshot_end()
             .unwrap_or(self.session.start.parameters.started);
+        let mut nodes =
+            Vec::from_iter(nodes.map(|(index, node)| self.build_node_coverage(index, node, end)));
+        self.add_roster_coverage(&mut nodes, end);
         Coverage {
             window: request.window,
             timeline_window: has_timelines.then(|| self.get_timeline_range()),
-            nodes: nodes
-                .map(|(index, node)| self.build_node_coverage(index, node, end))
-                .collect(),
+            nodes,
         }
     }
 
@@ -799,7 +811,9 @@ pub(super) fn build_refused_coverage(
     Coverage {
         window,
         timeline_window: None,
-        nodes: inventory.nodes.iter().map(build_node).collect(),
+        nodes: (inventory.nodes.iter().filter(|it| !it.is_vacant()))
+            .map(build_node)
+            .collect(),
     }
 }
 

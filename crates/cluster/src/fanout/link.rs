@@ -127,7 +127,11 @@ impl Exchange {
         match message {
             None | Some(ToCaller::Heartbeat) => {}
             Some(ToCaller::NeedInventory) => {
-                let message = ToCallee::Inventory(host.export_inventory());
+                let message = ToCallee::Inventory(host.export_inventory(0));
+                wire.writer.send(&message).await?;
+            }
+            Some(ToCaller::NeedUpdate(serial)) => {
+                let message = ToCallee::Inventory(host.export_inventory(serial));
                 wire.writer.send(&message).await?;
             }
             Some(ToCaller::Frame(header)) => self.frame_header = Some(header),

@@ -71,7 +71,8 @@ pub(crate) trait Host: Send + Sync {
 
     fn get_route_checker(&self) -> Arc<dyn RouteChecker>;
 
-    fn export_inventory(&self) -> Bytes;
+    /// For a node with inventory `serial`.
+    fn export_inventory(&self, serial: u64) -> Bytes;
 
     /// Adds to `call` what shows the nodes at and behind the end of `route` that it belongs to the query's tree.
     fn authorize_call(&self, route: Route, call: &mut Call, is_root: bool);

@@ -151,6 +151,27 @@ impl Topology {
         }
     }
 
+    /// Splits `targets` into those that `caller` calls itself, each alone, and the members of each subtree, starting
+    /// with a peer of `caller`.
+    pub fn group_by_subtree(
+        &self,
+        caller: NodeIndex,
+        targets: Vec<NodeIndex>,
+    ) -> Vec<Vec<NodeIndex>> {
+        let (mut groups, mut subtrees) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for target in targets {
+            match self.find_subtree(caller, target, None) {
+                Some(subtree) => subtrees.entry(subtree).or_default().push(target),
+                None => groups.push(vec![target]),
+            }
+        }
+        for mut members in subtrees.into_values() {
+            members.sort_by_key(|&node| !self.are_peers(caller, node));
+            groups.push(members);
+        }
+        groups
+    }
+
     /// The nodes above `node` in the tree of `root` while no relay is replaced, starting with `root`.
     pub fn list_ancestors(
         &self,

@@ -5,6 +5,7 @@ use super::{Membership, PongRecord, State, is_recent};
 use insitu_protocol::runtime::to_micros;
 use insitu_protocol::{Gossip, InventoryVersion};
 use insitu_query::Micros;
+use insitu_trust::{FIRST_ROSTER_SERIAL, is_roster_serial};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -173,7 +174,8 @@ impl<'a> Exchange<'a> {
         let (_, version) = self.membership.get_inventory();
         let signed_inventory = self.needs_inventory(version).then(|| {
             self.sent_version = Some(version);
-            self.membership.verifier.export_inventory().into()
+            let serial = self.peer_version.map_or(0, |version| version.serial);
+            self.membership.verifier.export_update(serial).into()
         });
         Gossip {
             instance_id: self.membership.instance_id,
@@ -184,17 +186,41 @@ impl<'a> Exchange<'a> {
         }
     }
 
+    /// A peer pulls a roster itself, from one node. It is only sent one if it may not know this node's address.
     fn needs_inventory(&self, version: InventoryVersion) -> bool {
+        let lacks_this_node = |peer_serial| {
+            let inventory = self.membership.verifier.get_inventory();
+            let node = inventory.find_node(&self.membership.node);
+            node.is_some_and(|it| it.admission_serial > FIRST_ROSTER_SERIAL.max(peer_serial))
+        };
         self.peer_version
-            .is_some_and(|peer_version| peer_version.serial < version.serial)
-            && self.sent_version != Some(version)
+            .is_some_and(|InventoryVersion { serial, .. }| {
+                serial < version.serial
+                    && self.sent_version != Some(version)
+                    && (!is_roster_serial(version.serial) || lacks_this_node(serial))
+            })
     }
 
     /// Two inventories conflict if they have one serial number, or if the newer was sent and not adopted.
     fn accept_inventory(&mut self, gossip: &Gossip) {
-        if let Some(signed_inventory) = &gossip.signed_inventory {
-            self.membership.import_inventory(signed_inventory);
-            self.received_version = Some(gossip.inventory);
+        let serial = gossip.inventory.serial;
+        match &gossip.signed_inventory {
+            Some(update) if is_roster_serial(serial) => {
+                drop(self.membership.import_update(update.clone()))
+            }
+            Some(signed_inventory) => {
+                self.membership.import_inventory(signed_inventory);
+                self.received_version = Some(gossip.inventory);
+            }
+            None if is_roster_serial(serial)
+                && serial > self.membership.get_inventory().1.serial =>
+            {
+                self.membership
+                    .registry
+                    .pulls
+                    .request_pull(&self.peer, serial);
+            }
+            None => {}
         }
         self.peer_version = Some(gossip.inventory);
         let (inventory, version) = self.membership.get_inventory();
@@ -205,7 +231,9 @@ impl<'a> Exchange<'a> {
             }
         }
         let is_conflict = match gossip.inventory.serial.cmp(&version.serial) {
-            std::cmp::Ordering::Less => self.sent_version == Some(version),
+            std::cmp::Ordering::Less => {
+                self.sent_version == Some(version) && !is_roster_serial(version.serial)
+            }
             std::cmp::Ordering::Equal => gossip.inventory != version,
             std::cmp::Ordering::Greater => self.received_version == self.peer_version,
         };

@@ -10,17 +10,20 @@ mod spreading;
 
 pub(crate) use gossip::Exchange;
 
+use crate::registry::RegistryState;
+use crate::resources::find_node;
+use bytes::Bytes;
 use clocks::PeerClocks;
 use insitu_model::store::LogStore;
 use insitu_protocol::InventoryVersion;
 use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_query::Micros;
-use insitu_trust::{Inventory, Verifier};
+use insitu_trust::{Inventory, Verifier, is_roster_serial};
 use notices::Finding;
 use parking_lot::Mutex;
 use spreading::Spreading;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -36,6 +39,10 @@ pub struct AgentStatus {
     pub joined: CancellationToken,
     /// Cancelled once this agent has the inventories of its peers, or the wait for them has timed out.
     pub synchronized: CancellationToken,
+    /// Cancelled once every later `complete` result lists this node, or there is a `refusal`. Only registrars delay it.
+    pub admitted: CancellationToken,
+    /// Why the registrars do not admit this node.
+    pub refusal: OnceLock<String>,
     /// When a peer last reported that this node's address leads to another process.
     last_clone_report: Mutex<Option<Instant>>,
 }
@@ -54,7 +61,8 @@ pub(crate) struct Membership {
     /// The last inventory whose version was computed.
     hashed_inventory: Mutex<(Arc<Inventory>, InventoryVersion)>,
     /// Notified when a peer or a client has brought a newer inventory.
-    pub inventory_changed: Notify,
+    pub inventory_changed: Arc<Notify>,
+    pub registry: RegistryState,
     state: Mutex<State>,
     /// Notified when `State::spreading` has advanced.
     spreading_changed: Notify,
@@ -96,6 +104,13 @@ impl AgentStatus {
     }
 }
 
+fn import_inventory(verifier: &dyn Verifier, changed: &Notify, signed_inventory: &[u8]) {
+    match verifier.import_inventory(signed_inventory) {
+        Ok(()) => changed.notify_one(),
+        Err(error) => tracing::warn!(%error, "cannot adopt an inventory"),
+    }
+}
+
 fn is_recent(time: Instant) -> bool {
     time.elapsed() < REPORT_VALIDITY
 }
@@ -122,7 +137,8 @@ impl Membership {
             verifier,
             status,
             hashed_inventory: Mutex::new((inventory, version)),
-            inventory_changed: Notify::new(),
+            inventory_changed: Arc::default(),
+            registry: RegistryState::default(),
             state: Mutex::default(),
             spreading_changed: Notify::new(),
         }
@@ -144,10 +160,22 @@ impl Membership {
     }
 
     /// The inventory for a query of `version`: that one, or a newer one. `None` if this node has an older or a
-    /// conflicting one.
+    /// conflicting one, or if its index was not yet its own in `version`.
     pub fn pin_inventory(&self, version: InventoryVersion) -> Option<Arc<Inventory>> {
         let (inventory, own_version) = self.get_inventory();
-        (own_version == version || own_version.serial > version.serial).then_some(inventory)
+        let had_index = || {
+            let (Some(registry), Some(index)) =
+                (&inventory.registry, find_node(&inventory, &self.node))
+            else {
+                return true;
+            };
+            match is_roster_serial(version.serial) {
+                true => inventory.nodes[index as usize].admission_serial <= version.serial,
+                false => !is_roster_serial(own_version.serial) || index < registry.founder_count,
+            }
+        };
+        (own_version == version || own_version.serial > version.serial && had_index())
+            .then_some(inventory)
     }
 
     /// Whether this node's address may now lead to another machine. This agent must not coordinate then, since it
@@ -167,12 +195,30 @@ impl Membership {
         (inventory.find_node(&self.node)).is_some_and(|node| node.retired.is_some())
     }
 
+    /// Whether the roster has no entry for this node.
+    pub fn is_unlisted(&self) -> bool {
+        let inventory = self.verifier.get_inventory();
+        (inventory.find_node(&self.node)).is_none_or(|node| node.is_expected())
+    }
+
+    /// Like [`Membership::import_inventory`], but off the network threads.
+    pub fn import_update(&self, update: Bytes) -> impl Future<Output = ()> + use<> {
+        let (verifier, changed) = (self.verifier.clone(), self.inventory_changed.clone());
+        let import = move || import_inventory(&*verifier, &changed, &update);
+        let job = run_blocking(&*self.runtime, JobKind::Compute, import);
+        async { job.await.unwrap_or_default() }
+    }
+
+    /// Forgets what the nodes that are not in `peers` have answered, since the names of a pool's nodes do not return.
+    pub fn forget_other_nodes(&self, peers: &BTreeSet<String>) {
+        let mut state = self.state.lock();
+        state.pongs.retain(|node, _| peers.contains(node));
+        state.silent_nodes.retain(|_, (_, time)| is_recent(*time));
+    }
+
     /// Adopts `signed_inventory` if it supersedes the current one.
     pub fn import_inventory(&self, signed_inventory: &[u8]) {
-        match self.verifier.import_inventory(signed_inventory) {
-            Ok(()) => self.inventory_changed.notify_one(),
-            Err(error) => tracing::warn!(%error, "cannot adopt an inventory"),
-        }
+        import_inventory(&*self.verifier, &self.inventory_changed, signed_inventory);
     }
 
     /// When `node` last answered a ping of this node or of a peer, on this node's clock. `None` if that is

@@ -6,7 +6,7 @@ use insitu_model::store::SnapshotReport;
 use insitu_protocol::InventoryVersion;
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, MINUTE, SECOND, Window, format_duration};
-use insitu_trust::{EXPIRY_NOTICE_PERIOD, format_time};
+use insitu_trust::{EXPIRY_NOTICE_PERIOD, is_roster_serial};
 use tokio::time::Instant;
 
 /// A problem that peers report for as long as it lasts.
@@ -92,7 +92,13 @@ impl Membership {
                 detail: Some(detail),
             });
         };
-        if own_version.node_hash != version.node_hash {
+        // The registrars tell a coordinator with a roster whether that is current.
+        let node_hash = match inventory.roster_hash {
+            None => own_version.node_hash,
+            Some(_) if is_roster_serial(version.serial) => version.node_hash,
+            Some(_) => inventory.hash_nodes(),
+        };
+        if node_hash != version.node_hash {
             let detail = format!(
                 "the coordinator has inventory {}, but inventory {} adds or changes nodes; repeat the query",
                 version.serial, own_version.serial
@@ -132,9 +138,7 @@ impl Membership {
         }
         let expiry = self.verifier.get_certificate_expiry();
         if expiry.saturating_sub(now) < EXPIRY_NOTICE_PERIOD {
-            let time = format_time(expiry);
-            let notice = format!("the credential expires at {time}; run `insitu node renew`");
-            report.notices.push(notice);
+            (report.notices).extend(inventory.describe_expiry(&self.node, expiry, now));
         }
         is_clock_off
     }

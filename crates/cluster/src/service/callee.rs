@@ -108,10 +108,12 @@ async fn open_session(
         resources,
         sessions,
     } = agent;
-    if start.parameters.inventory.serial > resources.verifier.get_inventory().serial
-        && let Ok(Ok(signed)) = timeout(INVENTORY_TIMEOUT, request_inventory(wire)).await
+    let serial = resources.verifier.get_inventory().serial;
+    if start.parameters.inventory.serial > serial
+        && let Ok(Ok(signed)) = timeout(INVENTORY_TIMEOUT, request_inventory(wire, serial)).await
     {
-        resources.membership.import_inventory(&signed);
+        let import = resources.membership.import_update(signed);
+        timeout(INVENTORY_TIMEOUT, import).await.ok();
     }
     let verified =
         VerifiedQuery::verify(resources, &start.signed_query).map_err(|mut refusal| {
@@ -152,8 +154,12 @@ async fn open_session(
     )
 }
 
-async fn request_inventory(wire: &mut Wire) -> Result<Bytes, WireError> {
-    wire.writer.send(&ToCaller::NeedInventory).await?;
+async fn request_inventory(wire: &mut Wire, own_serial: u64) -> Result<Bytes, WireError> {
+    let request = match insitu_trust::is_roster_serial(own_serial) {
+        true => ToCaller::NeedUpdate(own_serial),
+        false => ToCaller::NeedInventory,
+    };
+    wire.writer.send(&request).await?;
     loop {
         match wire.reader.receive().await? {
             ToCallee::Inventory(signed) => return Ok(signed),

@@ -3,12 +3,14 @@
 use super::agent::Agent;
 use crate::engine::{ResultWriter, build_refusal, run_query};
 use crate::liveness::Contact;
+use crate::registry::{QueryCheck, start_query_check};
 use crate::resources::{Resources, find_node};
 use crate::service::inventory_exchange::synchronize_inventory;
 use crate::session::access::Access;
 use crate::session::table::Attachment;
 use crate::session::{Refusal, Session, VerifiedQuery};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
 use insitu_model::request::{Operation, Request};
 use insitu_protocol::LATE_LINES_LEVEL;
@@ -45,7 +47,15 @@ pub(super) async fn serve_client(
     let resources = &agent.resources;
     let (output, receiver) = ResultWriter::create_queue();
     let interrupt = CancellationToken::new();
-    let (verified, secret) = match verify_query(resources, user, &signed_query, &secret) {
+    let verification = verify_and_check(resources, user, &signed_query, &secret, hedge.may_repeat);
+    let (
+        verified,
+        secret,
+        QueryCheck {
+            is_unconfirmed,
+            is_valid,
+        },
+    ) = match verification.await {
         Ok(verified) => verified,
         Err(Refusal { reason, cause }) => {
             resources.record_refusal(user, &cause);
@@ -94,7 +104,7 @@ pub(super) async fn serve_client(
             signed_query,
             secret,
             &silent_nodes,
-            hedge.elapsed,
+            (hedge.elapsed, is_unconfirmed),
             interrupt.clone(),
         )
         .await
@@ -135,13 +145,17 @@ pub(super) async fn serve_client(
     };
     let polled = Notify::new();
     let write = run_with(
-        write_messages(
-            resources,
-            &mut writer,
-            receiver,
-            &polled,
-            wait_until_blocked,
-        ),
+        async {
+            wait_for_confirmation(&mut writer, is_valid, &polled).await?;
+            write_messages(
+                resources,
+                &mut writer,
+                receiver,
+                &polled,
+                wait_until_blocked,
+            )
+            .await
+        },
         admit_and_run,
     );
     run_until(
@@ -149,6 +163,44 @@ pub(super) async fn serve_client(
         read_messages(&mut reader, &contact, &polled, &interrupt),
     )
     .await;
+}
+
+/// Also starts the check of the roster. A newer roster that it brings may revoke the user.
+async fn verify_and_check(
+    resources: &Arc<Resources>,
+    user: &str,
+    signed_query: &[u8],
+    secret: &[u8],
+    may_repeat: bool,
+) -> Result<(VerifiedQuery, QuerySecret, QueryCheck), Refusal> {
+    let serial = resources.verifier.get_inventory().serial;
+    let (verified, query_secret) = verify_query(resources, user, signed_query, secret)?;
+    let stall_timeout = verified
+        .query
+        .request
+        .options
+        .stall_timeout
+        .map(to_duration);
+    let check = start_query_check(resources, may_repeat, stall_timeout).await;
+    if resources.verifier.get_inventory().serial != serial {
+        verify_query(resources, user, signed_query, secret)?;
+    }
+    Ok((verified, query_secret, check))
+}
+
+/// Answers polls until the registrars have answered. `None` if the query must end without a result.
+async fn wait_for_confirmation(
+    writer: &mut WireWriter,
+    mut is_valid: BoxFuture<'_, bool>,
+    polled: &Notify,
+) -> Option<()> {
+    loop {
+        match run_until(&mut is_valid, polled.notified()).await {
+            Some(true) => return Some(()),
+            Some(false) => return writer.send(&ToClient::RosterChanged).await.ok().and(None),
+            None => writer.send(&ToClient::Heartbeat).await.ok()?,
+        }
+    }
 }
 
 fn verify_query(
@@ -176,7 +228,7 @@ async fn start_session(
     signed_query: Bytes,
     secret: QuerySecret,
     silent_nodes: &[NodeIndex],
-    elapsed: Micros,
+    (elapsed, is_unconfirmed): (Micros, bool),
     interrupt: CancellationToken,
 ) -> Result<Attachment, Refusal> {
     let Agent {
@@ -232,6 +284,7 @@ async fn start_session(
         stall_timeout,
         client_elapsed: elapsed,
         excludes_late_lines,
+        is_unconfirmed,
         accepts_candidates: resources.config.feature_level >= insitu_protocol::CANDIDATE_LEVEL,
         first_started: (verified.query.resume.as_ref())
             .and_then(|resume| resume.lost.first_started),

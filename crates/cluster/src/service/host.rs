@@ -53,8 +53,8 @@ impl Host for Session {
         self.resources.clone()
     }
 
-    fn export_inventory(&self) -> Bytes {
-        self.resources.verifier.export_inventory().into()
+    fn export_inventory(&self, serial: u64) -> Bytes {
+        self.resources.verifier.export_update(serial).into()
     }
 
     fn authorize_call(&self, route: Route, call: &mut Call, is_root: bool) {

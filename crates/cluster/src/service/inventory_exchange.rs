@@ -35,9 +35,8 @@ pub(crate) async fn synchronize_inventory(
             }
         };
         let signed_inventory = timeout(TRANSFER_TIMEOUT, receive).await;
-        resources
-            .membership
-            .import_inventory(&signed_inventory.map_err(|_| WireError::Closed)??);
+        let signed_inventory = signed_inventory.map_err(|_| WireError::Closed)??;
+        resources.membership.import_update(signed_inventory).await;
         wire.reader.max_message_bytes = usual_limit;
     }
     if resources.membership.is_replaced() {

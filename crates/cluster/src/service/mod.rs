@@ -13,6 +13,7 @@ mod route_checks;
 pub use pings::UNCONFIRMED_INVENTORY_MESSAGE;
 
 use crate::config::AgentConfig;
+use crate::registry::serve_registry_request;
 use crate::resources::Resources;
 use crate::resources::served_queries::{QueryFile, write_served_queries};
 use crate::session::table::Sessions;
@@ -104,7 +105,7 @@ async fn apply_limit_changes(resources: &Resources) {
 async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
     let resources = &agent.resources;
     let mut wire = Wire::new(channel);
-    if let Peer::User(_) = peer {
+    if !matches!(peer, Peer::Node(_)) {
         wire.reader.max_message_bytes = MAX_USER_MESSAGE_BYTES;
     }
     let Ok(hello) = tokio::time::timeout(HELLO_TIMEOUT, wire.reader.receive()).await else {
@@ -138,6 +139,12 @@ async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
         }
         (Peer::Node(name), Ok(Hello::Open(open))) => {
             Box::pin(callee::serve_caller(&agent, name, *open, wire)).await;
+        }
+        (_, Ok(Hello::Registry(request))) => {
+            Box::pin(serve_registry_request(resources, &peer, &request, wire)).await;
+        }
+        (Peer::Token(pool), _) => {
+            resources.record_refusal(pool, "a join token can only add a node")
         }
         (Peer::Node(name), Ok(Hello::Pings)) => pings::answer_pings(resources, name, wire).await,
         (Peer::Node(_), Ok(Hello::RouteCheck { forward_to })) => {

@@ -5,13 +5,13 @@ use crate::membership::Exchange;
 use crate::resources::clock_history::build_peer_key;
 use crate::resources::{Resources, find_node};
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::{JobKind, run_blocking, run_until, run_with};
 use insitu_protocol::watch::Ticker;
 use insitu_protocol::{Hello, NodeIndex, Ping, Pong, Wire};
 use insitu_query::Micros;
-use insitu_trust::Inventory;
+use insitu_trust::{Inventory, is_roster_serial};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -65,7 +65,12 @@ pub(super) async fn join_fleet(resources: &Arc<Resources>) {
                 resources.peers.request_all_pings();
             }
             first_listing.notify_one();
-            sleep(STREAM_CHECK_PERIOD).await;
+            // A node has no index for its services until it is admitted.
+            let status = &resources.config.status;
+            match resources.membership.is_unlisted() && !status.admitted.is_cancelled() {
+                true => status.admitted.cancelled().await,
+                false => sleep(STREAM_CHECK_PERIOD).await,
+            }
         }
     };
     let announce = async {
@@ -87,7 +92,8 @@ pub(super) async fn join_fleet(resources: &Arc<Resources>) {
         run_until(first_listing.notified(), sleep(FIRST_STREAM_TIMEOUT)).await;
         join(ping_peers(resources), announce).await;
     };
-    join(watch_streams, ping).await;
+    let run_registry = Box::pin(crate::registry::run_registry_tasks(resources));
+    join3(watch_streams, ping, run_registry).await;
 }
 
 /// Whether the running fleet may lack this node, even if it has reached a peer, which can be as new.
@@ -151,24 +157,31 @@ async fn ping_peers(resources: &Arc<Resources>) {
             let (peers, others) = partition_nodes(resources, &inventory);
             let get_node = |index: &NodeIndex| &inventory.nodes[*index as usize];
             let names = peers.iter().map(|peer| get_node(peer).name.clone());
-            resources.membership.start_spreading(
-                inventory.serial,
-                names.collect(),
-                !others.is_empty(),
-            );
+            let names = names.collect();
+            // Registrars spread a roster, and decide when a node is ready.
+            let is_roster = is_roster_serial(inventory.serial);
+            if let Some(previous) = previous.as_ref().filter(|_| is_roster) {
+                resources.membership.forget_other_nodes(&names);
+                forget_previous_occupants(resources, previous.serial, &inventory);
+            }
+            let has_other_nodes = !others.is_empty() && !is_roster;
+            (resources.membership).start_spreading(inventory.serial, names, has_other_nodes);
             // A peer that has moved gets a new task, and is no suspect for its old machine's silence.
             let old_nodes = previous
                 .as_ref()
                 .map_or(&[][..], |previous| &previous.nodes);
             let has_same_address = |peer: &NodeIndex| {
-                old_nodes
-                    .get(*peer as usize)
-                    .is_some_and(|old| old.address == get_node(peer).address)
+                old_nodes.get(*peer as usize).is_some_and(|old| {
+                    old.address == get_node(peer).address
+                        && old.get_key() == get_node(peer).get_key()
+                })
             };
             resources
                 .peers
                 .retain_peers(|peer| peers.contains(peer) && has_same_address(peer));
-            resources.peers.request_all_pings();
+            if !is_roster || !resources.config.status.synchronized.is_cancelled() {
+                resources.peers.request_all_pings();
+            }
             for (peer, wakeup) in resources.peers.add_peers(peers) {
                 resources.spawn(ping_peer(resources.clone(), peer, wakeup));
             }
@@ -179,6 +192,17 @@ async fn ping_peers(resources: &Arc<Resources>) {
             sleep(INVENTORY_CHECK_PERIOD),
         )
         .await;
+    }
+}
+
+/// Clears what is known under the indexes that `inventory` has given to other nodes since roster `serial`.
+fn forget_previous_occupants(resources: &Resources, serial: u64, inventory: &Inventory) {
+    for (index, node) in (0..).zip(&inventory.nodes) {
+        if node.admission_serial > serial && node.name != resources.config.node {
+            resources.peers.clear_suspect(index);
+            resources.routes.record_answer(index);
+            resources.services.set_services(index, Vec::new());
+        }
     }
 }
 
@@ -272,11 +296,12 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
             period = FIRST_PING_PERIOD;
         }
         let jitter = period.mul_f64((resources.runtime.get_random() % 256) as f64 / 1024.0);
-        // Only the first active node can once have been alone. If it returns without state, it waits for this ping.
+        // Only the first active node can once have been alone. If it or a registrar returns without state, it waits for this ping.
         let is_first_node = inventory
             .list_active_nodes()
             .next()
-            .is_some_and(|node| node.name == *name);
+            .is_some_and(|node| node.name == *name)
+            || inventory.is_registrar(name);
         let is_awaited = is_first_node && result == Err(GapReason::Unreachable);
         let delay = if is_awaited || resources.peers.is_suspect(peer) {
             FIRST_PING_PERIOD
@@ -369,6 +394,9 @@ pub(super) async fn wait_for_current_inventory(resources: &Resources) -> Result<
     }
     match resources.membership.is_retired() {
         true => Err("the node is retired"),
+        false if resources.membership.is_unlisted() => {
+            Err("the node has left the fleet, or has yet to join it")
+        }
         false => Ok(()),
     }
 }

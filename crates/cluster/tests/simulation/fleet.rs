@@ -148,6 +148,7 @@ impl Fleet {
             serial: 1,
             fingerprint_seed: FINGERPRINT_SEED,
             nodes,
+            ..Inventory::default()
         });
         let build_simulated_node = |(node, events): (&Node, _)| SimulatedNode {
             logs: Arc::new(Logs {

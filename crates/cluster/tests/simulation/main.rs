@@ -1,7 +1,7 @@
 //! Runs the real protocol code of whole clusters in one thread, on virtual time.
 //!
 //! Only the network, the log store, trust and the runtime are simulated, and a run depends on its seed alone.
-//! `checker` is the oracle. `INSITU_SIMULATION_SEEDS=0..100000` chooses the seeds of `random_faults`
+//! `checker` is the oracle. `INSITU_SIMULATION_SEEDS=0..100000` chooses the seeds of `random_faults`, `random_churn`
 //! and `random_membership`.
 
 mod aggregates;
@@ -16,8 +16,11 @@ mod linked_ids;
 mod membership;
 mod network;
 mod operations;
+mod pool_fleet;
+mod random_churn;
 mod random_faults;
 mod random_membership;
+mod registrars;
 mod revision_rules;
 mod revisions;
 mod routes;

@@ -181,7 +181,9 @@ impl Endpoint {
 #[async_trait]
 impl Network for Endpoint {
     async fn open(&self, _node: &str, address: &str) -> Result<Channel, TransportError> {
-        let destination: usize = address.parse().unwrap();
+        // A machine that has yet to join its pool has no address.
+        let destination: usize =
+            (address.parse()).map_err(|_| TransportError::Unreachable("no address".into()))?;
         self.connect(destination).await?;
         let (sender, remote_receiver) = self.switch.create_pipe((self.address, destination));
         let (remote_sender, receiver) = self.switch.create_pipe((destination, self.address));

@@ -165,7 +165,12 @@ fn faults_cost_time_but_never_a_right_answer() {
 
 /// Runs each seed of `INSITU_SIMULATION_SEEDS`, on several threads.
 pub fn run_seeds(run_seed: fn(u64)) {
-    let range = std::env::var("INSITU_SIMULATION_SEEDS").unwrap_or("0..400".into());
+    run_seeds_of("0..400", run_seed);
+}
+
+/// Like [`run_seeds`], with another `default_range`.
+pub fn run_seeds_of(default_range: &str, run_seed: fn(u64)) {
+    let range = std::env::var("INSITU_SIMULATION_SEEDS").unwrap_or(default_range.into());
     let (start, end) = range
         .split_once("..")
         .map(|(start, end)| (start.parse().unwrap(), end.parse().unwrap()))

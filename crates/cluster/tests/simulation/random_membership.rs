@@ -100,7 +100,7 @@ impl Operator {
         let planned_inventory = fleet.nodes[0].trust.get_inventory();
         let first_inventory = Arc::new(Inventory {
             nodes: planned_inventory.nodes[..node_count].to_vec(),
-            ..*planned_inventory
+            ..(*planned_inventory).clone()
         });
         for node in 0..node_count {
             *fleet.nodes[node].trust.0.lock() = first_inventory.clone();

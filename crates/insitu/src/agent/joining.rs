@@ -1,7 +1,8 @@
 //! The start of an agent that has no stored inventory.
 
+use anyhow::bail;
 use futures::{StreamExt, stream};
-use insitu_cluster::UNCONFIRMED_INVENTORY_MESSAGE;
+use insitu_cluster::{AgentStatus, UNCONFIRMED_INVENTORY_MESSAGE};
 use insitu_trust::{Node, TrustStore, Verifier};
 use std::future::ready;
 use std::io::ErrorKind;
@@ -12,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const ADMISSION_WARNING_DELAY: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_CONNECTIONS: usize = 64;
 
 /// Stores the inventory as soon as it is confirmed, so that the agent's next start needs no other node.
@@ -23,11 +25,28 @@ pub async fn store_confirmed_inventory(trust: Arc<TrustStore>) {
     tokio::task::spawn_blocking(move || trust.store_inventory().ok());
 }
 
+/// Returns once every later `complete` result lists this node. The error is the registrars' refusal.
+pub async fn wait_until_ready(status: &AgentStatus, trust: &TrustStore) -> anyhow::Result<()> {
+    status.joined.cancelled().await;
+    if timeout(ADMISSION_WARNING_DELAY, status.admitted.cancelled())
+        .await
+        .is_err()
+    {
+        tracing::warn!("the agent is not ready: it waits for a majority of the registrars");
+        status.admitted.cancelled().await;
+    }
+    if let Some(cause) = status.refusal.get() {
+        bail!("the registrars refuse this node: {cause}");
+    }
+    wait_for_network(trust).await;
+    Ok(())
+}
+
 /// Returns unless a running fleet may lack this node: it is not in the first inventory, and reaches neither a node with stored state nor the
 /// host of the oldest node nor most hosts, since a few others may be as new as this one. The oldest node itself needs any other host.
 /// A host that refuses the connection runs no agent, as when a fleet starts for the first time.
 /// For a node that [`Node::is_pending`], a fleet is known to run, so only a node with a confirmed inventory counts.
-pub async fn wait_for_network(trust: &TrustStore) {
+async fn wait_for_network(trust: &TrustStore) {
     let own_name = trust.get_credential().identity.name.clone();
     let reaches_host =
         async |node: &Node| match timeout(CONNECT_TIMEOUT, TcpStream::connect(&node.address)).await

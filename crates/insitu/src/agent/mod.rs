@@ -1,5 +1,6 @@
 //! The daemon: connects the store, the trust store, the transport and the cluster protocol.
 
+mod enrolment;
 mod joining;
 mod logging;
 mod memory;
@@ -17,12 +18,14 @@ use anyhow::{Context, anyhow, ensure};
 use insitu_cluster::{AgentConfig, Limits, run_agent};
 use insitu_memory::MemoryPool;
 use insitu_model::store::LogStore;
+use insitu_protocol::runtime::run_with;
 use insitu_query::Micros;
 use insitu_query::time::DAY;
 use insitu_storage::{Scheduler, StoreConfig};
 use insitu_transport::{Listener, TlsNetwork};
 use insitu_trust::{
-    EXPIRY_NOTICE_PERIOD, Node, TrustPaths, TrustStore, Verifier, format_time, get_current_time,
+    EXPIRY_NOTICE_PERIOD, Node, PoolSetup, TrustPaths, TrustStore, Verifier, format_time,
+    get_current_time,
 };
 use std::net::TcpListener;
 use std::path::Path;
@@ -32,6 +35,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
 
+pub use enrolment::PoolNode;
 pub use pid_file::find_running_agent;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
@@ -41,6 +45,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 pub fn run_daemon(
     config_path: &Path,
     socket: Option<TcpListener>,
+    pool_setup: Option<PoolSetup>,
     report_ready: impl FnOnce(),
 ) -> anyhow::Result<()> {
     // Tokio's handler stays for the life of the process, so a reload during the start does not end it.
@@ -58,7 +63,7 @@ pub fn run_daemon(
         config.limits.audit_log_size.as_u64(),
         config.log_level.0,
     )?;
-    let (trust, node) = open_trust_store(config)?;
+    let (trust, node) = open_trust_store(config, pool_setup)?;
     // Only `insitu local` passes `socket`, and its logs may be copies from other hosts.
     let shares_writer_clock = socket.is_none() || config.simulated_clock_offset.is_some();
     let socket = socket.map_or_else(|| socket::bind_socket(config.listen, &node.address), Ok)?;
@@ -104,8 +109,7 @@ pub fn run_daemon(
         tokio::spawn(reload_trust_files(trust.clone()));
         tokio::spawn(joining::store_confirmed_inventory(trust.clone()));
         let join_fleet = async {
-            status.joined.cancelled().await;
-            joining::wait_for_network(&trust).await;
+            run_with(joining::wait_until_ready(&status, &trust), systemd::report_waiting()).await?;
             tracing::info!(node = node.name, %address, version = env!("CARGO_PKG_VERSION"), "the agent is ready");
             report_ready();
             systemd::report_ready();
@@ -127,13 +131,23 @@ pub fn run_daemon(
 }
 
 /// Also returns this node's entry in the inventory.
-fn open_trust_store(config: &AgentFile) -> anyhow::Result<(Arc<TrustStore>, Node)> {
-    let trust = TrustStore::open(TrustPaths {
+fn open_trust_store(
+    config: &AgentFile,
+    pool_setup: Option<PoolSetup>,
+) -> anyhow::Result<(Arc<TrustStore>, Node)> {
+    let mut trust = TrustStore::open(TrustPaths {
         credential: config.credential.clone(),
         installed_inventory: config.inventory.clone(),
         adopted_inventory: config.state_directory.join(ADOPTED_INVENTORY_FILE_NAME),
     })?;
     let identity = trust.get_credential().identity.clone();
+    ensure!(
+        identity.issuer.is_some() == pool_setup.is_some(),
+        "{identity} is a pool's node, so its agent needs --join-token-file"
+    );
+    if let Some(setup) = pool_setup {
+        trust = trust.with_pool_setup(setup);
+    }
     identity.check_expiry(get_current_time())?;
     if let Some(name) = &config.name {
         let path = config.credential.display();
@@ -143,7 +157,7 @@ fn open_trust_store(config: &AgentFile) -> anyhow::Result<(Arc<TrustStore>, Node
             name.0
         );
     }
-    let node = trust.get_inventory().find_node(&identity.name).cloned();
+    let node = trust.find_own_node();
     let node =
         node.with_context(|| format!("{} does not list {identity}", config.inventory.display()))?;
     ensure!(node.retired.is_none(), "{identity} is retired");
@@ -213,7 +227,10 @@ async fn reload_trust_files(trust: Arc<TrustStore>) {
         interval.tick().await;
         let now = get_current_time();
         let expiry = trust.get_certificate_expiry();
-        if expiry - now < EXPIRY_NOTICE_PERIOD && now.saturating_sub(last_expiry_warning) >= DAY {
+        if expiry - now < EXPIRY_NOTICE_PERIOD
+            && trust.get_pool_setup().is_none()
+            && now.saturating_sub(last_expiry_warning) >= DAY
+        {
             last_expiry_warning = now;
             let expiry = format_time(expiry);
             tracing::warn!(

@@ -5,6 +5,7 @@ use crate::config::read_inventory_file;
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use crate::fleet::check_directory;
 use crate::inventory_sample::sample_inventories;
+use crate::registrars::{check_new_names, set_registry};
 use anyhow::ensure;
 use insitu_query::Micros;
 use insitu_query::time::parse_duration;
@@ -27,7 +28,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
-    let (shared_settings, mut nodes) = read_inventory_file(&arguments.inventory)?;
+    let (shared_settings, mut nodes, pools) = read_inventory_file(&arguments.inventory)?;
     let mut deployment = Deployment::open_or_create(&arguments.dir)?;
     let is_fleet_running = check_directory(&mut deployment).await?;
     let listed_names: HashSet<String> = nodes
@@ -61,6 +62,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
             );
         }
     }
+    let registrars = nodes.iter().filter(|settings| settings.is_registrar);
+    let registrars = registrars.map(|settings| settings.node.name.clone());
+    set_registry(&mut deployment, registrars.collect(), pools)?;
+    check_new_names(&deployment).await?;
     check_moves(&deployment, is_fleet_running).await?;
     let is_changed = deployment.publish_inventory()?;
     for settings in &nodes {
@@ -81,6 +86,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
         "copy {} to /etc/insitu on each server",
         deployment.get_node_directory("NAME").display()
     );
+    if is_changed && is_fleet_running && deployment.inventory.registry.is_some() {
+        println!("`insitu node publish` gives the running fleet its registrars and pools");
+    }
     println!("query with --config {}", client_config.display());
     Ok(ExitStatus::Complete)
 }

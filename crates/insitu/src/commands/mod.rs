@@ -4,11 +4,13 @@ mod agent;
 mod check;
 mod completions;
 mod demo;
+mod departures;
 mod generate;
 mod init;
 mod local;
 mod node;
 mod operator;
+mod pool;
 mod query;
 mod serve;
 mod show;
@@ -59,8 +61,10 @@ pub enum Command {
     Check(check::Arguments),
     /// Create or update a cluster's authority, credentials and configs from an inventory file
     Init(init::Arguments),
-    /// Add or retire nodes, renew their credentials, or publish or pull the inventory
+    /// Add or retire nodes, renew their credentials, publish or pull the inventory, or report a pool's departures
     Node(operator::Arguments<node::Action>),
+    /// Issue the tokens with which machines join a pool
+    Pool(operator::Arguments<pool::Action>),
     /// Issue or revoke users' credentials
     User(operator::Arguments<user::Action>),
     /// Write the logs of a seeded synthetic fleet, or of some of its nodes
@@ -91,6 +95,7 @@ impl Command {
             Command::Check(arguments) => check::run(arguments),
             Command::Init(arguments) => block_on(init::run(arguments)),
             Command::Node(arguments) => block_on(node::run(arguments)),
+            Command::Pool(arguments) => block_on(pool::run(arguments)),
             Command::User(arguments) => block_on(user::run(arguments)),
             Command::Generate(arguments) => generate::run(arguments),
         }
@@ -98,9 +103,7 @@ impl Command {
 }
 
 /// Runs `command` on a single-threaded runtime, which starts faster than a thread pool.
-fn block_on(
-    command: impl Future<Output = anyhow::Result<ExitStatus>>,
-) -> anyhow::Result<ExitStatus> {
+fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;

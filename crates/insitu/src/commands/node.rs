@@ -1,19 +1,45 @@
 //! `insitu node`: adds and retires nodes, and renews their credentials.
 
+use super::departures::{leave_pool, reconcile_pool};
 use super::operator::Arguments;
 use crate::ExitStatus;
 use crate::config::Name;
 use crate::deployment::{DEFAULT_NODE_LIFETIME, Deployment};
 use crate::fleet::{check_directory, deliver_inventory, fetch_log_times, pull_inventory};
-use anyhow::{Context, ensure};
+use crate::registrars::{check_new_names, retire_pool_nodes};
+use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, Window, parse_duration};
 use insitu_trust::{format_time, get_current_time};
+use std::path::PathBuf;
 
 const MAX_ZONE_DIFFERENCE: Micros = 26 * HOUR;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
+    #[command(flatten)]
+    Directory(DirectoryAction),
+    /// Tell the fleet that this machine of a pool is going away with its logs, as from a shutdown hook
+    Leave {
+        /// That of the machine's agent
+        #[arg(long, value_name = "DIR")]
+        state_directory: PathBuf,
+    },
+    /// Compare a pool with the autoscaler's machines: terminate its other nodes, and expect those that have not joined
+    Reconcile {
+        pool: String,
+        /// A file with the name of each machine of the pool, one per line
+        #[arg(long, value_name = "FILE")]
+        machines: PathBuf,
+        /// The client config of one of the pool's `operators`
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
+    },
+}
+
+/// The actions that need the operator's directory.
+#[derive(clap::Subcommand)]
+pub enum DirectoryAction {
     /// Write the files of a new node. It joins when its agent starts
     Add(NewNode),
     /// Take nodes out of the cluster for good, and refuse their credentials
@@ -64,25 +90,36 @@ fn parse_label(text: &str) -> Result<(String, String), &'static str> {
 }
 
 pub async fn run(arguments: Arguments<Action>) -> anyhow::Result<ExitStatus> {
+    let action = match arguments.action {
+        Action::Directory(action) => action,
+        Action::Leave { state_directory } => return leave_pool(&state_directory).await,
+        Action::Reconcile {
+            pool,
+            machines,
+            config,
+        } => return reconcile_pool(pool, &machines, config.as_deref()).await,
+    };
     let mut deployment = Deployment::open(&arguments.dir)?;
-    if !matches!(arguments.action, Action::Pull) {
+    if !matches!(action, DirectoryAction::Pull) {
         check_directory(&mut deployment).await?;
     }
-    match arguments.action {
-        Action::Pull => {
+    match action {
+        DirectoryAction::Pull => {
             deployment.mark_restored()?;
             deployment.mark_defaults_outdated()?;
             pull_inventory(&mut deployment).await
         }
-        Action::Add(node) => add_node(&mut deployment, node),
-        Action::Retire { names } => retire_nodes(&mut deployment, &names).await,
-        Action::Renew { names, lifetime } => renew_credentials(&deployment, names, lifetime),
-        Action::Publish => deliver_inventory(&mut deployment, &[]).await,
+        DirectoryAction::Add(node) => add_node(&mut deployment, node).await,
+        DirectoryAction::Retire { names } => retire_nodes(&mut deployment, &names).await,
+        DirectoryAction::Renew { names, lifetime } => {
+            renew_credentials(&deployment, names, lifetime)
+        }
+        DirectoryAction::Publish => deliver_inventory(&mut deployment, &[]).await,
     }
 }
 
 /// Does not deliver the inventory: every query would then be partial until the new agent runs.
-fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitStatus> {
+async fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitStatus> {
     let NewNode {
         name: Name(name),
         address,
@@ -123,7 +160,12 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
         overrides.extend(toml::toml! { source = [{}, { paths = sources }] });
         settings = build_settings(&overrides)?;
     }
+    ensure!(
+        !settings.is_registrar,
+        "a new registrar needs the inventory file and `insitu init`"
+    );
     deployment.register_node(&settings.node)?;
+    check_new_names(deployment).await?;
     deployment.publish_inventory()?;
     deployment.write_node_files(&settings, lifetime)?;
     println!(
@@ -134,6 +176,23 @@ fn add_node(deployment: &mut Deployment, node: NewNode) -> anyhow::Result<ExitSt
 }
 
 async fn retire_nodes(deployment: &mut Deployment, names: &[String]) -> anyhow::Result<ExitStatus> {
+    let inventory = &deployment.inventory;
+    if let Some(name) = names.iter().find(|name| inventory.is_registrar(name)) {
+        bail!(
+            "node {name:?} is a registrar: first give its role to another node in the inventory file, and run `insitu init` and `insitu node publish`"
+        );
+    }
+    let is_fixed =
+        |name: &String| inventory.registry.is_none() || inventory.find_node(name).is_some();
+    let (names, pool_names): (Vec<_>, Vec<_>) = names.iter().cloned().partition(is_fixed);
+    if !pool_names.is_empty() {
+        retire_pool_nodes(deployment, pool_names.clone()).await?;
+        println!("retired {}", pool_names.join(", "));
+        if names.is_empty() {
+            return Ok(ExitStatus::Complete);
+        }
+    }
+    let names = &names[..];
     let since = get_current_time();
     let until = since + MAX_ZONE_DIFFERENCE;
     let log_times = fetch_log_times(deployment, names, Window { since, until }).await?;

@@ -41,6 +41,8 @@ pub struct AgentFile {
     pub simulated_feature_level: Option<u32>,
     /// Only in an inventory file.
     pub roles: Vec<String>,
+    /// Only in an inventory file.
+    pub registrar: bool,
     pub labels: BTreeMap<String, String>,
     pub source: Vec<SourceTable>,
     pub index: IndexTable,
@@ -80,6 +82,7 @@ impl Default for AgentFile {
             simulated_clock_offset: None,
             simulated_feature_level: None,
             roles: Vec::new(),
+            registrar: false,
             labels: BTreeMap::new(),
             source: Vec::new(),
             index: IndexTable::default(),
@@ -127,6 +130,10 @@ impl AgentFile {
         ensure!(
             self.roles.is_empty(),
             "`roles` applies only in an inventory file"
+        );
+        ensure!(
+            !self.registrar,
+            "`registrar` applies only in an inventory file"
         );
         if self.log_directory.is_none() {
             ensure!(

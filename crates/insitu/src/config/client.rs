@@ -68,9 +68,9 @@ impl ClientSetup {
         let directory = text.get_directory()?;
         let credential = Credential::load(&directory.join(file.credential), Role::User)?;
         let installed_path = directory.join(file.inventory);
-        let installed = SignedInventory::load(&installed_path, &credential)?;
+        let installed = SignedInventory::load_any(&installed_path, &credential)?;
         let adopted_path = installed_path.with_file_name(ADOPTED_INVENTORY_FILE_NAME);
-        let adopted = SignedInventory::load(&adopted_path, &credential).ok();
+        let adopted = SignedInventory::load_any(&adopted_path, &credential).ok();
         let adopted = adopted.filter(|it| it.inventory.serial > installed.inventory.serial);
         let mut addresses = HashMap::new();
         let coordinators = (file.coordinators.iter())
@@ -113,8 +113,11 @@ impl ClientSetup {
         }
         let signer = UserSigner::new(&self.credential)?;
         let network = TlsNetwork::for_user(self.credential.clone())?;
+        let setup = Arc::new(self);
+        let store = setup.clone();
+        let network = network.with_inventory(move || store.get_inventory());
         let client = Client::new(Arc::new(network), Arc::new(signer), Vec::new());
-        Ok(client.with_inventory(Arc::new(self)))
+        Ok(client.with_inventory(setup))
     }
 
     fn is_listed(&self, node: &Node) -> bool {
@@ -122,7 +125,7 @@ impl ClientSetup {
     }
 
     fn store_inventory(&self, signed_inventory: &[u8]) -> Result<(), TrustError> {
-        let signed = SignedInventory::parse(signed_inventory, &self.credential)?;
+        let signed = SignedInventory::parse_any(signed_inventory, &self.credential)?;
         let mut current = self.inventory.write();
         if signed.inventory.serial <= current.inventory.serial {
             return Ok(());
@@ -170,7 +173,7 @@ impl ClientInventory for ClientSetup {
             .any(|node| self.is_listed(node));
         inventory
             .list_active_nodes()
-            .filter(|node| !has_listed_node || self.is_listed(node))
+            .filter(|node| !node.is_expected() && (!has_listed_node || self.is_listed(node)))
             .map(|node| {
                 let address = self.addresses.get(&node.name).unwrap_or(&node.address);
                 (node.name.clone(), address.clone())

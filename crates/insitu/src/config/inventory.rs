@@ -1,8 +1,10 @@
-//! The inventory file that an operator writes: `[defaults]`, `[role.NAME]` tables, and a `[[node]]` for each server.
+//! The inventory file that an operator writes: `[defaults]`, `[role.NAME]` and `[pool.NAME]` tables, and a `[[node]]` for each fixed server.
 
+use super::pool::build_pool;
 use super::{AgentFile, ConfigText, merge_tables};
 use crate::deployment::NodeSettings;
 use anyhow::{Context, ensure};
+use insitu_trust::Pool;
 use serde::Deserialize;
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
@@ -19,6 +21,8 @@ struct InventoryFile<Settings> {
     role: BTreeMap<String, Settings>,
     #[serde(default = "Vec::new")]
     node: Vec<Spanned<Settings>>,
+    #[serde(default)]
+    pool: BTreeMap<String, toml::Table>,
 }
 
 /// The settings that many nodes share.
@@ -28,8 +32,12 @@ pub(crate) struct SharedSettings {
 }
 
 impl SharedSettings {
+    pub fn build_node_settings(&self, node: toml::Table) -> anyhow::Result<NodeSettings> {
+        NodeSettings::new(self.merge_settings(node)?)
+    }
+
     /// Applies the defaults, then each of the node's `roles` in order, and last the node's own values.
-    pub fn build_node_settings(&self, mut node: toml::Table) -> anyhow::Result<NodeSettings> {
+    pub(super) fn merge_settings(&self, mut node: toml::Table) -> anyhow::Result<toml::Table> {
         let mut table = self.defaults.clone();
         let role_lists = [table.remove(ROLES_KEY), node.remove(ROLES_KEY)];
         let mut applied_roles = HashSet::new();
@@ -45,14 +53,14 @@ impl SharedSettings {
             }
         }
         merge_tables(&mut table, node);
-        NodeSettings::new(table)
+        Ok(table)
     }
 }
 
-/// Returns the shared settings, and each node's settings with those applied.
+/// Returns the shared settings, and each node's and pool's settings with those applied.
 pub(crate) fn read_inventory_file(
     path: &Path,
-) -> anyhow::Result<(SharedSettings, Vec<NodeSettings>)> {
+) -> anyhow::Result<(SharedSettings, Vec<NodeSettings>, BTreeMap<String, Pool>)> {
     let text = ConfigText::read(path)?;
     // The typed pass reports errors with their position; the plain tables keep each value as it was written.
     text.parse::<InventoryFile<AgentFile>>()?;
@@ -93,5 +101,11 @@ pub(crate) fn read_inventory_file(
             build_settings(node.get_ref().clone()).with_context(|| describe_node(node.span().start))
         })
         .collect::<anyhow::Result<_>>()?;
-    Ok((shared, nodes))
+    let mut pools = BTreeMap::new();
+    for (name, table) in file.pool {
+        let pool = build_pool(&shared, table);
+        let pool = pool.with_context(|| format!("{}: [pool.{name}]", path.display()))?;
+        pools.insert(name, pool);
+    }
+    Ok((shared, nodes, pools))
 }

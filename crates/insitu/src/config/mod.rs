@@ -5,6 +5,7 @@ mod agent;
 mod client;
 mod inventory;
 mod limits;
+mod pool;
 mod source;
 mod values;
 

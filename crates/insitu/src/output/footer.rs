@@ -292,7 +292,9 @@ fn describe_coverage(coverage: &Coverage) -> String {
             .filter(move |node| node.status == status)
     };
     let count_nodes = |status| select_nodes(status).count();
-    let searched_count = coverage.nodes.len() - count_nodes(NodeStatus::Excluded);
+    let searched_count = coverage.nodes.len()
+        - count_nodes(NodeStatus::Excluded)
+        - count_nodes(NodeStatus::Terminated);
     let complete_count = count_nodes(NodeStatus::Complete);
     let mut text = format!(
         "{}/{} nodes",
@@ -322,6 +324,11 @@ fn describe_coverage(coverage: &Coverage) -> String {
             .iter()
             .map(|node| escape_text(&node.node).into_owned());
         text += &format!("; retired {}", list_names(names, retired.len()));
+    }
+    if let terminated_count @ 1.. = count_nodes(NodeStatus::Terminated) {
+        let nodes = select_nodes(NodeStatus::Terminated).rev();
+        let names = nodes.map(|node| escape_text(&node.node).into_owned());
+        text += &format!("; terminated {}", list_names(names, terminated_count));
     }
     let has_no_logs = |node: &&NodeCoverage| {
         let mut gaps = node.gaps.iter();

@@ -220,7 +220,8 @@ tag_enum!(NodeStatus {
     2: Partial,
     3: Missing,
     4: Excluded,
-    5: Pending
+    5: Pending,
+    6: Terminated
 });
 tag_struct!(Gap {
     1: window,

@@ -80,13 +80,12 @@ fn get_start_time(trace: &Trace) -> Micros {
 }
 
 pub(super) fn describe_coverage(summary: &Summary) -> String {
-    let nodes = Vec::from_iter(
-        summary
-            .coverage
-            .nodes
-            .iter()
-            .filter(|node| node.status != NodeStatus::Excluded),
-    );
+    let nodes =
+        Vec::from_iter(
+            summary.coverage.nodes.iter().filter(|node| {
+                !matches!(node.status, NodeStatus::Excluded | NodeStatus::Terminated)
+            }),
+        );
     let incomplete = summary.coverage.list_failed_nodes().into_iter();
     let names: Vec<&str> = incomplete.map(|node| node.node.as_str()).collect();
     let mut description = format!(

@@ -147,7 +147,9 @@ impl Claims {
             NodeStatus::Complete | NodeStatus::Excluded => {
                 (Inclusion::Required, Inclusion::Required)
             }
-            NodeStatus::Missing => (Inclusion::Forbidden, Inclusion::Forbidden),
+            NodeStatus::Missing | NodeStatus::Terminated => {
+                (Inclusion::Forbidden, Inclusion::Forbidden)
+            }
             NodeStatus::Partial | NodeStatus::Pending => read_partial_claim(node, event),
         };
         let complete = match event.is_concurrent {

@@ -108,6 +108,7 @@ async fn delivered_inventory_is_stored_and_retires_a_connected_peer() {
             serial: 5,
             fingerprint_seed: 0,
             nodes,
+            ..Inventory::default()
         },
         Revocations::new(),
     );

@@ -25,6 +25,7 @@ impl Manifest {
                     Some(times) if !needs_every_node => times.clone(),
                     _ => state.deleted_times.clone(),
                 })
+                .chain(self.list_terminated_times(needs_every_node))
                 .collect(),
         )
     }
@@ -39,12 +40,14 @@ impl Manifest {
             let holes = gaps.filter(|gap| is_hole(gap)).map(|gap| gap.window);
             holes.chain(state.deleted.iter().map(|content| content.window))
         });
+        let windows = windows.chain(self.roster_gaps.list_windows());
         let windows = windows.map(|window| window.widen(reach, reach));
         normalize_times(windows.filter(|window| window.overlaps(extent)).collect())
     }
 
     /// Forgets the deleted content outside `window`, which has all events of the result.
     pub fn limit_deleted_content(&mut self, window: Window) {
+        self.roster_gaps.limit_to_window(window);
         for state in &mut self.nodes {
             (state.gaps).retain(|gap| !is_hole(gap) || gap.window.overlaps(window));
             (state.deleted).retain(|content| content.window.overlaps(window));

@@ -5,6 +5,7 @@ use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
 use insitu_protocol::{FileLength, Loss, Losses, NodeIndex};
 use insitu_query::time::Window;
+use insitu_trust::{FIRST_ROSTER_SERIAL, Node};
 use std::collections::HashMap;
 
 /// The signed query carries the gaps to every node. Past this many, each node has one gap that spans all its own.
@@ -18,6 +19,7 @@ impl Manifest {
             query_id: self.session.query.id,
             first_started: Some(self.session.start.parameters.get_first_start()),
             node_count: self.session.start.parameters.node_count,
+            serial: self.session.start.parameters.inventory.serial,
             file_digests: resume.map_or_else(Default::default, |it| it.lost.file_digests.clone()),
             ..Losses::default()
         };
@@ -110,8 +112,11 @@ impl Manifest {
 }
 
 /// Gives `nodes` what the records of earlier coordinators have `lost`.
-pub(super) fn restore_losses(nodes: &mut [NodeState], lost: &Losses) {
-    let added = (lost.node_count..nodes.len() as NodeIndex).map(|node| Loss {
+pub(super) fn restore_losses(nodes: &mut [NodeState], entries: &[Node], lost: &Losses) {
+    let is_added = |&(index, entry): &(NodeIndex, &Node)| {
+        index >= lost.node_count || entry.admission_serial > lost.serial.max(FIRST_ROSTER_SERIAL)
+    };
+    let added = (0..).zip(entries).filter(is_added).map(|(node, _)| Loss {
         node,
         reason: GapReason::Inventory,
         round: None,

@@ -15,6 +15,7 @@ mod notify_socket;
 mod outdated_state;
 mod package;
 mod playbook;
+mod pools;
 mod replaced_files;
 mod retirement;
 mod round_timing;

@@ -1,11 +1,15 @@
 //! An agent's credential and inventory, both of which change while it runs.
 
-use crate::signature::{Purpose, verify_signature};
+mod roster;
+
+pub use roster::{PoolSetup, ROSTER_FILE_NAME};
+
 use crate::{
     Credential, Identity, Inventory, Role, SignedInventory, TrustError, VerifiedRequest, Verifier,
     Visibility, request, write_atomically,
 };
 use parking_lot::{Mutex, RwLock};
+use roster::RosterState;
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -27,6 +31,7 @@ pub struct TrustStore {
     paths: TrustPaths,
     credential: RwLock<Arc<Credential>>,
     membership: RwLock<Arc<Membership>>,
+    roster: RosterState,
     installed: Arc<Inventory>,
     /// See [`Verifier::is_inventory_confirmed`].
     is_confirmed: AtomicBool,
@@ -44,12 +49,12 @@ pub struct TrustStore {
 }
 
 struct Membership {
-    signed: SignedInventory,
+    signed: Arc<SignedInventory>,
     retired_nodes: HashSet<String>,
 }
 
 impl Membership {
-    fn new(signed: SignedInventory) -> Arc<Membership> {
+    fn new(signed: Arc<SignedInventory>) -> Arc<Membership> {
         let retired = signed
             .inventory
             .nodes
@@ -72,20 +77,21 @@ impl TrustStore {
         let stored_serial = adopted.as_ref().map(|adopted| adopted.inventory.serial);
         // The state of a machine that had another node's name does not apply.
         let adopted = adopted.filter(|adopted| {
-            adopted
-                .inventory
-                .find_node(&credential.identity.name)
-                .is_some()
+            let identity = &credential.identity;
+            identity.issuer.is_some() || adopted.inventory.find_node(&identity.name).is_some()
         });
-        let is_alone_without_state =
-            adopted.is_none() && installed.inventory.list_active_nodes().count() == 1;
+        let is_alone_without_state = adopted.is_none()
+            && installed.inventory.registry.is_none()
+            && installed.inventory.list_active_nodes().count() == 1;
+        let roster_path = paths.adopted_inventory.with_file_name(ROSTER_FILE_NAME);
         let is_confirmed = adopted.is_some() || is_alone_without_state;
         let newest = adopted.filter(|adopted| {
             installed.inventory.serial <= adopted.inventory.serial
                 || installed.find_loss(adopted).is_some()
         });
         let stored_serial = stored_serial.filter(|_| newest.is_some());
-        Ok(TrustStore {
+        let store = TrustStore {
+            roster: RosterState::load(roster_path, &credential),
             installed: installed.inventory.clone(),
             is_confirmed: is_confirmed.into(),
             is_alone_without_state,
@@ -95,10 +101,15 @@ impl TrustStore {
             credential: RwLock::new(Arc::new(credential)),
             stored_serial: Mutex::new(stored_serial),
             installed_version: Mutex::default(),
-            membership: RwLock::new(Membership::new(newest.unwrap_or(installed))),
+            membership: RwLock::new(Membership::new(newest.unwrap_or(installed).into())),
             verified_grants: Mutex::default(),
             inventory_listeners: Mutex::default(),
-        })
+        };
+        if let Some(roster) = store.get_roster() {
+            // A conflict shows when the registrars refuse the installed inventory.
+            store.adopt_inventory(roster.charter.clone()).ok();
+        }
+        Ok(store)
     }
 
     /// Call it once this node reaches the network of the fleet, where any node with stored state would have informed it.
@@ -119,9 +130,12 @@ impl TrustStore {
     /// still valid on an old connection. A node that the inventory lacks is accepted, as it may have a newer one.
     pub fn authorize_peer(&self, peer: &Identity, now: i64) -> Result<(), TrustError> {
         peer.check_expiry(now)?;
+        let inventory = self.get_inventory();
+        inventory.check_issued_identity(peer)?;
         let (credential, membership) = (self.get_credential(), self.membership.read());
-        let is_retired = |end: &&Identity| {
-            end.role == Role::Node && membership.retired_nodes.contains(&end.name)
+        let is_retired = |end: &&Identity| match end.issuer {
+            Some(_) => (inventory.find_node(&end.name)).is_some_and(|it| it.retired.is_some()),
+            None => end.role == Role::Node && membership.retired_nodes.contains(&end.name),
         };
         match [peer, &credential.identity].into_iter().find(is_retired) {
             Some(node) => Err(TrustError(format!("{node} is retired"))),
@@ -164,10 +178,8 @@ impl TrustStore {
         let version =
             metadata.map(|metadata| (metadata.ino(), metadata.ctime(), metadata.ctime_nsec()));
         if std::mem::replace(&mut *self.installed_version.lock(), version) != version {
-            self.adopt_inventory(SignedInventory::load(
-                &self.paths.installed_inventory,
-                &self.get_credential(),
-            )?)?;
+            let path = &self.paths.installed_inventory;
+            self.adopt_inventory(SignedInventory::load(path, &self.get_credential())?.into())?;
         }
         Ok(())
     }
@@ -191,7 +203,15 @@ impl TrustStore {
         Ok(())
     }
 
-    fn adopt_inventory(&self, signed: SignedInventory) -> Result<(), TrustError> {
+    /// Compares the bytes first, since most peers send an inventory that this node has just got.
+    fn import_charter(&self, bytes: &[u8]) -> Result<(), TrustError> {
+        if bytes == self.get_charter().as_bytes() {
+            return Ok(());
+        }
+        self.adopt_inventory(SignedInventory::parse(bytes, &self.get_credential())?.into())
+    }
+
+    fn adopt_inventory(&self, signed: Arc<SignedInventory>) -> Result<(), TrustError> {
         let mut membership = self.membership.write();
         let serial = signed.inventory.serial;
         let current_serial = membership.signed.inventory.serial;
@@ -209,22 +229,21 @@ impl TrustStore {
         tracing::info!(serial, "adopted a newer inventory");
         *membership = Membership::new(signed);
         drop(membership);
+        self.notify_listeners();
+        Ok(())
+    }
+
+    fn notify_listeners(&self) {
         for listener in self.inventory_listeners.lock().iter() {
             listener();
         }
-        Ok(())
     }
 
     fn verify_grant(&self, signed_grant: &[u8]) -> Result<(), TrustError> {
         if self.verified_grants.lock().contains(signed_grant) {
             return Ok(());
         }
-        verify_signature(
-            crate::request::decode_groups(signed_grant)
-                .map_or(Purpose::Grant, |_| Purpose::LimitedGrant),
-            signed_grant,
-            &self.get_credential().authority_key,
-        )?;
+        request::verify_grant(signed_grant, &self.get_credential().authority_key)?;
         let mut verified_grants = self.verified_grants.lock();
         if verified_grants.len() == MAX_CACHED_GRANTS {
             verified_grants.clear();
@@ -236,7 +255,10 @@ impl TrustStore {
 
 impl Verifier for TrustStore {
     fn get_inventory(&self) -> Arc<Inventory> {
-        self.membership.read().signed.inventory.clone()
+        match self.get_roster() {
+            Some(roster) => roster.inventory.clone(),
+            None => self.get_charter().inventory.clone(),
+        }
     }
 
     fn get_installed_inventory(&self) -> Arc<Inventory> {
@@ -246,7 +268,8 @@ impl Verifier for TrustStore {
     fn is_inventory_confirmed(&self) -> bool {
         self.is_confirmed.load(Relaxed)
             || (self.has_unconfirmed_peer.load(Relaxed)
-                && self.trusts_unconfirmed_peers.load(Relaxed))
+                && self.trusts_unconfirmed_peers.load(Relaxed)
+                && self.get_charter().inventory.registry.is_none())
     }
 
     fn is_alone_without_state(&self) -> bool {
@@ -262,14 +285,19 @@ impl Verifier for TrustStore {
     }
 
     fn export_inventory(&self) -> Vec<u8> {
-        self.membership.read().signed.as_bytes().to_vec()
+        self.encode_update(0)
+    }
+
+    fn export_update(&self, serial: u64) -> Vec<u8> {
+        self.encode_update(serial)
+    }
+
+    fn get_store(&self) -> Option<&TrustStore> {
+        Some(self)
     }
 
     fn import_inventory(&self, signed_inventory: &[u8]) -> Result<(), TrustError> {
-        self.adopt_inventory(SignedInventory::parse(
-            signed_inventory,
-            &self.get_credential(),
-        )?)
+        self.import_update(signed_inventory)
     }
 
     fn verify_request(

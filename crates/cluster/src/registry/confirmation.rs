@@ -1,0 +1,135 @@
+//! Asks the registrars whether this node's roster has every node that is ready.
+//!
+//! A node is ready once a majority requires its roster, and a result is `complete` only if a majority has required no
+//! newer one after the query began. The two majorities share a registrar, so no clock is involved.
+
+use super::Context;
+use crate::resources::Resources;
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, StreamExt};
+use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
+use insitu_trust::{Verifier, count_majority, is_roster_serial};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+/// Each attempt but the last has found other registrars.
+const MAX_ATTEMPTS: usize = 4;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_DELAY: Duration = Duration::from_millis(50);
+
+/// How the last confirmation has ended.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Availability {
+    #[default]
+    Confirmed,
+    /// The registrars have failed at once, so asking again costs a query little.
+    Refusing,
+    /// Queries do not wait for them, until a probe gets an answer.
+    Silent,
+}
+
+pub(crate) struct QueryCheck {
+    /// The query must run as one that may lack nodes.
+    pub is_unconfirmed: bool,
+    /// False if the query must start again. No part of its result may leave before this is known.
+    pub is_valid: BoxFuture<'static, bool>,
+}
+
+/// Call it before the query takes its inventory. If the client `may_repeat` the query, the registrars are asked while
+/// it runs. `stall_timeout` is the query's own, if it has one.
+pub(crate) async fn start_query_check(
+    resources: &Arc<Resources>,
+    may_repeat: bool,
+    stall_timeout: Option<Duration>,
+) -> QueryCheck {
+    let conclude = |is_unconfirmed| QueryCheck {
+        is_unconfirmed,
+        is_valid: ready(true).boxed(),
+    };
+    let Some(context) = Context::new(resources).filter(Context::has_registrars) else {
+        return conclude(false);
+    };
+    let default_limit = Duration::from_millis(resources.config.limits.borrow().stall_timeout_ms);
+    let limit = stall_timeout.unwrap_or_default().max(default_limit);
+    let (availability, serial) = (
+        *context.get_state().availability.lock(),
+        context.get_serial(),
+    );
+    if availability == Availability::Silent && limit == default_limit {
+        return conclude(true);
+    }
+    if availability != Availability::Confirmed || !may_repeat || !is_roster_serial(serial) {
+        return conclude(context.confirm_roster(limit).await.is_none());
+    }
+    let (sender, receiver) = oneshot::channel();
+    resources.spawn(async move {
+        let required_serial = context.confirm_roster(limit).await;
+        sender
+            .send(required_serial.is_some_and(|it| it <= serial))
+            .ok();
+    });
+    QueryCheck {
+        is_unconfirmed: false,
+        is_valid: receiver.map(|result| result == Ok(true)).boxed(),
+    }
+}
+
+impl Context {
+    /// Catches up with the registrars. Returns a serial number that this node now has, and whose roster has every
+    /// node that was ready before the call. `None` without a majority within `limit`.
+    pub(super) async fn confirm_roster(&self, limit: Duration) -> Option<u64> {
+        let result = timeout(limit, self.catch_up()).await;
+        let availability = match result {
+            Ok(Some(_)) => Availability::Confirmed,
+            Ok(None) => Availability::Refusing,
+            Err(_) => Availability::Silent,
+        };
+        let previous = std::mem::replace(&mut *self.get_state().availability.lock(), availability);
+        if availability == Availability::Confirmed {
+            self.get_store().confirm_inventory();
+        } else if availability == Availability::Silent && previous != availability {
+            self.get_state().changes.send_replace(());
+        }
+        result.ok().flatten()
+    }
+
+    async fn catch_up(&self) -> Option<u64> {
+        let mut min_serial = 0;
+        'attempts: for _ in 0..MAX_ATTEMPTS {
+            let inventory = self.get_inventory();
+            let registrars = inventory.list_registrars();
+            let mut responses = self.call_nodes(registrars, &RegistryRequest::GetRequiredSerial);
+            let mut serials = Vec::new();
+            while serials.len() < count_majority(registrars.len()) {
+                let (name, response) = responses.next().await?;
+                let (serial, is_active) = match response {
+                    Some(RegistryResponse::RequiredSerial(serial)) => (serial, true),
+                    Some(RegistryResponse::Unavailable { serial }) => (serial, false),
+                    _ => continue,
+                };
+                if serial > inventory.serial && !self.pull_update(&name, serial).await {
+                    continue;
+                }
+                if self.get_inventory().list_registrars() != registrars {
+                    min_serial = self.get_serial();
+                    continue 'attempts;
+                }
+                serials.extend(is_active.then_some(serial));
+            }
+            return Some(serials.into_iter().fold(min_serial, u64::max));
+        }
+        None
+    }
+
+    pub(super) async fn probe_silent_registrars(&self) {
+        loop {
+            let availability = &self.get_state().availability;
+            self.wait_until(|| *availability.lock() == Availability::Silent)
+                .await;
+            self.confirm_roster(PROBE_TIMEOUT).await;
+            sleep(PROBE_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The start of a registrar. An old disk looks like a current one, so every start learns from the others what this
+//! registrar may have promised, accepted or required.
+
+use super::{Context, PHASE_TIMEOUT};
+use futures::StreamExt;
+use insitu_protocol::registry::{BallotState, RegistryRequest, RegistryResponse};
+use insitu_protocol::runtime::run_until;
+use insitu_trust::count_majority;
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+const RETRY_PERIOD: Duration = Duration::from_millis(100);
+/// If no other registrar can have a roster, this one waits so long for the pings of nodes that have one.
+const PING_TIMEOUT: Duration = Duration::from_millis(1_500);
+const WARNING_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Evidence {
+    /// The registrars that have answered, and whose rosters this node has.
+    answered: BTreeSet<String>,
+    /// Those of them that were active, after every vote of this node's last process had ended.
+    active: BTreeSet<String>,
+    state: BallotState,
+}
+
+impl Evidence {
+    /// Any majority that had this node has a member among the answers. With the answers of all, that holds unless
+    /// the whole majority has lost its disks.
+    fn is_sufficient(&self, others: &[&String]) -> bool {
+        let registrar_count = others.len() + 1;
+        let active_count = others
+            .iter()
+            .filter(|it| self.active.contains(**it))
+            .count();
+        others.iter().all(|name| self.answered.contains(*name))
+            || active_count > registrar_count - count_majority(registrar_count)
+    }
+}
+
+fn merge_states(state: &mut BallotState, other: BallotState) {
+    if other.serial > state.serial {
+        *state = other;
+    } else if other.serial == state.serial {
+        state.promised = state.promised.max(other.promised);
+        let get_ballot = |state: &BallotState| state.accepted.as_ref().map(|it| it.0);
+        if get_ballot(&other) > get_ballot(state) {
+            state.accepted = other.accepted;
+        }
+    }
+}
+
+impl Context {
+    /// Returns once this node is an active registrar, or no registrar.
+    pub(super) async fn recover(&self) {
+        let acceptor = &self.get_state().acceptor;
+        acceptor.is_active.store(false, SeqCst);
+        let started = Instant::now();
+        let (mut evidence, mut has_warned) = (Evidence::default(), false);
+        while self.is_registrar() {
+            let inventory = self.get_inventory();
+            let names = inventory.list_registrars().iter();
+            let others = Vec::from_iter(names.filter(|name| *name != self.get_name()));
+            let gather = self.gather_evidence(&others, started, &mut evidence);
+            run_until(gather, sleep(PHASE_TIMEOUT)).await;
+            let may_miss_roster = others.is_empty() || self.get_store().get_roster().is_none();
+            if evidence.is_sufficient(&others)
+                && inventory.list_registrars() == self.get_inventory().list_registrars()
+                && (!may_miss_roster || started.elapsed() >= PING_TIMEOUT)
+                && self.activate(evidence.state.clone()).await
+            {
+                return;
+            }
+            if started.elapsed() >= WARNING_DELAY && !std::mem::replace(&mut has_warned, true) {
+                let awaited = others.iter().filter(|it| !evidence.answered.contains(**it));
+                tracing::warn!(
+                    registrars = ?Vec::from_iter(awaited),
+                    "this registrar cannot vote until it has heard from others, since its disk may be outdated"
+                );
+            }
+            sleep(RETRY_PERIOD).await;
+        }
+    }
+
+    async fn gather_evidence(&self, others: &[&String], started: Instant, evidence: &mut Evidence) {
+        let are_votes_ended = started.elapsed() >= PHASE_TIMEOUT;
+        let request = RegistryRequest::GetBallotState;
+        let mut responses = self.call_nodes(others.iter().copied(), &request);
+        while !evidence.is_sufficient(others)
+            && let Some((name, response)) = responses.next().await
+        {
+            if let Some(RegistryResponse::BallotState {
+                state,
+                serial,
+                is_active,
+            }) = response
+                && self.pull_update(&name, serial).await
+            {
+                merge_states(&mut evidence.state, state);
+                (evidence.active).extend((is_active && are_votes_ended).then(|| name.clone()));
+                evidence.answered.insert(name);
+            }
+        }
+    }
+
+    async fn activate(&self, mut state: BallotState) -> bool {
+        let acceptor = &self.get_state().acceptor;
+        let Ok(guard) = timeout(PHASE_TIMEOUT, acceptor.state.clone().lock_owned()).await else {
+            return false;
+        };
+        merge_states(&mut state, guard.clone());
+        let base = self.get_store().get_roster();
+        if let Some((_, batch)) =
+            (state.accepted.clone()).filter(|_| state.serial == self.get_next_serial())
+        {
+            match self.decide_batch(base.clone(), batch).await {
+                Some(decision) => self.require_new_registrars(&decision, state.serial),
+                None => return false,
+            }
+        }
+        if self.store_ballot_state(guard, state).await.is_err() {
+            return false;
+        }
+        let serial = base.map_or(0, |roster| roster.inventory.serial);
+        acceptor.required_serial.fetch_max(serial, SeqCst);
+        acceptor.is_active.store(true, SeqCst);
+        tracing::info!("this registrar votes");
+        true
+    }
+}

@@ -1,0 +1,193 @@
+//! Fills the state directory of a pool's node with what a fixed node gets from `insitu init`: a credential, an
+//! inventory and a config. The running agent then has the registrars admit it.
+
+use super::{pid_file, systemd};
+use crate::config::{Address, Name};
+use crate::deployment::{AGENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME};
+use crate::registry_client::{RegistryClient, RegistryError, list_registrars};
+use anyhow::{Context, bail, ensure};
+use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
+use insitu_protocol::runtime::run_with;
+use insitu_trust::{
+    Applicant, Credential, JoinToken, LogRange, NodeKey, PoolSetup, Proposal, ROSTER_FILE_NAME,
+    Role, Roster, TrustError, Visibility, get_current_time, write_atomically,
+};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// After this long without a registrar, the agent says so, and goes on trying.
+const WARNING_PERIOD: Duration = Duration::from_secs(10);
+/// A start that takes longer runs with the pool's settings that it has stored.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+const CONFIG_COMMENT: &str =
+    "# The settings of the node's pool. Each start of the agent writes this file again.\n";
+
+pub struct PoolNode {
+    pub token_path: PathBuf,
+    pub name: Name,
+    pub address: Address,
+    pub state_directory: PathBuf,
+    pub log_directory: Option<PathBuf>,
+}
+
+impl PoolNode {
+    /// Enrols unless the state directory has a valid credential. Returns the path of the agent's config.
+    pub async fn prepare(&self) -> anyhow::Result<(PathBuf, PoolSetup)> {
+        let directory = &self.state_directory;
+        let _pid_file = pid_file::claim_state_directory(directory)?;
+        let token = read_token(&self.token_path);
+        let credential = self.load_credential(token.as_ref().ok())?;
+        let is_valid = |it: &&Credential| it.identity.check_expiry(get_current_time()).is_ok();
+        let (credential, roster) = match credential.as_ref().filter(is_valid) {
+            Some(credential) => (
+                credential.clone(),
+                self.find_roster(credential, &token).await,
+            ),
+            None => (self.enrol(token.clone()?, credential).await).map(|it| (it.0, Some(it.1)))?,
+        };
+        let (credential, roster) = match roster {
+            Some(roster) => (credential, roster),
+            None => self.enrol(token.clone()?, Some(credential)).await?,
+        };
+        let (inventory, identity) = (&roster.inventory, &credential.identity);
+        let entry = inventory
+            .find_node(&identity.name)
+            .filter(|it| it.get_key() == Some(&identity.key));
+        let termination = inventory.find_termination(&identity.name, &identity.key);
+        let pool = match entry
+            .or(termination.map(|it| &it.node))
+            .and_then(|it| it.enrolment.as_ref())
+        {
+            Some(enrolment) => enrolment.pool.clone(),
+            None => token.clone()?.grant.pool,
+        };
+        let config_path = directory.join(AGENT_CONFIG_FILE_NAME);
+        // A pool that the operator has removed leaves its nodes their last settings.
+        if let Some(pool) = inventory.find_pool(&pool) {
+            write_file(&config_path, self.build_config(&pool.settings)?.as_bytes())?;
+        }
+        write_file(
+            &directory.join(INVENTORY_FILE_NAME),
+            roster.charter.as_bytes(),
+        )?;
+        let address = self.address.to_string();
+        Ok((config_path, PoolSetup { address, token }))
+    }
+
+    fn load_credential(&self, token: Option<&JoinToken>) -> anyhow::Result<Option<Credential>> {
+        let path = self.state_directory.join(CREDENTIAL_FILE_NAME);
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let credential = Credential::load(&path, Role::Node)?;
+        let (path, identity) = (path.display(), &credential.identity);
+        ensure!(
+            identity.name == self.name.0 && identity.issuer.is_some(),
+            "{path} is the credential of another machine, {identity}; empty --state-directory to join as {:?}",
+            self.name.0
+        );
+        ensure!(
+            token.is_none_or(
+                |it| it.credential.authority_certificate == credential.authority_certificate
+            ),
+            "the join token is from another cluster than {path}; empty --state-directory to join that one"
+        );
+        Ok(Some(credential))
+    }
+
+    /// A registrar's roster, for the pool's current settings, or else the stored one.
+    async fn find_roster(
+        &self,
+        credential: &Credential,
+        token: &Result<JoinToken, TrustError>,
+    ) -> Option<Roster> {
+        let stored = Roster::load(&self.state_directory.join(ROSTER_FILE_NAME), credential).ok()?;
+        let mut registrars = list_registrars(&stored.inventory);
+        let token_registrars = token.iter().flat_map(|token| token.registrars.clone());
+        registrars.extend(Vec::from_iter(
+            token_registrars.filter(|it| !registrars.contains(it)),
+        ));
+        let client = RegistryClient::new(credential, registrars).ok()?;
+        let fetched = client.fetch_roster(false, REFRESH_TIMEOUT).await.ok();
+        Some(
+            fetched
+                .filter(|it| it.inventory.serial > stored.inventory.serial)
+                .unwrap_or(stored),
+        )
+    }
+
+    /// Keeps the key of an `earlier` credential, by which the roster knows this machine.
+    async fn enrol(
+        &self,
+        token: JoinToken,
+        earlier: Option<Credential>,
+    ) -> anyhow::Result<(Credential, Roster)> {
+        let key = match &earlier {
+            Some(credential) => NodeKey::from_credential(credential),
+            None => NodeKey::generate()?,
+        };
+        let applicant = Applicant {
+            name: self.name.0.clone(),
+            address: self.address.to_string(),
+            key: key.get_public_key()?,
+            log_range: LogRange::default(),
+        };
+        let request = RegistryRequest::Enrol(Proposal::build_join(&applicant, &token)?);
+        let client = RegistryClient::new(&token.credential, token.registrars.clone())?;
+        let ask = async {
+            loop {
+                token.grant.check_expiry(get_current_time())?;
+                match client.send_request(&request, WARNING_PERIOD).await {
+                    Err(error @ RegistryError::Unavailable(_)) => {
+                        eprintln!("warning: the agent waits to join: {error}");
+                    }
+                    result => return result.context("the join token is refused"),
+                }
+            }
+        };
+        let response = run_with(ask, systemd::report_waiting()).await?;
+        let RegistryResponse::Enrolled { chain, snapshot } = response else {
+            bail!("a registrar has not answered with a certificate");
+        };
+        let credential = key.build_credential(chain, &token.credential)?;
+        let roster = Roster::parse_snapshot(&snapshot, &credential)?;
+        write_file(&self.state_directory.join(ROSTER_FILE_NAME), &snapshot)?;
+        let path = self.state_directory.join(CREDENTIAL_FILE_NAME);
+        write_atomically(
+            &path,
+            credential.to_pem().as_bytes(),
+            Visibility::Private,
+            true,
+        )?;
+        Ok((credential, roster))
+    }
+
+    fn build_config(&self, settings: &str) -> anyhow::Result<String> {
+        let mut table: toml::Table = settings.parse().context("invalid settings of the pool")?;
+        table.extend(toml::toml! {
+            name = (self.name.0.as_str())
+            address = (self.address.to_string())
+            state_directory = "."
+        });
+        if let Some(directory) = &self.log_directory {
+            let directory = toml::Value::try_from(std::path::absolute(directory)?)?;
+            table.insert("log_directory".into(), directory);
+        }
+        Ok(format!("{CONFIG_COMMENT}{}", toml::to_string(&table)?))
+    }
+}
+
+fn read_token(path: &Path) -> Result<JoinToken, TrustError> {
+    let describe =
+        |error: &dyn std::fmt::Display| TrustError(format!("{}: {error}", path.display()));
+    let text = std::fs::read_to_string(path).map_err(|error| describe(&error))?;
+    JoinToken::parse(&text).map_err(|error| describe(&error))
+}
+
+/// Leaves an equal file alone, so that an agent can restart on a full disk.
+fn write_file(path: &Path, content: &[u8]) -> Result<(), TrustError> {
+    match std::fs::read(path).is_ok_and(|old| old == content) {
+        true => Ok(()),
+        false => write_atomically(path, content, Visibility::Public, false),
+    }
+}

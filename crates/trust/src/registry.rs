@@ -1,0 +1,138 @@
+//! What an inventory has beyond its fixed nodes if the fleet has registrars.
+
+use crate::signature::PublicKey;
+use crate::{Identity, Inventory, Node, Role, TrustError};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// The authority's delegation to the registrars.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Registry {
+    /// The names of fixed nodes.
+    pub registrars: Vec<String>,
+    /// Those before the last change of `registrars`, whose signatures are on that change.
+    pub former_registrars: Vec<String>,
+    /// The nodes of the first inventory with registrars. Every roster starts with them.
+    pub founder_count: u32,
+    pub pools: BTreeMap<String, Pool>,
+}
+
+/// Nodes that join with a token. Durations are microseconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pool {
+    pub labels: BTreeMap<String, String>,
+    /// The text of its nodes' `agent.toml`, without their names, addresses and directories.
+    pub settings: String,
+    /// Whether a node that leaves is terminated, and not retired.
+    pub is_ephemeral: bool,
+    /// How long the record of a terminated node is kept.
+    pub retention: i64,
+    pub certificate_lifetime: i64,
+    /// The users who may reconcile the pool.
+    pub operators: Vec<String>,
+}
+
+/// How a node belongs to a pool.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub pool: String,
+    /// `None` for a machine that the autoscaler lists, and that has not joined.
+    pub key: Option<PublicKey>,
+    /// See [`crate::JoinToken`].
+    pub token_id: u64,
+    /// How far the node's lines have been dated ahead of its clock.
+    pub max_lead: i64,
+}
+
+/// A node of an ephemeral pool that is gone with its logs, which ended at [`Node::retired`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct Termination {
+    pub node: Node,
+    /// The node has reported it itself, so its running agent does not return.
+    pub has_left: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Terminations {
+    /// Oldest first. A name that was reused can have several.
+    pub records: Vec<Arc<Termination>>,
+    /// The latest end of an expired record.
+    pub horizon: Option<i64>,
+}
+
+/// The size of a majority of `registrar_count` registrars.
+pub fn count_majority(registrar_count: usize) -> usize {
+    registrar_count / 2 + 1
+}
+
+impl Node {
+    /// Whether this is a grid slot whose node was terminated. It counts as retired, and has no name.
+    pub fn is_vacant(&self) -> bool {
+        self.retired.is_some() && self.name.is_empty()
+    }
+
+    /// `None` for a fixed node, whose key only its certificate states.
+    pub fn get_key(&self) -> Option<&PublicKey> {
+        self.enrolment.as_ref()?.key.as_ref()
+    }
+
+    /// Whether the autoscaler lists this machine, and it has not joined.
+    pub fn is_expected(&self) -> bool {
+        self.enrolment.is_some() && self.get_key().is_none()
+    }
+}
+
+impl Inventory {
+    /// Empty in a fleet without registrars.
+    pub fn list_registrars(&self) -> &[String] {
+        (self.registry.as_ref()).map_or(&[], |registry| &registry.registrars)
+    }
+
+    pub fn is_registrar(&self, name: &str) -> bool {
+        self.list_registrars().iter().any(|it| it == name)
+    }
+
+    pub fn find_pool(&self, name: &str) -> Option<&Pool> {
+        self.registry.as_ref()?.pools.get(name)
+    }
+
+    /// What to tell of the credential of `node`, which ends at `expiry`, within [`crate::EXPIRY_NOTICE_PERIOD`]. A pool's
+    /// node has nothing to tell until its own renewal is overdue.
+    pub fn describe_expiry(&self, node: &str, expiry: i64, now: i64) -> Option<String> {
+        let time = crate::format_time(expiry);
+        let Some(enrolment) = &self.find_node(node)?.enrolment else {
+            return Some(format!(
+                "the credential expires at {time}; run `insitu node renew`"
+            ));
+        };
+        let lifetime = self.find_pool(&enrolment.pool)?.certificate_lifetime;
+        (expiry.saturating_sub(now) < lifetime / 4)
+            .then(|| format!("the credential expires at {time}, and no registrar has renewed it"))
+    }
+
+    /// The last termination of the node `name` with `key`.
+    pub fn find_termination(&self, name: &str, key: &PublicKey) -> Option<&Termination> {
+        let mut records = self.terminations.records.iter().rev();
+        let record = records.find(|it| it.node.name == name && it.node.get_key() == Some(key));
+        record.map(|record| &**record)
+    }
+
+    /// Checks a certificate that a node has issued: its key must be the one that this inventory has for its name. A
+    /// name that it lacks may be in a newer one, and is accepted from a registrar.
+    pub fn check_issued_identity(&self, peer: &Identity) -> Result<(), TrustError> {
+        let Some(issuer) = &peer.issuer else {
+            return Ok(());
+        };
+        let cause = match self.find_node(&peer.name).filter(|it| !it.is_expected()) {
+            _ if peer.role != Role::Node => "only the authority can issue it",
+            Some(node) if node.get_key() == Some(&peer.key) => return Ok(()),
+            Some(_) => "another machine has that name",
+            None if self.is_registrar(issuer) => return Ok(()),
+            None => "its issuer is not a registrar",
+        };
+        Err(TrustError(format!(
+            "the certificate of {peer} from node {issuer:?} is refused: {cause}"
+        )))
+    }
+}

@@ -1,0 +1,481 @@
+//! The signed evidence for each change of a roster, and the rules by which a registrar judges it.
+
+use super::commit::{Change, hash_state};
+use super::operation::{Draft, Operation};
+use super::{Ballot, Commit, Roster, Vote};
+use crate::signature::{
+    PublicKey, Purpose, decode_value, parse_private_key, sign_value, verify_signature,
+};
+use crate::token::TokenGrant;
+use crate::{
+    Credential, Enrolment, JoinToken, Node, OPERATOR_USER, SignedInventory, Signer, TrustError,
+    request,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
+
+/// Starts the payload of an operator's signed request. No query starts with it.
+const OPERATOR_PREFIX: &[u8] = b"\xffroster\0";
+const MAX_NODE_COUNT: usize = 30_000;
+/// Of a name or an address.
+const MAX_TEXT_BYTES: usize = 300;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Proposal {
+    /// A [`SignedInventory`].
+    Charter(Vec<u8>),
+    /// An [`Applicant`] that is signed with the key of the token's grant.
+    Join { grant: Vec<u8>, applicant: Vec<u8> },
+    /// An [`Applicant`] and the [`Node::admission_serial`] of its entry or its termination, signed with its own key.
+    Update(Vec<u8>),
+    /// A node's name, key, [`Node::admission_serial`] and time, signed with that key.
+    Leave(Vec<u8>),
+    /// A user's signed request with an [`OperatorAction`].
+    Operator(Vec<u8>),
+}
+
+/// What a pool's node states about itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Applicant {
+    pub name: String,
+    pub address: String,
+    pub key: PublicKey,
+    pub log_range: LogRange,
+}
+
+/// What the gap of a node must span once it is gone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogRange {
+    /// `None` if it is unknown.
+    pub oldest: Option<i64>,
+    /// See [`Enrolment::max_lead`].
+    pub max_lead: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OperatorAction {
+    /// Removes the `absent` nodes of `pool`, and expects the `unknown` machines.
+    Reconcile {
+        pool: String,
+        absent: Vec<String>,
+        unknown: Vec<String>,
+    },
+    /// Retires nodes of pools.
+    Retire(Vec<String>),
+}
+
+/// The value that the registrars agree on for one serial number.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    /// On the clock of the registrar that has first proposed it.
+    pub time: i64,
+    pub proposals: Vec<Proposal>,
+}
+
+/// What follows from a [`Batch`].
+pub struct Decision {
+    /// For each proposal, whether it holds afterwards.
+    pub results: Vec<Result<(), TrustError>>,
+    pub changes_registrars: bool,
+    pub(super) change: Change,
+    pub(super) state_hash: [u8; 32],
+}
+
+impl LogRange {
+    pub fn from_node(node: &Node) -> LogRange {
+        LogRange {
+            oldest: node.oldest_log,
+            max_lead: node.enrolment.as_ref().map_or(0, |it| it.max_lead),
+        }
+    }
+
+    #[must_use]
+    pub fn unite(self, other: LogRange) -> LogRange {
+        LogRange {
+            oldest: self.oldest.min(other.oldest),
+            max_lead: self.max_lead.max(other.max_lead),
+        }
+    }
+}
+
+impl Proposal {
+    pub fn build_join(applicant: &Applicant, token: &JoinToken) -> Result<Proposal, TrustError> {
+        let key = parse_private_key(&token.credential.private_key)?;
+        Ok(Proposal::Join {
+            grant: token.get_signed_grant().to_vec(),
+            applicant: sign_value(Purpose::Join, applicant, &key),
+        })
+    }
+
+    /// `node` is the applicant's entry, or that of its termination.
+    pub fn build_update(
+        applicant: &Applicant,
+        node: &Node,
+        credential: &Credential,
+    ) -> Result<Proposal, TrustError> {
+        let key = parse_private_key(&credential.private_key)?;
+        let value = (applicant, node.admission_serial);
+        Ok(Proposal::Update(sign_value(Purpose::Update, &value, &key)))
+    }
+
+    pub fn build_leave(
+        node: &Node,
+        now: i64,
+        credential: &Credential,
+    ) -> Result<Proposal, TrustError> {
+        let key = parse_private_key(&credential.private_key)?;
+        let own_key = credential.identity.key;
+        let value = (&node.name, own_key, node.admission_serial, now);
+        Ok(Proposal::Leave(sign_value(Purpose::Leave, &value, &key)))
+    }
+
+    /// `action` applies only to what the roster with `serial` had, so a replay cannot remove a later node.
+    pub fn build_operator_request(
+        action: &OperatorAction,
+        serial: u64,
+        expiry: i64,
+        signer: &dyn Signer,
+    ) -> Proposal {
+        let value = postcard::to_vec(&(action, serial)).expect("a Vec has a known length");
+        Proposal::Operator(signer.sign_request(&[OPERATOR_PREFIX, &value].concat(), expiry))
+    }
+
+    /// The applicant of a join and its pool, if `roster` would admit it at `now`.
+    pub fn check_join(
+        &self,
+        roster: &Roster,
+        now: i64,
+        credential: &Credential,
+    ) -> Result<(Applicant, String), TrustError> {
+        let Proposal::Join { grant, applicant } = self else {
+            return Err(TrustError("a join token can only add a node".into()));
+        };
+        let (grant, applicant) = parse_join(grant, applicant, credential)?;
+        Draft::new(Some(roster), now, credential).judge_join(&grant, &applicant)?;
+        Ok((applicant, grant.pool))
+    }
+}
+
+impl Batch {
+    /// Judges the proposals as the change after `base`. The result depends on nothing else, so all registrars agree.
+    pub fn decide(&self, base: Option<&Roster>, credential: &Credential) -> Decision {
+        let mut draft = Draft::new(base, self.time, credential);
+        let mut operations = Vec::new();
+        let mut judge = |proposal| {
+            for operation in draft.judge_proposal(proposal)? {
+                draft.apply_operation(&operation)?;
+                operations.push(operation);
+            }
+            Ok(())
+        };
+        let results = Vec::from_iter(self.proposals.iter().map(&mut judge));
+        Decision {
+            results,
+            changes_registrars: base.is_some_and(|base| {
+                base.inventory.list_registrars() != draft.inventory.list_registrars()
+            }),
+            state_hash: hash_state(&draft.inventory, draft.charter.as_deref()),
+            change: Change {
+                serial: draft.inventory.serial,
+                time: self.time,
+                operations,
+            },
+        }
+    }
+}
+
+impl Decision {
+    pub fn is_empty(&self) -> bool {
+        self.change.operations.is_empty()
+    }
+
+    pub fn sign_vote(&self, ballot: Ballot, credential: &Credential) -> Result<Vote, TrustError> {
+        Vote::sign(self, ballot, credential)
+    }
+
+    pub fn into_commit(self, ballot: Ballot, votes: Vec<Vote>) -> Commit {
+        Commit::new(self, ballot, votes)
+    }
+}
+
+fn parse_join(
+    grant: &[u8],
+    applicant: &[u8],
+    credential: &Credential,
+) -> Result<(TokenGrant, Applicant), TrustError> {
+    let grant = TokenGrant::parse(grant, &credential.authority_key)?;
+    verify_signature(Purpose::Join, applicant, &grant.key)?;
+    Ok((grant, decode_value(Purpose::Join, applicant)?))
+}
+
+fn refuse<T>(cause: String) -> Result<T, TrustError> {
+    Err(TrustError(cause))
+}
+
+/// A name appears in filters, results and terminals, and an address in messages.
+fn check_text(kind: &str, text: &str) -> Result<(), TrustError> {
+    let is_valid = (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control);
+    match is_valid {
+        true => Ok(()),
+        false => refuse(format!(
+            "a node's {kind} has 1 to {MAX_TEXT_BYTES} bytes, and no control character"
+        )),
+    }
+}
+
+impl Draft<'_> {
+    /// The operations that make `proposal` hold. There are none if it holds already.
+    fn judge_proposal(&self, proposal: &Proposal) -> Result<Vec<Operation>, TrustError> {
+        let operation = match proposal {
+            Proposal::Charter(bytes) => self.judge_charter(bytes)?,
+            _ if self.charter.is_none() => return refuse("the fleet has no roster yet".into()),
+            Proposal::Join { grant, applicant } => {
+                let (grant, applicant) = parse_join(grant, applicant, self.credential)?;
+                self.judge_join(&grant, &applicant)?
+            }
+            Proposal::Update(signed) => self.judge_update(signed)?,
+            Proposal::Leave(signed) => self.judge_leave(signed)?,
+            Proposal::Operator(signed) => return self.judge_operator_request(signed),
+        };
+        Ok(Vec::from_iter(operation))
+    }
+
+    fn find_node(&self, name: &str) -> Option<(u32, &Node)> {
+        let mut nodes = (0..).zip(&self.inventory.nodes);
+        nodes.find(|(_, node)| node.name == name && !node.is_vacant())
+    }
+
+    fn judge_charter(&self, bytes: &[u8]) -> Result<Option<Operation>, TrustError> {
+        let charter = SignedInventory::parse(bytes, self.credential)?;
+        let serial = charter.inventory.serial;
+        match &self.charter {
+            Some(current) if current.includes(&charter) => Ok(None),
+            Some(current) if !charter.includes(current) => refuse(format!(
+                "inventory {serial} conflicts with the registrars' inventory {}; run `insitu node pull`",
+                current.inventory.serial
+            )),
+            _ if charter.inventory.registry.is_none() => {
+                refuse(format!("inventory {serial} has no registrars"))
+            }
+            _ => Ok(Some(Operation::AdoptCharter(bytes.to_vec()))),
+        }
+    }
+
+    fn judge_join(
+        &self,
+        grant: &TokenGrant,
+        applicant: &Applicant,
+    ) -> Result<Option<Operation>, TrustError> {
+        let (name, pool) = (&applicant.name, &grant.pool);
+        grant.check_expiry(self.time)?;
+        if self.inventory.find_pool(pool).is_none() {
+            return refuse(format!(
+                "the registrars know no pool {pool:?}; run `insitu node publish`"
+            ));
+        }
+        match self.find_node(name) {
+            Some((_, node)) if node.retired.is_some() => {
+                return refuse(format!(
+                    "node {name:?} is retired, and its name cannot be used again"
+                ));
+            }
+            Some((_, node)) if node.get_key() == Some(&applicant.key) => return Ok(None),
+            Some((_, node)) if !node.is_expected() || !is_in_pool(node, pool) => {
+                return refuse(format!(
+                    "node {name:?} exists, and is not terminated; choose another name, or run `insitu node reconcile` if its machine is gone"
+                ));
+            }
+            _ => {}
+        }
+        let token_id = grant.get_id();
+        let enrolments = (self.inventory.list_active_nodes()).flat_map(|node| &node.enrolment);
+        let node_count = enrolments.filter(|it| it.token_id == token_id).count();
+        if (grant.max_node_count).is_some_and(|limit| node_count >= limit as usize) {
+            return refuse(format!(
+                "the join token of pool {pool:?} is at its limit of {node_count} nodes"
+            ));
+        }
+        self.build_admission(applicant, pool, token_id).map(Some)
+    }
+
+    fn build_admission(
+        &self,
+        applicant: &Applicant,
+        pool: &str,
+        token_id: u64,
+    ) -> Result<Operation, TrustError> {
+        check_text("name", &applicant.name)?;
+        check_text("address", &applicant.address)?;
+        self.check_capacity(1)?;
+        Ok(Operation::Admit {
+            name: applicant.name.clone(),
+            address: applicant.address.clone(),
+            enrolment: Enrolment {
+                pool: pool.to_owned(),
+                key: Some(applicant.key),
+                token_id,
+                max_lead: applicant.log_range.max_lead,
+            },
+            oldest_log: applicant.log_range.oldest,
+        })
+    }
+
+    fn check_capacity(&self, added_count: usize) -> Result<(), TrustError> {
+        let nodes = self.inventory.nodes.iter();
+        match nodes.filter(|node| !node.is_vacant()).count() + added_count <= MAX_NODE_COUNT {
+            true => Ok(()),
+            false => refuse(format!("a fleet has at most {MAX_NODE_COUNT} nodes")),
+        }
+    }
+
+    /// Widens the log range of a member, or lets a terminated node return.
+    fn judge_update(&self, signed: &[u8]) -> Result<Option<Operation>, TrustError> {
+        let (applicant, serial): (Applicant, u64) = decode_value(Purpose::Update, signed)?;
+        verify_signature(Purpose::Update, signed, &applicant.key)?;
+        let name = &applicant.name;
+        match self.find_node(name).filter(|(_, it)| !it.is_expected()) {
+            Some((_, node)) if node.retired.is_some() => {
+                refuse(format!("node {name:?} is retired"))
+            }
+            Some((_, node)) if node.get_key() != Some(&applicant.key) => {
+                refuse(format!("another machine has taken the name {name:?}"))
+            }
+            // A copy of a machine's disk would otherwise take the original's place unnoticed.
+            Some((_, node)) if node.address != applicant.address => refuse(format!(
+                "node {name:?} is a member at {}; to move it, run `insitu node leave` first, and for a copy of its disk, empty the state directory",
+                node.address
+            )),
+            Some((index, node)) => {
+                let known = LogRange::from_node(node);
+                let range = known.unite(applicant.log_range);
+                Ok((range != known).then_some(Operation::SetLogRange { index, range }))
+            }
+            None => {
+                let record = self.inventory.find_termination(name, &applicant.key);
+                let node = record.map(|record| &record.node);
+                let node = node.filter(|node| node.admission_serial == serial);
+                let Some((node, enrolment)) =
+                    node.and_then(|it| Some((it, it.enrolment.as_ref()?)))
+                else {
+                    return refuse(format!("node {name:?} needs a join token"));
+                };
+                let applicant = Applicant {
+                    log_range: LogRange::from_node(node).unite(applicant.log_range),
+                    ..applicant
+                };
+                (self.build_admission(&applicant, &enrolment.pool, enrolment.token_id)).map(Some)
+            }
+        }
+    }
+
+    fn judge_leave(&self, signed: &[u8]) -> Result<Option<Operation>, TrustError> {
+        let (name, key, serial, time): (String, PublicKey, u64, i64) =
+            decode_value(Purpose::Leave, signed)?;
+        verify_signature(Purpose::Leave, signed, &key)?;
+        match self.find_node(&name) {
+            Some((index, node)) if node.get_key() == Some(&key) && node.retired.is_none() => {
+                match node.admission_serial == serial {
+                    true => Ok(Some(self.build_removal(index, time, true))),
+                    false => refuse(format!("node {name:?} has joined again since it left")),
+                }
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The node's gap ends at `time` or now, whichever is later, and includes its lines that are dated ahead.
+    fn build_removal(&self, index: u32, time: i64, has_left: bool) -> Operation {
+        let node = &self.inventory.nodes[index as usize];
+        let end = self.compute_end(node, time);
+        let pool = (node.enrolment.as_ref()).and_then(|it| self.inventory.find_pool(&it.pool));
+        match pool.is_some_and(|pool| pool.is_ephemeral) {
+            true => Operation::Terminate {
+                index,
+                end,
+                has_left,
+            },
+            false => Operation::Retire { index, end },
+        }
+    }
+
+    fn compute_end(&self, node: &Node, time: i64) -> i64 {
+        (time.max(self.time)).saturating_add(LogRange::from_node(node).max_lead.max(0))
+    }
+
+    fn judge_operator_request(&self, signed: &[u8]) -> Result<Vec<Operation>, TrustError> {
+        let charter = self.charter.as_ref().expect("the caller has checked it");
+        let request = request::verify_request(signed, &charter.revocations, self.time, |grant| {
+            request::verify_grant(grant, &self.credential.authority_key)
+        })?;
+        let payload = request.payload.strip_prefix(OPERATOR_PREFIX);
+        let Some((action, serial)) = payload.and_then(|it| postcard::from_bytes(it).ok()) else {
+            return refuse("the request is not for the registrars".into());
+        };
+        let user = &request.user;
+        let select_nodes = |names: &[String]| {
+            let names: HashSet<&String> = names.iter().collect();
+            let nodes = (0..).zip(&self.inventory.nodes);
+            Vec::from_iter(nodes.filter(|(_, node): &(u32, &Node)| {
+                names.contains(&node.name)
+                    && node.enrolment.is_some()
+                    && node.retired.is_none()
+                    && node.admission_serial <= serial
+            }))
+        };
+        let (pool, absent, unknown) = match action {
+            OperatorAction::Retire(names) if user == OPERATOR_USER => {
+                let retire = |(index, node)| Operation::Retire {
+                    index,
+                    end: self.compute_end(node, self.time),
+                };
+                return Ok(select_nodes(&names).into_iter().map(retire).collect());
+            }
+            OperatorAction::Retire(_) => {
+                return refuse("only the authority can retire a node".into());
+            }
+            OperatorAction::Reconcile {
+                pool,
+                absent,
+                unknown,
+            } => (pool, absent, unknown),
+        };
+        let Some(settings) = self.inventory.find_pool(&pool) else {
+            return refuse(format!("the registrars know no pool {pool:?}"));
+        };
+        if request.groups.is_some() || !settings.operators.contains(user) {
+            return refuse(format!(
+                "user {user:?} is not an operator of pool {pool:?}: that needs a name in its `operators` {:?}, and no limit to groups",
+                settings.operators
+            ));
+        }
+        let absent = select_nodes(&absent).into_iter();
+        let absent = absent.filter(|(_, node)| is_in_pool(node, &pool));
+        let mut operations =
+            Vec::from_iter(absent.map(|(index, _)| self.build_removal(index, self.time, false)));
+        let records = self.inventory.terminations.records.iter();
+        let recent_departures =
+            (records.map(|it| &it.node)).filter(|it| it.admission_serial > serial);
+        let known_nodes = self.inventory.nodes.iter().chain(recent_departures);
+        let mut known_names: HashSet<&String> = known_nodes.map(|node| &node.name).collect();
+        self.check_capacity(unknown.len())?;
+        for name in unknown.iter().filter(|name| known_names.insert(name)) {
+            check_text("name", name)?;
+            operations.push(Operation::Admit {
+                name: name.clone(),
+                address: String::new(),
+                enrolment: Enrolment {
+                    pool: pool.clone(),
+                    key: None,
+                    token_id: 0,
+                    max_lead: 0,
+                },
+                oldest_log: None,
+            });
+        }
+        Ok(operations)
+    }
+}
+
+fn is_in_pool(node: &Node, pool: &str) -> bool {
+    (node.enrolment.as_ref()).is_some_and(|enrolment| enrolment.pool == pool)
+}

@@ -1,0 +1,37 @@
+# Registrars: nodes that join and leave without an operator
+
+## Problem
+
+Each new machine needed the authority's key, so an autoscaled fleet could not use insitu. One `node add` cost every agent 5 MB and 107 ms at 2,000 nodes,
+since each peer pushed the whole inventory. Retired nodes kept their grid cells for ever. And the hard part: a `complete` result must list every node
+that was ready before the query began, under any partition, also after a registrar has come back with an old or an empty disk.
+
+## Replication: Paxos with signed votes, not `openraft`
+
+| Option | Why not, or why |
+| --- | --- |
+| A record that merges without conflict | One side of a partition admits a node while the other answers `complete` without it, and two machines can take one name |
+| `openraft` | Not built. Three of the invariants need work around it, which is most of what there is to write. (1) Raft trusts its disk. A restored old one looks current, so every start needs a recovery protocol beside Raft, and an empty one a new Raft ID and two membership changes. (2) Its leader alone decides, so agents would accept a change on one registrar's signature, and a stolen registrar could remove any node. A majority's signatures need another round after the commit. (3) A read must not pass through a leader, or losing that one makes results partial until an election ends |
+| **One Paxos instance for each change** | The accept phase collects the majority's signatures at no cost. There is no leader, log, election or joint consensus: roster *n* names the voters of change *n* + 1. A registrar's state is the roster and one vote, so recovery is "take the newest of each" |
+
+The cost is two round trips and four `fsync`s in series for a change, which does not matter at five batches a second.
+
+## Decisions
+
+- **Every start is a recovery.** Considered: trusting a disk whose inode and change time are as last written. A snapshot of the volume has those too, so it was dropped. The price is that a registrar
+  of three that restarts while another is down waits for that one. Results are `partial` meanwhile, and still name the dead one in any case.
+- **Recovering from a majority is not enough.** A proposer can hold the promise of the registrar's earlier process, and get its last promise from a node that has already answered the recovery.
+  The known fix is a vector of incarnations in every reply. Here a phase counts only if it ends within 2 s, and a starting registrar waits that long unless *all* others answer, which includes every proposer.
+- **Committed is not required.** The first design restarted a query whenever a registrar had a newer roster, which hits every query that starts while a change spreads. Only *ready* nodes must be listed,
+  so registrars begin to require a roster 300 ms after its commit, and the joiner is answered after that. A restart is left to coordinators that have missed the announcement.
+- **The check runs beside the first round,** and holds back the records. A pass must know from its start whether absences can be certain, so each attempt assumes the last verdict, and the client repeats it if that was wrong.
+- **A registrar that votes for its replacement requires the new roster at once.** Otherwise two old registrars that never hear of the commit confirm an outdated roster for ever.
+- **Pool certificates are signed by a registrar's node key.** The authority's certificate has path length 0, and reissuing it would mean new files on every node. The roster pins each pool node's key,
+  so a certificate matters only to a peer that lacks the name, and a registrar cannot pass for a member. A vote carries the voter's certificate (330 bytes), so `node renew` needs no change of the roster.
+- **The token is a client certificate,** so the port still accepts nothing but mutual TLS. It makes the line about 1,300 characters long.
+- **Enrolment has two steps.** The certificate comes without a change of the roster, and the agent proposes its join once it listens. With one step, every query during an agent's start would be partial.
+- **The index is the slot.** A terminated node's record moves out of the list of nodes, so the topology and the engine needed no notion of slots. Trailing vacancies are not trimmed: a query of the previous roster would be refused.
+- **Rosters count from 1,000,000,001.** A flag beside the serial number would have touched every comparison in clients, gossip and calls.
+- **A member cannot change its address,** since a copy of its disk would take its place unnoticed. It leaves and returns.
+
+The operator's directory keeps all its files: fixed nodes, which include the registrars, still need them. A pool's nodes add none.
