@@ -48,6 +48,8 @@ pub(super) struct Calls {
     pub last_link_round: Option<(Bytes, u64)>,
     /// In a long window the few nodes with matches wait for their disks, although they are healthy.
     pub ignores_slow_nodes: bool,
+    /// The size of the blocks that the current pass has received, and that are not kept.
+    pub unreserved_bytes: u64,
     pub usage: QueryUsage,
 }
 
@@ -124,6 +126,7 @@ impl Calls {
             unreached_round_count: 0,
             last_link_round: None,
             ignores_slow_nodes: false,
+            unreserved_bytes: 0,
             usage: QueryUsage::new(session.own_node),
         }
     }
@@ -316,13 +319,16 @@ impl Calls {
         }
         self.usage.add_usage(open.round, update.usage);
         let budget = self.session.resources.get_budget(Purpose::Retained);
+        let byte_count = update.block.as_ref().map_or(0, Block::get_size_bytes) as u64;
+        self.unreserved_bytes += byte_count;
         if let Some(block) = update
             .block
             .as_ref()
             .filter(|_| (self.keeps_blocks || self.has_early_calls) && open.is_reusable())
             && !open.is_expired
         {
-            if let Some(reservation) = budget.try_reserve(block.get_size_bytes() as u64) {
+            if let Some(reservation) = budget.try_reserve(byte_count) {
+                self.unreserved_bytes -= byte_count;
                 open.blocks.push((block.clone(), reservation));
             } else if open.call.mode == CallMode::First
                 && block.output.len() as u64 > FREE_AGGREGATE_BYTES / 2

@@ -8,6 +8,7 @@ use super::output::ResultWriter;
 use super::plan::{Decision, Plan};
 use crate::liveness::Contact;
 use crate::resources::aggregate_memory::AggregateMemory;
+use crate::resources::page_shares::PageShare;
 use crate::session::Session;
 use insitu_join::links::MAX_PARENT_COUNT;
 use insitu_memory::{Purpose, Reservation};
@@ -30,7 +31,6 @@ pub(super) const PROGRESS_PERIOD: Duration = Duration::from_millis(500);
 const MAX_NAMED_PENDING_NODES: usize = 5;
 /// Records leave in messages of at most this many, so that the client decodes one while the next is encoded.
 const RECORDS_PER_MESSAGE: usize = 500;
-const QUERIES_WITH_FULL_PAGES: usize = 3;
 /// Besides a merged aggregate, a pass holds the next reply or the ranking of the groups.
 const COPIES_PER_AGGREGATE: usize = 3;
 
@@ -47,7 +47,7 @@ pub(super) struct Context<'a> {
     /// When a wait first met the deadline or the interrupt.
     due_time: OnceLock<Instant>,
     last_progress: Mutex<Instant>,
-    first_page_divisor: usize,
+    first_page_divisor: OnceLock<usize>,
     /// The fingerprints of each fetch that a later pass may use again.
     pub fetched_sets: Mutex<Vec<Vec<u64>>>,
     pub early_revisions: Mutex<EarlyRevisions>,
@@ -76,6 +76,9 @@ pub(super) struct Pass<'a> {
     pub aggregate_memory: AggregateMemory,
     /// Those that the client knows of.
     announced_losses: Option<Losses>,
+    /// Present once the pass has sized a page, until [`Pass::release_page_share`].
+    page_share: Mutex<Option<PageShare>>,
+    reply_reservation: Reservation,
 }
 
 /// The stage's share of the summary.
@@ -113,7 +116,7 @@ impl<'a> Context<'a> {
                 .map(|_| started + to_duration(options.timeout)),
             due_time: OnceLock::new(),
             last_progress: Mutex::new(started),
-            first_page_divisor: count_page_divisor(session),
+            first_page_divisor: OnceLock::new(),
             fetched_sets: Mutex::default(),
             early_revisions: Mutex::default(),
         }
@@ -190,18 +193,11 @@ impl<'a> Context<'a> {
     }
 }
 
-fn count_page_divisor(session: &Session) -> usize {
-    let sessions = session.sessions.list_sessions();
-    let coordinated = sessions
-        .iter()
-        .filter(|session| session.interrupt.is_some());
-    coordinated.count().div_ceil(QUERIES_WITH_FULL_PAGES).max(1)
-}
-
 impl<'a> Pass<'a> {
     pub fn new(context: &'a Context<'a>, calls: &'a mut Calls, rule: CutRule) -> Pass<'a> {
         let session = context.session;
         let resume = session.query.resume.as_deref();
+        calls.unreserved_bytes = 0;
         let mut pass = Pass {
             context,
             session,
@@ -222,6 +218,9 @@ impl<'a> Pass<'a> {
                 session.get_rank(),
             ),
             announced_losses: None,
+            page_share: Mutex::default(),
+            reply_reservation: (session.resources.get_budget(Purpose::Retained))
+                .create_empty_reservation(),
         };
         pass.set_total(0);
         pass.summary.returned_count = resume.map_or(0, |resume| resume.returned_count);
@@ -257,9 +256,21 @@ impl<'a> Pass<'a> {
     /// A query's usual page sizes are divided by this, which bounds the pages of all queries on this node. It is the
     /// same in every pass, so that their requests are equal.
     pub fn get_page_divisor(&self) -> usize {
+        let take_share = || self.session.resources.page_shares.take_share();
+        let divisor = (self.page_share.lock().get_or_insert_with(take_share)).get_divisor();
         match self.context.plan.has_revisions {
-            true => self.context.first_page_divisor,
-            false => count_page_divisor(self.session),
+            true => *self.context.first_page_divisor.get_or_init(|| divisor),
+            false => divisor,
+        }
+    }
+
+    /// Replaces the page share of a pass that waits for a few nodes by a reservation for the replies that it holds.
+    /// A result of several pages keeps its share, since it holds more than replies.
+    pub fn release_page_share(&mut self) {
+        if self.summary.returned_count == 0
+            && (self.reply_reservation).try_resize(self.calls.unreserved_bytes)
+        {
+            *self.page_share.get_mut() = None;
         }
     }
 

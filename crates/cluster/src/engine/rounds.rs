@@ -28,6 +28,10 @@ struct RoundRequest {
     round: Round,
     mode: CallMode,
     task: Task,
+    /// Tells the replies that are not merged, since their nodes are asked again.
+    is_oversized: fn(&Block) -> bool,
+    /// The nodes of each such reply.
+    oversized_branches: Mutex<Vec<Vec<NodeIndex>>>,
     /// Those of the accepted replies to a first round.
     file_reports: Mutex<Vec<(NodeIndex, FileReport)>>,
 }
@@ -43,9 +47,7 @@ impl Pass<'_> {
                 Round::Fetch => Round::Fetch,
                 Round::Count | Round::Join => Round::Count,
             },
-            mode: CallMode::First,
-            task: self.encode_task(&operator),
-            file_reports: Mutex::default(),
+            ..self.build_request(&operator, CallMode::First)
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let targets = Vec::from_iter(self.manifest.list_live_nodes().into_iter().map(Target::new));
@@ -102,38 +104,41 @@ impl Pass<'_> {
         operator: O,
         arguments: impl IntoIterator<Item = (NodeIndex, O::Argument)>,
     ) -> Reply<O::Output> {
-        let is_first = !std::mem::replace(&mut self.has_first_round, true);
+        self.gather_fitting(operator, arguments, |_| false).await.0
+    }
+
+    /// Like [`Pass::gather`], without the replies that pass `is_oversized`. Also returns the nodes of each of those.
+    pub async fn gather_fitting<O: Operator>(
+        &mut self,
+        operator: O,
+        arguments: impl IntoIterator<Item = (NodeIndex, O::Argument)>,
+        is_oversized: fn(&Block) -> bool,
+    ) -> (Reply<O::Output>, Vec<Vec<NodeIndex>>) {
+        let mode = match std::mem::replace(&mut self.has_first_round, true) {
+            true => CallMode::Later,
+            false => CallMode::First,
+        };
         let request = RoundRequest {
-            round: O::ROUND,
-            mode: if is_first {
-                CallMode::First
-            } else {
-                CallMode::Later
-            },
-            task: self.encode_task(&operator),
-            file_reports: Mutex::default(),
+            is_oversized,
+            ..self.build_request(&operator, mode)
         };
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let targets = self.build_targets(arguments);
         for node in self.collect_replies(&request, targets, &mut merger).await {
             self.remove_node(node);
         }
-        merger.reply
+        (merger.reply, request.oversized_branches.into_inner())
     }
 
-    /// Like [`Pass::gather`] for a later round, but only with the replies that an earlier pass has kept. Also returns
+    /// Like [`Pass::gather_fitting`] for a later round, but only with the replies that an earlier pass has kept. Also returns
     /// the nodes that they stand for.
     pub fn gather_kept<O: Operator>(
         &mut self,
         operator: O,
         arguments: impl IntoIterator<Item = (NodeIndex, O::Argument)>,
+        is_oversized: fn(&Block) -> bool,
     ) -> (Reply<O::Output>, Vec<NodeIndex>) {
-        let request = RoundRequest {
-            round: O::ROUND,
-            mode: CallMode::Later,
-            task: self.encode_task(&operator),
-            file_reports: Mutex::default(),
-        };
+        let request = self.build_request(&operator, CallMode::Later);
         let mut merger = ReplyMerger::new(operator, self.session.inventory.clone());
         let mut targets = self
             .build_targets(arguments)
@@ -145,8 +150,10 @@ impl Pass<'_> {
             .calls
             .take_answered(request.mode, &request.task, &mut targets)
         {
-            nodes.extend(&block.nodes);
-            self.accept_block(&request, block, &mut merger);
+            if !is_oversized(&block) {
+                nodes.extend(&block.nodes);
+                self.accept_block(&request, block, &mut merger);
+            }
         }
         (merger.reply, nodes)
     }
@@ -158,12 +165,7 @@ impl Pass<'_> {
         operator: &O,
         arguments: Vec<(NodeIndex, O::Argument)>,
     ) {
-        let request = RoundRequest {
-            round: O::ROUND,
-            mode: CallMode::Later,
-            task: self.encode_task(operator),
-            file_reports: Mutex::default(),
-        };
+        let request = self.build_request(operator, CallMode::Later);
         let targets = self.build_targets(arguments).into_iter();
         let mut targets = targets.map(|target| (target.node, target)).collect();
         self.calls
@@ -176,6 +178,17 @@ impl Pass<'_> {
             is_delaying_late_node: false,
         };
         self.request_replies(&request, targets.values(), round_wait, &mut BTreeMap::new());
+    }
+
+    fn build_request<O: Operator>(&self, operator: &O, mode: CallMode) -> RoundRequest {
+        RoundRequest {
+            round: O::ROUND,
+            mode,
+            task: self.encode_task(operator),
+            is_oversized: |_| false,
+            oversized_branches: Mutex::default(),
+            file_reports: Mutex::default(),
+        }
     }
 
     pub(super) fn encode_task(&self, operator: &impl Operator) -> Task {
@@ -293,6 +306,9 @@ impl Pass<'_> {
             match self.list_awaited(&expected, round_wait).next() {
                 None => break,
                 node => last_node = node,
+            }
+            if round_wait.is_half_answered && started.elapsed() >= ROUND_TIMEOUT {
+                self.release_page_share();
             }
             context.report_progress(
                 request.round,
@@ -445,6 +461,9 @@ impl Pass<'_> {
     ) {
         if self.aggregate_memory.is_exhausted() {
             return;
+        }
+        if (request.is_oversized)(&block) {
+            return request.oversized_branches.lock().push(block.nodes);
         }
         self.context.output.offer_lines(&block.frames);
         if merger.add_reply(&block.output, block.frames).is_err() {

@@ -10,6 +10,7 @@ pub(crate) mod followed_paths;
 pub(crate) mod followers;
 pub(crate) mod overload;
 mod pacer;
+pub(crate) mod page_shares;
 pub(crate) mod reserved_bytes;
 pub(crate) mod served_queries;
 mod services;
@@ -61,6 +62,7 @@ pub(crate) struct Resources {
     pub uptimes: uptimes::Uptimes,
     pub admission: Admission,
     pacer: pacer::Pacer,
+    pub page_shares: page_shares::PageShares,
     pub store_calls: Arc<StoreCalls>,
     pub file_lists: FileLists,
     pub followed_paths: FollowedPaths,
@@ -110,6 +112,7 @@ impl Resources {
             services: services::Services::default(),
             admission: Admission::new(&limits, config.memory.clone()),
             pacer: pacer::Pacer::default(),
+            page_shares: page_shares::PageShares::default(),
             store_calls: Arc::default(),
             file_lists: FileLists::new(&config.memory),
             followed_paths: FollowedPaths::default(),

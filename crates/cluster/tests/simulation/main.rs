@@ -16,6 +16,7 @@ mod linked_ids;
 mod membership;
 mod network;
 mod operations;
+mod pages;
 mod pool_fleet;
 mod random_churn;
 mod random_faults;

@@ -4,16 +4,20 @@
 //! no event that a link leads to, so their fetch runs beside the link rounds.
 
 use super::members::{Members, find_members};
+use super::timelines::PAGE_BYTES;
 use crate::engine::pass::Pass;
 use crate::leaf::{Reply, ReplyMerger};
 use crate::operators::fetch_traces::{FetchTraces, FetchedLines};
 use insitu_join::links::{LinkGraph, Member};
-use insitu_protocol::NodeIndex;
+use insitu_memory::Purpose;
+use insitu_protocol::{Block, NodeIndex, decode};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An earlier fetch is used again only if one of this many of its traces is still a winner, since the client decodes
 /// all its lines.
 const MAX_TRACES_PER_REUSED_TRACE: usize = 4;
+/// A branch whose lines exceed its share of the page is asked again for up to this many shares.
+const MAX_SHARES_PER_BRANCH: u64 = 8;
 
 /// The lines of some traces on all nodes of the manifest, and maybe lines of former winners.
 pub(super) struct IncrementalFetch<'f> {
@@ -37,10 +41,14 @@ impl<'f> IncrementalFetch<'f> {
         fingerprints: &'f [u64],
         build_operator: &'f (dyn Fn(&[u64]) -> FetchTraces + Sync),
     ) -> Self {
+        let operator = FetchTraces {
+            max_bytes: PAGE_BYTES,
+            ..build_operator(fingerprints)
+        };
         IncrementalFetch {
             fingerprints,
             build_operator,
-            merger: ReplyMerger::new(build_operator(fingerprints), pass.session.inventory.clone()),
+            merger: ReplyMerger::new(operator, pass.session.inventory.clone()),
             unplanned_nodes: pass.manifest.list_live_nodes().into_iter().collect(),
             requests: Vec::new(),
         }
@@ -77,10 +85,15 @@ impl<'f> IncrementalFetch<'f> {
         if self.requests.len() > 1 {
             self.start_requests(pass);
         }
-        for request in self.requests {
+        for request in std::mem::take(&mut self.requests) {
             let operator = (self.build_operator)(&request.fingerprints);
-            self.merger
-                .add_decoded(pass.gather(operator, request.arguments).await);
+            let (reply, branches) =
+                (pass.gather_fitting(operator, request.arguments.clone(), is_oversized)).await;
+            self.merger.add_decoded(reply);
+            if !branches.is_empty() {
+                let reply = self.fetch_large_branches(pass, &request, branches).await;
+                self.merger.add_decoded(reply);
+            }
             let mut fetched_sets = pass.context.fetched_sets.lock();
             if pass.calls.keeps_blocks && !fetched_sets.contains(&request.fingerprints) {
                 fetched_sets.push(request.fingerprints);
@@ -88,6 +101,42 @@ impl<'f> IncrementalFetch<'f> {
         }
         pass.calls.end_early_calls();
         self.merger.reply
+    }
+
+    /// Repeats `request` with a higher limit on the nodes of `branches`, so that the lines of the others are kept.
+    /// The reply is oversized if the page or the memory has no room for that.
+    async fn fetch_large_branches(
+        &self,
+        pass: &mut Pass<'_>,
+        request: &FetchRequest,
+        branches: Vec<Vec<NodeIndex>>,
+    ) -> Reply<FetchedLines> {
+        let operator = (self.build_operator)(&request.fingerprints);
+        let fetched = &self.merger.reply.output;
+        let branch_count = branches.len() as u64;
+        let max_branch_bytes = (MAX_SHARES_PER_BRANCH * operator.max_branch_bytes)
+            .min(PAGE_BYTES / branch_count.next_power_of_two());
+        let has_room = !fetched.is_oversized
+            && max_branch_bytes > operator.max_branch_bytes
+            && fetched.byte_count + branch_count * operator.max_branch_bytes < PAGE_BYTES;
+        let max_bytes = branch_count * max_branch_bytes;
+        let budget = pass.session.resources.get_budget(Purpose::Retained);
+        let Some(_reservation) = has_room.then(|| budget.try_reserve(max_bytes)).flatten() else {
+            return Reply::from(FetchedLines {
+                byte_count: operator.max_branch_bytes,
+                is_oversized: true,
+                ..FetchedLines::default()
+            });
+        };
+        let nodes = BTreeSet::from_iter(branches.into_iter().flatten());
+        let arguments = (request.arguments.iter()).filter(|(node, _)| nodes.contains(node));
+        let operator = FetchTraces {
+            max_bytes,
+            max_branch_bytes,
+            ..operator
+        };
+        pass.gather(operator, Vec::from_iter(arguments.cloned()))
+            .await
     }
 
     fn start_requests(&self, pass: &mut Pass<'_>) {
@@ -128,7 +177,8 @@ impl<'f> IncrementalFetch<'f> {
             );
             let mut arguments = members.list_arguments(pass, earlier);
             arguments.retain(|(node, _)| nodes.contains(node));
-            let (reply, answered) = pass.gather_kept((self.build_operator)(earlier), arguments);
+            let (reply, answered) =
+                pass.gather_kept((self.build_operator)(earlier), arguments, is_oversized);
             self.merger.add_decoded(reply);
             let answered = BTreeSet::from_iter(answered);
             for (mut missing, nodes) in std::mem::take(&mut groups) {
@@ -153,4 +203,8 @@ impl<'f> IncrementalFetch<'f> {
             });
         }
     }
+}
+
+fn is_oversized(block: &Block) -> bool {
+    decode(&block.output).is_ok_and(|output: FetchedLines| output.is_oversized)
 }

@@ -26,7 +26,7 @@ const FIRST_PAGE_TRACES: usize = 128;
 /// Every node receives a page's fingerprints, so this bounds the page's traces times the nodes.
 const MAX_PAGE_FINGERPRINTS: usize = 1 << 20;
 pub(super) const MAX_PAGE_TRACES: usize = 512;
-const PAGE_BYTES: u64 = 24 << 20;
+pub(super) const PAGE_BYTES: u64 = 24 << 20;
 /// A page of one trace may be this large, which holds the default of 100,000 usual events.
 const MAX_TRACE_BYTES: u64 = 80 << 20;
 /// More traces with one match time are ordered by fingerprint instead of ID.
@@ -225,7 +225,7 @@ impl Fetch<'_, '_> {
         let since = self.matcher.window.since;
         let build_operator = |fingerprints: &[u64]| FetchTraces {
             traces: TraceSet::new(fingerprints.iter().copied(), since),
-            max_bytes: page_bytes,
+            max_bytes: (2 * page_bytes).min(PAGE_BYTES),
             max_branch_bytes: (2 * page_bytes / fan_in).min(page_bytes),
         };
         let fingerprints = list_fingerprints(page);
