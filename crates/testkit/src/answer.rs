@@ -62,6 +62,8 @@ pub struct Line {
     #[serde(default, skip_serializing)]
     pub first_error: bool,
     #[serde(default, skip_serializing)]
+    pub possible_first_error: bool,
+    #[serde(default, skip_serializing)]
     pub span: usize,
 }
 
@@ -71,6 +73,7 @@ pub struct Line {
 pub struct Marks {
     pub matched: bool,
     pub first_error: bool,
+    pub possible_first_error: bool,
     /// An index into the trace's `spans`.
     pub span: usize,
     pub offset_ms: TimelineOffset,
@@ -91,6 +94,7 @@ impl Line {
         Marks {
             matched: self.matched,
             first_error: self.first_error,
+            possible_first_error: self.possible_first_error,
             span: self.span,
             offset_ms: self.offset_ms,
         }
@@ -103,6 +107,7 @@ impl Line {
             unterminated: false,
             matched: false,
             first_error: false,
+            possible_first_error: false,
             span: 0,
             ..line.clone()
         };

@@ -1,9 +1,10 @@
 //! `traces --by first_error.FIELD` against the error that each timeline marks, on clocks that were never measured.
 
 use crate::causes::run_command;
-use crate::support::{FLEET_START, share_machine, start_cluster};
-use insitu_testkit::Client;
+use crate::support::{ALL_TIME, FLEET_START, share_machine, start_cluster};
+use insitu_testkit::answer::{NodeStatus, Status};
 use insitu_testkit::time::{Micros, SECOND, format_time};
+use insitu_testkit::{Answer, Client, Query, Reference};
 use rand::prelude::*;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -420,6 +421,63 @@ fn cleanup_is_not_taken_for_a_recovery() {
             );
         }
     }
+}
+
+#[test]
+fn oracle_rejects_a_missing_or_unfounded_first_error_gap() {
+    const STEPS: [Step; 2] = [("info", "request received"), ("error", "timeout")];
+    let _machine = share_machine();
+    let directory = tempfile::tempdir().unwrap();
+    let mut logs = Logs::default();
+    let mut script = Script {
+        logs: &mut logs,
+        index: 0,
+        has_parent_ids: true,
+        time: 0,
+        span_count: 0,
+    };
+    script.log("front", ("info", "checkout"), false);
+    script.call("payment", &STEPS, false);
+    script.log("front", ("info", "next step"), false);
+    script.call("cart", &STEPS, false);
+    script.log("front", STEPS[1], false);
+    logs.write_files(directory.path());
+    let reference = Reference::open(directory.path()).unwrap();
+    let cluster = start_cluster(directory.path());
+    let run_query = |query: &Query| {
+        let answer = cluster.client.run_query(query).unwrap();
+        assert_eq!(answer.get_uncovered_nodes(), ["payment"]);
+        reference.check_claims(query, &answer).unwrap();
+        answer
+    };
+    let assert_rejected = |query: &Query, answer: &Answer, expected: &str| {
+        let error = format!("{:#}", reference.check_claims(query, answer).unwrap_err());
+        assert!(error.contains(expected), "{error}");
+    };
+
+    let mut query = Query::traces("{level:error}", ALL_TIME);
+    let mut answer = run_query(&query);
+    for node in &mut answer.summary.coverage.nodes {
+        node.gaps.retain(|gap| !gap.has_reason("ambiguous"));
+        (node.status, node.reason) = (NodeStatus::Complete, None);
+    }
+    (answer.summary.status, answer.exit_code) = (Status::Complete, 0);
+    assert_rejected(&query, &answer, "has no `ambiguous` gap");
+
+    query.grouping.by = vec!["first_error.service".into()];
+    let mut answer = run_query(&query.clone().with_limit(Some(0)));
+    let gaps = (answer.summary.coverage.nodes.iter_mut()).flat_map(|node| &mut node.gaps);
+    for gap in gaps.filter(|gap| gap.has_reason("ambiguous")) {
+        (gap.from, gap.to) = (
+            Some(FLEET_START + 60 * SECOND),
+            Some(FLEET_START + 61 * SECOND),
+        );
+    }
+    assert_rejected(
+        &query.with_limit(Some(0)),
+        &answer,
+        "no request may have recovered",
+    );
 }
 
 #[test]

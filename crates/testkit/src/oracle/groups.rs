@@ -133,7 +133,7 @@ fn is_later_by_clocks(
 }
 
 /// Whether a timeline can have `event` after `other`.
-fn may_follow(event: &Occurrence, other: &Occurrence, query: &Query, timing: &Timing) -> bool {
+pub fn may_follow(event: &Occurrence, other: &Occurrence, query: &Query, timing: &Timing) -> bool {
     match event.stream == other.stream {
         true => event.position > other.position,
         false => !is_later_by_clocks(other, event, query, timing),

@@ -225,6 +225,7 @@ pub fn check_answer(source: &dyn EventSource, query: &Query, answer: &Answer) ->
 fn check_revision(source: &dyn EventSource, query: &Query, answer: &Answer) -> Result<()> {
     let timing = source.get_timing();
     let query_start = timing.period.start + timing.clock_offsets.iter().min().unwrap_or(&0);
+    let original_answer = answer;
     let answer = &*remove_first_error_gaps(query, answer)?;
     flags::check_flags(query, answer, query_start)?;
     if answer.summary.status == Status::Refused {
@@ -241,6 +242,7 @@ fn check_revision(source: &dyn EventSource, query: &Query, answer: &Answer) -> R
         claims,
         timing: source.get_timing(),
     };
+    timelines::undecided::check_grouped_first_error_gaps(&case, original_answer)?;
     if answer.summary.reports_constant() {
         case.check_constant()?;
     }

@@ -1,32 +1,98 @@
 //! The gaps of undecided first errors, which excuse no missing event and no `possible` match.
 
-use super::super::groups::FIRST_ERROR_PREFIX;
-use super::super::require;
+use super::super::groups::{FIRST_ERROR_PREFIX, may_follow};
+use super::super::matches::group_traces;
+use super::super::{Case, require};
 use super::recovery::Recoveries;
 use crate::Query;
-use crate::answer::{Answer, NodeStatus, Status, TimeRange, Trace};
+use crate::answer::{Answer, Line, Marks, NodeStatus, Status, TimeRange};
 use anyhow::Result;
 use std::borrow::Cow;
+use std::collections::HashSet;
 
 fn is_first_error_gap(gap: &TimeRange) -> bool {
     let is_about_first_error = |detail: &String| detail.contains("its first error is undecided");
     gap.has_reason("ambiguous") && gap.detail.as_ref().is_some_and(is_about_first_error)
 }
 
-/// Whether `gap` of `node` has an error of `trace` that the request may have recovered from.
-fn has_possible_recovery(trace: &Trace, node: &str, gap: &TimeRange) -> bool {
-    let is_in_gap = |index: usize| {
-        let line = &trace.events[index];
-        line.node == node && gap.contains(line.time)
-    };
-    let recoveries = Recoveries {
-        events: Vec::from_iter(trace.events.iter().map(|line| (line, line.get_marks()))),
-        spans: &trace.spans,
-    };
-    // The events that another record has may be the error or the recovery.
-    !trace.shared_events.is_empty()
-        || (0..trace.events.len()).any(is_in_gap)
-            && recoveries.list_possible().into_iter().any(is_in_gap)
+fn is_grouped_by_first_error(query: &Query) -> bool {
+    (query.grouping.by.iter()).any(|field| field.starts_with(FIRST_ERROR_PREFIX))
+}
+
+fn list_first_error_gaps(answer: &Answer) -> impl Iterator<Item = (&str, &TimeRange)> {
+    let nodes = answer.summary.coverage.nodes.iter();
+    let gaps = nodes.flat_map(|node| node.gaps.iter().map(|gap| (node.node.as_str(), gap)));
+    gaps.filter(|(_, gap)| is_first_error_gap(gap))
+}
+
+/// The possible first errors of all timelines, other than their `first_error`. Each is paired with whether the
+/// oracle finds that its request may have recovered from it.
+fn list_other_first_errors(answer: &Answer) -> Vec<(&Line, bool)> {
+    let is_candidate = |marks: &Marks| marks.possible_first_error && !marks.first_error;
+    let mut candidates = Vec::new();
+    for trace in &answer.traces {
+        let mut events = Vec::from_iter(trace.events.iter().map(|line| (line, line.get_marks())));
+        let shared_marks = trace.shared_events.iter().map(|shared| &shared.marks);
+        if !(events.iter().map(|(_, marks)| marks).chain(shared_marks)).any(is_candidate) {
+            continue;
+        }
+        for shared in &trace.shared_events {
+            // The check of the timeline reports an unknown `id` or an invalid `index`.
+            let mut lines = answer.traces.iter().flat_map(|trace| &trace.events);
+            if let Some(line) = lines.find(|line| line.id == shared.id) {
+                events.insert(shared.index.min(events.len()), (line, shared.marks));
+            }
+        }
+        let recoveries = Recoveries {
+            events,
+            spans: &trace.spans,
+        };
+        let recovered = recoveries.list_possible();
+        for (index, (line, marks)) in recoveries.events.iter().enumerate() {
+            if is_candidate(marks) {
+                candidates.push((*line, recovered.contains(&index)));
+            }
+        }
+    }
+    candidates
+}
+
+/// With `--by first_error`, each of those gaps needs an error that another service's error may follow in its trace.
+pub fn check_grouped_first_error_gaps(case: &Case<'_>, answer: &Answer) -> Result<()> {
+    let mut gaps = Vec::from_iter(list_first_error_gaps(answer));
+    if gaps.is_empty() || !is_grouped_by_first_error(&case.query) {
+        return Ok(());
+    }
+    let nodes = case.source.list_nodes();
+    case.source
+        .visit_traces(&case.query, &HashSet::new(), &mut |batch| {
+            for trace in group_traces(&batch, &case.query, &case.claims) {
+                let errors = Vec::from_iter(trace.members.iter().filter_map(|member| {
+                    Some((
+                        member.event.occurrence,
+                        &member.event.error.as_ref()?.service,
+                    ))
+                }));
+                for (error, service) in &errors {
+                    let has_later_failure = errors.iter().any(|(other, other_service)| {
+                        other_service != service
+                            && may_follow(other, error, &case.query, &case.timing)
+                    });
+                    if has_later_failure {
+                        gaps.retain(|(node, gap)| {
+                            *node != nodes[error.node as usize] || !gap.contains(error.time)
+                        });
+                    }
+                }
+            }
+            Ok(())
+        })?;
+    require!(
+        gaps.is_empty(),
+        Coverage,
+        "no request may have recovered from an error in {gaps:?}"
+    );
+    Ok(())
 }
 
 impl Answer {
@@ -45,9 +111,19 @@ impl Answer {
     }
 }
 
-/// `answer` without those gaps, each of which needs a timeline with a possible recovery, or `--by first_error`.
+/// `answer` without those gaps. A timeline with several possible first errors needs them, and each of them needs such
+/// a timeline with a possible recovery, or else passes [`check_grouped_first_error_gaps`].
 pub fn remove_first_error_gaps<'a>(query: &Query, answer: &'a Answer) -> Result<Cow<'a, Answer>> {
-    let is_grouped = (query.grouping.by.iter()).any(|field| field.starts_with(FIRST_ERROR_PREFIX));
+    let is_in_gap =
+        |line: &Line, node: &str, gap: &TimeRange| line.node == node && gap.contains(line.time);
+    let candidates = list_other_first_errors(answer);
+    for (line, _) in &candidates {
+        require!(
+            list_first_error_gaps(answer).any(|(node, gap)| is_in_gap(line, node, gap)),
+            Coverage,
+            "the possible first error {line:?} has no `ambiguous` gap"
+        );
+    }
     let mut decided = Cow::Borrowed(answer);
     for (index, node) in answer.summary.coverage.nodes.iter().enumerate() {
         for gap in node.gaps.iter().filter(|gap| is_first_error_gap(gap)) {
@@ -58,8 +134,11 @@ pub fn remove_first_error_gaps<'a>(query: &Query, answer: &'a Answer) -> Result<
                 node.node
             );
             require!(
-                is_grouped
-                    || (answer.traces.iter()).any(|it| has_possible_recovery(it, &node.node, gap)),
+                is_grouped_by_first_error(query)
+                    || candidates
+                        .iter()
+                        .any(|(line, may_be_recovered)| *may_be_recovered
+                            && is_in_gap(line, &node.node, gap)),
                 Coverage,
                 "no request may have recovered from an error in {gap:?} of {}",
                 node.node
