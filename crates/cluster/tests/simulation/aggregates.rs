@@ -1,5 +1,6 @@
 //! Large aggregates wait for each other's memory.
 
+use crate::checker::check_answer;
 use crate::fleet::*;
 use crate::revisions::with_revisions;
 use crate::store::Event;
@@ -213,5 +214,26 @@ fn brief_silences_do_not_make_aggregates_give_way_for_ever() {
         for answer in join(queries, pause_repeatedly).await.0 {
             check_rows(&fleet, &answer);
         }
+    });
+}
+
+#[test]
+fn concurrent_aggregates_and_joins_are_exact_within_one_memory_limit() {
+    simulate(async {
+        let fleet = start_fleet().await;
+        (0..4).for_each(|node| fleet.slow_down_scans(node, Duration::from_millis(100)));
+        let (aggregate, mut traces) = (build_large_request(), build_traces_request("{*}"));
+        traces.options.plan.owner_count = Some(2);
+        let aggregates = join_all((0..6).map(|_| fleet.run_query(0, &aggregate)));
+        let joins = join_all((0..16).map(|_| fleet.run_query(0, &traces)));
+        let (aggregates, joins) = join(aggregates, joins).await;
+        (aggregates.iter()).for_each(|answer| check_rows(&fleet, answer));
+        for answer in joins {
+            assert_eq!(answer.summary.status, Status::Complete);
+            check_answer(&fleet, &traces, &answer);
+        }
+        let peaks = [0, 1, 2, 3].map(|node| fleet.get_memory_usage(node).peak_reserved_bytes);
+        println!("PEAKS {peaks:?}");
+        assert!(peaks.iter().all(|&peak| peak <= 4_000_000), "{peaks:?}");
     });
 }

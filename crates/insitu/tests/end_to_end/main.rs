@@ -26,6 +26,7 @@ mod last_lines;
 mod late_nodes;
 mod links;
 mod logrotate;
+mod memory;
 mod notices;
 mod operations;
 mod output;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use insitu_join::links::LinkGraph;
 use insitu_join::{Clocks, JoinResult};
+use insitu_memory::Purpose;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::Line;
@@ -17,8 +18,9 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 const TRACES_PER_PAGE: usize = 2_000;
-/// An event takes about 250 bytes on the coordinator.
 const EVENTS_PER_ROUND: u64 = 200_000;
+/// On the coordinator.
+const BYTES_PER_EVENT: u64 = 250;
 
 /// Moves the ungrouped matches of `result` to its aggregate, the newest first.
 pub(super) async fn group_by_timelines(
@@ -103,6 +105,13 @@ async fn read_first_errors(
     event_count: u64,
     clocks: Clocks,
 ) -> Result<Vec<FirstError>, GapReason> {
+    let max_bytes = pass
+        .session
+        .resources
+        .get_budget(Purpose::Join)
+        .get_capacity();
+    let byte_count = event_count.min(EVENTS_PER_ROUND) * BYTES_PER_EVENT;
+    let _reservation = pass.reserve_memory(byte_count.min(max_bytes)).await?;
     let arguments = members.list_arguments(pass, &traces);
     let max_event_count = (event_count > EVENTS_PER_ROUND).then(|| {
         pass.truncate(format!(

@@ -4,6 +4,7 @@ use super::read_ranges::ReadRanges;
 use crate::operators::find_lines::CompactKey;
 use crate::resources::find_node;
 use foldhash::HashSet;
+use insitu_memory::Reservation;
 use insitu_model::record::{EventId, Line, LineKey};
 use insitu_model::store::get_log_id;
 use insitu_protocol::NodeIndex;
@@ -15,6 +16,9 @@ use std::collections::BinaryHeap;
 /// A line's memory besides its text, with its path and IDs.
 pub(super) const LINE_OVERHEAD_BYTES: u64 = size_of::<Line>() as u64 + 128;
 
+/// The stored lines are reserved in whole multiples of this, so a few need no reservation.
+const RESERVATION_STEP_BYTES: u64 = 1 << 20;
+
 /// Puts lines in order and drops repeats, since the context of two matches may overlap.
 pub(super) struct LineMerger<'a> {
     pub context: u32,
@@ -24,6 +28,8 @@ pub(super) struct LineMerger<'a> {
     /// Of those deferred lines that have their content.
     stored_bytes: u64,
     max_stored_bytes: u64,
+    /// For `stored_bytes`. `None` if a line cannot be read again, and so must be stored.
+    reservation: Option<Reservation>,
     /// Each line in them is returned or deferred.
     read_ranges: ReadRanges,
     /// A context line was left out because it may have been returned.
@@ -69,13 +75,20 @@ impl PartialEq for DeferredLine<'_> {
 impl Eq for DeferredLine<'_> {}
 
 impl<'a> LineMerger<'a> {
-    pub fn new(context: u32, inventory: &'a Inventory, max_stored_bytes: u64) -> LineMerger<'a> {
+    /// Past `max_stored_bytes`, or what `reservation` can grow to, it keeps only the keys of deferred lines.
+    pub fn new(
+        context: u32,
+        inventory: &'a Inventory,
+        max_stored_bytes: u64,
+        reservation: Option<Reservation>,
+    ) -> LineMerger<'a> {
         LineMerger {
             context,
             inventory,
             deferred: BinaryHeap::new(),
             stored_bytes: 0,
             max_stored_bytes,
+            reservation,
             read_ranges: ReadRanges::default(),
             has_dropped_line: false,
         }
@@ -107,6 +120,7 @@ impl<'a> LineMerger<'a> {
             self.stored_bytes -= u64::from(deferred.line.is_some()) * deferred.get_size_bytes();
             lines.push(deferred);
         }
+        self.resize_reservation(self.stored_bytes);
         lines
     }
 
@@ -179,6 +193,13 @@ impl<'a> LineMerger<'a> {
         lines
     }
 
+    /// Returns whether `stored_bytes` are reserved.
+    fn resize_reservation(&mut self, stored_bytes: u64) -> bool {
+        let amount = stored_bytes - stored_bytes % RESERVATION_STEP_BYTES;
+        (self.reservation.as_mut())
+            .is_none_or(|it| it.get_amount() == amount || it.try_resize(amount))
+    }
+
     fn defer_line(&mut self, mut line: Line) {
         let Some(node) = find_node(self.inventory, &line.key.node) else {
             return;
@@ -189,8 +210,9 @@ impl<'a> LineMerger<'a> {
             node_name: &self.inventory.nodes[node as usize].name,
             line: None,
         };
-        if self.stored_bytes + deferred.get_size_bytes() <= self.max_stored_bytes {
-            self.stored_bytes += deferred.get_size_bytes();
+        let stored_bytes = self.stored_bytes + deferred.get_size_bytes();
+        if stored_bytes <= self.max_stored_bytes && self.resize_reservation(stored_bytes) {
+            self.stored_bytes = stored_bytes;
             line.is_context = true;
             deferred.line = Some(Box::new(line));
         }

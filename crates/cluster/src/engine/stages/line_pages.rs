@@ -32,14 +32,23 @@ pub(super) struct LinePager<'a> {
 
 impl<'a> LinePager<'a> {
     pub fn new(pass: &Pass<'a>, context: u32) -> LinePager<'a> {
-        let max_stored_bytes = match pass.request.operation {
-            Operation::Search { .. } => MAX_DEFERRED_BYTES / pass.get_page_divisor() as u64,
+        let retained = pass.session.resources.get_budget(Purpose::Retained);
+        let (max_stored_bytes, reservation) = match pass.request.operation {
+            Operation::Search { .. } => (
+                MAX_DEFERRED_BYTES / pass.get_page_divisor() as u64,
+                Some(retained.create_empty_reservation()),
+            ),
             // The request names its only key, so its nodes read no others.
-            _ => u64::MAX,
+            _ => (u64::MAX, None),
         };
         let budget = pass.session.resources.get_budget(Purpose::Join);
         LinePager {
-            merger: LineMerger::new(context, &pass.session.inventory, max_stored_bytes),
+            merger: LineMerger::new(
+                context,
+                &pass.session.inventory,
+                max_stored_bytes,
+                reservation,
+            ),
             key_reservation: budget
                 .create_empty_reservation()
                 .assign_holder(pass.session.query.id),
