@@ -11,6 +11,8 @@ pub enum Purpose {
     ScanAggregate,
     /// A read of all ID pairs of a window.
     LinkScan,
+    /// What a join decodes beyond its plan, once its input has arrived.
+    JoinExcess,
     /// A partition that is encoded for one pull, and what a pass has beyond its plan.
     Partition,
     /// A node's own aggregate, until it has been sent.
@@ -57,11 +59,12 @@ impl Share {
 
 impl Purpose {
     /// In the order in which waiters get released memory: first those that others wait for.
-    pub const ALL: [Purpose; 13] = [
+    pub const ALL: [Purpose; 14] = [
         Purpose::Decoder,
         Purpose::LongFrame,
         Purpose::ScanAggregate,
         Purpose::LinkScan,
+        Purpose::JoinExcess,
         Purpose::Partition,
         Purpose::AggregateReply,
         Purpose::Reply,
@@ -79,6 +82,7 @@ impl Purpose {
             Purpose::LongFrame => (0, 60, Some(96)),
             Purpose::ScanAggregate => (0, 60, Some(96)),
             Purpose::LinkScan => (0, 30, Some(48)),
+            Purpose::JoinExcess => (0, 50, None),
             Purpose::Partition => (0, 60, None),
             Purpose::AggregateReply => (0, 20, None),
             Purpose::Reply => (10, 30, None),

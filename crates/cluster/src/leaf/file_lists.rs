@@ -249,3 +249,31 @@ fn find_subset(
     }
     None
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a restart, a node can know a file's times better or worse than it did, so the files of a digest need not be
+    /// those that lie inside the window now.
+    #[test]
+    fn files_of_a_digest_are_found_among_others_in_any_order() {
+        let files = [1, 2, 3, 4].map(|index: u32| SnapshotFile {
+            generation: 1 << index,
+            path: String::new(),
+            stream_index: index,
+            length: Some(10),
+            is_settled: true,
+            window: Window::at(index.into()),
+            has_matches: false,
+        });
+        let digest = compute_digest([&files[1], &files[3]]);
+        let count_found = |files: &[SnapshotFile]| {
+            find_digest_files(files.to_vec(), digest, Window::at(4)).map(|found| found.len())
+        };
+        assert_eq!(
+            (count_found(&files), count_found(&files[..3])),
+            (Some(2), None)
+        );
+    }
+}

@@ -5,6 +5,7 @@ use crate::leaf::{NodeCall, Operator, OwnerOutput, Reply, Senders};
 use crate::session::Session;
 use insitu_join::presence::expand_sets;
 use insitu_join::{JoinRequest, JoinResult, count_useful_threads, join_passes};
+use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::runtime::{JobKind, run_blocking};
@@ -21,6 +22,8 @@ pub(crate) const MAX_TIED_WINNERS: usize = 100_000;
 /// The join decodes a bounded share of its input at a time.
 const MAX_DECODED_BYTES: u64 = 40 << 20;
 const DECODED_BYTES_PER_ENCODED_BYTE: u64 = 3;
+/// The plan is an estimate.
+const UNRESERVED_EXCESS_BYTES: u64 = 2 << 20;
 
 #[derive(Clone)]
 pub(crate) struct JoinPartition {
@@ -71,6 +74,7 @@ impl Operator for JoinPartition {
         if output.lost.is_empty() {
             let (batches, inexact_times) =
                 expand_presence_sets(session, self.partition, reply.frames).await?;
+            let _excess = reserve_excess(session, self.expected_bytes, &batches).await?;
             output.result = Some(JoinResult {
                 inexact_times,
                 ..join_batches(session, self.join, batches).await?
@@ -106,9 +110,28 @@ async fn expand_presence_sets(
     Ok((frames, expanded.inexact_times))
 }
 
+/// Waits for the memory to decode what `batches` have beyond `expected_bytes`, as with a hot trace.
+async fn reserve_excess(
+    session: &Session,
+    expected_bytes: u64,
+    batches: &[Frame],
+) -> Result<Reservation, GapReason> {
+    let encoded_bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
+    let reserved_bytes = get_decoded_bytes(expected_bytes) + UNRESERVED_EXCESS_BYTES;
+    let excess_bytes = get_decoded_bytes(encoded_bytes).saturating_sub(reserved_bytes);
+    let budget = session.resources.get_budget(Purpose::JoinExcess);
+    Ok(budget
+        .reserve_at_most(session.get_rank(), excess_bytes)
+        .await?)
+}
+
 pub(crate) fn get_join_memory(encoded_bytes: u64) -> u64 {
+    encoded_bytes.saturating_add(get_decoded_bytes(encoded_bytes))
+}
+
+fn get_decoded_bytes(encoded_bytes: u64) -> u64 {
     let decoded_bytes = encoded_bytes.saturating_mul(DECODED_BYTES_PER_ENCODED_BYTE);
-    encoded_bytes.saturating_add(decoded_bytes.min(MAX_DECODED_BYTES))
+    decoded_bytes.min(MAX_DECODED_BYTES)
 }
 
 /// Joins `batches` on this node's threads.

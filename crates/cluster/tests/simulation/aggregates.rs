@@ -233,7 +233,6 @@ fn concurrent_aggregates_and_joins_are_exact_within_one_memory_limit() {
             check_answer(&fleet, &traces, &answer);
         }
         let peaks = [0, 1, 2, 3].map(|node| fleet.get_memory_usage(node).peak_reserved_bytes);
-        println!("PEAKS {peaks:?}");
         assert!(peaks.iter().all(|&peak| peak <= 4_000_000), "{peaks:?}");
     });
 }
