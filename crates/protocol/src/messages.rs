@@ -33,6 +33,8 @@ pub enum Hello {
     /// A [`ToCaller::Heartbeat`] follows once the receiver, or the node that it forwards to, has answered.
     RouteCheck {
         forward_to: Option<NodeIndex>,
+        /// If there are any, a [`ToCaller::Reached`] follows instead for each that answers the receiver.
+        nodes: Vec<NodeIndex>,
     },
     /// A [`crate::registry::RegistryRequest`].
     Registry(Bytes),
@@ -46,7 +48,10 @@ tag_enum!(Hello {
     },
     2: Open(value),
     3: Pings,
-    4: RouteCheck { 1: forward_to },
+    4: RouteCheck {
+        1: forward_to,
+        2: nodes
+    },
     5: Registry(value),
 });
 
@@ -391,10 +396,13 @@ pub struct End {
     pub stalled: Vec<NodeIndex>,
     /// The nodes that stalled in an earlier query, and answered in this one.
     pub recovered: Vec<NodeIndex>,
+    /// Like `stalled`, for nodes that an earlier end has named to all. Only their peers are told again.
+    pub still_stalled: Vec<NodeIndex>,
 }
 tag_struct!(End {
     1: stalled,
-    2: recovered
+    2: recovered,
+    3: still_stalled
 });
 
 pub enum ToCaller {
@@ -407,6 +415,8 @@ pub enum ToCaller {
     Refusal(GapReason),
     /// An update with an output of this many bytes waits for [`ToCallee::Accept`].
     Offer(u64),
+    /// Answers a [`Hello::RouteCheck`].
+    Reached(NodeIndex),
     /// Like [`ToCaller::NeedInventory`], for the changes of a roster after this serial number.
     NeedUpdate(u64),
 }
@@ -418,6 +428,7 @@ tag_enum!(ToCaller {
     5: Refusal(value),
     6: Offer(value),
     7: NeedUpdate(value),
+    8: Reached(value),
 });
 
 pub struct Ping {

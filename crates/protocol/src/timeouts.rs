@@ -51,6 +51,8 @@ pub const ROUTE_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between two searches that check all peers as forwarders to one node, without success. It bounds
 /// how long a node stays missing once one of them reaches it.
 pub const WIDE_SEARCH_PERIOD: Duration = Duration::from_secs(7);
+/// The time between two batches of the nodes that got no such search in a mass failure.
+pub const ROUTE_SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// A link is slow if its round trip exceeds that of most others by this.
 pub const SLOW_LINK_DELAY: Duration = from_millis(30);
 /// After this long, the usual route is tried again.

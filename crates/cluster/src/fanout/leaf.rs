@@ -4,7 +4,8 @@
 //! only the root finds a node's network stalled.
 
 use super::link::{Signals, call_route};
-use super::routes::{Detour, Search, SearchResult};
+use super::route_search::{Search, SearchCause, SearchResult};
+use super::routes::Detour;
 use super::{Route, Tree, Updates};
 use crate::liveness::{Contact, Detector, Observation};
 use futures::future::OptionFuture;
@@ -58,6 +59,10 @@ pub(super) fn call_leaf(
     failure: Option<RouteFailure>,
 ) -> Updates {
     let node = call.targets[0].node;
+    let has_refusal = matches!(failure, Some(RouteFailure::Refused));
+    if has_refusal && tree.host.get_routes().is_known_unreachable(node) {
+        return stream::iter([Update::from_lost([node], GapReason::Unreachable)]).boxed();
+    }
     let round_trip = tree.estimate_round_trip(node);
     let mut leaf = Leaf {
         tree: tree.clone(),
@@ -73,7 +78,7 @@ pub(super) fn call_leaf(
         started: Instant::now(),
         active_time: Duration::ZERO,
         earlier_silence: Duration::ZERO,
-        has_refusal: matches!(failure, Some(RouteFailure::Refused)),
+        has_refusal,
         search: None,
         next_search_silence: Duration::ZERO,
         detour_count: 0,
@@ -84,7 +89,7 @@ pub(super) fn call_leaf(
         (_, Some(detour)) => leaf.use_route(detour),
         (Some(failure), None) => {
             if let RouteFailure::Silent(silence) = failure {
-                leaf.earlier_silence = to_duration(silence).min(tree.host.get_stall_timeout() / 3);
+                leaf.earlier_silence = to_duration(silence);
             }
             leaf.start_search();
         }
@@ -163,7 +168,11 @@ impl Leaf {
         let tree = self.tree.clone();
         let peers = tree.host.get_peers();
         let is_confirmed = self.contact.is_confirmed();
-        if silence >= self.get_hedge_delay() {
+        // Most late nodes answer within this, and a search for each would cost more than the query.
+        let late_delay = (tree.host.get_stall_timeout() / 2).min(MAX_HEDGE_DELAY);
+        if silence >= self.get_hedge_delay()
+            && (silence >= late_delay + self.round_trip || !tree.has_many_late_nodes())
+        {
             if is_confirmed && self.route == Some(Route::new_direct(self.node)) {
                 peers.add_silence(self.node, silence);
             }
@@ -194,7 +203,10 @@ impl Leaf {
         })?;
         match self.detector.get_liveness() {
             Liveness::Responsive => {}
-            Liveness::Silent => peers.check_round_trip(self.node),
+            Liveness::Silent => {
+                tree.add_late_node(self.node);
+                peers.check_round_trip(self.node);
+            }
             Liveness::Stalled => peers.add_stalled_node(self.node, stall_timeout),
         }
         Some(Update::from_liveness(self.node, liveness))
@@ -205,7 +217,8 @@ impl Leaf {
         if !self.tree.is_root() {
             return Some(Update::from_returned(self.node, RouteFailure::Refused));
         }
-        if self.detour_count >= MAX_DETOUR_COUNT {
+        let routes = self.tree.host.get_routes();
+        if self.detour_count >= MAX_DETOUR_COUNT || routes.is_known_unreachable(self.node) {
             return Some(Update::from_lost([self.node], GapReason::Unreachable));
         }
         self.has_refusal = true;
@@ -250,7 +263,11 @@ impl Leaf {
     }
 
     fn start_search(&mut self) {
-        self.search = Some(self.tree.search_route(self.node));
+        let cause = match self.has_refusal {
+            true => SearchCause::Refusal,
+            false => SearchCause::Silence,
+        };
+        self.search = Some(self.tree.search_route(self.node, cause));
     }
 
     fn use_route(&mut self, Detour { route, round_trip }: Detour) {

@@ -23,6 +23,7 @@ pub(super) type Signals = BoxStream<'static, Signal<Result<Update, GapReason>>>;
 /// Carries one call at a time. Between calls it rests in its tree, which keeps the callee's session alive.
 pub(super) struct Link {
     host: Arc<dyn Host>,
+    callee: NodeIndex,
     /// `None` only while the link is dropped.
     wire: Option<Wire>,
 }
@@ -125,7 +126,7 @@ impl Exchange {
             None => None,
         };
         match message {
-            None | Some(ToCaller::Heartbeat) => {}
+            None | Some(ToCaller::Heartbeat | ToCaller::Reached(_)) => {}
             Some(ToCaller::NeedInventory) => {
                 let message = ToCallee::Inventory(host.export_inventory(0));
                 wire.writer.send(&message).await?;
@@ -176,7 +177,11 @@ impl Exchange {
             wire.writer.request_lanes();
         }
         let wire = Some(wire);
-        self.link = Some(Link { host, wire });
+        self.link = Some(Link {
+            host,
+            callee: self.route.node,
+            wire,
+        });
         Ok(())
     }
 
@@ -259,7 +264,7 @@ impl Link {
 impl Drop for Link {
     fn drop(&mut self) {
         if let Some(wire) = self.wire.take() {
-            self.host.close_link(wire);
+            self.host.close_link(self.callee, wire);
         }
     }
 }

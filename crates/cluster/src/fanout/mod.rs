@@ -9,7 +9,9 @@
 //! | `tree` | Splits the targets into branches, and chooses their routes |
 //! | `leaf` | Follows one node, on one route after another |
 //! | `role` | Hedges one relay or owner |
-//! | `routes` | Searches for a route to a node, and remembers it |
+//! | `route_search` | Searches for a route to a node |
+//! | `routes` | Remembers routes and refusals, and has the searches' budget |
+//! | `route_sweep` | Checks the routes that the budget has left out |
 //! | `link` | One call on one channel |
 //! | `relay` | Merges a relay's updates into few messages |
 //! | `keepalive` | Repeats a call, so that the nodes of a failed relay keep their sessions |
@@ -20,12 +22,15 @@ mod leaf;
 mod link;
 mod relay;
 mod role;
+mod route_search;
+mod route_sweep;
 mod routes;
 mod topology;
 mod tree;
 
 pub(crate) use keepalive::keep_sessions_alive;
 pub(crate) use relay::{Merger, RelayKind, merge_updates};
+pub(crate) use route_sweep::SWEEP_BATCH_SIZE;
 pub(crate) use routes::{RouteChecker, Routes};
 pub(crate) use topology::Topology;
 pub(crate) use tree::Tree;
@@ -83,8 +88,8 @@ pub(crate) trait Host: Send + Sync {
     /// Opens a channel to the query's session at the end of `route`, and sends `call` on it.
     fn open_link(&self, route: Route, call: Call) -> BoxFuture<'_, Result<Wire, GapReason>>;
 
-    /// Takes a channel that is no longer needed. If the query has ended, the callee is told so.
-    fn close_link(&self, wire: Wire);
+    /// Takes a channel that is no longer needed. If the query has ended, `callee` is told so.
+    fn close_link(&self, callee: NodeIndex, wire: Wire);
 
     /// Runs `call`, whose only target is this node.
     fn run_locally(self: Arc<Self>, call: Call, contact: Arc<Contact>) -> Updates;

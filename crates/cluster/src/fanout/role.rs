@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// The other nodes that are given a role, before this node takes it.
 const MAX_REMOTE_ATTEMPTS: u32 = 3;
+/// This many refused routes do not count as attempts. They cost no wait, unlike the connections to a whole group.
+const MAX_UNCOUNTED_REFUSALS: u32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -35,6 +37,7 @@ struct HedgedRole {
     /// The key is `None` where this node has taken the role.
     race: Race<Option<Route>, Result<Update, GapReason>>,
     remote_attempt_count: u32,
+    refusal_count: u32,
     /// The attempt that delivered the last update.
     leader: Option<Option<Route>>,
 }
@@ -55,6 +58,7 @@ pub(super) fn call_role(
         call,
         race: Race::default(),
         remote_attempt_count: 0,
+        refusal_count: 0,
         leader: None,
     };
     stream::unfold(hedged, async |mut hedged| {
@@ -80,9 +84,16 @@ impl HedgedRole {
                 (index, Some(Signal::Message(Ok(update)))) => {
                     return Some(self.accept_update(index, update));
                 }
-                (index, Some(Signal::Message(Err(_))) | None) => {
+                (index, signal @ (Some(Signal::Message(Err(_))) | None)) => {
                     let route = self.race.attempts.remove(index).key?;
                     self.tree.add_ineligible_node(route.node);
+                    if matches!(signal, Some(Signal::Message(Err(GapReason::Unreachable))))
+                        && self.role == Role::Relay
+                        && self.refusal_count < MAX_UNCOUNTED_REFUSALS
+                    {
+                        self.refusal_count += 1;
+                        self.remote_attempt_count -= 1;
+                    }
                 }
             }
         }

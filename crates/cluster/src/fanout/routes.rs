@@ -1,26 +1,27 @@
-//! Finds a route to a node that its usual one does not reach, and remembers it for later queries.
+//! What an agent remembers of routes from one query to the next, and the budget of its searches for them.
 
-use super::{Route, Topology};
-use futures::future::{BoxFuture, Shared};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use super::Route;
+use super::route_search::Search;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use insitu_protocol::NodeIndex;
-use insitu_protocol::runtime::run_until;
-use insitu_protocol::timeouts::{
-    DETOUR_EXPIRY, MAX_ROUND_TRIP, ROUTE_HEDGE_DELAY, ROUTE_PREFERENCE_DELAY, ROUTE_SEARCH_TIMEOUT,
-    WIDE_SEARCH_PERIOD,
-};
+use insitu_protocol::timeouts::{DETOUR_EXPIRY, WIDE_SEARCH_PERIOD};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
-use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
-/// The searches that may check all peers at once. After a mass failure, the others wait for their forwarders.
-const MAX_WIDE_SEARCHES: usize = 8;
-/// How many forwarders of other nodes' detours a search checks.
+/// The searches that may check all peers at once.
+const MAX_RUNNING_WIDE_SEARCHES: usize = 8;
+/// The checks that wide searches may spend without success in one [`WIDE_SEARCH_PERIOD`]. Each is a connection attempt.
+const MAX_WIDE_CHECKS: usize = 900;
 const MAX_PROVEN_FORWARDERS: usize = 4;
+/// More nodes than this with a running search or a refusal are a mass failure.
+const MAX_ISOLATED_FAILURES: usize = 32;
+
+/// `None` is the direct route.
+pub(super) type Forwarder = Option<NodeIndex>;
 
 /// What a search needs of its agent.
 pub(crate) trait RouteChecker: Send + Sync {
@@ -31,6 +32,9 @@ pub(crate) trait RouteChecker: Send + Sync {
 
     /// Whether the agent at the end of `route` answers. It does not return while that is silent.
     fn check_route(&self, route: Route) -> BoxFuture<'_, bool>;
+
+    /// Yields each of `nodes` that answers `forwarder`. It does not end while one is silent.
+    fn check_nodes(&self, forwarder: Forwarder, nodes: Vec<NodeIndex>) -> BoxStream<'_, NodeIndex>;
 
     fn spawn_search(&self, search: BoxFuture<'static, ()>);
 }
@@ -43,219 +47,175 @@ pub(super) struct Detour {
     pub round_trip: Duration,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum SearchResult {
-    Found(Detour),
-    /// Every route has failed with an error.
-    Refused,
-    Silent,
+#[derive(Default)]
+pub(crate) struct Routes {
+    state: Mutex<State>,
+    pub(super) searches: Mutex<BTreeMap<NodeIndex, Search>>,
+    /// Notified when a forwarder is proven, and when a wide search ends.
+    pub(super) changed: Notify,
 }
 
-pub(super) type Search = Shared<BoxFuture<'static, SearchResult>>;
-
-/// One agent's detours and running searches.
-pub(crate) struct Routes {
+#[derive(Default)]
+struct State {
     /// Each with the time at which it was found.
-    detours: Mutex<BTreeMap<NodeIndex, (Detour, Instant)>>,
-    searches: Mutex<BTreeMap<NodeIndex, Search>>,
-    /// When all peers were last checked as forwarders to each node, without success.
-    wide_searches: Mutex<BTreeMap<NodeIndex, Instant>>,
-    wide_search_permits: Semaphore,
+    detours: BTreeMap<NodeIndex, (Detour, Instant)>,
+    /// The last one that has reached each node.
+    last_forwarders: BTreeMap<NodeIndex, Forwarder>,
+    /// The latest ones that have reached a node in place of the peers of both. Other nodes often share its network.
+    proven_forwarders: VecDeque<Forwarder>,
+    /// The nodes that have refused a connection and sent nothing since, each with the end of its last refused search.
+    refusals: BTreeMap<NodeIndex, Option<Instant>>,
+    /// The start of each wide search that is running or has failed.
+    wide_searches: BTreeMap<NodeIndex, Instant>,
+    running_wide_search_count: usize,
+    /// The nodes that got no wide search, and wait for the sweep.
+    deferred_nodes: BTreeSet<NodeIndex>,
+    sweep_times: BTreeMap<NodeIndex, Instant>,
+    is_sweep_running: bool,
+}
+
+/// The answer to a search that would check all peers as forwarders.
+pub(super) enum Admission<'a> {
+    Started(WideSearch<'a>),
+    /// Running ones may still prove a forwarder, or return their share of the budget.
+    Busy,
+    BudgetExhausted,
+}
+
+pub(super) struct WideSearch<'a>(&'a Routes);
+
+impl Drop for WideSearch<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().running_wide_search_count -= 1;
+        self.0.changed.notify_waiters();
+    }
+}
+
+fn is_recent(time: &Instant) -> bool {
+    time.elapsed() < WIDE_SEARCH_PERIOD
 }
 
 impl Routes {
-    pub fn new() -> Routes {
-        Routes {
-            detours: Mutex::default(),
-            searches: Mutex::default(),
-            wide_searches: Mutex::default(),
-            wide_search_permits: Semaphore::new(MAX_WIDE_SEARCHES),
-        }
+    pub(super) fn find_detour(&self, node: NodeIndex) -> Option<Detour> {
+        let (detour, found) = *self.state.lock().detours.get(&node)?;
+        (found.elapsed() < DETOUR_EXPIRY).then_some(detour)
     }
 
-    pub(super) fn find_detour(&self, node: NodeIndex) -> Option<Detour> {
-        let (detour, found) = *self.detours.lock().get(&node)?;
-        (found.elapsed() < DETOUR_EXPIRY).then_some(detour)
+    pub(super) fn add_detour(&self, detour: Detour) {
+        let Route { node, forwarder } = detour.route;
+        let mut state = self.state.lock();
+        state.detours.insert(node, (detour, Instant::now()));
+        state.last_forwarders.insert(node, forwarder);
+    }
+
+    pub(super) fn remove_detour(&self, node: NodeIndex) {
+        let mut state = self.state.lock();
+        state.detours.remove(&node);
+        state.last_forwarders.remove(&node);
     }
 
     /// A search that failed before `node` answered says nothing about its routes now.
     pub fn record_answer(&self, node: NodeIndex) {
-        self.wide_searches.lock().remove(&node);
+        let mut state = self.state.lock();
+        state.refusals.remove(&node);
+        state.wide_searches.remove(&node);
+        state.deferred_nodes.remove(&node);
+        state.sweep_times.remove(&node);
     }
 
-    pub(super) fn remove_detour(&self, node: NodeIndex) {
-        self.detours.lock().remove(&node);
+    /// Records that `node` has refused a connection of this agent.
+    pub fn record_refusal(&self, node: NodeIndex) {
+        self.state.lock().refusals.entry(node).or_default();
     }
 
-    /// The forwarder of the last detour to `node`, and then those of other nodes, which often share its network.
-    fn list_proven_forwarders(&self, node: NodeIndex) -> Vec<NodeIndex> {
-        let detours = self.detours.lock();
-        let forwarders = detours.values().filter_map(|entry| entry.0.route.forwarder);
-        let others = BTreeSet::from_iter(forwarders).into_iter();
-        let own = detours.get(&node).and_then(|entry| entry.0.route.forwarder);
-        let forwarders = own.into_iter().chain(others);
-        forwarders.take(MAX_PROVEN_FORWARDERS).collect()
+    pub(super) fn record_refused_search(&self, node: NodeIndex) {
+        (self.state.lock().refusals).insert(node, Some(Instant::now()));
     }
-}
 
-/// The routes from `own_node` to `node` that a search starts with. The first is the usual one. Routes between peers
-/// come before the others, since only they have measured clock offsets.
-pub(super) fn list_first_routes(
-    topology: &Topology,
-    own_node: NodeIndex,
-    coordinator: NodeIndex,
-    node: NodeIndex,
-) -> Vec<Route> {
-    let forwarders = topology.list_forwarders(own_node, node).into_iter();
-    let mut routes = Vec::from_iter(forwarders.map(|it| Route::new_forwarded(node, it)));
-    let is_peer = topology.are_peers(own_node, node);
-    let direct_index = if is_peer { 0 } else { routes.len() };
-    routes.insert(direct_index, Route::new_direct(node));
-    if coordinator != own_node {
-        routes.push(Route::new_forwarded(node, coordinator));
+    pub(super) fn has_refused(&self, node: NodeIndex) -> bool {
+        self.state.lock().refusals.contains_key(&node)
     }
-    routes
-}
 
-/// Starts a search that checks `first_routes`, or joins the running one for their node. It outlives its query, so that a
-/// late answer serves the next one.
-pub(super) fn search_route(checker: Arc<dyn RouteChecker>, first_routes: Vec<Route>) -> Search {
-    let usual_route = first_routes[0];
-    let node = usual_route.node;
-    let mut searches = checker.get_routes().searches.lock();
-    if let Some(search) = searches.get(&node) {
-        return search.clone();
+    pub(super) fn has_mass_failure(&self) -> bool {
+        let search_count = self.searches.lock().len();
+        search_count + self.state.lock().refusals.len() > MAX_ISOLATED_FAILURES
     }
-    let (sender, receiver) = oneshot::channel();
-    let search = receiver.map(|result| result.unwrap_or(SearchResult::Silent));
-    let search = search.boxed().shared();
-    searches.insert(node, search.clone());
-    let own_checker = checker.clone();
-    checker.spawn_search(Box::pin(async move {
-        let checks = Checks {
-            checker: &*own_checker,
-            node,
-            routes: Vec::new(),
-            pending: BTreeSet::new(),
-            results: FuturesUnordered::new(),
-        };
-        let result = timeout(ROUTE_SEARCH_TIMEOUT, checks.find_route(first_routes)).await;
-        let result = result.unwrap_or(SearchResult::Silent);
-        let routes = own_checker.get_routes();
-        routes.searches.lock().remove(&node);
-        if let SearchResult::Found(detour) = result {
-            routes.record_answer(node);
-            match detour.route == usual_route {
-                true => routes.remove_detour(node),
-                false => _ = routes.detours.lock().insert(node, (detour, Instant::now())),
-            }
+
+    /// Whether a further refusal of `node` needs no search.
+    pub(super) fn is_known_unreachable(&self, node: NodeIndex) -> bool {
+        let search_end = self.state.lock().refusals.get(&node).copied().flatten();
+        search_end.as_ref().is_some_and(is_recent) && self.has_mass_failure()
+    }
+
+    /// Has all searches check `forwarder`.
+    pub(super) fn add_proven_forwarder(&self, forwarder: Forwarder) {
+        let proven = &mut self.state.lock().proven_forwarders;
+        if !proven.contains(&forwarder) {
+            proven.truncate(MAX_PROVEN_FORWARDERS - 1);
+            proven.push_front(forwarder);
+            self.changed.notify_waiters();
         }
-        sender.send(result).ok();
-    }));
-    search
-}
-
-/// The checks of one search.
-struct Checks<'a> {
-    checker: &'a dyn RouteChecker,
-    node: NodeIndex,
-    /// In order of preference.
-    routes: Vec<Route>,
-    /// The indexes of the routes without a result.
-    pending: BTreeSet<usize>,
-    /// Each is a route's index, and its round trip if it works.
-    results: FuturesUnordered<BoxFuture<'a, (usize, Option<Duration>)>>,
-}
-
-impl Checks<'_> {
-    async fn find_route(mut self, first_routes: Vec<Route>) -> SearchResult {
-        let routes = self.checker.get_routes();
-        first_routes.into_iter().for_each(|it| self.start_check(it));
-        self.check_forwarders(routes.list_proven_forwarders(self.node));
-        let mut answer = run_until(self.receive_answer(), sleep(ROUTE_HEDGE_DELAY / 2))
-            .await
-            .flatten();
-        let last_wide_search = routes.wide_searches.lock().get(&self.node).copied();
-        if answer.is_none()
-            && last_wide_search.is_none_or(|time| time.elapsed() >= WIDE_SEARCH_PERIOD)
-        {
-            answer = self.check_all_peers().await;
-        }
-        if answer.is_none() {
-            answer = self.receive_answer().await;
-        }
-        let Some((mut index, mut round_trip)) = answer else {
-            return SearchResult::Refused;
-        };
-        // After a pause of the node all routes answer at once, and the fastest is no better than the usual one.
-        let find_preferred = async {
-            while self.pending.first().is_some_and(|&first| first < index)
-                && let Some(answer) = self.receive_answer().await
-            {
-                (index, round_trip) = answer.min((index, round_trip));
-            }
-        };
-        run_until(find_preferred, sleep(ROUTE_PREFERENCE_DELAY)).await;
-        SearchResult::Found(Detour {
-            route: self.routes[index],
-            round_trip: round_trip.min(MAX_ROUND_TRIP),
-        })
     }
 
-    /// Checks each peer as a forwarder, unless one that another search has found meanwhile works.
-    async fn check_all_peers(&mut self) -> Option<(usize, Duration)> {
-        let routes = self.checker.get_routes();
-        let _permit = tokio::select! {
-            biased;
-            Some(answer) = self.receive_answer() => return Some(answer),
-            permit = routes.wide_search_permits.acquire() => permit,
-        };
-        routes
-            .wide_searches
-            .lock()
-            .insert(self.node, Instant::now());
-        let proven_forwarders = routes.list_proven_forwarders(self.node);
-        for forwarders in [proven_forwarders, self.checker.list_responsive_peers()] {
-            if self.check_forwarders(forwarders)
-                && let Some(Some(answer)) =
-                    run_until(self.receive_answer(), sleep(ROUTE_HEDGE_DELAY)).await
-            {
-                return Some(answer);
-            }
-        }
-        None
+    /// Has the searches for the node of `route` check it.
+    pub(super) fn add_working_route(&self, Route { node, forwarder }: Route) {
+        self.record_answer(node);
+        self.state.lock().last_forwarders.insert(node, forwarder);
+        self.changed.notify_waiters();
     }
 
-    /// Returns whether any of `forwarders` is new.
-    fn check_forwarders(&mut self, forwarders: Vec<NodeIndex>) -> bool {
-        let route_count = self.routes.len();
-        for forwarder in forwarders {
-            self.start_check(Route::new_forwarded(self.node, forwarder));
-        }
-        self.routes.len() > route_count
+    /// Starting with the last one of `node`.
+    pub(super) fn list_proven_forwarders(&self, node: NodeIndex) -> Vec<Forwarder> {
+        let state = self.state.lock();
+        let last = state.last_forwarders.get(&node).into_iter();
+        last.chain(&state.proven_forwarders).copied().collect()
     }
 
-    fn start_check(&mut self, route: Route) {
-        if route.forwarder == Some(route.node) || self.routes.contains(&route) {
-            return;
-        }
-        let index = self.routes.len();
-        self.routes.push(route);
-        self.pending.insert(index);
-        let started = Instant::now();
-        let check = self.checker.check_route(route);
-        let result = check.map(move |works| (index, works.then(|| started.elapsed())));
-        self.results.push(result.boxed());
+    pub(super) fn is_wide_search_due(&self, node: NodeIndex) -> bool {
+        let state = self.state.lock();
+        let times = [&state.wide_searches, &state.sweep_times].map(|times| times.get(&node));
+        !state.deferred_nodes.contains(&node) && !times.into_iter().flatten().any(is_recent)
     }
 
-    /// The index and round trip of the next route that works, or `None` once all have failed. Safe to cancel.
-    async fn receive_answer(&mut self) -> Option<(usize, Duration)> {
-        loop {
-            let (index, round_trip) = self.results.next().await?;
-            self.pending.remove(&index);
-            if let Some(round_trip) = round_trip {
-                return Some((index, round_trip));
-            }
+    pub(super) fn admit_wide_search(&self, node: NodeIndex, peer_count: usize) -> Admission<'_> {
+        let mut state = self.state.lock();
+        if state.running_wide_search_count >= MAX_RUNNING_WIDE_SEARCHES {
+            return Admission::Busy;
         }
+        state.wide_searches.retain(|_, time| is_recent(time));
+        if state.wide_searches.len() * peer_count < MAX_WIDE_CHECKS {
+            state.wide_searches.insert(node, Instant::now());
+            state.running_wide_search_count += 1;
+            return Admission::Started(WideSearch(self));
+        }
+        match state.running_wide_search_count {
+            0 => Admission::BudgetExhausted,
+            _ => Admission::Busy,
+        }
+    }
+
+    /// Leaves `node` to the sweep. Returns whether the caller must start that.
+    pub(super) fn defer_node(&self, node: NodeIndex) -> bool {
+        let mut state = self.state.lock();
+        state.deferred_nodes.insert(node);
+        !std::mem::replace(&mut state.is_sweep_running, true)
+    }
+
+    /// Up to `count` deferred nodes in cyclic order from `first_node`. The sweep must end if there is none.
+    pub(super) fn take_deferred_nodes(
+        &self,
+        first_node: NodeIndex,
+        count: usize,
+    ) -> Vec<NodeIndex> {
+        let mut state = self.state.lock();
+        let deferred = &state.deferred_nodes;
+        let nodes = (deferred.range(first_node..)).chain(deferred.range(..first_node));
+        let nodes = Vec::from_iter(nodes.take(count).copied());
+        for &node in &nodes {
+            state.deferred_nodes.remove(&node);
+            state.sweep_times.insert(node, Instant::now());
+        }
+        state.is_sweep_running = !nodes.is_empty();
+        nodes
     }
 }

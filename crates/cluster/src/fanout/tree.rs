@@ -1,9 +1,11 @@
 //! Splits a call's targets into branches: this node, leaves that it calls itself, and subtrees behind relays.
 
+use super::grid::MAX_FLAT_NODE_COUNT;
 use super::leaf::call_leaf;
 use super::link::Link;
 use super::role::{Role, call_role};
-use super::routes::{Detour, Search, list_first_routes, search_route};
+use super::route_search::{FirstRoutes, Search, SearchCause, search_route};
+use super::routes::Detour;
 use super::topology::Subtree;
 use super::{Host, Route, Topology, Updates};
 use crate::liveness::Contact;
@@ -12,7 +14,7 @@ use futures::stream::{self, SelectAll};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::to_micros;
 use insitu_protocol::timeouts::MIN_POLL_PERIOD;
-use insitu_protocol::{Call, CallMode, Frame, NodeIndex, RouteFailure, Target, Update};
+use insitu_protocol::{Call, CallMode, Frame, Liveness, NodeIndex, RouteFailure, Target, Update};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,6 +24,8 @@ use tokio::time::Instant;
 
 /// A relay reserves memory for the frames of a block beyond this size.
 const FREE_RELAYED_BYTES: usize = 1 << 20;
+/// If more of one caller's nodes are silent, they are more likely late than behind broken links.
+const MAX_ISOLATED_LATE_NODES: usize = 8;
 
 /// The links below one node in one query. Several calls may run on it at once.
 pub(crate) struct Tree {
@@ -35,6 +39,8 @@ pub(crate) struct Tree {
     ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
     /// Of a root, the nodes that have replied and were not lost since.
     attached_nodes: Mutex<BTreeSet<NodeIndex>>,
+    /// The nodes that have been silent in a call without a relay.
+    late_nodes: Mutex<BTreeSet<NodeIndex>>,
     /// The bytes of frames that its links may still receive without a reservation.
     remaining_frame_bytes: AtomicU64,
 }
@@ -59,6 +65,7 @@ impl Tree {
             idle_links: Mutex::default(),
             ineligible_nodes: Mutex::default(),
             attached_nodes: Mutex::default(),
+            late_nodes: Mutex::default(),
             remaining_frame_bytes: AtomicU64::new(u64::MAX),
         })
     }
@@ -106,7 +113,7 @@ impl Tree {
         for target in std::mem::take(&mut call.targets) {
             if self.is_root && self.host.get_peers().is_stalled(target.node) {
                 // Its relay will probably return it, and this search is then under way.
-                drop(self.search_route(target.node));
+                drop(self.search_route(target.node, SearchCause::Silence));
             }
             let subtree = self
                 .topology
@@ -167,24 +174,34 @@ impl Tree {
             self.clone(),
             call,
             contact.clone(),
+            0,
         );
         let started = Instant::now();
         stream::unfold(
             state,
-            move |(mut branches, tree, call, contact)| async move {
+            move |(mut branches, tree, call, contact, mut late_count)| async move {
                 let mut update = branches.next().await?;
+                late_count += update
+                    .liveness
+                    .iter()
+                    .filter(|it| it.1 == Liveness::Silent)
+                    .count();
+                // The rest of the stall timeout is left for other routes. A relay keeps many late nodes for longer.
+                let divisor = if tree.are_many_late(late_count) { 2 } else { 3 };
+                let max_silence = to_micros(tree.host.get_stall_timeout() / divisor);
                 for (node, mut failure) in std::mem::take(&mut update.returned) {
-                    if let RouteFailure::Silent(silence) = &mut failure
-                        && tree.host.get_peers().is_stalled(node)
-                    {
-                        // The checks were sent with the call, one poll period before a poll would have been.
-                        *silence = to_micros(started.elapsed() + MIN_POLL_PERIOD);
+                    if let RouteFailure::Silent(silence) = &mut failure {
+                        if tree.host.get_peers().is_stalled(node) {
+                            // The checks were sent with the call, one poll period before a poll would have been.
+                            *silence = to_micros(started.elapsed() + MIN_POLL_PERIOD);
+                        }
+                        *silence = max_silence.min(*silence);
                     }
                     let target = call.targets.iter().find(|target| target.node == node)?;
                     let call = call.with_targets(vec![target.clone()]);
                     branches.push(call_leaf(&tree, call, &contact, Some(failure)));
                 }
-                Some((update, (branches, tree, call, contact)))
+                Some((update, (branches, tree, call, contact, late_count)))
             },
         )
         .boxed()
@@ -259,15 +276,29 @@ impl Tree {
         self.find_detour(node).is_some()
     }
 
-    pub(super) fn search_route(&self, node: NodeIndex) -> Search {
+    pub(super) fn add_late_node(&self, node: NodeIndex) {
+        self.late_nodes.lock().insert(node);
+    }
+
+    pub(super) fn has_many_late_nodes(&self) -> bool {
+        self.are_many_late(self.late_nodes.lock().len())
+    }
+
+    /// Never in a fleet whose nodes are all peers, where a search makes no connection.
+    fn are_many_late(&self, late_count: usize) -> bool {
+        late_count > MAX_ISOLATED_LATE_NODES
+            && self.topology.get_node_count() > MAX_FLAT_NODE_COUNT as usize
+    }
+
+    pub(super) fn search_route(&self, node: NodeIndex, cause: SearchCause) -> Search {
         let host = &self.host;
-        let routes = list_first_routes(
+        let routes = FirstRoutes::new(
             &self.topology,
             host.get_own_node(),
             host.get_coordinator(),
             node,
         );
-        search_route(host.get_route_checker(), routes)
+        search_route(host.get_route_checker(), routes, cause)
     }
 
     /// The measured round trip to `node`, or else one that follows from those to peers. Zero if none has answered a ping.
@@ -320,6 +351,7 @@ impl Tree {
     fn is_eligible(&self, node: NodeIndex) -> bool {
         self.host.get_nodes()[node as usize].retired.is_none()
             && self.host.get_peers().is_responsive(node)
+            && !self.host.get_routes().has_refused(node)
             && !self.has_slow_link(node)
             && !self.host.get_peers().is_saturated(node)
             && !self.has_detour(node)

@@ -22,13 +22,22 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 const SATURATED_EXCESS_LOAD: u32 = 250;
 /// A sample of the own host's load has this small a weight in the average.
 const LOAD_SAMPLE_COUNT: u32 = 4;
+/// The end of every query names up to this many stalled nodes to all nodes.
+const MAX_REPEATED_STALLED_NODES: usize = 32;
 
 pub(crate) struct Peers {
     states: Mutex<BTreeMap<NodeIndex, PeerState>>,
-    /// Each with the longest stall timeout that it has exceeded.
-    stalled_nodes: Mutex<BTreeMap<NodeIndex, Duration>>,
+    stalled_nodes: Mutex<BTreeMap<NodeIndex, Stall>>,
     own_load: AtomicU32,
     metrics: Arc<Metrics>,
+}
+
+#[derive(Default)]
+struct Stall {
+    /// The longest stall timeout that the node has exceeded.
+    timeout: Duration,
+    /// The longest one of a query whose end has named the node.
+    announced_timeout: Duration,
 }
 
 #[derive(Default)]
@@ -90,12 +99,26 @@ impl Peers {
 
     /// Learns from the end of a query with `stall_timeout`, which a credit may have shortened.
     pub fn record_end(&self, end: &End, stall_timeout: Duration) {
-        for &node in &end.stalled {
+        for &node in end.stalled.iter().chain(&end.still_stalled) {
             self.add_silence(node, stall_timeout + MAX_STALL_CREDIT);
             self.add_stalled_node(node, stall_timeout);
+            if let Some(stall) = self.stalled_nodes.lock().get_mut(&node) {
+                stall.announced_timeout = stall.announced_timeout.max(stall_timeout);
+            }
         }
         for node in &end.recovered {
             self.stalled_nodes.lock().remove(node);
+        }
+    }
+
+    /// If many nodes have stalled, moves those that an earlier end has named to [`End::still_stalled`].
+    pub fn separate_announced_nodes(&self, end: &mut End, stall_timeout: Duration) {
+        if end.stalled.len() > MAX_REPEATED_STALLED_NODES {
+            let stalled_nodes = self.stalled_nodes.lock();
+            let is_announced = |node: &mut NodeIndex| {
+                (stalled_nodes.get(node)).is_some_and(|it| it.announced_timeout >= stall_timeout)
+            };
+            (end.still_stalled).extend(end.stalled.extract_if(.., is_announced));
         }
     }
 
@@ -202,14 +225,14 @@ impl Peers {
 
     pub fn add_stalled_node(&self, node: NodeIndex, stall_timeout: Duration) {
         let mut stalled_nodes = self.stalled_nodes.lock();
-        let exceeded = stalled_nodes.entry(node).or_default();
+        let exceeded = &mut stalled_nodes.entry(node).or_default().timeout;
         *exceeded = stall_timeout.max(*exceeded);
     }
 
     /// Whether `node` is stalled by `stall_timeout`, or by the same timeout that a credit has shortened.
     pub fn has_exceeded_timeout(&self, node: NodeIndex, stall_timeout: Duration) -> bool {
         (self.stalled_nodes.lock().get(&node))
-            .is_some_and(|&exceeded| exceeded + MAX_STALL_CREDIT >= stall_timeout)
+            .is_some_and(|stall| stall.timeout + MAX_STALL_CREDIT >= stall_timeout)
     }
 
     pub fn is_stalled(&self, node: NodeIndex) -> bool {

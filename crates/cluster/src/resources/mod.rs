@@ -105,7 +105,7 @@ impl Resources {
         );
         Resources {
             peers: Peers::new(metrics.clone()),
-            routes: Routes::new(),
+            routes: Routes::default(),
             topology: Mutex::default(),
             uptimes: uptimes::Uptimes::new(membership.instance_id),
             membership,

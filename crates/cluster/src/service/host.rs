@@ -86,8 +86,18 @@ impl Host for Session {
         send_open.boxed()
     }
 
-    fn close_link(&self, mut wire: Wire) {
-        if let Some(end) = self.end.get().cloned().map(ToCallee::End) {
+    fn close_link(&self, callee: NodeIndex, mut wire: Wire) {
+        if let Some(mut end) = self.end.get().cloned() {
+            if !end.still_stalled.is_empty() {
+                let topology = self.get_topology();
+                let is_gateway = !topology.share_region(self.own_node, callee);
+                end.still_stalled.retain(|&node| {
+                    (node as usize) < topology.get_node_count()
+                        && (topology.are_peers(callee, node)
+                            || is_gateway && topology.share_region(callee, node))
+                });
+            }
+            let end = ToCallee::End(end);
             self.resources.spawn(async move {
                 tokio::time::timeout(END_TIMEOUT, wire.writer.send(&end))
                     .await

@@ -147,8 +147,8 @@ async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
             resources.record_refusal(pool, "a join token can only add a node")
         }
         (Peer::Node(name), Ok(Hello::Pings)) => pings::answer_pings(resources, name, wire).await,
-        (Peer::Node(_), Ok(Hello::RouteCheck { forward_to })) => {
-            route_checks::answer_route_check(resources, forward_to, wire).await;
+        (Peer::Node(_), Ok(Hello::RouteCheck { forward_to, nodes })) => {
+            route_checks::answer_route_check(resources, forward_to, nodes, wire).await;
         }
         (
             _,

@@ -266,6 +266,9 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
             }
         }
         let name = &inventory.nodes[peer as usize].name;
+        if result == Err(GapReason::Unreachable) {
+            resources.routes.record_refusal(peer);
+        }
         if result.is_err() {
             resources
                 .membership

@@ -1,10 +1,12 @@
 //! Both ends of a route check, which tells whether an agent answers on a route. It needs no session.
 
-use crate::fanout::{Route, RouteChecker, Routes};
+use crate::fanout::{Route, RouteChecker, Routes, SWEEP_BATCH_SIZE};
 use crate::resources::Resources;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use insitu_model::coverage::GapReason;
+use insitu_protocol::runtime::run_until;
 use insitu_protocol::{Hello, NodeIndex, ToCaller, Wire};
 
 impl RouteChecker for Resources {
@@ -28,6 +30,41 @@ impl RouteChecker for Resources {
         check.boxed()
     }
 
+    fn check_nodes(
+        &self,
+        forwarder: Option<NodeIndex>,
+        nodes: Vec<NodeIndex>,
+    ) -> BoxStream<'_, NodeIndex> {
+        let Some(forwarder) = forwarder else {
+            let check_node = |node| {
+                let check = self.check_route(Route::new_direct(node));
+                check.map(move |works| works.then_some(node))
+            };
+            let checks = FuturesUnordered::from_iter(nodes.into_iter().map(check_node));
+            return checks.filter_map(std::future::ready).boxed();
+        };
+        let send_check = async move {
+            let inventory = self.verifier.get_inventory();
+            let mut wire = self.open_wire(&inventory, forwarder).await.ok()?;
+            let check = Hello::RouteCheck {
+                forward_to: None,
+                nodes,
+            };
+            wire.writer.send(&check).await.ok()?;
+            Some(wire)
+        };
+        let receive_node = move |wire: Option<Wire>| async move {
+            let mut wire = wire?;
+            let ToCaller::Reached(node) = wire.reader.receive().await.ok()? else {
+                return None;
+            };
+            self.peers.record_answer(forwarder, node);
+            Some((node, Some(wire)))
+        };
+        let reached = send_check.map(move |wire| stream::unfold(wire, receive_node));
+        reached.flatten_stream().boxed()
+    }
+
     fn spawn_search(&self, search: BoxFuture<'static, ()>) {
         self.spawn(search);
     }
@@ -39,7 +76,10 @@ async fn send_route_check(resources: &Resources, route: Route) -> Result<(), Gap
     let first_hop = route.get_first_hop();
     let mut wire = resources.open_wire(&inventory, first_hop).await?;
     let forward_to = route.forwarder.map(|_| route.node);
-    wire.writer.send(&Hello::RouteCheck { forward_to }).await?;
+    let nodes = Vec::new();
+    wire.writer
+        .send(&Hello::RouteCheck { forward_to, nodes })
+        .await?;
     wire.reader.receive::<ToCaller>().await?;
     resources.peers.record_answer(first_hop, route.node);
     Ok(())
@@ -48,8 +88,20 @@ async fn send_route_check(resources: &Resources, route: Route) -> Result<(), Gap
 pub(super) async fn answer_route_check(
     resources: &Resources,
     forward_to: Option<NodeIndex>,
+    mut nodes: Vec<NodeIndex>,
     mut wire: Wire,
 ) {
+    if !nodes.is_empty() {
+        nodes.truncate(SWEEP_BATCH_SIZE);
+        let mut reached = resources.check_nodes(None, nodes);
+        let send_nodes = async {
+            while let Some(node) = reached.next().await {
+                wire.writer.send(&ToCaller::Reached(node)).await.ok();
+            }
+        };
+        run_until(send_nodes, wire.reader.receive_frame()).await;
+        return;
+    }
     let works = match forward_to {
         None => true,
         Some(node) => tokio::select! {

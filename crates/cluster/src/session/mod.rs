@@ -240,7 +240,12 @@ impl Session {
     }
 
     /// Stops this node's work. Each link of the session passes `end` on when it is dropped.
-    pub fn finish(&self, end: End) {
+    pub fn finish(&self, mut end: End) {
+        if self.interrupt.is_some() {
+            self.resources
+                .peers
+                .separate_announced_nodes(&mut end, self.stall_timeout);
+        }
         let mut is_first = false;
         let end = self.end.get_or_init(|| {
             is_first = true;

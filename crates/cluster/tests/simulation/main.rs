@@ -13,6 +13,7 @@ mod fleet;
 mod late_nodes;
 mod limits;
 mod linked_ids;
+mod mass_failures;
 mod membership;
 mod network;
 mod operations;

@@ -41,6 +41,10 @@ pub struct SwitchState {
     pub bytes_per_ms: Option<u64>,
     /// If present, an agent's channel to a node that is cut off fails after this long, as a TCP connection does.
     pub connection_timeout: Option<Duration>,
+    /// Of agents: each channel that fails, and the first one to each destination, as with a pool of connections.
+    pub connection_attempt_count: u64,
+    /// By source and destination.
+    pooled_connections: BTreeSet<(usize, usize)>,
     /// Of the messages between agents.
     pub message_count: u64,
     pub received_bytes: BTreeMap<usize, u64>,
@@ -103,6 +107,8 @@ impl Switch {
             client_messages: None,
             bytes_per_ms: None,
             connection_timeout: None,
+            connection_attempt_count: 0,
+            pooled_connections: BTreeSet::new(),
             message_count: 0,
             received_bytes: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -184,6 +190,18 @@ impl Network for Endpoint {
         // A machine that has yet to join its pool has no address.
         let destination: usize =
             (address.parse()).map_err(|_| TransportError::Unreachable("no address".into()))?;
+        let result = self.open_channel(destination).await;
+        let mut switch = self.switch.state.lock();
+        let link = (self.address, destination);
+        if self.address != CLIENT && (result.is_err() || switch.pooled_connections.insert(link)) {
+            switch.connection_attempt_count += 1;
+        }
+        result
+    }
+}
+
+impl Endpoint {
+    async fn open_channel(&self, destination: usize) -> Result<Channel, TransportError> {
         self.connect(destination).await?;
         let (sender, remote_receiver) = self.switch.create_pipe((self.address, destination));
         let (remote_sender, receiver) = self.switch.create_pipe((destination, self.address));
