@@ -142,7 +142,12 @@ impl Store {
         let create_layout =
             || Layout::create_within(&self.shared, self.groups.as_deref(), bounds, &work);
         let mut layout = create_layout();
-        if !(self.shared.checked_files).recheck_files(&layout.files, &self.shared.index, &work) {
+        if !(self.shared.checked_files).recheck_files(
+            &layout.files,
+            &self.shared.index,
+            &self.shared.pool,
+            &work,
+        ) {
             layout = create_layout();
         }
         if let Some(indexer) = &self.shared.indexer

@@ -5,6 +5,7 @@
 //! refills slowly. Files that keep growing take turns within a small one. See journal/edits-in-place.md.
 
 mod before_query;
+mod piece_checksums;
 
 pub use before_query::CheckedFiles;
 

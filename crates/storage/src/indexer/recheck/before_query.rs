@@ -1,7 +1,10 @@
 //! The rechecks that a query does itself, so that it sees an edit before the indexer does: those of new archives, and
 //! of small local plain files. See journal/bug-808-edit-before-compression.md.
 
+use super::piece_checksums::{PIECE_BYTES, PieceChecksums};
 use super::{DISK_PAUSE_FACTOR, MAX_DISK_PAUSE, MAX_STEP_DISK_WAIT, Recheck, Version};
+use crate::content::READ_BYTES;
+use crate::pool::{Cost, Pool};
 use crate::snapshot::log_file::{LogFile, Part};
 use foldhash::HashMap;
 use insitu_index::codec::IndexError;
@@ -9,23 +12,27 @@ use insitu_index::{ExtentRef, Index, SegmentSet};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
 use parking_lot::Mutex;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// The bytes of plain files that one query compares at most.
 const MAX_PLAIN_BYTES: u64 = 64 << 20;
+/// Copying a piece from the page cache, and its checksum.
+const PIECE_COST: Cost = 150_000;
 
 /// The versions of files that the index is known to agree with. No lock is held during a read.
 #[derive(Default)]
 pub struct CheckedFiles(Mutex<Versions>);
 
-/// Both maps are by generation ID.
+/// All maps are by generation ID.
 #[derive(Default)]
 struct Versions {
     by_indexer: HashMap<u64, Option<Version>>,
     /// With the file's size and the indexed length, since a segment that was being built meanwhile is not checked.
     by_queries: HashMap<u64, (Version, u64, u64)>,
+    pieces: HashMap<u64, Arc<PieceChecksums>>,
     /// The end of the pause after slow reads of plain files.
     resume_time: Option<Instant>,
 }
@@ -36,11 +43,20 @@ impl CheckedFiles {
         versions
             .by_queries
             .retain(|id, _| by_indexer.contains_key(id));
+        (versions.pieces).retain(|id, _| by_indexer.get(id) == Some(&None));
         versions.by_indexer = by_indexer;
     }
 
     /// Compares the changed ones of `files` with the index, smallest first. Returns whether all their segments are still valid.
-    pub fn recheck_files(&self, files: &[LogFile], index: &Index, work: &Arc<Work>) -> bool {
+    pub fn recheck_files(
+        &self,
+        files: &[LogFile],
+        index: &Index,
+        pool: &Pool,
+        work: &Arc<Work>,
+    ) -> bool {
+        // A read from before the listing of `files` would not prove their versions.
+        let arrival_time = Instant::now();
         let versions = self.0.lock();
         let is_changed = |file: &&LogFile| {
             let generation = &file.content.generation;
@@ -61,7 +77,8 @@ impl CheckedFiles {
             if total_length > MAX_PLAIN_BYTES {
                 break;
             }
-            self.recheck_file(file, index, work);
+            let max_disk_wait = earlier_disk_wait + MAX_STEP_DISK_WAIT;
+            self.recheck_plain_file(file, (index, pool), (arrival_time, max_disk_wait), work);
             let disk_wait = work.get_disk_wait() - earlier_disk_wait;
             if disk_wait >= MAX_STEP_DISK_WAIT {
                 let pause = MAX_DISK_PAUSE.min(disk_wait * DISK_PAUSE_FACTOR);
@@ -70,13 +87,58 @@ impl CheckedFiles {
             }
         }
         for file in archives {
-            self.recheck_file(file, index, work);
+            self.recheck_archive(file, index, work);
         }
         files.iter().all(has_valid_segments)
     }
 
     /// A read error leaves `file` unchecked. It becomes a gap if the query reads the file.
-    fn recheck_file(&self, file: &LogFile, index: &Index, work: &Arc<Work>) {
+    fn recheck_plain_file(
+        &self,
+        file: &LogFile,
+        (index, pool): (&Index, &Pool),
+        (arrival_time, max_disk_wait): (Instant, Duration),
+        work: &Arc<Work>,
+    ) {
+        let generation = &file.content.generation;
+        let pieces = Arc::clone(self.0.lock().pieces.entry(generation.id).or_default());
+        let recheck = Recheck::new(generation, list_extents(file));
+        let ranges = recheck.ranges.iter().rev().map(|it| it.range.clone());
+        let scan = pieces.start_scan(ranges, arrival_time);
+        let read_pieces = |_: &()| {
+            let (mut reader, mut buffer) = (file.content.open_reader(work), Vec::new());
+            let mut compute_checksum = |piece: Range<u64>| {
+                let mut hasher = crc32fast::Hasher::new();
+                for start in piece.clone().step_by(READ_BYTES) {
+                    let end = piece.end.min(start + READ_BYTES as u64);
+                    hasher.update(reader.read_range(start..end, &mut buffer)?);
+                }
+                Ok::<_, ReadError>(hasher.finalize())
+            };
+            while work.get_disk_wait() < max_disk_wait
+                && !work.is_cancelled.load(Ordering::Relaxed)
+                && scan.read_next_piece(&mut compute_checksum) == Ok(true)
+            {}
+            ControlFlow::Break(())
+        };
+        let piece_count = get_indexed_length(file).div_ceil(PIECE_BYTES);
+        let tasks = vec![(); piece_count as usize];
+        let _ = pool.run(&tasks, piece_count * PIECE_COST, read_pieces);
+        let mut is_compared = true;
+        for indexed in &recheck.ranges {
+            match scan.get_checksum(indexed.range.clone()) {
+                Some(checksum) if checksum == indexed.checksum => {}
+                Some(_) => recheck.discard_segments(&index.get_segments(), indexed),
+                None => is_compared = false,
+            }
+        }
+        if is_compared {
+            self.add_compared_file(file);
+        }
+    }
+
+    /// Like [`Self::recheck_plain_file`].
+    fn recheck_archive(&self, file: &LogFile, index: &Index, work: &Arc<Work>) {
         let generation = &file.content.generation;
         let mut recheck = Recheck::new(generation, list_extents(file));
         let mut budget_bytes = f64::INFINITY;
