@@ -25,6 +25,12 @@ pub trait LogStore: Send + Sync {
     /// Fixes the files and their lengths. Every line on disk before this call is in the snapshot.
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot>;
 
+    /// Like [`Self::open_snapshot`], but reads no unindexed rotation to find out whether its last event continues in the next
+    /// file. Call [`Snapshot::join_files`] before a window is read, and [`Snapshot::end_assumptions`] before the final answer.
+    fn open_early_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
+        self.open_snapshot(work)
+    }
+
     /// Like [`Self::open_snapshot`], without the content that was written after the snapshot of `bounds`.
     fn reopen_snapshot(&self, work: Arc<Work>, _bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
         self.open_snapshot(work)
@@ -200,6 +206,12 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
     /// Lets calls skip the unread archives whose dates lie before their window, and list them as
     /// [`SnapshotReport::assumed`], until [`Self::end_assumptions`].
     fn allow_assumptions(&self) {}
+
+    /// Does what [`LogStore::open_early_snapshot`] has deferred, except for the archives that calls on `window` skip. Returns
+    /// a snapshot that replaces this one, or `None` if nothing was left to do.
+    fn join_files(&self, _window: Window) -> Option<Arc<dyn Snapshot>> {
+        None
+    }
 
     /// Whether [`SnapshotReport::assumed`] would name a file.
     fn has_assumptions(&self, _window: Window) -> bool {

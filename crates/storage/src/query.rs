@@ -173,6 +173,10 @@ impl Snapshot for NodeSnapshot {
         )?))
     }
 
+    fn join_files(&self, window: Window) -> Option<Arc<dyn Snapshot>> {
+        Some(Arc::new(self.join_deferred_files(window)?))
+    }
+
     fn allow_assumptions(&self) {
         self.may_assume.store(true, Ordering::Relaxed);
     }
@@ -185,8 +189,15 @@ impl Snapshot for NodeSnapshot {
     fn end_assumptions(&self, window: Window) -> Option<(Arc<dyn Snapshot>, bool)> {
         let result = self.read_assumed_files(window);
         self.may_assume.store(false, Ordering::Relaxed);
-        let (snapshot, has_missed_events) = result?;
-        Some((Arc::new(snapshot), has_missed_events))
+        let (snapshot, has_missed_events) = result.unzip();
+        let joined = (snapshot.as_ref().unwrap_or(self)).join_deferred_files(window);
+        let has_late_join = std::mem::take(&mut self.findings.lock().has_late_join);
+        let snapshot =
+            (joined.or(snapshot)).or_else(|| has_late_join.then(|| self.apply_current_index()))?;
+        Some((
+            Arc::new(snapshot),
+            has_late_join || has_missed_events == Some(true),
+        ))
     }
 
     fn exclude_shared_files(&self, files: &[SharedFile]) -> Option<Arc<dyn Snapshot>> {

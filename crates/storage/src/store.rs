@@ -19,6 +19,7 @@ use crate::snapshot::deleted_logs::DeletedLogs;
 use crate::snapshot::layout::Layout;
 use crate::snapshot::listing_history::ListingHistory;
 use crate::snapshot::log_file::{LogFile, Part};
+use crate::snapshot::stream::continuation::{has_unread_end, join_continuations};
 use crate::source::Source;
 use insitu_index::Index;
 use insitu_index::events::{EventSource, FrameCursor, LocatedEvent, Stage, TimeRange};
@@ -138,6 +139,7 @@ impl Store {
         &self,
         work: Arc<Work>,
         bounds: Option<&SnapshotBounds>,
+        may_defer_joins: bool,
     ) -> Arc<dyn Snapshot> {
         let create_layout =
             || Layout::create_within(&self.shared, self.groups.as_deref(), bounds, &work);
@@ -160,18 +162,26 @@ impl Store {
         {
             indexer.wake_indexer();
         }
-        layout.join_continuations(&self.shared.scan_cache, &work);
-        Arc::new(NodeSnapshot::new(self.shared.clone(), work, layout))
+        let scan_cache = &self.shared.scan_cache;
+        let should_defer = |_, file: &LogFile| may_defer_joins && has_unread_end(file, scan_cache);
+        let unjoined_files = join_continuations(&mut layout.files, should_defer, scan_cache, &work);
+        let mut snapshot = NodeSnapshot::new(self.shared.clone(), work, layout);
+        snapshot.unjoined_files = unjoined_files;
+        Arc::new(snapshot)
     }
 }
 
 impl LogStore for Store {
     fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
-        self.create_snapshot(work, None)
+        self.create_snapshot(work, None, false)
+    }
+
+    fn open_early_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
+        self.create_snapshot(work, None, true)
     }
 
     fn reopen_snapshot(&self, work: Arc<Work>, bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
-        self.create_snapshot(work, Some(bounds))
+        self.create_snapshot(work, Some(bounds), false)
     }
 
     fn limit_to_groups(&self, groups: &[String]) -> Arc<dyn LogStore> {

@@ -260,7 +260,7 @@ impl<O: Operator> Scan<O> {
         }
         let slicer = self.slicer.get_or_insert_with(|| {
             if !self.is_repeated {
-                leaf.get_snapshot().allow_assumptions();
+                leaf.allow_assumptions();
             }
             let extents = leaf.get_snapshot().list_extents(window);
             if !leaf.statement.has_regex() && lacks_index(&extents) {

@@ -59,7 +59,7 @@ use insitu_model::aggregate::ValueKinds;
 use insitu_model::coverage::GapReason;
 use insitu_model::late_lines::LateLines;
 use insitu_model::record::LogReadCause;
-use insitu_model::request::Request;
+use insitu_model::request::{Operation, Request};
 use insitu_model::store::{LogStore, Snapshot, SnapshotReport, StepScan, Work};
 use insitu_protocol::runtime::to_duration;
 use insitu_protocol::runtime::{JobKind, run_blocking};
@@ -208,10 +208,28 @@ impl Leaf {
 
     /// Blocks, so only a store call may use it.
     pub fn get_snapshot(&self) -> Arc<dyn Snapshot> {
+        self.get_or_open_snapshot(false)
+    }
+
+    /// Lets calls skip unread archives until [`Self::end_assumptions`]. Context lines, followers and shared files need
+    /// the events at the ends of files whatever their times.
+    fn allow_assumptions(&self) {
+        let options = &self.request.options;
+        let is_early = !matches!(
+            self.request.operation,
+            Operation::Search { context: 1.., .. }
+        ) && options.follow.is_none()
+            && options.follower_id.is_none()
+            && self.file_owners.is_empty();
+        self.get_or_open_snapshot(is_early).allow_assumptions();
+    }
+
+    fn get_or_open_snapshot(&self, is_early: bool) -> Arc<dyn Snapshot> {
         let open_snapshot = || {
             let bounds = self.load_bounds();
             let snapshot = match &bounds {
                 Some((_, bounds)) => self.get_store().reopen_snapshot(self.work.clone(), bounds),
+                None if is_early => self.get_store().open_early_snapshot(self.work.clone()),
                 None => self.get_store().open_snapshot(self.work.clone()),
             };
             self.exclude_late_lines(&*snapshot, bounds.map(|(hash, _)| hash));
@@ -233,11 +251,14 @@ impl Leaf {
     fn wait_for_index(&self, window: Window) {
         let filters = self.statement.list_filters();
         let since = self.get_searched_window().since;
-        if !self.statement.has_regex()
-            && let Some(snapshot) = self.get_snapshot().wait_for_index(window, &filters, since)
-        {
-            *self.snapshot.lock() = Some(snapshot);
-        }
+        let snapshot = self.get_snapshot();
+        let indexed = (!self.statement.has_regex())
+            .then(|| snapshot.wait_for_index(window, &filters, since))
+            .flatten();
+        // The lock keeps a concurrent call from replacing the snapshot with one that has joined fewer files.
+        let mut current = self.snapshot.lock();
+        let snapshot = indexed.or(current.clone()).unwrap_or(snapshot);
+        *current = Some(snapshot.join_files(window).unwrap_or(snapshot));
     }
 
     /// Reads the archives that the first round has skipped, and returns whether it may have missed events in `window`.

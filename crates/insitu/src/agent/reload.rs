@@ -105,6 +105,11 @@ impl LogStore for ReloadableStore {
         self.get_store().open_snapshot(work)
     }
 
+    fn open_early_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
+        self.wait_for_labels(&work);
+        self.get_store().open_early_snapshot(work)
+    }
+
     fn reopen_snapshot(&self, work: Arc<Work>, bounds: &SnapshotBounds) -> Arc<dyn Snapshot> {
         self.wait_for_labels(&work);
         self.get_store().reopen_snapshot(work, bounds)

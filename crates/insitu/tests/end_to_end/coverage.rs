@@ -130,6 +130,46 @@ fn unindexed_rotation_with_old_dates_is_read_for_the_final_answer() {
     }
 }
 
+#[test]
+fn fresh_install_joins_the_lines_that_hourly_docker_archives_have_split() {
+    const HOUR_COUNT: i64 = 12;
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let format_record = |time, text: &str| {
+        let time = format_time(time);
+        format!("{{\"log\":\"{text}\",\"stream\":\"stdout\",\"time\":\"{time}\"}}\n")
+    };
+    fs::create_dir(logs.path().join("a")).unwrap();
+    let filler = format!("INFO {}\\n", "served ".repeat(100));
+    for hour in 0..HOUR_COUNT {
+        let start = FLEET_START + hour * HOUR;
+        let mut text = format_record(start, "second\\n");
+        text.extend((0..400).map(|index| format_record(start + index * SECOND, &filler)));
+        text += &format_record(start + HOUR - SECOND, "INFO first ");
+        let path = (logs.path()).join(format!("a/app.log.{}.gz", HOUR_COUNT - hour));
+        let file = fs::File::create(path).unwrap();
+        // Without compression, the archives are large enough to be skipped by their dates.
+        let mut encoder = flate2::write::GzEncoder::new(&file, flate2::Compression::none());
+        encoder.write_all(text.as_bytes()).unwrap();
+        encoder.finish().unwrap();
+        let modified = UNIX_EPOCH + Duration::from_micros((start + HOUR) as u64);
+        file.set_modified(modified).unwrap();
+    }
+    for (first_hour, is_indexed) in [(0, true), (10, true), (0, false), (10, false)] {
+        let settings = format!("[index]\nenabled = {is_indexed}\n");
+        write_log(&logs.path().join("a/insitu.toml"), &settings);
+        let cluster = start_cluster(logs.path());
+        let since = FLEET_START + first_hour * HOUR + HOUR / 2;
+        let query = Query::search("first second", since..FLEET_START + HOUR_COUNT * HOUR);
+        let answer = cluster.client.run_query(&query).unwrap();
+        assert_eq!(
+            (answer.lines.len() as i64, answer.summary.status),
+            (HOUR_COUNT - 1 - first_hour, Status::Complete),
+            "{query}, is_indexed={is_indexed}"
+        );
+    }
+}
+
 /// Unless `is_known`, the file becomes shared only just before the query. It has `line_count` lines, and its copy 10.
 fn check_copy_between_snapshots(is_known: bool, line_count: usize) {
     let _machine = share_machine();

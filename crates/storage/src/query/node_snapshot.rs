@@ -31,6 +31,8 @@ pub struct NodeSnapshot {
     pub fields: OnceLock<Arc<QueryFields>>,
     /// See [`Snapshot::allow_assumptions`]. The snapshots that replace this one share it.
     pub may_assume: Arc<AtomicBool>,
+    /// The ascending indexes of the files whose last frame may continue in the next one. See `scan::deferred_joins`.
+    pub unjoined_files: Vec<usize>,
     /// By the index of a file, the identity under which other nodes are known to read it.
     pub shared_identities: HashMap<usize, u64>,
     pub findings: Arc<Mutex<Findings>>,
@@ -53,6 +55,7 @@ impl NodeSnapshot {
             deletions: Arc::new(layout.deletions),
             fields: OnceLock::new(),
             may_assume: Arc::default(),
+            unjoined_files: Vec::new(),
             shared_identities: HashMap::default(),
             findings,
             scanned_ranges: Mutex::default(),

@@ -1,6 +1,7 @@
 //! Reads events by parsing the log, where the index does not cover it.
 
 pub mod assumptions;
+mod deferred_joins;
 pub mod prefilter;
 pub mod scanned_range;
 pub mod tail;

@@ -6,6 +6,7 @@ mod cursors;
 mod equivalence;
 mod far_future;
 mod file_state;
+mod fresh_install;
 mod host;
 mod id_profiles;
 mod index_files;

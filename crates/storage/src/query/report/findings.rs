@@ -14,6 +14,10 @@ pub const CUT_NOTICE: &str = "a line or record over the size limit is split into
 
 #[derive(Default)]
 pub struct Findings {
+    /// A deferred join has changed an event, which earlier calls may have read.
+    pub has_late_join: bool,
+    /// Contains all windows for which files were joined.
+    pub joined_window: Option<Window>,
     pub gaps: Vec<Gap>,
     pub notices: BTreeSet<String>,
     /// Some listed file could not be read.

@@ -136,6 +136,7 @@ impl NodeSnapshot {
             deletions: self.deletions.clone(),
             fields: self.fields.clone(),
             may_assume: self.may_assume.clone(),
+            unjoined_files: self.unjoined_files.clone(),
             shared_identities: self.shared_identities.clone(),
             findings: self.findings.clone(),
             scanned_ranges: Mutex::default(),

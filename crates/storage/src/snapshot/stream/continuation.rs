@@ -5,7 +5,6 @@ use super::split_line::{
 };
 use crate::cache::scans::{HEAD_BYTES, ScanCache};
 use crate::content::{Content, Continuation, EventStream};
-use crate::snapshot::layout::Layout;
 use crate::snapshot::log_file::{LogFile, Part};
 use insitu_formats::Micros;
 use insitu_formats::limits::MAX_FRAME_BYTES;
@@ -20,30 +19,58 @@ use std::sync::Arc;
 const RUN_START_LENGTH: usize = 4;
 /// How much of the start of two files shows what their whole lines look like.
 const SAMPLE_BYTES: usize = 8 << 10;
+/// A shorter unread end of a file is parsed at once.
+const MIN_DEFERRED_BYTES: u64 = 64 << 10;
 
-impl Layout {
-    /// Moves the first lines of each file that continue the last frame of its predecessor to that frame.
-    pub fn join_continuations(&mut self, scan_cache: &ScanCache, work: &Arc<Work>) {
-        let mut owner_index = 0;
-        for index in 1..self.files.len() {
-            let (older, newer) = self.files.split_at_mut(index);
-            let owner = &mut older[owner_index];
-            let file = &mut newer[0];
-            // A head with one record has no other to show that its start is missing.
-            let may_have_one_record =
-                !file.head.is_final && (file.head.start_times).is_none_or(|it| it.min == it.max);
-            let is_undated = file.head.first_time.is_none();
-            if (file.head.could_continue || may_have_one_record || is_undated)
-                && file.position.has_predecessor()
-            {
+/// Moves the first lines of each of `files` that continue the last frame of its predecessor to that frame. It skips the
+/// predecessors that `should_defer` accepts, and returns their indexes.
+pub fn join_continuations(
+    files: &mut [LogFile],
+    should_defer: impl Fn(usize, &LogFile) -> bool,
+    scan_cache: &ScanCache,
+    work: &Arc<Work>,
+) -> Vec<usize> {
+    let (mut owner_index, mut deferred_indexes) = (0, Vec::new());
+    for index in 1..files.len() {
+        let (older, newer) = files.split_at_mut(index);
+        let owner = &mut older[owner_index];
+        let file = &mut newer[0];
+        // A head with one record has no other to show that its start is missing.
+        let may_have_one_record =
+            !file.head.is_final && (file.head.start_times).is_none_or(|it| it.min == it.max);
+        let is_undated = file.head.first_time.is_none();
+        if file.head.could_continue || may_have_one_record || is_undated {
+            if file.position.is_rotation() && should_defer(owner_index, owner) {
+                deferred_indexes.push(owner_index);
+            } else if file.position.has_predecessor() {
                 // The content records a read error, which becomes a gap.
                 let _ = join_continuation(scan_cache, owner, file, work);
             }
-            if Some(file.visible_start) != file.content.generation.length {
-                owner_index = index;
-            }
+        }
+        if Some(file.visible_start) != file.content.generation.length {
+            owner_index = index;
         }
     }
+    deferred_indexes
+}
+
+/// Undoes [`join_continuations`], except that the last frame stays unindexed.
+pub fn remove_continuations(files: &mut [LogFile]) {
+    for file in files {
+        file.visible_start = file.content.generation.start;
+        (file.content.continuation, file.content.possible_split) = (None, None);
+    }
+}
+
+/// Whether the last frame of `file` can be found only by parsing a long range that no scan has read.
+pub fn has_unread_end(file: &LogFile, scan_cache: &ScanCache) -> bool {
+    let Some(Part::Unindexed { start, end: None }) = file.parts.last() else {
+        return false;
+    };
+    let chunks = scan_cache.get_chunks(&file.content, start.offset, None);
+    let offset = chunks.last().map_or(start.offset, |chunk| chunk.end.offset);
+    !chunks.last().is_some_and(|chunk| chunk.is_last_frame)
+        && file.content.estimate_length(offset, None) >= MIN_DEFERRED_BYTES
 }
 
 fn join_continuation(
