@@ -978,6 +978,8 @@ fn is_event_header(line: &[u8], header: &Header<'_>, needs_leading_time: bool) -
         None => {
             measure_indent(line) == 0
                 && (header.is_level_leading || header.ids.is_some() && line[0] == b'[')
+                // In `java.sql.SQLException: ERROR: duplicate key`, the level is part of the message.
+                && !stack_trace::is_exception_head(line)
         }
     }
 }

@@ -266,8 +266,7 @@ fn an_old_structured_record_after_a_colon_is_undecided() {
 }
 
 #[test]
-#[should_panic(expected = "the exception starts an event")]
-fn known_issue_exception_whose_message_starts_with_a_level_continues_its_record() {
+fn exception_whose_message_starts_with_a_level_continues_its_record() {
     let stack_trace = "java.sql.SQLException: ERROR: duplicate key\n\tat a.B.c(B.java:7)\n";
     assert_eq!(
         list_marks(&create_full_sample(), &[ERROR, stack_trace, NEXT]),
