@@ -39,6 +39,8 @@ pub enum JobKind {
     /// A call to the log store, which blocks for as long as the disk does, and reports to this [`Work`].
     Store(Arc<Work>),
     Compute,
+    /// A short write to the state directory that replies wait for. It shares no user's budget or slots.
+    StateWrite,
 }
 
 pub struct SystemRuntime {
@@ -90,6 +92,7 @@ impl Runtime for SystemRuntime {
         let work = match kind {
             JobKind::Store(work) => work,
             JobKind::Compute => Arc::default(),
+            JobKind::StateWrite => Arc::new(Work::for_user("state directory")),
         };
         // A job may wake a task or start one.
         let runtime = tokio::runtime::Handle::current();

@@ -4,7 +4,7 @@
 
 use super::used_queries::{QueryKey, UsedQueries};
 use crate::state_file::{decode_state_file, encode_state_file};
-use insitu_protocol::runtime::Runtime;
+use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_query::Micros;
 use insitu_trust::{Visibility, write_atomically};
 use parking_lot::Mutex;
@@ -101,10 +101,8 @@ pub(crate) async fn write_served_queries(
             (std::mem::take(&mut queue.entries), queue.total_count)
         };
         let (file, now) = (file.clone(), runtime.get_time());
-        // Every reply waits for it, so it must not queue in the scheduler behind long scans.
-        tokio::task::spawn_blocking(move || file.lock().add_entries(&entries, now))
-            .await
-            .ok();
+        let write = move || file.lock().add_entries(&entries, now);
+        run_blocking(runtime, JobKind::StateWrite, write).await.ok();
         served.progress.send_replace(Progress {
             written_count,
             is_overdue: false,
