@@ -54,7 +54,7 @@ impl NodeCall {
         let range = self.range;
         let read_block = move |leaf: &Leaf| {
             let window = operator.get_window(leaf).intersect(range);
-            leaf.wait_for_index(window);
+            leaf.wait_for_index(operator.get_read_window(leaf, range));
             let reply = read(&operator, leaf, range)?;
             leaf.check_cancellation()?;
             let report = leaf.get_snapshot().get_report(window);

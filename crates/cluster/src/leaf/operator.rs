@@ -70,6 +70,11 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
     fn get_window(&self, leaf: &Leaf) -> Window {
         leaf.get_searched_window()
     }
+
+    /// The content that a call with `range` reads, and so has the indexer build first.
+    fn get_read_window(&self, leaf: &Leaf, range: Window) -> Window {
+        self.get_window(leaf).intersect(range)
+    }
 }
 
 pub(crate) fn encode_task<O: Operator>(operator: &O, feature_level: FeatureLevel) -> Task {

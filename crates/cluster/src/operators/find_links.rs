@@ -86,8 +86,12 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
     }
 
     fn get_window(&self, leaf: &Leaf) -> Window {
-        leaf.get_link_context(self.window, Window::ALL)
-            .get_pair_window()
+        self.get_read_window(leaf, Window::ALL)
+    }
+
+    /// Pairs are read in whole hours, so this may start before `range`.
+    fn get_read_window(&self, leaf: &Leaf, range: Window) -> Window {
+        leaf.get_link_context(self.window, range).get_pair_window()
     }
 }
 

@@ -59,7 +59,11 @@ impl Operator for ReadLinkPartition {
     fn merge(&self, _: &mut Reply<()>, (): (), _: &[Node]) {}
 
     fn get_window(&self, leaf: &Leaf) -> Window {
-        leaf.get_link_context(self.window, Window::ALL)
-            .get_pair_window()
+        self.get_read_window(leaf, Window::ALL)
+    }
+
+    /// Pairs are read in whole hours, so this may start before `range`.
+    fn get_read_window(&self, leaf: &Leaf, range: Window) -> Window {
+        leaf.get_link_context(self.window, range).get_pair_window()
     }
 }
