@@ -19,7 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-pub use insitu_scheduler::{Priority, Scheduler, Work, read_host_load, read_process_cpu_time};
+pub use insitu_scheduler::{
+    Priority, Scheduler, Work, demote_long_work, read_host_load, read_process_cpu_time,
+};
 
 pub trait LogStore: Send + Sync {
     /// Fixes the files and their lengths. Every line on disk before this call is in the snapshot.

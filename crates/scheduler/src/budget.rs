@@ -1,11 +1,13 @@
 //! Accounts the CPU time of one priority by user, and decides who may still use the normal priority. Reads no clock.
 
-use crate::work::Work;
+use crate::work::{Priority, Work};
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
 /// The CPU time that one work gets at normal priority.
 const WORK_BUDGET: Duration = Duration::from_millis(100);
+/// The normal priority would shorten a work that needs this many times `WORK_BUDGET` by little.
+const LONG_WORK_FACTOR: f64 = 5.0;
 /// The share of one core that all works together get at normal priority, on average over `AVERAGING_SECONDS`.
 const NODE_CORE_SHARE: f64 = 0.2;
 const AVERAGING_SECONDS: f64 = 10.0;
@@ -28,6 +30,14 @@ pub(crate) struct Budget {
     balance_seconds: f64,
     usage_by_user: HashMap<String, Usage>,
     decay_time: Instant,
+}
+
+/// Demotes `work` before it has used its budget if that is far too small. `finished_share` of the work is done.
+pub fn demote_long_work(work: &Work, finished_share: f64) {
+    let max_seconds = LONG_WORK_FACTOR * WORK_BUDGET.as_secs_f64();
+    if work.get_cpu_time().as_secs_f64() > max_seconds * finished_share {
+        work.demote(Priority::Low);
+    }
 }
 
 impl Budget {
@@ -156,6 +166,16 @@ mod tests {
         budget.charge_work(&work, QUERY_TIME, now);
         assert!(!budget.allows_normal_priority(&work));
         assert!(budget.allows_normal_priority(&Work::for_user("a")));
+    }
+
+    #[test]
+    fn work_is_demoted_early_only_if_it_needs_many_budgets() {
+        for (finished_share, expected) in [(0.1, Priority::Normal), (0.01, Priority::Low)] {
+            let work = Work::for_user("a");
+            work.add_cpu_time(QUERY_TIME);
+            demote_long_work(&work, finished_share);
+            assert_eq!(work.get_priority(), expected);
+        }
     }
 
     #[test]

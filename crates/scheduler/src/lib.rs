@@ -6,7 +6,8 @@
 //! - **Slices.** A new query's first slice of 3 ms starts at once. For each further slice it needs one of a fixed number
 //!   of *slots*, which it passes on in [`Work::report_progress`]. `queue` grants a slot to the user with the least
 //!   recent CPU time, and then to that user's work with the least CPU time.
-//! - **Priorities.** Each has its own threads, slots and lock. The indexer has the medium one. A query starts at the process's nice
+//! - **Priorities.** Each has its own threads, slots and lock. The indexer has the medium one, but one
+//!   of its threads keeps the normal nice value, for content that queries wait for. A query starts at the process's nice
 //!   value, and is *demoted* to the low priority once it or the node is past its `budget`. A thread cannot lower its
 //!   nice value again, so a demoted thread joins the low-priority `threads`.
 //! - **Liveness.** The `monitor` counts CPU time, and waiting for a core or a slot, as progress. So a work stands still
@@ -27,6 +28,7 @@ mod tasks;
 mod threads;
 mod work;
 
+pub use budget::demote_long_work;
 pub use host_load::{read_host_load, read_process_cpu_time};
 pub use os_thread::ThreadWatch;
 pub use runner::{PinGuard, WaitGuard, get_current_work, pin_thread, start_wait};

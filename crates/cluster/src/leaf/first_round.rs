@@ -7,6 +7,7 @@ use crate::resources::aggregate_memory::AggregateMemory;
 use insitu_memory::{Purpose, Rank, Reservation};
 use insitu_model::coverage::{Gap, GapReason};
 use insitu_model::request::Operation;
+use insitu_model::store::demote_long_work;
 use insitu_protocol::runtime::{run_with, to_duration};
 use insitu_protocol::{Block, CallMode};
 use insitu_query::Micros;
@@ -217,6 +218,10 @@ impl<O: Operator> Scan<O> {
                 let byte_count = COPIES_PER_REPLY * block.output.len();
                 return Ok(Some((block, self.memory.into_reservation(byte_count))));
             };
+            // Only a regex costs the same for every byte, whatever the index has.
+            if leaf.statement.has_regex() {
+                demote_long_work(&leaf.work, slicer.get_finished_share());
+            }
             let time_left = self.deadline.map(|deadline| deadline - Instant::now());
             let is_long = slicer.advance(started.elapsed(), time_left);
             first_round.state.send_if_modified(|state| {

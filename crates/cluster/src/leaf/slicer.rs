@@ -116,6 +116,11 @@ impl Slicer {
         }
     }
 
+    /// The share of the whole scan's cost that the current slice and the earlier ones have.
+    pub fn get_finished_share(&self) -> f64 {
+        self.sum_costs(self.get_range().since) / self.sum_costs(Micros::MIN).max(1.0)
+    }
+
     /// Moves on from a slice that took `duration` and was not the last. `time_left` runs until the query's deadline.
     /// Returns whether the whole scan is expected to outlast a round of an early revision.
     pub fn advance(&mut self, duration: Duration, time_left: Option<Duration>) -> bool {
