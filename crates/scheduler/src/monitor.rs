@@ -104,7 +104,7 @@ fn update_runner(queue: &mut Queue, runner: &Arc<Runner>, cpu_time: Duration, st
     let Some(entry) = queue.find_entry(runner) else {
         return;
     };
-    if !runner.is_pinned() {
+    if !runner.is_pinned() && !runner.keeps_nice.load(Relaxed) {
         runner.worker.demote(runner.work.get_priority());
     }
     entry.slice_cpu_time += cpu_time;

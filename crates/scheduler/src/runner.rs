@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// Passing a slot on takes about 10 µs.
@@ -21,6 +21,8 @@ pub(crate) struct Runner {
     pub worker: Arc<Worker>,
     /// Used with the lock of the runner's queue.
     pub slot_granted: Condvar,
+    /// See [`Scheduler::spawn_at_normal_nice`].
+    pub keeps_nice: AtomicBool,
     wait_count: AtomicUsize,
     pin_count: AtomicUsize,
 }
@@ -49,6 +51,7 @@ impl Runner {
             work,
             worker,
             slot_granted: Condvar::new(),
+            keeps_nice: AtomicBool::new(false),
             wait_count: AtomicUsize::new(0),
             pin_count: AtomicUsize::new(0),
         })

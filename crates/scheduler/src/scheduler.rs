@@ -60,11 +60,34 @@ impl Scheduler {
         }
         let priority = work.get_priority();
         let runner = Runner::new(work, self.0.threads.take_worker(priority)?);
+        self.start_runner(runner, priority, job);
+        Ok(())
+    }
+
+    /// Like [`Self::spawn`], but the thread keeps the normal nice value, which the calling thread must have. It uses the
+    /// slots of the priority of `work`, and its helpers have that priority.
+    pub fn spawn_at_normal_nice(
+        &self,
+        work: Arc<Work>,
+        job: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
+        let priority = work.get_priority();
+        let runner = Runner::new(work, self.0.threads.take_worker(Priority::Normal)?);
+        runner.keeps_nice.store(true, Relaxed);
+        self.start_runner(runner, priority, job);
+        Ok(())
+    }
+
+    fn start_runner(
+        &self,
+        runner: Arc<Runner>,
+        priority: Priority,
+        job: impl FnOnce() + Send + 'static,
+    ) {
         let queue = self.get_queue(priority);
         queue.lock().add_runner(runner.clone(), Status::Starting);
         runner.start_job(self.clone(), priority, job);
         self.wake_monitor();
-        Ok(())
     }
 
     pub(crate) fn wake_monitor(&self) {

@@ -267,3 +267,17 @@ fn medium_priority_has_its_own_nice_value_and_slots() {
     );
     drop(scans);
 }
+
+#[test]
+fn job_at_the_normal_nice_value_keeps_it_although_its_work_is_demoted() {
+    let scheduler = Scheduler::new(1, 10).unwrap();
+    let work = create_low_work("indexer");
+    let (sender, receiver) = channel();
+    let job_work = work.clone();
+    let run_job = move || {
+        use_cpu(&job_work, Duration::from_millis(50));
+        sender.send(getpriority_process(None).unwrap()).unwrap();
+    };
+    scheduler.spawn_at_normal_nice(work, run_job).unwrap();
+    assert_eq!(receiver.recv().unwrap(), getpriority_process(None).unwrap());
+}

@@ -5,7 +5,7 @@ use insitu_formats::Micros;
 use insitu_scheduler::{Priority, Work, start_wait};
 use parking_lot::{Condvar, Mutex};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
@@ -15,6 +15,10 @@ const CANCELLATION_INTERVAL: Duration = Duration::from_millis(250);
 /// If the indexer is blocked for this long, as by a hung index disk, a query reads the logs itself.
 /// An `fsync` on a busy disk takes seconds, and must not make all waiting queries scan.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
+/// A query that has waited makes later ones wait too for this long, since the indexer is probably still behind.
+const RECENT_WAIT_PERIOD: Duration = Duration::from_secs(5);
+/// The size of an unread archive is a guess, so a waiting query counts again after the indexer has read at most this.
+const MAX_UNCHECKED_BYTES: u64 = 256 << 20;
 
 /// What the indexer's last pass has found.
 #[derive(Default)]
@@ -44,14 +48,21 @@ pub struct Demand {
     /// The indexer has done what it can.
     pub is_closed: AtomicBool,
     work: Arc<Work>,
+    /// The query wakes once [`State::read_bytes`] has reached this, or the demand is closed.
+    wake_bytes: AtomicU64,
+    /// Used with the lock of [`State`].
+    woken: Condvar,
 }
 
 #[derive(Default)]
 struct State {
     is_woken: bool,
     demands: Vec<Arc<Demand>>,
-    /// The number of passes that have ended.
-    pass_count: u64,
+    /// The log bytes that the indexer had read at the end of its last pass.
+    read_bytes: u64,
+    /// The current pass serves no demand.
+    is_background_pass: bool,
+    last_wait_end: Option<Instant>,
     /// One of the waiting queries reports progress for all, which saves each a wakeup per `PROGRESS_INTERVAL`.
     has_reporter: bool,
 }
@@ -60,9 +71,16 @@ pub struct Control {
     /// Cancelled when the store is dropped.
     pub work: Arc<Work>,
     pub report: Mutex<Report>,
+    /// A query waits for the end of a pass that does nothing for it, so builds stop after their current block.
+    pub is_interrupted: AtomicBool,
     state: Mutex<State>,
     woken: Condvar,
-    pass_ended: Condvar,
+}
+
+impl Demand {
+    fn is_due(&self, state: &State) -> bool {
+        self.is_closed.load(Relaxed) || state.read_bytes >= self.wake_bytes.load(Relaxed)
+    }
 }
 
 impl Control {
@@ -76,9 +94,9 @@ impl Control {
                 pending_bytes: 1,
                 ..Report::default()
             }),
+            is_interrupted: AtomicBool::new(false),
             state: Mutex::default(),
             woken: Condvar::new(),
-            pass_ended: Condvar::new(),
         }
     }
 
@@ -87,27 +105,32 @@ impl Control {
         self.woken.notify_one();
     }
 
-    pub fn has_waiters(&self) -> bool {
+    pub fn has_recent_waiters(&self) -> bool {
         let state = self.state.lock();
-        (state.demands.iter()).any(|demand| !demand.is_closed.load(Relaxed))
+        (state.last_wait_end).is_some_and(|end| end.elapsed() < RECENT_WAIT_PERIOD)
+            || (state.demands.iter()).any(|demand| !demand.is_closed.load(Relaxed))
     }
 
-    /// The demands that are open, and that a query still waits for.
+    /// The demands that are open, and that a query still waits for. Call it at the start of a pass.
     pub fn list_demands(&self) -> Vec<Arc<Demand>> {
         let mut state = self.state.lock();
         state
             .demands
             .retain(|demand| !demand.is_closed.load(Relaxed));
+        state.is_background_pass = state.demands.is_empty();
+        self.is_interrupted.store(false, Relaxed);
         state.demands.clone()
     }
 
-    /// Tells the waiting queries that a pass has ended, and waits for `delay`. A wakeup shortens that to an eighth,
+    /// Wakes the queries whose content may be complete, and waits for `delay`. A wakeup shortens that to an eighth,
     /// and an open demand ends it.
     pub fn wait_for_next_pass(&self, delay: Duration) {
         let _wait = start_wait();
         let mut state = self.state.lock();
-        state.pass_count += 1;
-        self.pass_ended.notify_all();
+        state.read_bytes = self.work.log_bytes_read.load(Relaxed);
+        for demand in state.demands.iter().filter(|demand| demand.is_due(&state)) {
+            demand.woken.notify_one();
+        }
         let is_idle = |state: &mut State| {
             let mut demands = state.demands.iter();
             !self.work.is_cancelled.load(Relaxed)
@@ -120,64 +143,110 @@ impl Control {
         state.is_woken = false;
     }
 
-    /// Has the indexer build the content of `needs` for `work`. Calls `is_satisfied` after each of its passes, and
-    /// returns when that holds, or when the indexer can do no more.
+    /// Has the indexer build the content of `needs` for `work`, which is about `missing_bytes`. Calls
+    /// `count_missing_bytes` whenever half of those may be done. Returns when that gives `None`, or when the indexer can
+    /// do no more.
     pub fn wait_for_content(
         &self,
         needs: HashMap<u64, Need>,
         work: &Arc<Work>,
-        mut is_satisfied: impl FnMut() -> bool,
+        mut missing_bytes: u64,
+        mut count_missing_bytes: impl FnMut() -> Option<u64>,
     ) {
         let demand = Arc::new(Demand {
             needs,
             is_closed: AtomicBool::new(false),
             work: work.clone(),
+            wake_bytes: AtomicU64::new(u64::MAX),
+            woken: Condvar::new(),
         });
-        let mut pass_count = {
+        let mut read_bytes = {
             let mut state = self.state.lock();
             state.demands.push(demand.clone());
-            state.pass_count
+            self.is_interrupted.store(state.is_background_pass, Relaxed);
+            state.read_bytes
         };
         self.woken.notify_one();
         work.mark_unindexed();
-        while let Some(next_count) = self.wait_for_pass(pass_count, work) {
-            pass_count = next_count;
-            let is_closed = demand.is_closed.load(Relaxed);
-            if is_satisfied() || is_closed {
+        loop {
+            let step_bytes = (missing_bytes / 2).clamp(1, MAX_UNCHECKED_BYTES);
+            demand.wake_bytes.store(read_bytes + step_bytes, Relaxed);
+            let Some(next_read_bytes) = self.wait_until_due(&demand) else {
                 break;
+            };
+            let is_closed = demand.is_closed.load(Relaxed);
+            match count_missing_bytes().filter(|_| !is_closed) {
+                Some(byte_count) => (read_bytes, missing_bytes) = (next_read_bytes, byte_count),
+                None => break,
             }
         }
         demand.is_closed.store(true, Relaxed);
+        self.state.lock().last_wait_end = Some(Instant::now());
     }
 
-    /// The number of passes once it exceeds `pass_count`. `None` if `work` is cancelled or the indexer is blocked or stopped.
-    fn wait_for_pass(&self, pass_count: u64, work: &Work) -> Option<u64> {
+    /// Returns [`State::read_bytes`]. `None` if the demand's query is cancelled or the indexer is blocked or stopped.
+    fn wait_until_due(&self, demand: &Demand) -> Option<u64> {
         let _wait = start_wait();
         let mut progress = self.work.progress.load(Relaxed);
         let mut progress_time = Instant::now();
         let mut state = self.state.lock();
         let mut is_reporter = false;
         let mut is_abandoned = false;
-        while state.pass_count == pass_count && !is_abandoned {
+        while !demand.is_due(&state) && !is_abandoned {
             is_reporter |= !std::mem::replace(&mut state.has_reporter, true);
             if is_reporter {
-                self.pass_ended.wait_for(&mut state, PROGRESS_INTERVAL);
+                demand.woken.wait_for(&mut state, PROGRESS_INTERVAL);
                 (state.demands.iter()).for_each(|demand| demand.work.report_progress());
             } else {
-                self.pass_ended.wait_for(&mut state, CANCELLATION_INTERVAL);
+                demand.woken.wait_for(&mut state, CANCELLATION_INTERVAL);
             }
             let new_progress = self.work.progress.load(Relaxed);
             if std::mem::replace(&mut progress, new_progress) != new_progress {
                 progress_time = Instant::now();
             }
-            is_abandoned = work.is_cancelled.load(Relaxed)
+            is_abandoned = demand.work.is_cancelled.load(Relaxed)
                 || self.work.is_cancelled.load(Relaxed)
                 || progress_time.elapsed() > BLOCKED_TIMEOUT;
         }
-        if is_reporter {
-            state.has_reporter = false;
-            self.pass_ended.notify_all();
+        state.has_reporter &= !is_reporter;
+        if !state.has_reporter {
+            // The first query that still sleeps becomes the reporter.
+            let _ = state.demands.iter().any(|other| other.woken.notify_one());
         }
-        (!is_abandoned).then_some(state.pass_count)
+        (!is_abandoned).then_some(state.read_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiting_query_interrupts_the_background_and_wakes_only_when_half_of_its_rest_is_read() {
+        const PASS_COUNT: u64 = 64;
+        let control = Control::new();
+        assert!(control.list_demands().is_empty());
+        let mut check_count = 0;
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                control.wait_for_content(HashMap::default(), &Arc::default(), PASS_COUNT, || {
+                    check_count += 1;
+                    let missing_bytes = PASS_COUNT - control.state.lock().read_bytes;
+                    (missing_bytes > 0).then_some(missing_bytes)
+                })
+            });
+            while !control.is_interrupted.load(Relaxed) {
+                std::thread::yield_now();
+            }
+            for _ in 0..PASS_COUNT {
+                assert_eq!(control.list_demands().len(), 1);
+                assert!(!control.is_interrupted.load(Relaxed));
+                std::thread::sleep(Duration::from_millis(1));
+                control.work.log_bytes_read.fetch_add(1, Relaxed);
+                control.wait_for_next_pass(Duration::ZERO);
+            }
+        });
+        assert!((1..=7).contains(&check_count), "{check_count}");
+        assert!(control.has_recent_waiters());
     }
 }

@@ -51,8 +51,8 @@ impl NodeSnapshot {
         needed_tasks
     }
 
-    /// The files to wait for, unless a scan of `window` has to parse less than `min_bytes` of them.
-    fn list_shared_files(&self, window: Window, min_bytes: u64) -> Option<Vec<&LogFile>> {
+    /// The files to wait for, with the bytes that a scan of `window` has to parse of them, unless those are under `min_bytes`.
+    fn list_shared_files(&self, window: Window, min_bytes: u64) -> Option<(Vec<&LogFile>, u64)> {
         let lengths = self.files.iter().map(LogFile::estimate_unindexed_length);
         let control = self.shared.indexer.as_ref()?;
         if lengths.sum::<u64>() < min_bytes {
@@ -71,7 +71,8 @@ impl NodeSnapshot {
         });
         drop(report);
         let byte_count: u64 = tasks.iter().map(ScanTask::get_length).sum();
-        (byte_count >= min_bytes).then(|| tasks.iter().map(|task| task.file).collect())
+        (byte_count >= min_bytes)
+            .then(|| (tasks.iter().map(|task| task.file).collect(), byte_count))
     }
 
     /// See [`insitu_model::store::Snapshot::wait_for_index`].
@@ -96,26 +97,25 @@ impl NodeSnapshot {
         };
         let control = self.shared.indexer.as_ref()?;
         // While other queries wait, a scan would take the CPU from the indexer.
-        let lengths = self.files.iter().map(LogFile::estimate_unindexed_length);
-        let min_bytes = match control.has_waiters() && lengths.sum::<u64>() >= MIN_SHARED_BYTES {
+        let min_bytes = match control.has_recent_waiters() {
             true => MAX_REMAINING_BYTES,
             false => MIN_SHARED_BYTES,
         };
         self.list_shared_files(window, min_bytes)?;
         let mut snapshot = self.apply_current_index();
-        let Some(files) = snapshot.list_shared_files(window, min_bytes) else {
+        let Some((files, byte_count)) = snapshot.list_shared_files(window, min_bytes) else {
             return Some(snapshot);
         };
         let needs = files.iter().map(describe_need).collect();
         // A later merge may join an extent with one that ends past this snapshot, so each is taken when it is new.
-        let is_satisfied = || {
+        let count_missing_bytes = || {
             snapshot = snapshot.apply_current_index();
-            snapshot
-                .list_shared_files(window, MAX_REMAINING_BYTES)
-                .is_none()
+            let (_, byte_count) = snapshot.list_shared_files(window, MAX_REMAINING_BYTES)?;
+            Some(byte_count - MAX_REMAINING_BYTES)
         };
-        control.wait_for_content(needs, &self.work, is_satisfied);
-        if let Some(files) = snapshot.list_shared_files(window, MIN_SHARED_BYTES) {
+        let missing_bytes = byte_count - MAX_REMAINING_BYTES;
+        control.wait_for_content(needs, &self.work, missing_bytes, count_missing_bytes);
+        if let Some((files, _)) = snapshot.list_shared_files(window, MIN_SHARED_BYTES) {
             files
                 .iter()
                 .for_each(|file| file.has_waited.store(true, Relaxed));
