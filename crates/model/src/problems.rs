@@ -41,12 +41,14 @@ impl NodeReport {
                 )
             }),
             clock_offset.map(|offset| format!("the clock is off by {:+} ms", offset / MILLISECOND)),
-            (health.certificate_expiry < now + EXPIRY_WARNING).then(|| {
-                format!(
-                    "the certificate expires at {}",
-                    format_time(health.certificate_expiry)
-                )
-            }),
+            (health.certificate_expiry < now + EXPIRY_WARNING && !health.renews_certificate).then(
+                || {
+                    format!(
+                        "the certificate expires at {}",
+                        format_time(health.certificate_expiry)
+                    )
+                },
+            ),
         ];
         problems
             .into_iter()

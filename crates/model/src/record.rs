@@ -269,6 +269,8 @@ pub struct NodeHealth {
     pub version: String,
     pub inventory_serial: u64,
     pub certificate_expiry: Micros,
+    /// The node renews its own certificate, and that is not overdue.
+    pub renews_certificate: bool,
     /// The node's clock minus the coordinator's, once measured.
     pub clock_offset: Option<Micros>,
     pub store: StoreStatus,

@@ -26,6 +26,9 @@ pub struct Gossip {
     pub has_moved: bool,
     /// In a pong: the sender has neither found the receiver's process at its address, nor told the process there of this second one.
     pub is_unverified: bool,
+    /// In place of `signed_inventory` at first, if the receiver `accepts_patches`: see [`insitu_trust::TrustStore::export_patch`].
+    pub inventory_patch: Option<Bytes>,
+    pub accepts_patches: bool,
 }
 tag_struct!(Gossip {
     1: instance_id,
@@ -39,4 +42,6 @@ tag_struct!(Gossip {
     9: is_unconfirmed,
     10: has_moved,
     11: is_unverified,
+    20: inventory_patch,
+    21: accepts_patches,
 });

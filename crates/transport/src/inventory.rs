@@ -67,8 +67,11 @@ pub(crate) async fn answer_offer(
         {
             tracing::warn!(%error, "cannot adopt a delivered inventory");
         }
-        // The operator's directory has no roster, so only the authority's own inventory is compared.
-        let mut current = trust.get_charter().as_bytes().to_vec();
+        // The operator's directory has no roster, and only a roster tells a pool's node of its retirement.
+        let mut current = match peer.issuer {
+            Some(_) => trust.export_inventory(),
+            None => trust.get_charter().as_bytes().to_vec(),
+        };
         if current == offered {
             if peer.name == OPERATOR_USER {
                 trust.confirm_inventory();

@@ -224,7 +224,7 @@ impl TlsNetwork {
         }
         match (signed, result?) {
             (Some(signed), enforced) if enforced == offered => Ok(signed.clone()),
-            (_, enforced) => Ok(SignedInventory::parse(&enforced, &credential)?),
+            (_, enforced) => Ok(SignedInventory::parse_any(&enforced, &credential)?),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The list of nodes and revoked users, signed by the authority.
 
 use crate::files::parse_file;
-use crate::signature::{Purpose, decode_value, sign_value, verify_signature};
-use crate::{Credential, Enrolment, Registry, Terminations, TrustError};
+use crate::signature::{Purpose, decode_prefix, sign_value, verify_signature};
+use crate::{Credential, Enrolment, NameIndex, Registry, Terminations, TrustError};
 use ring::signature::Ed25519KeyPair;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -30,6 +30,8 @@ pub struct Inventory {
     /// Only a roster has it: the start of the hash that its registrars have signed.
     #[serde(skip)]
     pub roster_hash: Option<[u8; 8]>,
+    #[serde(skip)]
+    pub name_index: NameIndex,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,7 +49,7 @@ pub struct Node {
     /// When the node was added. `None` if a release up to 0.3.0 has added it, or has signed the inventory since.
     #[serde(skip)]
     pub enrolled: Option<i64>,
-    /// In a roster, the serial number of the change that gave the node its index, or that terminated it.
+    /// In a roster, the serial number of the change that gave the node its index, or that took it out of its pool.
     #[serde(skip)]
     pub admission_serial: u64,
     /// `None` for a fixed node.
@@ -57,7 +59,7 @@ pub struct Node {
 
 impl Inventory {
     pub fn find_node(&self, name: &str) -> Option<&Node> {
-        self.nodes.iter().find(|node| node.name == name)
+        Some(&self.nodes[self.find_index(name)?])
     }
 
     /// The nodes that are not retired.
@@ -87,6 +89,13 @@ pub struct SignedInventory {
     pub(crate) bytes: Vec<u8>,
 }
 
+/// Removes the next section from `bytes`. An earlier release has written none.
+fn take_section<T: serde::de::DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (section, rest) = postcard::take_from_bytes(std::mem::take(bytes)).ok()?;
+    *bytes = rest;
+    Some(section)
+}
+
 impl SignedInventory {
     pub(crate) fn sign(
         inventory: Inventory,
@@ -112,32 +121,19 @@ impl SignedInventory {
     /// Accepts `bytes` if the authority that issued `credential` signed them.
     pub fn parse(bytes: &[u8], credential: &Credential) -> Result<SignedInventory, TrustError> {
         verify_signature(Purpose::Inventory, bytes, &credential.authority_key)?;
-        let (mut inventory, revocations): (Inventory, _) = decode_value(Purpose::Inventory, bytes)?;
+        let ((mut inventory, revocations), mut rest): ((Inventory, _), _) =
+            decode_prefix(Purpose::Inventory, bytes)?;
         // Release 0.2.0 stored the time of `node add` there, and a node can have older logs.
-        if inventory.nodes.iter().any(|node| node.oldest_log.is_some())
-            && decode_value::<(Inventory, Revocations, u8)>(Purpose::Inventory, bytes).is_err()
-        {
-            inventory
-                .nodes
-                .iter_mut()
-                .for_each(|node| node.oldest_log = None);
+        if take_section::<u8>(&mut rest).is_none() {
+            (inventory.nodes.iter_mut()).for_each(|node| node.oldest_log = None);
         }
-        if let Ok((_, _, _, pending_indexes)) =
-            decode_value::<(Inventory, Revocations, u8, BTreeSet<usize>)>(Purpose::Inventory, bytes)
-        {
-            for (index, node) in inventory.nodes.iter_mut().enumerate() {
-                node.is_pending = pending_indexes.contains(&index);
-            }
+        let pending_indexes: BTreeSet<usize> = take_section(&mut rest).unwrap_or_default();
+        let enrolment_times: Vec<Option<i64>> = take_section(&mut rest).unwrap_or_default();
+        for (index, node) in inventory.nodes.iter_mut().enumerate() {
+            node.is_pending = pending_indexes.contains(&index);
+            node.enrolled = enrolment_times.get(index).copied().flatten();
         }
-        type Sections = (Inventory, Revocations, u8, Vec<usize>, Vec<Option<i64>>);
-        if let Ok((.., enrolment_times)) = decode_value::<Sections>(Purpose::Inventory, bytes) {
-            for (node, time) in inventory.nodes.iter_mut().zip(enrolment_times) {
-                node.enrolled = time;
-            }
-        }
-        if let Ok((_, registry)) = decode_value::<(Sections, Registry)>(Purpose::Inventory, bytes) {
-            inventory.registry = Some(Arc::new(registry));
-        }
+        inventory.registry = take_section(&mut rest).map(Arc::new);
         Ok(SignedInventory {
             inventory: Arc::new(inventory),
             revocations,

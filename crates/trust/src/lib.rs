@@ -14,6 +14,7 @@ mod credential;
 mod enrolled;
 mod files;
 mod inventory;
+mod name_index;
 mod query_secret;
 mod registry;
 mod request;
@@ -29,6 +30,7 @@ pub use credential::{Credential, Identity, NODE_DNS_NAME, Role};
 pub use enrolled::{CertificateChain, NodeKey};
 pub use files::{Visibility, write_atomically};
 pub use inventory::{Inventory, Node, Revocations, SignedInventory};
+pub use name_index::NameIndex;
 pub use query_secret::{
     PermitKey, QuerySecret, Token, derive_pull_token, verify_gateway_certificate, verify_permit,
 };

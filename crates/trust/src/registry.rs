@@ -114,7 +114,7 @@ impl Inventory {
     /// The last termination of the node `name` with `key`.
     pub fn find_termination(&self, name: &str, key: &PublicKey) -> Option<&Termination> {
         let mut records = self.terminations.records.iter().rev();
-        let record = records.find(|it| it.node.name == name && it.node.get_key() == Some(key));
+        let record = records.find(|it| it.node.get_key() == Some(key) && it.node.name == name);
         record.map(|record| &**record)
     }
 

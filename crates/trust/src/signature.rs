@@ -92,9 +92,17 @@ pub(crate) fn decode_value<'a, T: Deserialize<'a>>(
     purpose: Purpose,
     signed: &'a [u8],
 ) -> Result<T, TrustError> {
+    Ok(decode_prefix(purpose, signed)?.0)
+}
+
+/// Like [`decode_value`], and also returns the signed bytes after the value.
+pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(
+    purpose: Purpose,
+    signed: &'a [u8],
+) -> Result<(T, &'a [u8]), TrustError> {
     match split_signature(purpose, signed)?.0 {
         [FORMAT_VERSION, value @ ..] => {
-            postcard::from_bytes(value).map_err(|error| purpose.build_error(error))
+            postcard::take_from_bytes(value).map_err(|error| purpose.build_error(error))
         }
         _ => Err(purpose.build_error(format!("expected format version {FORMAT_VERSION}"))),
     }

@@ -338,3 +338,35 @@ fn restart_does_not_confirm_an_installed_or_delivered_inventory() {
         assert!(!restarted.is_inventory_confirmed());
     }
 }
+
+#[test]
+fn added_node_travels_as_a_small_patch_that_fits_only_its_base() {
+    let [sender, receiver] = [(); 2].map(|()| Fixture::new());
+    let build_large_inventory = |serial, node_count| {
+        let mut inventory = build_inventory(serial);
+        inventory
+            .nodes
+            .extend((0..node_count).map(|index: u64| Node {
+                name: format!("node-{index}"),
+                address: format!(
+                    "{:x}.internal:7441",
+                    index.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                ),
+                ..Node::default()
+            }));
+        inventory
+    };
+    sender.import(build_large_inventory(2, 10_000), Revocations::new());
+    let base = sender.store.export_inventory();
+    sender.store.confirm_inventory();
+    sender.store.store_inventory().unwrap();
+    let peer = TrustStore::open(sender.paths.clone()).unwrap();
+    assert_eq!(peer.export_inventory(), base);
+    sender.import(build_large_inventory(3, 10_001), Revocations::new());
+    assert!(sender.store.export_patch(1).is_none());
+    let patch = sender.store.export_patch(2).unwrap();
+    assert!(patch.len() < 500, "{} bytes", patch.len());
+    assert!(receiver.store.import_patch(&patch).is_err());
+    peer.import_patch(&patch).unwrap();
+    assert_eq!(peer.export_inventory(), sender.store.export_inventory());
+}

@@ -47,7 +47,8 @@ pub(super) fn add_unlisted_nodes(summary: &mut Summary, inventory: &Inventory) {
     }
     let listed: HashSet<String> = coverage.nodes.iter().map(|it| it.node.clone()).collect();
     for node in inventory.list_active_nodes() {
-        if listed.contains(&node.name) {
+        // A pool's node may have left since, and the registrars vouch for the coordinator's list of those.
+        if listed.contains(&node.name) || node.enrolment.is_some() {
             continue;
         }
         let gap = Gap {

@@ -23,7 +23,7 @@ struct Region {
     grid: Grid,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Cell {
     region: usize,
     position: u32,
@@ -60,19 +60,16 @@ fn list_regions(nodes: &[Node]) -> Vec<Vec<NodeIndex>> {
 
 impl Topology {
     pub fn new(nodes: &[Node]) -> Topology {
-        let mut cells = BTreeMap::new();
+        let mut cells = vec![Cell::default(); nodes.len()];
         let mut regions = Vec::new();
         for (region, nodes) in list_regions(nodes).into_iter().enumerate() {
             for (position, &node) in (0..).zip(&nodes) {
-                cells.insert(node, Cell { region, position });
+                cells[node as usize] = Cell { region, position };
             }
             let grid = Grid::new(nodes.len() as u32);
             regions.push(Region { nodes, grid });
         }
-        Topology {
-            regions,
-            cells: cells.into_values().collect(),
-        }
+        Topology { regions, cells }
     }
 
     pub fn get_node_count(&self) -> usize {

@@ -2,6 +2,7 @@
 
 use super::notices::Finding;
 use super::{Membership, PongRecord, State, is_recent};
+use bytes::Bytes;
 use insitu_protocol::runtime::to_micros;
 use insitu_protocol::{Gossip, InventoryVersion};
 use insitu_query::Micros;
@@ -29,6 +30,9 @@ pub(crate) struct Exchange<'a> {
     /// Of the last inventories that crossed this channel.
     sent_version: Option<InventoryVersion>,
     received_version: Option<InventoryVersion>,
+    peer_accepts_patches: bool,
+    /// Of the last patch. A peer that still lacks that inventory gets all of it.
+    patched_version: Option<InventoryVersion>,
     sent_streams: Arc<BTreeMap<u64, String>>,
     received_streams: Vec<u64>,
     /// The consecutive pings that came while the peer's address led to another process.
@@ -51,6 +55,8 @@ impl<'a> Exchange<'a> {
             peer_version: None,
             sent_version: None,
             received_version: None,
+            peer_accepts_patches: false,
+            patched_version: None,
             sent_streams: Arc::default(),
             received_streams: Vec::new(),
             foreign_ping_count: 0,
@@ -172,18 +178,33 @@ impl<'a> Exchange<'a> {
 
     fn build_gossip(&mut self) -> Gossip {
         let (_, version) = self.membership.get_inventory();
-        let signed_inventory = self.needs_inventory(version).then(|| {
-            self.sent_version = Some(version);
-            let serial = self.peer_version.map_or(0, |version| version.serial);
-            self.membership.verifier.export_update(serial).into()
-        });
+        let inventory_patch = self.take_patch(version);
+        let signed_inventory =
+            (inventory_patch.is_none() && self.needs_inventory(version)).then(|| {
+                self.sent_version = Some(version);
+                let serial = self.peer_version.map_or(0, |version| version.serial);
+                self.membership.verifier.export_update(serial).into()
+            });
         Gossip {
             instance_id: self.membership.instance_id,
             inventory: version,
             signed_inventory,
+            inventory_patch,
+            accepts_patches: true,
             is_unconfirmed: !self.membership.verifier.is_inventory_confirmed(),
             ..Gossip::default()
         }
+    }
+
+    fn take_patch(&mut self, version: InventoryVersion) -> Option<Bytes> {
+        let is_due = self.peer_accepts_patches
+            && self.patched_version != Some(version)
+            && !is_roster_serial(version.serial)
+            && self.needs_inventory(version);
+        let store = self.membership.verifier.get_store().filter(|_| is_due)?;
+        let patch = store.export_patch(self.peer_version?.serial)?;
+        self.patched_version = Some(version);
+        Some(patch.into())
     }
 
     /// A peer pulls a roster itself, from one node. It is only sent one if it may not know this node's address.
@@ -204,6 +225,15 @@ impl<'a> Exchange<'a> {
     /// Two inventories conflict if they have one serial number, or if the newer was sent and not adopted.
     fn accept_inventory(&mut self, gossip: &Gossip) {
         let serial = gossip.inventory.serial;
+        self.peer_accepts_patches = gossip.accepts_patches;
+        if let (Some(patch), Some(store)) = (
+            &gossip.inventory_patch,
+            self.membership.verifier.get_store(),
+        ) && serial > self.membership.get_inventory().1.serial
+            && store.import_patch(patch).is_ok()
+        {
+            self.membership.inventory_changed.notify_one();
+        }
         match &gossip.signed_inventory {
             Some(update) if is_roster_serial(serial) => {
                 drop(self.membership.import_update(update.clone()))

@@ -28,10 +28,21 @@ impl Operator for GetStatus {
             .clock_offset
             .as_ref()
             .and_then(|offset| offset.periods.last());
+        let resources = &session.resources;
+        let (expiry, now) = (
+            resources.verifier.get_certificate_expiry(),
+            resources.runtime.get_time(),
+        );
         let health = NodeHealth {
             version: env!("CARGO_PKG_VERSION").into(),
             inventory_serial: session.inventory.serial,
-            certificate_expiry: session.resources.verifier.get_certificate_expiry(),
+            certificate_expiry: expiry,
+            renews_certificate: (session.inventory.describe_expiry(
+                &resources.config.node,
+                expiry,
+                now,
+            ))
+            .is_none(),
             clock_offset: clock_offset.map(|offset| offset.low.midpoint(offset.high)),
             store: session
                 .leaf

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use insitu_protocol::NodeIndex;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
 use insitu_protocol::runtime::{JobKind, run_until};
-use insitu_trust::{Inventory, Verifier};
+use insitu_trust::{Inventory, Node, Verifier};
 use std::time::Duration;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
@@ -103,10 +103,13 @@ impl Context {
             let Some(own_node) = find_node(&inventory, context.get_name()) else {
                 return;
             };
+            // A node learns of its own retirement only this way, or when it is refused.
+            let needs_update = |node: &Node| {
+                !node.is_expected() && (node.retired.is_none() || node.admission_serial == serial)
+            };
             targets.retain(|&target| {
                 let node = inventory.nodes.get(target as usize);
-                target != own_node
-                    && node.is_some_and(|it| it.retired.is_none() && !it.is_expected())
+                target != own_node && node.is_some_and(needs_update)
             });
             let topology = context.0.get_topology(&inventory, inventory.nodes.len());
             let groups = topology.group_by_subtree(own_node, targets).into_iter();
@@ -123,7 +126,8 @@ impl Context {
         update: &Bytes,
         mut group: Vec<NodeIndex>,
     ) {
-        group.sort_by_key(|&node| !self.0.peers.is_responsive(node));
+        let is_retired = |node| inventory.nodes[node as usize].retired.is_some();
+        group.sort_by_key(|&node| is_retired(node) || !self.0.peers.is_responsive(node));
         for index in 0..group.len().min(MAX_RELAY_ATTEMPTS) {
             let request = RegistryRequest::Announce {
                 serial,

@@ -11,7 +11,7 @@ use insitu_protocol::runtime::{JobKind, run_blocking, run_until, run_with};
 use insitu_protocol::watch::Ticker;
 use insitu_protocol::{Hello, NodeIndex, Ping, Pong, Wire};
 use insitu_query::Micros;
-use insitu_trust::{Inventory, is_roster_serial};
+use insitu_trust::{Inventory, Node, is_roster_serial};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -115,20 +115,24 @@ async fn wait_for_other_node(resources: &Resources) {
     }
 }
 
-/// The active nodes but this one: its peers, and the others.
-fn partition_nodes(
-    resources: &Resources,
-    inventory: &Arc<Inventory>,
-) -> (Vec<NodeIndex>, Vec<NodeIndex>) {
-    let Some(own_node) = find_node(inventory, &resources.config.node) else {
+fn is_reachable(node: &Node) -> bool {
+    node.retired.is_none() && !node.is_expected()
+}
+
+/// This node's active peers, and whether there are other active nodes.
+fn list_peers(resources: &Resources, inventory: &Arc<Inventory>) -> (Vec<NodeIndex>, bool) {
+    let Some(own_node) = inventory.find_index(&resources.config.node) else {
         return Default::default();
     };
     let topology = resources.get_topology(inventory, inventory.nodes.len());
-    (0..)
-        .zip(&inventory.nodes)
-        .filter(|(index, node)| *index != own_node && node.retired.is_none())
-        .map(|(index, _)| index)
-        .partition(|&index| topology.are_peers(own_node, index))
+    let is_peer = |index: &NodeIndex| topology.are_peers(own_node as NodeIndex, *index);
+    let is_active = |index: &NodeIndex| is_reachable(&inventory.nodes[*index as usize]);
+    let mut indexes = (0..inventory.nodes.len() as NodeIndex).filter(|&it| it as usize != own_node);
+    let peers = indexes.clone().filter(is_peer).filter(is_active).collect();
+    (
+        peers,
+        indexes.any(|index| !is_peer(&index) && is_active(&index)),
+    )
 }
 
 /// When many nodes are added at once, all peers of the first to start can be new ones that do not run yet.
@@ -141,8 +145,14 @@ async fn inform_other_nodes(resources: &Resources) {
         let mut channel = None;
         while let Ok(Some(_)) = ping_node(resources, node, &mut channel).await {}
     };
-    let (_, others) = partition_nodes(resources, &inventory);
-    join_all(others.into_iter().take(MAX_FALLBACK_NODES).map(inform)).await;
+    let (peers, _) = list_peers(resources, &inventory);
+    let others = (0..).zip(&inventory.nodes).filter(|(index, node)| {
+        is_reachable(node) && node.name != resources.config.node && !peers.contains(index)
+    });
+    let others = Vec::from_iter(others.map(|it| it.0).take(MAX_FALLBACK_NODES));
+    if !resources.membership.is_unlisted() {
+        join_all(others.into_iter().map(inform)).await;
+    }
 }
 
 /// Keeps one ping task running for each peer of the current inventory.
@@ -154,7 +164,7 @@ async fn ping_peers(resources: &Arc<Resources>) {
             .as_ref()
             .is_none_or(|previous| previous.serial != inventory.serial)
         {
-            let (peers, others) = partition_nodes(resources, &inventory);
+            let (peers, has_other_nodes) = list_peers(resources, &inventory);
             let get_node = |index: &NodeIndex| &inventory.nodes[*index as usize];
             let names = peers.iter().map(|peer| get_node(peer).name.clone());
             let names = names.collect();
@@ -164,7 +174,7 @@ async fn ping_peers(resources: &Arc<Resources>) {
                 resources.membership.forget_other_nodes(&names);
                 forget_previous_occupants(resources, previous.serial, &inventory);
             }
-            let has_other_nodes = !others.is_empty() && !is_roster;
+            let has_other_nodes = has_other_nodes && !is_roster;
             (resources.membership).start_spreading(inventory.serial, names, has_other_nodes);
             // A peer that has moved gets a new task, and is no suspect for its old machine's silence.
             let old_nodes = previous
@@ -275,6 +285,7 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
                 .confirm_peer(name, inventory.serial, true);
         }
         if let Ok(Some(delay)) = result {
+            drop(inventory);
             sleep(delay).await;
             continue;
         }
@@ -311,6 +322,8 @@ async fn ping_peer(resources: Arc<Resources>, peer: NodeIndex, wakeup: Arc<Notif
         } else {
             period - jitter
         };
+        // Under churn, the sleeping tasks would otherwise keep many rosters in memory.
+        drop(inventory);
         let wait = run_until(sleep(delay), wakeup.notified());
         match channel.as_mut().filter(|_| is_first_node) {
             // The peer sends only pongs, so this is the end of the channel.

@@ -386,7 +386,17 @@ impl PoolFleet {
         read_answer(client.run(request)).await
     }
 
+    /// Also checks that each agent's roster has the hash that its registrars have signed.
     pub fn assert_no_fork(&self) {
+        for roster in self
+            .machines
+            .lock()
+            .values()
+            .flat_map(|it| it.store.get_roster())
+        {
+            let parsed = Roster::parse_snapshot(&roster.encode_snapshot(), &self.token.credential);
+            assert_eq!(parsed.unwrap().inventory, roster.inventory);
+        }
         for (serial, hashes) in self.roster_hashes.lock().iter() {
             assert!(
                 hashes.len() <= 1,

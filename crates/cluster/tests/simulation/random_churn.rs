@@ -242,7 +242,9 @@ async fn run_churn(seed: u64) {
     sleep(Duration::from_secs(40)).await;
     run.fleet.assert_no_fork();
     let coordinator = run.choose_member();
-    assert!(check_query(&run.fleet, &run.history, "alice", coordinator).await);
+    let is_complete = check_query(&run.fleet, &run.history, "alice", coordinator).await;
+    let answer = run.fleet.run_query("alice", coordinator).await;
+    assert!(is_complete, "{:?}", answer.map(|answer| answer.summary));
 }
 
 #[test]

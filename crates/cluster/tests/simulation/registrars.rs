@@ -7,7 +7,7 @@ use insitu_model::coverage::{GapReason, NodeStatus};
 use insitu_model::record::Status;
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
 use insitu_transport::Peer;
-use insitu_trust::{Ballot, Batch, OperatorAction, Proposal, Verifier};
+use insitu_trust::{Applicant, Ballot, Batch, LogRange, OperatorAction, Proposal, Verifier};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -298,6 +298,25 @@ fn node_that_has_left_and_restarts_without_registrars_returns_once_they_answer()
         sleep(5 * SECOND).await;
         let answer = fleet.run_query("alice", 0).await.unwrap();
         assert_eq!(find_status(&answer, 3), Some(NodeStatus::Complete));
+    });
+}
+
+#[test]
+fn delayed_join_does_not_bring_back_a_node_that_has_left() {
+    simulate(async {
+        let fleet = PoolFleet::start(1, 3, 3).await;
+        fleet.join_pool(3).await;
+        fleet.kill_agent(3);
+        fleet.leave_pool(3).await;
+        let applicant = Applicant {
+            name: get_name(3),
+            address: "3".into(),
+            key: fleet.get_machine(3).store.get_credential().identity.key,
+            log_range: LogRange::default(),
+        };
+        let join = Proposal::build_join(&applicant, &fleet.token).unwrap();
+        let sender = fleet.create_endpoint(3, Peer::Node(get_name(3)));
+        assert!(fleet.submit_proposal(&sender, join).await.is_err());
     });
 }
 

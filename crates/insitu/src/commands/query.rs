@@ -45,7 +45,11 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
         }
     };
     let mut setup = ClientSetup::load(arguments.config.as_deref())?;
-    if let Some(coordinator) = arguments.coordinator {
+    if let Some(coordinator) = arguments.coordinator
+        && setup.select_coordinator(coordinator.clone()).is_err()
+    {
+        // The node may have joined a pool since this client's last query.
+        setup.refresh_roster().await;
         setup.select_coordinator(coordinator)?;
     }
     let credential_expiry = setup.credential.identity.expiry;

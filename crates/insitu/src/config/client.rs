@@ -5,19 +5,23 @@ use crate::deployment::{
     ADOPTED_INVENTORY_FILE_NAME, CLIENT_CONFIG_FILE_NAME, CREDENTIAL_FILE_NAME, INVENTORY_FILE_NAME,
 };
 use crate::inventory_sample::sample_inventories;
+use crate::registry_client::{RegistryClient, list_registrars};
 use anyhow::{Context, ensure};
 use futures::future::BoxFuture;
 use insitu_client::{Client, ClientInventory};
 use insitu_transport::TlsNetwork;
 use insitu_trust::{
     Credential, EXPIRY_NOTICE_PERIOD, Inventory, Node, Role, SignedInventory, TrustError,
-    UserSigner, Visibility, format_time, get_current_time, write_atomically,
+    UserSigner, Visibility, format_time, get_current_time, is_roster_serial, write_atomically,
 };
 use parking_lot::RwLock;
 use serde::Deserialize;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
+
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -92,7 +96,7 @@ impl ClientSetup {
         let name = parse_coordinator(&coordinator, &mut self.addresses)?;
         let inventory = self.get_inventory();
         ensure!(
-            inventory.list_active_nodes().any(|node| node.name == name),
+            (inventory.list_active_nodes()).any(|node| node.name == name && !node.is_expected()),
             "coordinator {name:?} is not an active node of the client's inventory"
         );
         self.coordinators = vec![name];
@@ -118,6 +122,17 @@ impl ClientSetup {
         let network = network.with_inventory(move || store.get_inventory());
         let client = Client::new(Arc::new(network), Arc::new(signer), Vec::new());
         Ok(client.with_inventory(setup))
+    }
+
+    /// Fetches the roster from a registrar, if the fleet has any.
+    pub async fn refresh_roster(&self) {
+        let registrars = list_registrars(&self.get_inventory());
+        if !registrars.is_empty()
+            && let Ok(client) = RegistryClient::new(&self.credential, registrars)
+            && let Ok(roster) = client.fetch_roster(false, REFRESH_TIMEOUT).await
+        {
+            self.import_inventory(&roster.encode_snapshot());
+        }
     }
 
     fn is_listed(&self, node: &Node) -> bool {
@@ -158,6 +173,10 @@ impl ClientInventory for ClientSetup {
     fn refresh_inventory(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             let inventory = self.get_inventory();
+            self.refresh_roster().await;
+            if is_roster_serial(self.get_inventory().serial) {
+                return;
+            }
             let is_untried = |node: &&Node| !self.coordinators.is_empty() && !self.is_listed(node);
             let nodes = Vec::from_iter(inventory.list_active_nodes().filter(is_untried));
             let sample = sample_inventories(&self.credential, nodes).await;

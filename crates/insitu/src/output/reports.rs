@@ -58,6 +58,8 @@ pub fn format_nodes(terminal: &Terminal, nodes: &[NodeReport], coverage: &Covera
         };
         let problems = report.list_problems(get_current_time());
         let serial = Some(health.inventory_serial).filter(|serial| Some(*serial) < newest_serial);
+        // A roster may change during the query, which has brought each node a current one.
+        let serial = serial.filter(|serial| !insitu_trust::is_roster_serial(*serial));
         let serial = serial.map(|serial| format!("inventory {serial} is out of date"));
         let node_notices = problems.iter().chain(&serial);
         notices.extend(node_notices.map(|notice| format!("{node}: {}\n", escape_text(notice))));

@@ -116,6 +116,8 @@ struct JsonHealth {
     version: String,
     inventory_serial: u64,
     certificate_expiry: JsonTime,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    renews_certificate: bool,
     clock_offset_ms: Option<f64>,
     file_count: u64,
     index_lag_bytes: u64,
@@ -136,6 +138,7 @@ impl From<NodeReport> for JsonNode {
             version: health.version,
             inventory_serial: health.inventory_serial,
             certificate_expiry: JsonTime(health.certificate_expiry),
+            renews_certificate: health.renews_certificate,
             clock_offset_ms: health
                 .clock_offset
                 .map(|offset| offset as f64 / MILLISECOND as f64),
@@ -164,6 +167,7 @@ impl From<JsonNode> for NodeReport {
             version: health.version,
             inventory_serial: health.inventory_serial,
             certificate_expiry: health.certificate_expiry.0,
+            renews_certificate: health.renews_certificate,
             clock_offset: health
                 .clock_offset_ms
                 .map(|offset| (offset * MILLISECOND as f64).round() as Micros),

@@ -115,6 +115,7 @@ tag_struct!(NodeHealth {
     3: certificate_expiry,
     4: clock_offset,
     5: store,
+    6: renews_certificate,
 });
 tag_struct!(RunningQuery {
     1: query_id,

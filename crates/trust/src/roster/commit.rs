@@ -8,18 +8,23 @@ use super::{Decision, FIRST_ROSTER_SERIAL, Roster};
 use crate::files::parse_file;
 use crate::signature::{Purpose, parse_private_key, sign_value, verify_signature};
 use crate::{
-    Credential, Enrolment, Inventory, Node, SignedInventory, Termination, Terminations, TrustError,
-    count_majority,
+    Credential, Enrolment, Identity, Inventory, NameIndex, Node, SignedInventory, Termination,
+    Terminations, TrustError, count_majority,
 };
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 /// The first byte of a snapshot and of a list of commits. That of a charter is 1.
 const SNAPSHOT_FORMAT: u8 = 2;
 const COMMITS_FORMAT: u8 = 3;
+const MAX_KNOWN_VOTERS: usize = 16;
+
+/// The certificates of earlier votes, whose signatures were checked. That halves the cost of a change.
+#[derive(Clone, Default)]
+pub(super) struct KnownVoters(BTreeMap<Vec<u8>, Identity>);
 
 /// Orders the attempts to agree on one change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -161,25 +166,45 @@ impl Vote {
         ballot: Ballot,
         credential: &Credential,
     ) -> bool {
-        (self.find_voter(&Header::new(decision, ballot), credential)).is_some_and(|it| it == name)
+        let header = Header::new(decision, ballot);
+        let voter = self.find_voter(&header, &mut KnownVoters::default(), credential);
+        voter.is_some_and(|voter| voter == name)
     }
 
     /// The node that has signed `header`. An expired certificate counts, since a roster outlives it.
-    fn find_voter(&self, header: &Header, credential: &Credential) -> Option<String> {
-        let voter = credential.verify_fixed_node(&self.certificate).ok()?;
+    fn find_voter(
+        &self,
+        header: &Header,
+        known: &mut KnownVoters,
+        credential: &Credential,
+    ) -> Option<String> {
+        if !known.0.contains_key(&self.certificate) {
+            let identity = credential.verify_fixed_node(&self.certificate).ok()?;
+            if known.0.len() == MAX_KNOWN_VOTERS {
+                known.0.clear();
+            }
+            known.0.insert(self.certificate.clone(), identity);
+        }
+        let voter = &known.0[&self.certificate];
         let signed = crate::signature::attach_signature(header, &self.signature);
         verify_signature(Purpose::Vote, &signed, &voter.key).ok()?;
-        Some(voter.name)
+        Some(voter.name.clone())
     }
 }
 
 impl Endorsement {
     /// Checks that the votes are from a majority of one of `electorates`.
-    fn verify(&self, electorates: &[&[String]], credential: &Credential) -> Result<(), TrustError> {
+    fn verify(
+        &self,
+        electorates: &[&[String]],
+        known: &mut KnownVoters,
+        credential: &Credential,
+    ) -> Result<(), TrustError> {
         let max_vote_count = electorates.iter().map(|it| it.len()).max().unwrap_or(0);
         let votes = self.votes.iter().take(max_vote_count);
-        let voters =
-            BTreeSet::from_iter(votes.flat_map(|it| it.find_voter(&self.header, credential)));
+        let voters = BTreeSet::from_iter(
+            votes.flat_map(|it| it.find_voter(&self.header, known, credential)),
+        );
         let has_majority = |names: &&[String]| {
             let vote_count = names.iter().filter(|name| voters.contains(*name)).count();
             vote_count >= count_majority(names.len())
@@ -208,9 +233,13 @@ impl Commit {
     }
 
     /// The roster that follows `base`. Only the first commit needs no `base`.
+    ///
+    /// `spare` is the roster before `base`, with the commit between the two. If nothing else uses it, it is brought up to
+    /// date in place, which saves a copy of every node.
     pub fn apply(
         &self,
         base: Option<&Roster>,
+        spare: Option<(Roster, &Commit)>,
         credential: &Credential,
     ) -> Result<Roster, TrustError> {
         let (change, header) = (&self.change, &self.endorsement.header);
@@ -225,21 +254,41 @@ impl Commit {
             );
             return Err(TrustError(cause));
         }
+        let mut voters = base.map(|base| base.voters.clone()).unwrap_or_default();
         if let Some(base) = base {
-            (self.endorsement).verify(&[base.inventory.list_registrars()], credential)?;
+            (self.endorsement).verify(
+                &[base.inventory.list_registrars()],
+                &mut voters,
+                credential,
+            )?;
         }
-        let mut draft = Draft::new(base, change.time, credential);
-        for operation in &change.operations {
-            draft.apply_operation(operation)?;
+        let spare = spare.filter(|(roster, commit)| {
+            roster.inventory.serial + 2 == expected_serial
+                && commit.get_serial() + 1 == expected_serial
+        });
+        let (start, missed) = spare
+            .map(|(roster, commit)| (roster, &commit.change))
+            .unzip();
+        let mut draft = Draft::from_roster(start.or_else(|| base.cloned()), credential);
+        for change in missed.into_iter().chain([change]) {
+            draft.start_change(change.time);
+            for operation in &change.operations {
+                draft.apply_operation(operation)?;
+            }
         }
         if base.is_none() {
-            (self.endorsement).verify(&[draft.inventory.list_registrars()], credential)?;
+            (self.endorsement).verify(
+                &[draft.inventory.list_registrars()],
+                &mut voters,
+                credential,
+            )?;
         }
         draft.inventory.roster_hash = header.state_hash.first_chunk().copied();
         Ok(Roster {
             inventory: Arc::new(draft.inventory),
             charter: draft.charter.expect("the registrars are from a charter"),
             endorsement: self.endorsement.clone(),
+            voters,
         })
     }
 
@@ -277,18 +326,22 @@ impl Roster {
         let state: State<'_> = decode(body)?;
         let charter = SignedInventory::parse(state.charter, credential)?;
         let registry = charter.inventory.registry.clone().unwrap_or_default();
+        let mut voters = KnownVoters::default();
         endorsement.verify(
             &[&registry.registrars, &registry.former_registrars],
+            &mut voters,
             credential,
         )?;
         let build_termination = |(record, has_left): (NodeRecord<'_>, bool)| {
             let node = record.into_node();
             Arc::new(Termination { node, has_left })
         };
+        let nodes = Vec::from_iter(state.nodes.into_iter().map(NodeRecord::into_node));
         let inventory = Inventory {
             serial: endorsement.header.serial,
             fingerprint_seed: charter.inventory.fingerprint_seed,
-            nodes: state.nodes.into_iter().map(NodeRecord::into_node).collect(),
+            name_index: NameIndex::new(&nodes),
+            nodes,
             registry: Some(registry),
             terminations: Arc::new(Terminations {
                 records: Vec::from_iter(state.terminations.into_iter().map(build_termination)),
@@ -299,6 +352,7 @@ impl Roster {
         Ok(Roster {
             inventory: Arc::new(inventory),
             charter: Arc::new(charter),
+            voters,
             endorsement,
         })
     }

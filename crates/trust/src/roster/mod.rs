@@ -13,7 +13,7 @@ pub use commit::{Ballot, Commit, Update, Vote};
 pub use proposal::{Applicant, Batch, Decision, LogRange, OperatorAction, Proposal};
 
 use crate::{Inventory, SignedInventory};
-use commit::Endorsement;
+use commit::{Endorsement, KnownVoters};
 use std::sync::Arc;
 
 /// The serial number of the first roster. It is above that of any charter, so the newest of both kinds has the highest.
@@ -24,6 +24,7 @@ pub struct Roster {
     pub inventory: Arc<Inventory>,
     pub charter: Arc<SignedInventory>,
     endorsement: Endorsement,
+    voters: KnownVoters,
 }
 
 /// Whether `serial` is that of a roster.

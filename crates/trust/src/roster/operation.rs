@@ -5,7 +5,6 @@ use crate::{
     Credential, Enrolment, Inventory, Node, SignedInventory, Termination, Terminations, TrustError,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
 use std::sync::Arc;
 
 /// How long a slot stays vacant, in microseconds, so that the queries that know its last node have ended.
@@ -50,16 +49,26 @@ pub(super) struct Draft<'a> {
 impl<'a> Draft<'a> {
     /// The successor of `base`, at `time`.
     pub fn new(base: Option<&Roster>, time: i64, credential: &'a Credential) -> Draft<'a> {
-        let inventory = base.map(|base| (*base.inventory).clone());
-        let mut draft = Draft {
-            inventory: inventory.unwrap_or_default(),
-            charter: base.map(|base| base.charter.clone()),
-            time,
-            credential,
-        };
-        draft.inventory.serial = (draft.inventory.serial + 1).max(FIRST_ROSTER_SERIAL);
-        draft.expire_terminations();
+        let mut draft = Draft::from_roster(base.cloned(), credential);
+        draft.start_change(time);
         draft
+    }
+
+    /// Copies the nodes of `roster` only if it shares them.
+    pub fn from_roster(roster: Option<Roster>, credential: &'a Credential) -> Draft<'a> {
+        let (inventory, charter) = roster.map(|it| (it.inventory, it.charter)).unzip();
+        Draft {
+            inventory: inventory.map(Arc::unwrap_or_clone).unwrap_or_default(),
+            charter,
+            time: 0,
+            credential,
+        }
+    }
+
+    pub fn start_change(&mut self, time: i64) {
+        self.time = time;
+        self.inventory.serial = (self.inventory.serial + 1).max(FIRST_ROSTER_SERIAL);
+        self.expire_terminations();
     }
 
     pub fn apply_operation(&mut self, operation: &Operation) -> Result<(), TrustError> {
@@ -100,7 +109,11 @@ impl<'a> Draft<'a> {
                 self.get_node(index)?;
                 self.terminate_node(index as usize, end, has_left);
             }
-            Operation::Retire { index, end } => self.get_node(index)?.retired = Some(end),
+            Operation::Retire { index, end } => {
+                let serial = self.inventory.serial;
+                let node = self.get_node(index)?;
+                (node.retired, node.admission_serial) = (Some(end), serial);
+            }
         }
         Ok(())
     }
@@ -124,25 +137,24 @@ impl<'a> Draft<'a> {
                 && slot.retired <= Some(self.time.saturating_sub(SLOT_QUARANTINE))
                 && slot.labels.get("region") == node.labels.get("region")
         };
-        let nodes = &mut inventory.nodes;
-        let own_index = nodes.iter().position(|slot| slot.name == node.name);
-        match own_index.or_else(|| nodes.iter().position(is_free)) {
-            Some(index) => nodes[index] = node,
-            None => nodes.push(node),
-        }
+        let own_index = inventory.find_index(&node.name);
+        let index = own_index.or_else(|| inventory.nodes.iter().position(is_free));
+        inventory.put_node(index, node);
     }
 
     fn terminate_node(&mut self, index: usize, end: i64, has_left: bool) {
-        let slot = &mut self.inventory.nodes[index];
         let vacancy = Node {
-            labels: slot.labels.clone(),
+            labels: self.inventory.nodes[index].labels.clone(),
             retired: Some(self.time),
             ..Node::default()
         };
         let node = Node {
             retired: Some(end),
             admission_serial: self.inventory.serial,
-            ..std::mem::replace(slot, vacancy)
+            ..self
+                .inventory
+                .put_node(Some(index), vacancy)
+                .unwrap_or_default()
         };
         let records = &mut Arc::make_mut(&mut self.inventory.terminations).records;
         records.push(Arc::new(Termination { node, has_left }));
@@ -158,7 +170,13 @@ impl<'a> Draft<'a> {
             let retention = pool.map_or(0, |pool| pool.retention);
             index < excess_count || record.node.retired < Some(self.time.saturating_sub(retention))
         };
-        if !records.iter().enumerate().any(|it| is_expired(&it)) {
+        let pools = inventory.registry.iter().flat_map(|it| it.pools.values());
+        let min_retention = pools.map(|pool| pool.retention).min().unwrap_or(0);
+        // Records are in the order of their changes, so usually the first shows that none is due.
+        let may_be_due = |record: &Arc<Termination>| {
+            record.node.retired < Some(self.time.saturating_sub(min_retention))
+        };
+        if excess_count == 0 && !records.first().is_some_and(may_be_due) {
             return;
         }
         let (expired, kept): (Vec<_>, Vec<_>) = records.iter().enumerate().partition(is_expired);
@@ -172,25 +190,23 @@ impl<'a> Draft<'a> {
     fn adopt_charter(&mut self, charter: SignedInventory) {
         self.inventory.fingerprint_seed = charter.inventory.fingerprint_seed;
         self.inventory.registry = charter.inventory.registry.clone();
-        let names = self.inventory.nodes.iter().map(|node| node.name.clone());
-        let indexes: HashMap<String, usize> = names.zip(0..).collect();
         for node in &charter.inventory.nodes {
             let mut node = Node {
                 is_pending: false,
                 admission_serial: self.inventory.serial,
                 ..node.clone()
             };
-            match indexes.get(&node.name) {
-                Some(&index) if self.inventory.nodes[index].enrolment.is_none() => {
+            match self.inventory.find_index(&node.name) {
+                Some(index) if self.inventory.nodes[index].enrolment.is_none() => {
                     node.admission_serial = self.inventory.nodes[index].admission_serial;
                     self.inventory.nodes[index] = node;
                 }
                 // The name was taken after the operator's command had checked it. The authority prevails.
-                Some(&index) => {
+                Some(index) => {
                     self.terminate_node(index, self.time, false);
-                    self.inventory.nodes.push(node);
+                    self.inventory.put_node(None, node);
                 }
-                None => self.inventory.nodes.push(node),
+                None => _ = self.inventory.put_node(None, node),
             }
         }
         for node in &mut self.inventory.nodes {

@@ -231,6 +231,17 @@ impl Draft<'_> {
             _ if self.charter.is_none() => return refuse("the fleet has no roster yet".into()),
             Proposal::Join { grant, applicant } => {
                 let (grant, applicant) = parse_join(grant, applicant, self.credential)?;
+                // A delayed or replayed join must not bring a node back. Its return names its termination.
+                if (self
+                    .inventory
+                    .find_termination(&applicant.name, &applicant.key))
+                .is_some()
+                {
+                    return refuse(format!(
+                        "node {:?} was terminated after this request",
+                        applicant.name
+                    ));
+                }
                 self.judge_join(&grant, &applicant)?
             }
             Proposal::Update(signed) => self.judge_update(signed)?,
@@ -241,8 +252,8 @@ impl Draft<'_> {
     }
 
     fn find_node(&self, name: &str) -> Option<(u32, &Node)> {
-        let mut nodes = (0..).zip(&self.inventory.nodes);
-        nodes.find(|(_, node)| node.name == name && !node.is_vacant())
+        let index = self.inventory.find_index(name)?;
+        Some((index as u32, &self.inventory.nodes[index])).filter(|it| !it.1.is_vacant())
     }
 
     fn judge_charter(&self, bytes: &[u8]) -> Result<Option<Operation>, TrustError> {

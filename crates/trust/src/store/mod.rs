@@ -1,7 +1,9 @@
 //! An agent's credential and inventory, both of which change while it runs.
 
+mod patch;
 mod roster;
 
+use patch::Patch;
 pub use roster::{PoolSetup, ROSTER_FILE_NAME};
 
 use crate::{
@@ -51,10 +53,14 @@ pub struct TrustStore {
 struct Membership {
     signed: Arc<SignedInventory>,
     retired_nodes: HashSet<String>,
+    patch: Option<Patch>,
 }
 
 impl Membership {
-    fn new(signed: Arc<SignedInventory>) -> Arc<Membership> {
+    fn new(
+        signed: Arc<SignedInventory>,
+        previous: Option<Arc<SignedInventory>>,
+    ) -> Arc<Membership> {
         let retired = signed
             .inventory
             .nodes
@@ -63,6 +69,10 @@ impl Membership {
         Arc::new(Membership {
             retired_nodes: retired.map(|node| node.name.clone()).collect(),
             signed,
+            patch: previous.map(|base| Patch {
+                base,
+                bytes: Default::default(),
+            }),
         })
     }
 }
@@ -101,7 +111,7 @@ impl TrustStore {
             credential: RwLock::new(Arc::new(credential)),
             stored_serial: Mutex::new(stored_serial),
             installed_version: Mutex::default(),
-            membership: RwLock::new(Membership::new(newest.unwrap_or(installed).into())),
+            membership: RwLock::new(Membership::new(newest.unwrap_or(installed).into(), None)),
             verified_grants: Mutex::default(),
             inventory_listeners: Mutex::default(),
         };
@@ -227,7 +237,7 @@ impl TrustStore {
             )));
         }
         tracing::info!(serial, "adopted a newer inventory");
-        *membership = Membership::new(signed);
+        *membership = Membership::new(signed, Some(membership.signed.clone()));
         drop(membership);
         self.notify_listeners();
         Ok(())

@@ -27,6 +27,8 @@ pub(super) struct RosterState {
     current: RwLock<Option<Arc<Roster>>>,
     /// The last changes, of which the newest has led to `current`. Its lock orders the imports.
     commits: Mutex<VecDeque<Commit>>,
+    /// The roster before `current`. See [`Commit::apply`].
+    spare: Mutex<Option<Arc<Roster>>>,
     /// The serial number in the file at `path`.
     stored_serial: Mutex<u64>,
     pub pool_setup: Option<PoolSetup>,
@@ -40,6 +42,7 @@ impl RosterState {
             stored_serial: Mutex::new(roster.as_ref().map_or(0, |it| it.inventory.serial)),
             current: RwLock::new(roster),
             commits: Mutex::default(),
+            spare: Mutex::default(),
             pool_setup: None,
             path,
         }
@@ -150,7 +153,13 @@ impl TrustStore {
         if (base.as_ref()).is_some_and(|base| base.inventory.serial >= commit.get_serial()) {
             return Ok(());
         }
-        self.adopt_roster(commit.apply(base.as_deref(), &self.get_credential())?);
+        let spare = self.roster.spare.lock().take().map(Arc::unwrap_or_clone);
+        let roster = commit.apply(
+            base.as_deref(),
+            spare.zip(commits.back()),
+            &self.get_credential(),
+        )?;
+        self.adopt_roster(roster);
         if commits.len() == MAX_KEPT_COMMITS {
             commits.pop_front();
         }
@@ -164,7 +173,7 @@ impl TrustStore {
             tracing::warn!(%error, "the roster's inventory conflicts with this node's");
         }
         let previous = self.roster.current.write().replace(Arc::new(roster));
-        drop(previous);
+        *self.roster.spare.lock() = previous;
         self.notify_listeners();
     }
 

@@ -193,10 +193,13 @@ fn new_fleet_starts_its_registrars_one_after_the_other() {
     REGISTRARS.iter().for_each(|node| fixed.deploy_node(node));
     let mut pool = PoolInstallation::new(fixed);
     pool.start_machine("web-1").unwrap();
-    for coordinator in ["a", "b", "c", "web-1"] {
+    for coordinator in ["web-1", "a", "b", "c"] {
         let result = pool.search_all(&["--coordinator", coordinator]);
         assert_eq!(result, (0, "web-1 Complete".into()));
     }
+    let status = pool.fixed.admin.run(&["status"]).unwrap();
+    assert_output(&status, 0, "web-1");
+    assert!(!String::from_utf8_lossy(&status.stdout).contains("certificate expires"));
     let labelled = ["search", "tier:web", "--since=2020-01-01T00:00:00Z"];
     let answer = pool.fixed.admin.run_ndjson(&labelled).unwrap();
     assert_eq!(answer.summary.count.total, LINES_PER_NODE as u64);
@@ -278,6 +281,29 @@ fn machine_that_leaves_is_terminated_and_is_searched_again_when_it_returns() {
 }
 
 #[test]
+fn client_that_has_missed_a_termination_sees_no_conflict() {
+    let mut pool = PoolInstallation::start("");
+    pool.start_machine("web-1").unwrap();
+    assert_eq!(pool.search_all(&[]), (0, "web-1 Complete".into()));
+    assert_output(&pool.run_leave("web-1"), 0, "is terminated");
+    assert_eq!(
+        describe_pool(
+            &pool
+                .fixed
+                .admin
+                .run_ndjson(&[
+                    "search",
+                    "*",
+                    "--until=2024-01-01T00:00:00Z",
+                    "--since=2020-01-01T00:00:00Z"
+                ])
+                .unwrap()
+        ),
+        ""
+    );
+}
+
+#[test]
 fn name_belongs_to_one_machine_until_it_is_terminated() {
     let mut pool = PoolInstallation::start("");
     pool.start_machine("web-1").unwrap();
@@ -302,7 +328,12 @@ fn name_belongs_to_one_machine_until_it_is_terminated() {
         0,
         "retired",
     );
-    assert_eq!(pool.search_all(&[]), (3, "web-1 Missing".into()));
+    assert_eq!(
+        pool.search_all(&["--coordinator=a"]),
+        (3, "web-1 Missing".into())
+    );
+    pool.kill_machine("web-1.second");
+    pool.assert_refusal("web-1.second", "is retired");
     assert_output(
         &pool.fixed.run_operator_command(&["node", "retire", "a"]),
         1,
