@@ -327,6 +327,7 @@ impl SegmentBuilder<'_> {
         let (mut rows, mut entries, mut rest) =
             (Rows::default(), Vec::new(), self.collector.rows.as_slice());
         let mut trace_indexes: HashMap<u64, u32> = HashMap::default();
+        let mut extent_starts = self.extents.iter().map(|it| it.blocks.start).peekable();
         for (index, block) in self.blocks.iter().enumerate() {
             let collected;
             (collected, rest) = rest.split_at(block.row_count as usize);
@@ -356,6 +357,9 @@ impl SegmentBuilder<'_> {
                 (ids.into_iter().flatten())
                     .map(|&fingerprint| Entry::new(get_key(fingerprint), index as u32)),
             );
+            while extent_starts.next_if_eq(&(index as u32)).is_some() {
+                writer.start_extent();
+            }
             writer.add_block(block, &rows, &[])?;
         }
         Ok(entries)
@@ -423,7 +427,7 @@ impl SegmentBuilder<'_> {
             },
         );
         let ids: Vec<u32> = ids.collect();
-        let (dictionary, final_ids) = builder.finish();
+        let (dictionary, final_ids) = builder.finish(0);
         (
             dictionary,
             DictionaryIds {

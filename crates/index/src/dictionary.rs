@@ -6,12 +6,15 @@ use super::shared_slice::SharedSlice;
 use super::text::Text;
 use super::words::Variables;
 use foldhash::HashMap;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
 use insitu_formats::{Level, Resolution};
 use insitu_query::ids::IdKinds;
 use insitu_query::words::find_words;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 /// Stands for one variable word in a [`Kind::Masked`] template, whose constant words have no digit.
@@ -168,6 +171,14 @@ impl Dictionary {
             .flat_map(Choices::iter)
     }
 
+    /// Roughly the size in memory of its lists of choices.
+    pub fn estimate_choice_size(&self) -> usize {
+        let lists = self.choices.values();
+        lists
+            .map(|list| 4 * list.get_count() + list.get_size())
+            .sum()
+    }
+
     /// Roughly the size of its serialized form.
     pub fn estimate_size(&self) -> usize {
         let text_size: usize = self
@@ -175,13 +186,8 @@ impl Dictionary {
             .iter()
             .map(|template| 32 + template.text.len())
             .sum();
-        let choice_size: usize = self
-            .choices
-            .values()
-            .map(|choices| 4 * choices.get_count() + choices.get_size())
-            .sum();
         text_size
-            + choice_size
+            + self.estimate_choice_size()
             + self
                 .shapes
                 .iter()
@@ -192,7 +198,8 @@ impl Dictionary {
     /// Chooses the rarest messages, warnings and errors first. Counting by message keeps a frequent message
     /// from looking rare because other fields split it into many shapes. Warnings and errors of one level and first word
     /// share a list, since a fixed text with a free error after it has many templates, and a query selects all.
-    fn choose_stored_shapes(&mut self) {
+    /// Warnings and errors may have `min_severe_count` rows in lists, whatever their share.
+    fn choose_stored_shapes(&mut self, min_severe_count: u64) {
         let total_count: u64 = self.shapes.iter().map(|shape| shape.row_count).sum();
         let mut groups: HashMap<_, (u64, Vec<usize>)> = HashMap::default();
         for (index, shape) in self.shapes.iter().enumerate() {
@@ -212,13 +219,15 @@ impl Dictionary {
             .map(|(key, group)| (key.0 < Some(Level::Warn), group, key))
             .collect();
         groups.sort_unstable();
-        let mut remaining_count = total_count / STORED_ROWS_DIVISOR;
+        let mut stored_count = 0;
         let mut shared_lists = HashMap::default();
         for (is_minor, (row_count, shape_indexes), (level, message)) in groups {
-            if row_count > remaining_count.min(total_count / RARE_MESSAGE_DIVISOR) {
+            let is_rare = row_count <= total_count / RARE_MESSAGE_DIVISOR
+                && stored_count + row_count <= total_count / STORED_ROWS_DIVISOR;
+            if !is_rare && (is_minor || stored_count + row_count > min_severe_count) {
                 continue;
             }
-            remaining_count -= row_count;
+            stored_count += row_count;
             let mut list = self.stored_list_count;
             if !is_minor && let Some(message) = message {
                 let text = &*self.templates[message as usize].text;
@@ -238,7 +247,8 @@ impl Dictionary {
 pub struct DictionaryBuilder {
     dictionary: Dictionary,
     template_ids: HashMap<Template, u32>,
-    choice_indexes: HashMap<(u32, Box<[u8]>), Decimal>,
+    /// By template: the indexes in its list, by the hashes of their values.
+    choice_indexes: HashMap<u32, HashTable<u32>>,
     shape_ids: HashMap<(Attributes, Vec<u32>), u32>,
 }
 
@@ -261,13 +271,18 @@ impl DictionaryBuilder {
     /// Returns the number that stands for `text` in the template's column.
     pub fn add_choice(&mut self, template_id: u32, text: &[u8]) -> Decimal {
         let choices = self.dictionary.choices.entry(template_id).or_default();
-        *self
-            .choice_indexes
-            .entry((template_id, text.into()))
-            .or_insert_with(|| {
-                choices.push(text);
-                Decimal::from_integer(choices.get_count() as u64 - 1)
-            })
+        let hash_text = |text: &[u8]| FixedState::default().hash_one(text);
+        let get_text = |index: &u32| choices.get(*index as usize).unwrap_or_default();
+        let entry = self.choice_indexes.entry(template_id).or_default().entry(
+            hash_text(text),
+            |index| get_text(index) == text,
+            |index| hash_text(get_text(index)),
+        );
+        let index = *entry.or_insert(choices.get_count() as u32).get();
+        if index as usize == choices.get_count() {
+            choices.push(text);
+        }
+        Decimal::from_integer(index.into())
     }
 
     /// Returns a provisional ID.
@@ -306,8 +321,9 @@ impl DictionaryBuilder {
         id
     }
 
-    /// Also returns the final ID for each provisional shape ID.
-    pub fn finish(self) -> (Dictionary, Vec<u32>) {
+    /// Also returns the final ID for each provisional shape ID. Up to `min_severe_count` rows of warnings and errors are
+    /// stored in lists even if they are not rare.
+    pub fn finish(self, min_severe_count: u64) -> (Dictionary, Vec<u32>) {
         let mut dictionary = self.dictionary;
         let mut shapes: Vec<(usize, Shape)> = dictionary.shapes.drain(..).enumerate().collect();
         shapes.sort_by_key(|(_, shape)| Reverse(shape.row_count));
@@ -316,7 +332,7 @@ impl DictionaryBuilder {
             final_ids[provisional_id] = dictionary.shapes.len() as u32;
             dictionary.shapes.push(shape);
         }
-        dictionary.choose_stored_shapes();
+        dictionary.choose_stored_shapes(min_severe_count);
         (dictionary, final_ids)
     }
 }

@@ -99,9 +99,15 @@ fn merge_directories(
     get_counts: fn(&Header) -> &Directory,
 ) -> Result<Directory> {
     let members = inputs.iter().flat_map(|input| &input.members);
-    let counts = members.map(|member| get_counts(&member.used.segment.header));
-    let key_count = counts.clone().map(|directory| directory.key_count).sum();
-    let entry_count: u64 = counts.map(|directory| directory.entry_count).sum();
+    let (mut key_count, mut entry_count) = (0, 0);
+    for member in members {
+        let directory = get_counts(&member.used.segment.header);
+        // The blocks that are kept have about their share of the entries.
+        let kept_share =
+            member.block_ids.iter().flatten().count() as f64 / member.block_ids.len().max(1) as f64;
+        key_count += (directory.key_count as f64 * kept_share) as u64;
+        entry_count += (directory.entry_count as f64 * kept_share) as u64;
+    }
     let range_count = (entry_count / RANGE_ENTRIES).next_power_of_two() as u32;
     Directory::write(
         writer,

@@ -18,6 +18,7 @@ pub mod grams;
 pub mod key_filter;
 pub mod merge;
 pub mod postings;
+pub mod rollup;
 pub mod section;
 pub mod segment;
 mod segment_set;

@@ -10,6 +10,7 @@ use super::segment::{Extent, Segment, SegmentWriter};
 use crate::segment_set::ExtentRef;
 use crate::segment_set::SegmentUse;
 use foldhash::HashSet;
+use insitu_formats::Level;
 use insitu_model::store::Work;
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -119,10 +120,10 @@ fn mark_if_damaged<T>(segment: &Segment, result: Result<T>) -> Result<T> {
     result.inspect_err(|error| segment.mark_damaged(error))
 }
 
-/// `uses` is not empty.
-pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
+/// `uses` is not empty. Warnings and errors stay in stored lists, and up to `severe_share` of all rows may be such.
+pub fn merge_segments<W: Write>(uses: &[&SegmentUse], severe_share: f64, output: W) -> Result<W> {
     let work = Work::default();
-    let (dictionary, mut inputs) = merge_dictionaries(uses, &work)?;
+    let (dictionary, mut inputs) = merge_dictionaries(uses, severe_share, &work)?;
     let mut writer = SegmentWriter::new(output, dictionary);
     let block_tables = inputs
         .iter()
@@ -140,6 +141,12 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
     for (input_index, extent) in sources {
         let input = &mut inputs[input_index];
         let first_block = writer.get_block_count() as u32;
+        if !extents
+            .last()
+            .is_some_and(|last| is_continued(last, extent))
+        {
+            writer.start_extent();
+        }
         for index in extent.blocks.clone() {
             let block = &block_tables[input_index].0[index as usize];
             reader.rows.clear();
@@ -185,15 +192,25 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], output: W) -> Result<W> {
 
 fn merge_dictionaries<'a>(
     uses: &[&'a SegmentUse],
+    severe_share: f64,
     work: &Work,
 ) -> Result<(Dictionary, Vec<Input<'a>>)> {
     let mut builder = DictionaryBuilder::default();
     let mut inputs = Vec::new();
+    let (mut total_count, mut stored_count) = (0u64, 0u64);
     for used in uses {
         let segment = &used.segment;
         let table = mark_if_damaged(segment, segment.read_shape_table(work))?.0;
         let dictionary = table.dictionary;
         let kept = mark_if_damaged(segment, KeptRows::read(used, &dictionary, work))?;
+        for (shape, row_count) in dictionary.shapes.iter().zip(&kept.row_counts) {
+            let is_severe = shape.attributes.level >= Some(Level::Warn);
+            let row_count = row_count.unwrap_or(0);
+            total_count = total_count.saturating_add(row_count);
+            if is_severe && shape.stored_list.is_some() {
+                stored_count = stored_count.saturating_add(row_count);
+            }
+        }
         let mut template_ids = vec![DROPPED_ID; dictionary.templates.len()];
         for index in kept.list_templates(&dictionary) {
             template_ids[index] = builder.add_template(&dictionary.templates[index]);
@@ -236,7 +253,8 @@ fn merge_dictionaries<'a>(
             choice_numbers,
         });
     }
-    let (dictionary, final_ids) = builder.finish();
+    let (dictionary, final_ids) =
+        builder.finish(stored_count.max((total_count as f64 * severe_share) as u64));
     for input in &mut inputs {
         for (id, shape) in input.shape_ids.iter_mut().zip(&input.dictionary.shapes) {
             if *id == DROPPED_ID {
@@ -253,16 +271,17 @@ fn merge_dictionaries<'a>(
     Ok((dictionary, inputs))
 }
 
+/// Whether `next` and `extent` become one extent.
+fn is_continued(extent: &Extent, next: &Extent) -> bool {
+    extent.generation == next.generation
+        && extent.chunk.end == next.chunk.start
+        && !next.chunk.is_last_frame
+}
+
 /// Joins `extent` to the last one if it continues that.
 fn append_extent(extents: &mut Vec<Extent>, extent: Extent) {
     match extents.last_mut() {
-        Some(last)
-            if last.generation == extent.generation
-                && last.chunk.end == extent.chunk.start
-                && !extent.chunk.is_last_frame =>
-        {
-            last.append(extent)
-        }
+        Some(last) if is_continued(last, &extent) => last.append(extent),
         _ => extents.push(extent),
     }
 }

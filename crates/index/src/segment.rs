@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! blocks | word directory | postings and stored lists | constant directory | choice lists
-//!        | shape table | block table | trace directory | header | footer
+//!        | shape table | block table | sketches | trace directory | header | footer
 //! ```
 //!
 //! A shared trace directory is a file of the same format with only the last three parts.
@@ -12,11 +12,13 @@ use super::codec::{IndexError, Result, ensure};
 use super::dictionary::Dictionary;
 use super::directory::Directory;
 use super::postings::PostingsWriter;
+use super::rollup::{Rollup, RollupWriter};
 use super::section::{Section, SectionReader, SectionWriter};
 use super::shape_table::{ShapeHead, ShapeTable, TableSections};
 use super::summary::Summary;
 use crate::chunk::{Chunk, Head};
 use insitu_model::store::Work;
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{Read, Seek, Write};
@@ -26,7 +28,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x1d";
+const MAGIC: [u8; 8] = *b"insitu\0\x1e";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -74,9 +76,13 @@ pub struct Header {
     pub words: Directory,
     /// The size of the serialized dictionary, which limits merging.
     pub dictionary_size: u64,
+    /// The part of that which is lists of choices.
+    pub choice_size: u64,
     pub summary: Summary,
     shape_table: TableSections,
     block_table: Section,
+    /// Compressed, since a week has many, and empty if the segment has none. It saves counts a read per segment.
+    rollup: Vec<u8>,
 }
 
 impl Header {
@@ -109,6 +115,7 @@ impl Header {
         if !self.extents.is_empty() {
             self.words.validate()?;
             self.summary.constants.validate()?;
+            self.summary.constant_ids.validate()?;
         }
         let has_range = |Extent { chunk, .. }: &Extent| chunk.start.offset <= chunk.end.offset;
         let extent_blocks = self.extents.iter().map(|extent| &extent.blocks);
@@ -144,6 +151,8 @@ pub struct Segment {
 impl Segment {
     pub fn open(id: u64, path: PathBuf) -> Result<Segment> {
         let file = File::open(&path)?;
+        // A query reads a few small sections, after each of which the kernel would read up to megabytes more.
+        let _ = fadvise(&file, 0, None, Advice::Random);
         let length = file.metadata()?.len();
         let end = length
             .checked_sub(FOOTER_BYTES as u64)
@@ -208,6 +217,13 @@ impl Segment {
         Ok((blocks, size))
     }
 
+    /// `None` if the segment has no rollup.
+    pub fn decode_rollup(&self) -> Result<Option<Rollup>> {
+        let bytes = &self.header.rollup;
+        let decode = || Rollup::decode(bytes, self.get_block_count());
+        (!bytes.is_empty()).then(decode).transpose()
+    }
+
     /// Writes a copy in which all other parts keep their positions.
     pub fn copy_without_trace_directory(&self, output: &mut File) -> Result<()> {
         let position = self.header.traces.start;
@@ -243,6 +259,7 @@ pub struct SegmentWriter<W> {
     pub dictionary: Dictionary,
     blocks: Vec<Block>,
     postings: PostingsWriter,
+    rollup: RollupWriter,
     block_writer: BlockWriter,
 }
 
@@ -254,6 +271,7 @@ impl<W: Write> SegmentWriter<W> {
                 position: 0,
             },
             postings: PostingsWriter::new(&dictionary),
+            rollup: RollupWriter::new(&dictionary),
             dictionary,
             blocks: Vec::new(),
             block_writer: BlockWriter::default(),
@@ -269,6 +287,11 @@ impl<W: Write> SegmentWriter<W> {
         u64::from(self.sections.position) + self.postings.get_size() as u64
     }
 
+    /// Call it before the first block of each extent.
+    pub fn start_extent(&mut self) {
+        self.rollup.start_extent();
+    }
+
     /// `encoded` has some of the columns of `rows` already encoded.
     pub fn add_block(
         &mut self,
@@ -279,13 +302,11 @@ impl<W: Write> SegmentWriter<W> {
         let shapes = &self.dictionary.shapes;
         self.postings
             .add_block(self.blocks.len() as u32, block, rows, shapes);
-        self.blocks.push(self.block_writer.write_block(
-            &mut self.sections,
-            block,
-            rows,
-            shapes,
-            encoded,
-        )?);
+        let block =
+            (self.block_writer).write_block(&mut self.sections, block, rows, shapes, encoded)?;
+        self.rollup
+            .add_block(self.blocks.len() as u32, &block, rows);
+        self.blocks.push(block);
         Ok(())
     }
 
@@ -308,9 +329,11 @@ impl<W: Write> SegmentWriter<W> {
             members: Vec::new(),
             words,
             dictionary_size: self.dictionary.estimate_size() as u64,
+            choice_size: self.dictionary.estimate_choice_size() as u64,
             summary,
             shape_table,
             block_table: self.sections.write_value(&self.blocks)?,
+            rollup: self.rollup.write(&mut self.sections)?,
             traces: write_traces(&mut self.sections)?,
         };
         header.write(self.sections)

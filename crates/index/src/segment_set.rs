@@ -84,6 +84,13 @@ pub struct SegmentUse {
 }
 
 impl SegmentUse {
+    /// The index of the file of `block`, or `None` if its extent is not in use.
+    pub fn find_file(&self, block: u32) -> Option<usize> {
+        let index = (self.extents).partition_point(|(_, extent)| extent.blocks.end <= block);
+        let (file_index, extent) = self.extents.get(index)?;
+        extent.blocks.contains(&block).then_some(*file_index)
+    }
+
     pub fn get_trace_directory(&self) -> &TraceDirectory {
         &self.extents[0].1.traces
     }

@@ -4,7 +4,7 @@ use super::codec::Result;
 use super::dictionary::{Attributes, Dictionary, FieldKey, Kind};
 use super::directory::{Directory, Entry};
 use super::section::SectionWriter;
-use super::words::{DIGITS, Variables, WordSet, get_word_key, visit_words};
+use super::words::{Alphabet, DIGITS, Variables, WordSet, get_word_key, visit_words};
 use foldhash::HashSet;
 use insitu_formats::Level;
 use insitu_query::words::{find_words, fold_case, has_non_ascii_i, with_folded_case};
@@ -15,6 +15,14 @@ use std::io::Write;
 /// The names of more services than fit in this size are left to the shape table.
 const MAX_SERVICE_BYTES: usize = 2 << 10;
 const MAX_KEY_WORD_BYTES: usize = 1 << 10;
+
+/// Whether a directory of a [`Summary`] has the case-folded `word`, if a text or a choice has it. A long word with a digit is
+/// an ID, for which a search would otherwise read every list of choices.
+#[inline]
+pub fn is_listed_constant(word: &[u8], alphabet: Alphabet) -> bool {
+    const MIN_ID_LENGTH: usize = 6;
+    alphabet & DIGITS == 0 || word.len() >= MIN_ID_LENGTH
+}
 
 /// Stays in memory, and has a bounded size but for the page offsets of `constants`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +37,8 @@ pub struct Summary {
     pub constant_words: WordSet,
     /// For each of those words that has no digit, the IDs of its templates in place of block numbers.
     pub constants: Directory,
+    /// The same for the others that pass [`is_listed_constant`]. They can be far more.
+    pub constant_ids: Directory,
     /// Some name or value has a letter that is not ASCII and folds to `i`.
     pub has_non_ascii_i: bool,
     /// The case-folded first word of each name in the shapes whose values are not closed. `None` if not all are known.
@@ -54,7 +64,8 @@ impl Summary {
             key_words: list_key_words(dictionary),
             ..Summary::default()
         };
-        let mut entries = Vec::new();
+        // Of the words without a digit, and of those with one.
+        let mut entries = [Vec::new(), Vec::new()];
         let mut word_sets = Vec::new();
         let mut keys = HashSet::default();
         for (id, template) in (0..).zip(&dictionary.templates) {
@@ -64,13 +75,16 @@ impl Summary {
                 with_folded_case(text, |text| {
                     visit_words(text, |range, alphabet| {
                         words.insert(&text[range.clone()], alphabet);
-                        if alphabet & DIGITS == 0 {
-                            keys.insert(get_word_key(&text[range], alphabet));
+                        if is_listed_constant(&text[range.clone()], alphabet) {
+                            let key = get_word_key(&text[range], alphabet);
+                            keys.insert((key, alphabet & DIGITS != 0));
                         }
                     })
                 });
             }
-            entries.extend(keys.drain().map(|key| Entry::new(key, id)));
+            for (key, has_digit) in keys.drain() {
+                entries[usize::from(has_digit)].push(Entry::new(key, id));
+            }
             keys.shrink_to(64);
             summary.has_non_ascii_i |= has_non_ascii_i(&template.field.name);
             summary.variables.extend(dictionary.variables[id as usize]);
@@ -78,7 +92,9 @@ impl Summary {
             word_sets.push(words);
         }
         summary.has_non_ascii_i |= summary.variables.has_non_ascii_i();
-        summary.constants = Directory::write_entries(writer, entries, dictionary.templates.len())?;
+        let ([words, ids], template_count) = (entries, dictionary.templates.len());
+        summary.constant_ids = Directory::write_entries(writer, ids, template_count)?;
+        summary.constants = Directory::write_entries(writer, words, template_count)?;
         Ok((summary, word_sets))
     }
 }

@@ -267,7 +267,7 @@ impl Indexer {
         if !self.jobs.has_demand()
             && !is_tail_due
             && let Some(compaction) =
-                compaction::choose_compaction(&uses, phase, quota).or_else(choose_purge)
+                compaction::choose_compaction(layout, &uses, phase, quota).or_else(choose_purge)
         {
             self.has_compacted = true;
             self.compact(layout, compaction)?;
@@ -313,6 +313,12 @@ impl Indexer {
     fn compact(&mut self, layout: &Layout, compaction: Compaction<'_>) -> Result<(), WriteError> {
         let (result, inputs) = match compaction {
             Compaction::Merge(inputs) => (self.merge(layout, &inputs), inputs),
+            Compaction::MergePartition(inputs, severe_share) => {
+                (self.disk.merge_segments(&inputs, severe_share), inputs)
+            }
+            Compaction::Split(inputs, outputs) => {
+                (self.disk.split_segments(&inputs, &outputs), inputs)
+            }
             Compaction::ShareTraceDirectory(members) => {
                 (self.disk.share_trace_directory(&members), members)
             }
@@ -336,7 +342,7 @@ impl Indexer {
         {
             return self.disk.add_segment(&bytes, &replaced_ids);
         }
-        self.disk.merge_segments(inputs)
+        self.disk.merge_segments(inputs, 0.0)
     }
 
     fn delete_unused_segments(&mut self, layout: &Layout, uses: &[SegmentUse]) {

@@ -44,6 +44,17 @@ impl BlockReader {
         self.decode_columns(reader, work, block, (&[], shape_count), &columns)
     }
 
+    /// Adds the shapes and times of `block` to `rows`, unless it has them. They need only the `shape_count`.
+    pub fn load_times(
+        &mut self,
+        reader: &SectionReader,
+        work: &Work,
+        block: &Block,
+        shape_count: usize,
+    ) -> Result<()> {
+        self.decode_columns(reader, work, block, (&[], shape_count), &[Column::Times])
+    }
+
     /// Only starts and numbers use `shapes`.
     fn decode_columns(
         &mut self,

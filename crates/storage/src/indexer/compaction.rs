@@ -1,6 +1,8 @@
 //! Chooses the segments and trace directories to merge, so that a query visits few of them and each byte is
 //! rewritten few times.
 
+mod partitions;
+
 use super::job::get_stream_id;
 use super::jobs::Jobs;
 use crate::content::EventStream;
@@ -11,12 +13,14 @@ use insitu_index::build::Stop;
 use insitu_index::trace_directory::group_by_directory;
 use insitu_model::store::Work;
 use insitu_query::time::Window;
+use partitions::{Partition, Partitions};
 use std::sync::Arc;
 
 /// About an hour of a busy node. It bounds the memory of a merge and of a query's plan.
 const MAX_LOG_BYTES: u64 = 2200 << 20;
 const MAX_INDEX_BYTES: u64 = 128 << 20;
-const MAX_DICTIONARY_BYTES: u64 = 4 << 20;
+/// For the templates and shapes, and for the lists of choices, of which a query loads few.
+const MAX_DICTIONARY_BYTES: [u64; 2] = [4 << 20, 16 << 20];
 /// Inputs share most templates and choices, so beside the largest dictionary the others count with this share.
 const NEW_DICTIONARY_DIVISOR: u64 = 3;
 /// The upper ends of the tiers, in log bytes. A segment above the last is not merged again.
@@ -24,6 +28,11 @@ const TIER_LIMITS: [u64; 4] = [1 << 20, 12 << 20, 128 << 20, 1100 << 20];
 const FAN_IN: usize = 8;
 /// A backfill merges as much of the third tier as fits, and does not merge the result again with each few new segments.
 const BACKFILL_FAN_IN: usize = 96;
+/// While more segments of a past day are to come, a partition waits for this many.
+const PARTITION_FAN_IN: usize = 24;
+/// Outside a backfill, a segment of a past day is written again only to gain at least this share of its size. A live
+/// file can have such times.
+const MIN_GROWTH_DIVISOR: u64 = 16;
 /// About a day of a busy node. Live files are not indexed while its directory is written, which takes seconds.
 const MAX_SHARED_LOG_BYTES: u64 = 48 << 30;
 const MAX_SHARED_DIRECTORY_BYTES: u64 = 512 << 20;
@@ -54,27 +63,58 @@ fn get_tier(used: &SegmentUse) -> usize {
 /// What the indexer does next to the segments.
 pub enum Compaction<'a> {
     Merge(Vec<&'a SegmentUse>),
+    /// Of one partition, with the share of its rows that may be stored as warnings and errors.
+    MergePartition(Vec<&'a SegmentUse>, f64),
+    /// Replaces segments with one for each list of their parts.
+    Split(Vec<&'a SegmentUse>, Vec<Vec<SegmentUse>>),
     ShareTraceDirectory(Vec<&'a SegmentUse>),
     /// A shared directory has the segment's entries.
     DropTraceDirectory(&'a SegmentUse),
 }
 
 /// `uses` is newest first, and the output may take about `quota` bytes.
-pub fn choose_compaction(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Compaction<'_>> {
+pub fn choose_compaction<'a>(
+    layout: &Layout,
+    uses: &'a [SegmentUse],
+    phase: Phase,
+    quota: u64,
+) -> Option<Compaction<'a>> {
+    let partitions = Partitions::new(layout, uses);
+    let mut groups = partitions.group_segments(uses);
+    let recent = groups.remove(&Partition::Recent).unwrap_or_default();
+    let choose_past_compaction = || {
+        let is_unsplit = |partition: &Partition| matches!(partition, Partition::Unsplit { .. });
+        let is_growing = phase == Phase::Backfill || groups.keys().any(is_unsplit);
+        groups.iter().find_map(|(partition, members)| {
+            if is_unsplit(partition) {
+                let inputs = choose_split_inputs(members, phase, quota)?;
+                let outputs = partitions.split_segments(&inputs);
+                Some(Compaction::Split(inputs, outputs))
+            } else {
+                let inputs = choose_partition_inputs(members, phase, is_growing, quota)?;
+                let severe_share = partitions.get_severe_share(inputs[0]);
+                Some(Compaction::MergePartition(inputs, severe_share))
+            }
+        })
+    };
     let has_redundant_directory = |used: &&SegmentUse| {
         used.get_trace_directory().is_shared()
             && used.segment.header.traces.has_pages()
             && used.segment.reader.length <= quota
     };
-    choose_merge_inputs(uses, phase, quota)
+    find_mostly_unused(uses, quota)
+        .map(|used| vec![used])
+        .or_else(|| choose_merge_inputs(&recent, phase, quota))
         .map(Compaction::Merge)
+        .or_else(choose_past_compaction)
         .or_else(|| {
             uses.iter()
                 .find(has_redundant_directory)
                 .map(Compaction::DropTraceDirectory)
         })
         .or_else(|| {
-            choose_directory_members(uses, phase, quota).map(Compaction::ShareTraceDirectory)
+            choose_directory_members(uses, &partitions, phase, quota)
+                .map(Compaction::ShareTraceDirectory)
         })
 }
 
@@ -83,7 +123,7 @@ fn get_max_input_bytes(quota: u64) -> u64 {
     quota - quota / 4
 }
 
-fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<Vec<&SegmentUse>> {
+fn find_mostly_unused(uses: &[SegmentUse], quota: u64) -> Option<&SegmentUse> {
     let is_mostly_unused = |used: &&SegmentUse| {
         let total_bytes: u64 = used
             .segment
@@ -96,9 +136,53 @@ fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<
             && get_log_bytes(used) <= total_bytes / 2
             && used.segment.reader.length <= quota
     };
-    if let Some(used) = uses.iter().find(is_mostly_unused) {
-        return Some(vec![used]);
-    }
+    uses.iter().find(is_mostly_unused)
+}
+
+/// `members` are the segments of one [`Partition::Unsplit`], oldest first.
+fn choose_split_inputs<'a>(
+    members: &[&'a SegmentUse],
+    phase: Phase,
+    quota: u64,
+) -> Option<Vec<&'a SegmentUse>> {
+    let first = (members.iter()).position(|used| used.segment.reader.length <= quota / 2)?;
+    let members = &members[first..];
+    let count = count_fitting(members, quota / 2).max(1);
+    (phase != Phase::Backfill || count < members.len() || count >= PARTITION_FAN_IN)
+        .then(|| members[..count].to_vec())
+}
+
+/// `members` are the segments of one [`Partition::Past`], oldest first. `is_growing` says that more are to come.
+fn choose_partition_inputs<'a>(
+    members: &[&'a SegmentUse],
+    phase: Phase,
+    is_growing: bool,
+    quota: u64,
+) -> Option<Vec<&'a SegmentUse>> {
+    let is_mergeable = |used: &&SegmentUse| get_tier(used) < TIER_LIMITS.len();
+    let members = Vec::from_iter(members.iter().copied().filter(is_mergeable));
+    (0..members.len()).find_map(|start| {
+        let run = &members[start..][..count_fitting(&members[start..], quota)];
+        let sizes = run.iter().copied().map(get_log_bytes);
+        let largest_size = sizes.clone().max()?;
+        let has_growth = sizes.sum::<u64>() - largest_size >= largest_size / MIN_GROWTH_DIVISOR;
+        let is_due = match is_growing {
+            // A run that a limit has cut short would never reach the fan-in.
+            true => {
+                has_growth && (run.len() >= PARTITION_FAN_IN || start + run.len() < members.len())
+            }
+            false => has_growth || phase == Phase::AfterBackfill,
+        };
+        (run.len() >= 2 && is_due).then(|| run.to_vec())
+    })
+}
+
+/// `uses` are the recent segments, oldest first.
+fn choose_merge_inputs<'a>(
+    uses: &[&'a SegmentUse],
+    phase: Phase,
+    quota: u64,
+) -> Option<Vec<&'a SegmentUse>> {
     let tiers = match phase {
         Phase::Live => vec![
             (0..1, FAN_IN),
@@ -117,7 +201,7 @@ fn choose_merge_inputs(uses: &[SegmentUse], phase: Phase, quota: u64) -> Option<
     tiers.into_iter().find_map(|(tiers, min_count)| {
         let candidates: Vec<&SegmentUse> = uses
             .iter()
-            .rev()
+            .copied()
             .filter(|used| tiers.contains(&get_tier(used)))
             .collect();
         let count_fitting = |run: &[&SegmentUse]| count_fitting(run, quota);
@@ -166,18 +250,23 @@ fn find_run<T>(
 }
 
 /// Full segments of about the same age, with all other members of the directories that they share already.
-fn choose_directory_members(
-    uses: &[SegmentUse],
+fn choose_directory_members<'a>(
+    uses: &'a [SegmentUse],
+    partitions: &Partitions,
     phase: Phase,
     quota: u64,
-) -> Option<Vec<&SegmentUse>> {
+) -> Option<Vec<&'a SegmentUse>> {
     let min_count = match phase {
         Phase::Live => DIRECTORY_FAN_IN,
         Phase::Backfill => return None,
         Phase::AfterBackfill => 2,
     };
     let is_candidate = |used: &&SegmentUse| {
-        used.get_trace_directory().is_shared() || count_fitting(&[used, used], quota) < 2
+        // Each output of a split would read the whole shared directory.
+        used.get_trace_directory().is_shared()
+            || matches!(partitions.get_partition(used), Partition::Past { .. })
+                && get_tier(used) > 0
+            || count_fitting(&[used, used], quota) < 2 && !partitions.needs_split(used)
     };
     let groups = group_by_directory(uses.iter().rev().filter(is_candidate), |used| {
         used.get_trace_directory()
@@ -208,21 +297,23 @@ fn choose_directory_members(
 /// The number of leading `uses` that fit in one segment.
 fn count_fitting(uses: &[&SegmentUse], quota: u64) -> usize {
     let max_index_bytes = MAX_INDEX_BYTES.min(get_max_input_bytes(quota));
-    let (mut log_bytes, mut index_bytes, mut dictionary_bytes) = (0, 0, 0);
-    let mut largest_dictionary_bytes = 0;
+    let (mut log_bytes, mut index_bytes) = (0, 0);
+    let (mut dictionary_bytes, mut largest_bytes) = ([0; 2], [0; 2]);
     let fits = |used: &&&SegmentUse| {
         log_bytes += get_log_bytes(used);
         index_bytes += used.segment.reader.length;
-        dictionary_bytes += used.segment.header.dictionary_size;
-        largest_dictionary_bytes = used
-            .segment
-            .header
-            .dictionary_size
-            .max(largest_dictionary_bytes);
-        let new_bytes = (dictionary_bytes - largest_dictionary_bytes) / NEW_DICTIONARY_DIVISOR;
+        let header = &used.segment.header;
+        let table_size = header.dictionary_size.saturating_sub(header.choice_size);
+        let mut sizes = [table_size, header.choice_size].into_iter().enumerate();
         log_bytes <= MAX_LOG_BYTES
             && index_bytes <= max_index_bytes
-            && largest_dictionary_bytes + new_bytes <= MAX_DICTIONARY_BYTES
+            && sizes.all(|(part, size)| {
+                dictionary_bytes[part] += size;
+                largest_bytes[part] = size.max(largest_bytes[part]);
+                let new_bytes =
+                    (dictionary_bytes[part] - largest_bytes[part]) / NEW_DICTIONARY_DIVISOR;
+                largest_bytes[part] + new_bytes <= MAX_DICTIONARY_BYTES[part]
+            })
     };
     uses.iter().take_while(fits).count()
 }

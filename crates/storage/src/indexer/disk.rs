@@ -280,18 +280,45 @@ impl Disk {
         })
     }
 
-    pub fn merge_segments(&mut self, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
+    /// See [`merge_segments`] for `severe_share`.
+    pub fn merge_segments(
+        &mut self,
+        inputs: &[&SegmentUse],
+        severe_share: f64,
+    ) -> Result<(), WriteError> {
         let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
         let (id, size) = (
             self.allocate_id(),
             inputs.iter().map(|used| used.segment.reader.length).sum(),
         );
         self.write_segment(id, size, &replaced_ids, |file| {
-            Ok(
-                merge_segments(inputs, BufWriter::with_capacity(WRITE_BUFFER_BYTES, file))?
-                    .flush()?,
-            )
+            Ok(merge_segments(
+                inputs,
+                severe_share,
+                BufWriter::with_capacity(WRITE_BUFFER_BYTES, file),
+            )?
+            .flush()?)
         })
+    }
+
+    /// Replaces `inputs` with one segment for each of `outputs`. Until all are written, an output's extents hide those of
+    /// the inputs.
+    pub fn split_segments(
+        &mut self,
+        inputs: &[&SegmentUse],
+        outputs: &[Vec<SegmentUse>],
+    ) -> Result<(), WriteError> {
+        let input_size: u64 = inputs.iter().map(|used| used.segment.reader.length).sum();
+        for parts in outputs {
+            let (id, parts) = (self.allocate_id(), Vec::from_iter(parts));
+            self.write_segment(id, input_size, &[], |file| {
+                let output = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+                Ok(merge_segments(&parts, 0.0, output)?.flush()?)
+            })?;
+        }
+        let replaced_ids = Vec::from_iter(inputs.iter().map(|used| used.segment.id));
+        self.replace_segments(&replaced_ids, None);
+        Ok(())
     }
 
     /// Replaces the shared directories of `members`, which has all their members that are in use.

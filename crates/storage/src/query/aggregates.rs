@@ -4,6 +4,7 @@ pub mod causes;
 pub mod field_counts;
 pub mod last_count;
 pub mod permit;
+pub mod rollups;
 pub mod value_counts;
 
 use super::sinks::AggregateSink;

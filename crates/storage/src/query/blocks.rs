@@ -7,14 +7,17 @@ pub mod projector;
 pub mod read_causes;
 pub mod verify;
 
+use super::aggregates::rollups::RollupMatches;
 use super::plan::columns::ColumnHits;
 use super::plan::decide::{PredicateMask, RowFacts, Verdict};
+use super::plan::predicates::Predicates;
 use super::plan::task::BlockTask;
 use super::plan::verdicts::VerdictTable;
 use super::plan::{SegmentPlan, TaskGroup};
 use super::scan::ScanTask;
 use crate::query::node_snapshot::NodeSnapshot;
-use crate::query::select::selection::{Demand, Sink};
+use crate::query::select::selection::{Demand, Selection, Sink};
+use insitu_index::SegmentUse;
 use insitu_index::block::{Block, BlockReader, Column, Rows};
 use insitu_index::codec::Result;
 use insitu_index::decimal::Decimal;
@@ -64,6 +67,47 @@ pub struct BlockView<'a> {
 }
 
 impl NodeSnapshot {
+    /// Gives `sink` the matches of `selection` in `used`, and returns true, if the segment's rollup serves it. After an
+    /// error, `sink` has none of them.
+    pub(super) fn select_from_rollup(
+        &self,
+        used: &SegmentUse,
+        selection: &Selection<'_>,
+        sink: &dyn Sink,
+    ) -> Result<bool> {
+        let Some(matches) = RollupMatches::find((&self.files, &self.work), used, selection, sink)?
+        else {
+            return Ok(false);
+        };
+        let narrow_selection = |&window| Selection {
+            steps: vec![(selection.steps[0].0, window)],
+            ..selection.clone()
+        };
+        let selections = Vec::from_iter(matches.remaining_windows.iter().map(narrow_selection));
+        let seed = self.shared.fingerprint_seed;
+        let predicates = Vec::from_iter(selections.iter().map(|it| Predicates::new(it, seed)));
+        let mut plans = Vec::new();
+        for predicates in &predicates {
+            plans.extend(SegmentPlan::create_from_shapes(
+                self, used, predicates, sink,
+            )?);
+        }
+        matches.add_to_sink(&self.files, selection, sink);
+        for plan in &plans {
+            let cost = plan.groups.iter().map(|it| it.estimate_cost(sink)).sum();
+            let run_group = |group: &TaskGroup| self.select_from_blocks(plan, group, sink);
+            if self
+                .shared
+                .pool
+                .run(&plan.groups, cost, run_group)
+                .is_break()
+            {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
     pub(super) fn select_from_blocks(
         &self,
         plan: &SegmentPlan<'_>,

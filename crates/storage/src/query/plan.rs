@@ -114,9 +114,21 @@ impl<'a> SegmentPlan<'a> {
         {
             return Ok(None);
         }
-        if snapshot.add_field_counts(used, predicates.selection, sink)? {
+        if snapshot.add_field_counts(used, predicates.selection, sink)?
+            || snapshot.select_from_rollup(used, predicates.selection, sink)?
+        {
             return Ok(None);
         }
+        SegmentPlan::create_from_shapes(snapshot, used, predicates, sink)
+    }
+
+    /// Like [`Self::create`], without the segment's rollup.
+    pub fn create_from_shapes(
+        snapshot: &'a NodeSnapshot,
+        used: &'a SegmentUse,
+        predicates: &'a Predicates<'a>,
+        sink: &dyn Sink,
+    ) -> Result<Option<SegmentPlan<'a>>> {
         let (index, work) = (&snapshot.shared.index, &*snapshot.work);
         let Some(words) = SegmentWords::look_up(snapshot, used, predicates)? else {
             return Ok(None);

@@ -10,7 +10,8 @@ use insitu_index::dictionary::{Dictionary, Kind};
 use insitu_index::directory::Entry;
 use insitu_index::segment::Segment;
 use insitu_index::shape_table::ShapeTable;
-use insitu_index::words::{Alphabet, DIGITS, get_alphabet, get_word_key};
+use insitu_index::summary::is_listed_constant;
+use insitu_index::words::{Alphabet, get_alphabet, get_word_key};
 use insitu_model::store::Work;
 use insitu_query::filter::{RequiredWord, WordKind};
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ const MAX_TEMPLATE_COUNT: u32 = 1 << 22;
 
 /// The key of `word` in the directory of constants, if that can have it.
 pub fn get_constant_key(word: &RequiredWord, alphabet: Alphabet) -> Option<u32> {
-    (word.kind == WordKind::Whole && alphabet & DIGITS == 0)
+    (word.kind == WordKind::Whole && is_listed_constant(&word.text, alphabet))
         .then(|| get_word_key(&word.text, alphabet))
 }
 
@@ -37,23 +38,31 @@ pub struct ConstantWords {
 }
 
 impl ConstantWords {
-    /// `keys` ascend.
-    pub fn look_up(segment: &Segment, keys: Vec<u32>, work: &Work) -> Result<ConstantWords> {
-        let directory = &segment.header.summary.constants;
-        let mut entries = directory.find_entries(&segment.reader, &keys, work)?;
-        entries.sort_unstable();
-        let mut templates = vec![FixedBitSet::new(); keys.len()];
-        for entry in entries.iter().rev() {
+    /// Adds the templates of `keys`, which ascend. `has_digit` says whether their words have one.
+    pub fn look_up(
+        &mut self,
+        segment: &Segment,
+        keys: Vec<u32>,
+        has_digit: bool,
+        work: &Work,
+    ) -> Result<()> {
+        let directory = match has_digit {
+            true => &segment.header.summary.constant_ids,
+            false => &segment.header.summary.constants,
+        };
+        (self.entries).extend(directory.find_entries(&segment.reader, &keys, work)?);
+        self.entries.sort_unstable();
+        self.keys.extend(keys);
+        self.keys.sort_unstable();
+        self.keys.dedup();
+        self.templates = vec![FixedBitSet::new(); self.keys.len()];
+        for entry in self.entries.iter().rev() {
             ensure(entry.get_block() < MAX_TEMPLATE_COUNT, "constant")?;
-            if let Ok(index) = keys.binary_search(&entry.get_key()) {
-                templates[index].grow_and_insert(entry.get_block() as usize);
+            if let Ok(index) = self.keys.binary_search(&entry.get_key()) {
+                self.templates[index].grow_and_insert(entry.get_block() as usize);
             }
         }
-        Ok(ConstantWords {
-            keys,
-            entries,
-            templates,
-        })
+        Ok(())
     }
 
     /// The entries of `key`, or `None` if it was not looked up.

@@ -130,10 +130,15 @@ impl<'a> Predicates<'a> {
         (self.infos.iter()).filter(move |info| info.step_bit & steps != 0)
     }
 
-    /// The keys to look up in a directory of constants for `steps`, in ascending order.
-    pub fn list_constant_keys(&self, steps: StepMask) -> Vec<u32> {
+    /// The keys to look up in a directory of constants for the words of `steps` that pass `is_selected`, in ascending order.
+    pub fn list_constant_keys(
+        &self,
+        steps: StepMask,
+        is_selected: impl Fn(&Word) -> bool,
+    ) -> Vec<u32> {
         let infos = self.list_infos(steps);
         let words = infos.flat_map(|info| info.conditions.iter().flatten().flatten());
+        let words = words.filter(|word| is_selected(word));
         let mut keys = Vec::from_iter(words.filter_map(|word| word.constant_key));
         keys.sort_unstable();
         keys.dedup();

@@ -7,7 +7,7 @@ use crate::query::node_snapshot::NodeSnapshot;
 use insitu_index::SegmentUse;
 use insitu_index::codec::Result;
 use insitu_index::summary::Summary;
-use insitu_index::words::Variables;
+use insitu_index::words::{DIGITS, Variables};
 use insitu_query::filter::{SourceFields, Target, Test};
 use insitu_query::pattern::StepMask;
 
@@ -31,12 +31,30 @@ impl SegmentWords {
         let pruner = Pruner::new(snapshot, used, predicates);
         let mut words = SegmentWords::default();
         words.steps = pruner.find_steps(&words, StepMask::MAX);
-        let keys = predicates.list_constant_keys(words.steps);
-        words.constants = ConstantWords::look_up(&used.segment, keys, &snapshot.work)?;
-        words.steps = pruner.find_steps(&words, words.steps);
-        if pruner.needs_probes(words.steps) {
-            words.found_blocks = Some(run_probes(used, predicates, words.steps, &snapshot.work)?);
+        // A word with a digit is usually an ID, which rules out most segments by itself.
+        for has_digit in [true, false] {
+            let constant_words = &pruner.summary.constant_words;
+            let is_selected = |word: &Word| {
+                (word.alphabet & DIGITS != 0) == has_digit
+                    && (!has_digit || constant_words.could_match(&word.required, word.alphabet))
+            };
+            let keys = predicates.list_constant_keys(words.steps, is_selected);
+            let mut words_of_steps = predicates
+                .list_infos(words.steps)
+                .flat_map(|it| it.list_required_words());
+            if has_digit
+                && keys.is_empty()
+                && words_of_steps.all(|word| word.alphabet & DIGITS == 0)
+            {
+                continue;
+            }
+            (words.constants).look_up(&used.segment, keys, has_digit, &snapshot.work)?;
             words.steps = pruner.find_steps(&words, words.steps);
+            if words.found_blocks.is_none() && pruner.needs_probes(words.steps) {
+                let found = run_probes(used, predicates, words.steps, &snapshot.work)?;
+                words.found_blocks = Some(found);
+                words.steps = pruner.find_steps(&words, words.steps);
+            }
         }
         Ok((words.steps != 0).then_some(words))
     }
