@@ -30,6 +30,7 @@ use mappings::apply_mappings;
 pub use profile::Profiles;
 use shapes::Shapes;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A block ends after the read that brings it to this size, which is just under four reads.
 const BLOCK_BYTES: u64 = 900 << 10;
@@ -72,6 +73,8 @@ pub struct SegmentBuilder<'a> {
     blocks: Vec<Block>,
     extents: Vec<Extent>,
     limits: BuildLimits,
+    /// While it is set, a builder that has a block counts as full.
+    pub interruption: Option<&'a AtomicBool>,
 }
 
 impl SegmentBuilder<'_> {
@@ -92,6 +95,7 @@ impl SegmentBuilder<'_> {
             blocks: Vec::new(),
             extents: Vec::new(),
             limits,
+            interruption: None,
         }
     }
 
@@ -115,6 +119,7 @@ impl SegmentBuilder<'_> {
         log_bytes >= self.limits.max_log_bytes
             || self.collector.get_memory_size() >= self.limits.max_memory_bytes
             || self.blocks.len() + 2 >= tokens::MAX_BLOCK_COUNT
+            || !self.blocks.is_empty() && self.interruption.is_some_and(|flag| flag.load(Relaxed))
     }
 
     /// Adds the events of `stream`, and returns false if the builder filled up before `stop`. After an

@@ -11,6 +11,7 @@ mod job;
 mod jobs;
 mod purge;
 pub mod recheck;
+mod threads;
 mod upgrade;
 
 use control::Control;
@@ -32,7 +33,7 @@ use recheck::Rechecker;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use upgrade::{Upgrader, is_outline};
 
@@ -77,13 +78,7 @@ impl IndexerHandle {
             has_compacted: false,
         };
         (indexer.rechecker).publish_versions(&indexer.shared.checked_files);
-        let (sender, end) = channel();
-        let run_indexer = move || {
-            indexer.run();
-            drop(sender);
-        };
-        scheduler
-            .spawn(control.work.clone(), run_indexer)
+        let end = threads::start_threads(indexer)
             .map_err(|error| OpenError(format!("cannot start the indexer thread: {error}")))?;
         Ok(IndexerHandle {
             control,
@@ -144,20 +139,17 @@ struct Indexer {
 }
 
 impl Indexer {
-    fn run(mut self) {
-        let control = self.control.clone();
-        while !control.work.is_cancelled.load(Ordering::Relaxed) {
-            let demands = control.list_demands();
-            // A parser's panic on one file must not end indexing for good.
-            let result = catch_unwind(AssertUnwindSafe(|| self.run_pass(&demands)));
-            let is_stuck = result.is_err() || self.write_error.is_some();
-            for demand in demands {
-                if is_stuck || !self.jobs.can_serve(&demand) {
-                    demand.is_closed.store(true, Ordering::Relaxed);
-                }
+    /// Runs one pass, and waits until the next is due.
+    fn serve_pass(&mut self, demands: &[Arc<Demand>]) {
+        // A parser's panic on one file must not end indexing for good.
+        let result = catch_unwind(AssertUnwindSafe(|| self.run_pass(demands)));
+        let is_stuck = result.is_err() || self.write_error.is_some();
+        for demand in demands {
+            if is_stuck || !self.jobs.can_serve(demand) {
+                demand.is_closed.store(true, Ordering::Relaxed);
             }
-            control.wait_for_next_pass(result.unwrap_or(MAX_INTERVAL));
         }
+        (self.control).wait_for_next_pass(result.unwrap_or(MAX_INTERVAL));
     }
 
     /// Returns the time until the next pass.

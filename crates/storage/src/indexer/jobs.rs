@@ -20,6 +20,7 @@ use insitu_model::store::Work;
 use insitu_query::time::SECOND;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// The log bytes of one build, which bound its memory and the time between passes.
@@ -245,17 +246,20 @@ impl Jobs {
     }
 
     /// A builder for content that is mostly of the stream `stream_id`.
-    pub fn create_builder(
-        &self,
-        shared: &Shared,
+    pub fn create_builder<'a>(
+        &'a self,
+        shared: &'a Shared,
         stream_id: u64,
         max_log_bytes: u64,
-    ) -> SegmentBuilder<'_> {
+    ) -> SegmentBuilder<'a> {
         let limits = BuildLimits {
             max_log_bytes,
             max_memory_bytes: MAX_BUILD_BYTES.min(TOTAL_BUILD_BYTES / self.max_thread_count),
         };
-        SegmentBuilder::new(shared.fingerprint_seed, limits, &self.profiles, stream_id)
+        let mut builder =
+            SegmentBuilder::new(shared.fingerprint_seed, limits, &self.profiles, stream_id);
+        builder.interruption = (shared.indexer.as_ref()).map(|control| &control.is_interrupted);
+        builder
     }
 
     /// Whether a live file had grown by more than one run is sure to index.
@@ -337,7 +341,9 @@ impl Jobs {
                 continue;
             }
             previous_end = output.end;
-            self.adapt_slice_bytes(slice, output.log_bytes);
+            if !(shared.indexer.iter()).any(|control| control.is_interrupted.load(Relaxed)) {
+                self.adapt_slice_bytes(slice, output.log_bytes);
+            }
             if slice.jobs[0].is_rate_limited() {
                 self.consume_rate_limit(output.log_bytes);
                 has_progress |= output.log_bytes > 0;
