@@ -159,3 +159,31 @@ fn pair_of_the_coordinator_adds_a_trace_to_a_lookup() {
         });
     }
 }
+
+#[test]
+fn node_with_a_partial_range_waits_for_the_index_of_all_that_it_searches_for_pairs() {
+    simulate(async {
+        let list_events = |word| {
+            let build_event = |trace| Event {
+                time: WINDOW.since + i64::from(trace) * (WINDOW.until - WINDOW.since) / 100,
+                trace,
+                word,
+            };
+            Vec::from_iter((0..100).map(build_event))
+        };
+        let events = vec![list_events("proxied"), list_events("routed")];
+        let fleet = Fleet::new(1, events, Limits::default());
+        let fleet = fleet.start_agents().await;
+        fleet.remove_index(1, 5 << 30, Duration::from_millis(600));
+        let mut request = build_traces_request("{proxied}");
+        request.options.timeout = 1_000_000;
+        fleet.run_query(0, &request).await;
+        sleep(Duration::from_secs(2)).await;
+        let logs = &fleet.nodes[1].logs;
+        let (searched, awaited) = (logs.pair_windows.lock(), logs.awaited_windows.lock());
+        assert!(awaited[0].since > WINDOW.since && !searched.is_empty());
+        for &window in searched.iter() {
+            assert!(awaited.iter().any(|it| it.intersect(window) == window));
+        }
+    });
+}

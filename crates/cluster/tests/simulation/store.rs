@@ -50,6 +50,8 @@ pub struct Logs {
     pub unindexed_bytes: AtomicUsize,
     /// The windows for whose index a query has waited.
     pub awaited_windows: parking_lot::Mutex<Vec<Window>>,
+    /// The windows that were searched for pairs.
+    pub pair_windows: parking_lot::Mutex<Vec<Window>>,
     pub panics: AtomicBool,
     /// A scan for tuples panics when it has emitted all runs but one.
     pub panics_in_last_run: AtomicBool,
@@ -443,6 +445,7 @@ impl LinkSnapshot for StoreSnapshot {
         window: Window,
         visit: &(dyn Fn(&[Pair]) + Sync),
     ) {
+        self.logs.pair_windows.lock().push(window);
         let fields = IdFields::default();
         let is_requested = |Pair { child, .. }: &Pair| {
             child.rank == rank
