@@ -60,7 +60,7 @@ fn measure_join(
                 TupleRun {
                     stream: 0,
                     position,
-                    tuples: chunk.to_vec(),
+                    tuples: chunk.to_vec().into(),
                     groups: Vec::new(),
                 },
             ));

@@ -4,6 +4,7 @@ use crate::batch::{
     FieldLayout, Header, MAX_BATCH_TUPLES, MAX_SLICE_BITS, count_fingerprint_bits, encode_batch,
 };
 use crate::{scale_hash, select_indexes};
+use insitu_model::run_tuples::RunTuples;
 use insitu_model::store::{Tuple, TupleRun};
 use insitu_query::pattern::StepMask;
 use parking_lot::Mutex;
@@ -38,12 +39,22 @@ struct DeferredRuns {
     group_bytes: usize,
 }
 
+impl DeferredRuns {
+    fn add_boundary(&mut self, encoded: &TupleRun) {
+        self.runs.push(TupleRun {
+            stream: encoded.stream,
+            position: encoded.position,
+            ..TupleRun::default()
+        });
+    }
+}
+
 /// The tuples of `run` that `is_included` accepts, given their index. No branch depends on its result.
 #[inline]
 pub fn filter_run(run: &TupleRun, mut is_included: impl FnMut(usize, &Tuple) -> bool) -> TupleRun {
-    let mut indexes = Vec::new();
+    let (tuples, mut indexes) = (&*run.tuples, Vec::new());
     select_indexes(
-        run.tuples
+        tuples
             .iter()
             .enumerate()
             .map(|(index, tuple)| is_included(index, tuple)),
@@ -53,7 +64,7 @@ pub fn filter_run(run: &TupleRun, mut is_included: impl FnMut(usize, &Tuple) -> 
     TupleRun {
         stream: run.stream,
         position: run.position,
-        tuples: indexes.clone().map(|index| run.tuples[index]).collect(),
+        tuples: indexes.clone().map(|index| tuples[index]).collect(),
         groups: indexes
             .map_while(|index| run.groups.get(index).cloned())
             .collect(),
@@ -93,6 +104,32 @@ impl<'a> BatchWriter<'a> {
     }
 
     pub fn push_run(&self, run: &TupleRun) {
+        match &run.tuples {
+            RunTuples::Shared(shared)
+                if self.partition_count == 1
+                    && run.groups.is_empty()
+                    && shared.len() >= MIN_BATCH_TUPLES =>
+            {
+                let key = (run.stream, run.position, self.existence_steps);
+                let batches = shared.get_batches(key, || self.encode_alone(run));
+                self.deferred.lock().add_boundary(run);
+                (batches.iter()).for_each(|batch| (self.emit)(0, batch.clone()));
+            }
+            _ => self.encode_or_defer(run),
+        }
+    }
+
+    /// The batches of `run` for a single partition.
+    fn encode_alone(&self, run: &TupleRun) -> Vec<Vec<u8>> {
+        let batches = Mutex::new(Vec::new());
+        let emit = |_, batch| batches.lock().push(batch);
+        let writer = BatchWriter::new(1, 0..1, self.existence_steps, &emit);
+        writer.encode_or_defer(run);
+        writer.finish();
+        batches.into_inner()
+    }
+
+    fn encode_or_defer(&self, run: &TupleRun) {
         let run = self.select_tuples(run);
         let tuple_count = run.tuples.len();
         if tuple_count == 0 {
@@ -108,11 +145,7 @@ impl<'a> BatchWriter<'a> {
             deferred.tuple_count += tuple_count;
             deferred.runs.push(run.into_owned());
         } else {
-            deferred.runs.push(TupleRun {
-                stream: run.stream,
-                position: run.position,
-                ..TupleRun::default()
-            });
+            deferred.add_boundary(&run);
             drop(deferred);
             self.encode_range(&run, 0..tuple_count);
         }
@@ -127,7 +160,7 @@ impl<'a> BatchWriter<'a> {
                 && !next.tuples.is_empty()
                 && !previous.tuples.is_empty();
             if is_adjacent {
-                previous.tuples.append(&mut next.tuples);
+                previous.tuples.to_mut().extend(&next.tuples);
                 previous.groups.append(&mut next.groups);
             }
             is_adjacent

@@ -20,6 +20,7 @@ pub mod ndjson;
 pub mod problems;
 pub mod record;
 pub mod request;
+pub mod run_tuples;
 pub mod sample;
 pub mod shares;
 pub mod store;

@@ -8,6 +8,7 @@ use crate::follow::{CursorSearch, Cursors};
 use crate::late_lines::LateLines;
 use crate::links::{FoundEvent, LinkSnapshot, TupleOrigin};
 use crate::record::{EventId, Line, LineKey};
+use crate::run_tuples::RunTuples;
 use insitu_formats::Event;
 use insitu_query::filter::{Filter, SourceFields};
 use insitu_query::ids::{Id, IdFields};
@@ -454,7 +455,7 @@ pub struct TupleRun {
     /// `position + i` orders tuple `i` among all tuples of the stream: the ranges of two runs do not overlap.
     /// It is below 2^59.
     pub position: u64,
-    pub tuples: Vec<Tuple>,
+    pub tuples: RunTuples,
     /// Empty, or with `group_by` one value per tuple.
     pub groups: Vec<Option<Arc<[u8]>>>,
 }
@@ -464,15 +465,7 @@ pub const MAX_RUN_TUPLES: usize = 1 << 16;
 impl TupleRun {
     /// Adds the number of events of each step to its entry of `counts`.
     pub fn add_step_counts(&self, counts: &mut [u64]) {
-        for (step, count) in counts.iter_mut().enumerate() {
-            *count += self
-                .tuples
-                .iter()
-                .map(|tuple| {
-                    u64::from(tuple.steps >> step & u16::from(!tuple.origin.is_same_event))
-                })
-                .sum::<u64>();
-        }
+        self.tuples.add_step_counts(counts);
     }
 }
 

@@ -110,9 +110,9 @@ impl Leaf {
         selection.step_counts = steps.counts;
         selection.tuple_count = tuple_count;
         selection.held_runs = steps.runs.and_then(|runs| {
-            let capacity: usize = runs.iter().map(|run| run.tuples.capacity()).sum();
+            let tuple_bytes: usize = runs.iter().map(|run| run.tuples.get_size_bytes()).sum();
             let group_bytes: usize = runs.iter().map(measure_groups).sum();
-            let byte_count = (capacity * size_of::<Tuple>() + group_bytes) as u64;
+            let byte_count = (tuple_bytes + group_bytes) as u64;
             Some((
                 runs,
                 self.resources
@@ -347,10 +347,7 @@ impl Leaf {
     /// The ranks of the selected tuples that lack the key. For a selection that is not held, it may list too many.
     pub fn find_keyless_ranks(&self, selection: &Selection) -> RankMask {
         let ranks = match &selection.held_runs {
-            Some((runs, _)) => {
-                let tuples = runs.iter().flat_map(|run| &run.tuples);
-                tuples.fold(0, |ranks, tuple| ranks | 1 << tuple.origin.rank)
-            }
+            Some((runs, _)) => (runs.iter()).fold(0, |ranks, run| ranks | run.tuples.find_ranks()),
             None => self.get_id_presence(selection.range).primary_ranks,
         };
         ranks & !(1 << KEY_RANK)

@@ -241,7 +241,7 @@ impl LinkGraph {
         let mut resolved = TupleRun {
             stream: run.stream,
             position: run.position << POSITION_SHIFT,
-            tuples: Vec::with_capacity(run.tuples.len()),
+            tuples: Vec::with_capacity(run.tuples.len()).into(),
             groups: Vec::with_capacity(run.groups.len()),
         };
         let mut ids = Vec::new();
@@ -250,7 +250,7 @@ impl LinkGraph {
             if resolved.tuples.len() >= MAX_RESOLVED_TUPLES {
                 emit(&resolved)?;
                 resolved.position += resolved.tuples.len() as u64;
-                resolved.tuples.clear();
+                resolved.tuples.to_mut().clear();
                 resolved.groups.clear();
             }
             ids.clear();
@@ -259,7 +259,7 @@ impl LinkGraph {
                 self.resolve_ids(fields, tuples[0].time, &mut ids);
             }
             for (trace_index, id) in ids.iter().enumerate() {
-                resolved.tuples.push(Tuple {
+                resolved.tuples.to_mut().push(Tuple {
                     fingerprint: id.fingerprint,
                     origin: TupleOrigin {
                         rank: id.rank,

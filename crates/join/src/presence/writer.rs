@@ -240,7 +240,7 @@ impl<'a> PresenceWriter<'a> {
             self.batches.push_run(&TupleRun {
                 stream: UNORDERED_STREAM,
                 position,
-                tuples: tuples.to_vec(),
+                tuples: tuples.to_vec().into(),
                 groups: Vec::new(),
             });
         }

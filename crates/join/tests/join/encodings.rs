@@ -5,6 +5,7 @@ use insitu_join::{
 };
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
 use insitu_model::links::TupleOrigin;
+use insitu_model::run_tuples::{RunTuples, SharedTuples};
 use insitu_model::store::{Tuple, TupleRun, Work};
 use insitu_query::Resolution;
 use insitu_query::syntax::parse_pattern;
@@ -54,7 +55,11 @@ fn generate_runs(
             },
         )
     };
-    (0..run_count).map(generate_run).collect()
+    let mut runs = Vec::from_iter((0..run_count).map(generate_run));
+    for (_, run) in runs.iter_mut().step_by(2) {
+        run.tuples = RunTuples::Shared(SharedTuples::new(&run.tuples, step_count).into());
+    }
+    runs
 }
 
 /// The batches of each partition. A node encodes either all partitions at once, or in two ranges.
@@ -308,8 +313,11 @@ fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
         .into_iter()
         .map(|(_, run)| run);
     let mut run = runs.find(|run| run.tuples.len() > 200).unwrap();
-    run.tuples.truncate(200);
-    run.tuples.iter_mut().for_each(|tuple| tuple.time %= SECOND);
+    run.tuples.to_mut().truncate(200);
+    run.tuples
+        .to_mut()
+        .iter_mut()
+        .for_each(|tuple| tuple.time %= SECOND);
     run.groups = run
         .tuples
         .iter()
@@ -368,4 +376,29 @@ fn keys_with_one_fingerprint_are_one_trace() {
     };
     let other = parse_key(2 ^ SECRET_DIFFERENCE, 1 ^ SECRET_DIFFERENCE);
     assert_eq!(parse_key(1, 2), other);
+}
+
+#[test]
+fn shared_run_has_the_batches_of_its_copy_for_each_position_and_pattern() {
+    let runs = generate_runs(&mut StdRng::seed_from_u64(1), 100, 20, 2);
+    let is_long_and_shared =
+        |run: &&TupleRun| matches!(run.tuples, RunTuples::Shared(_)) && run.tuples.len() > 500;
+    let mut runs = runs.iter().map(|(_, run)| run);
+    let mut shared = runs.find(is_long_and_shared).unwrap().clone();
+    for (stream, position, existence_steps) in
+        [(0, 0, 0), (0, 0, 0), (1, 0, 0), (1, 9, 0), (1, 9, 3)]
+    {
+        (shared.stream, shared.position) = (stream, position);
+        let mut copy = shared.clone();
+        copy.tuples.to_mut();
+        let [actual, expected] = [&shared, &copy].map(|run| {
+            let batches = Mutex::new(Vec::new());
+            let emit = |_, batch| batches.lock().push(batch);
+            let writer = BatchWriter::new(1, 0..1, existence_steps, &emit);
+            writer.push_run(run);
+            writer.finish();
+            batches.into_inner()
+        });
+        assert!(!actual.is_empty() && actual == expected);
+    }
 }

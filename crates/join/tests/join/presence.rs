@@ -57,7 +57,7 @@ fn generate_runs(random: &mut StdRng, step_count: usize) -> Vec<Vec<TupleRun>> {
         let runs = (0..).step_by(300).zip(tuples.chunks(300));
         Vec::from_iter(runs.map(|(position, tuples)| TupleRun {
             position,
-            tuples: tuples.to_vec(),
+            tuples: tuples.to_vec().into(),
             ..TupleRun::default()
         }))
     };

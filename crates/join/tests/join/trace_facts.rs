@@ -50,7 +50,7 @@ fn join_events(question: &Question, events: &[Event]) -> (JoinResult, Option<Agg
         writer.push_run(&TupleRun {
             stream: position as u32,
             position,
-            tuples: vec![tuple],
+            tuples: vec![tuple].into(),
             groups: vec![event.group.as_deref().map(Into::into)],
         });
         writer.finish();

@@ -2,17 +2,18 @@
 //! windows and patterns, and a segment never changes. journal/candidate-shapes.md has the gain.
 
 use insitu_memory::Cache;
-use insitu_model::store::Tuple;
+use insitu_model::run_tuples::SharedTuples;
 use insitu_query::time::Window;
 use std::sync::Arc;
 
-pub const TUPLE_CACHE_BYTES: u64 = 12 << 20;
+pub const TUPLE_CACHE_BYTES: u64 = 18 << 20;
 
 /// Tuples of one file, in file order.
 pub struct CachedBatch {
     pub generation: u64,
+    /// See [`crate::query::select::selection::Batch::start_offset`].
     pub start_offset: u64,
-    pub tuples: Box<[Tuple]>,
+    pub tuples: Arc<SharedTuples>,
 }
 
 /// All matches of some steps in one segment.
@@ -30,7 +31,10 @@ pub type TupleCache = Cache<TupleKey, Arc<SegmentTuples>>;
 impl SegmentTuples {
     /// In memory.
     pub fn get_size(&self) -> usize {
-        let sizes = self.batches.iter().map(|batch| size_of_val(&*batch.tuples));
+        let sizes = self
+            .batches
+            .iter()
+            .map(|batch| batch.tuples.get_size_bytes());
         size_of_val(self.batches.as_slice()) + sizes.sum::<usize>()
     }
 }

@@ -7,12 +7,14 @@ use crate::query::lines::last_search::FoundEvent;
 use crate::query::select::selection::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
 use crate::snapshot::log_file::LogFile;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::run_tuples::{RunTuples, SharedTuples};
 use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 const MAX_THREAD_AGGREGATE_BYTES: usize = 512 << 10;
@@ -75,6 +77,19 @@ impl<'a> CountSink<'a> {
         }
     }
 
+    /// May take `run`.
+    fn add_run(&self, run: &mut TupleRun) -> ControlFlow<()> {
+        let StepCounts { counts, runs } = &mut *self.totals.lock();
+        run.add_step_counts(counts);
+        self.accepted_count
+            .store(counts.iter().sum(), Ordering::Relaxed);
+        runs.take_if(|_| !self.keeps_runs());
+        if let Some(runs) = runs {
+            runs.push(std::mem::take(run));
+        }
+        ControlFlow::Continue(())
+    }
+
     fn keeps_runs(&self) -> bool {
         let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
         let log_bytes = load(&self.work.log_bytes_read) - self.initial_log_bytes;
@@ -90,17 +105,16 @@ impl<'a> CountSink<'a> {
 
 impl Sink for CountSink<'_> {
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()> {
-        visit_runs(file, batch, |run| {
-            let StepCounts { counts, runs } = &mut *self.totals.lock();
-            run.add_step_counts(counts);
-            self.accepted_count
-                .store(counts.iter().sum(), Ordering::Relaxed);
-            runs.take_if(|_| !self.keeps_runs());
-            if let Some(runs) = runs {
-                runs.push(std::mem::take(run));
-            }
-            ControlFlow::Continue(())
-        })
+        visit_runs(file, batch, |run| self.add_run(run))
+    }
+
+    fn accept_shared(
+        &self,
+        file: &LogFile,
+        start_offset: u64,
+        tuples: &Arc<SharedTuples>,
+    ) -> ControlFlow<()> {
+        self.add_run(&mut create_shared_run(file, start_offset, tuples))
     }
 
     fn get_match_capacity(&self) -> u64 {
@@ -151,6 +165,15 @@ impl Sink for TupleSink<'_> {
         visit_runs(file, batch, |run| (self.emit)(run))
     }
 
+    fn accept_shared(
+        &self,
+        file: &LogFile,
+        start_offset: u64,
+        tuples: &Arc<SharedTuples>,
+    ) -> ControlFlow<()> {
+        (self.emit)(&create_shared_run(file, start_offset, tuples))
+    }
+
     fn get_batch_length(&self) -> usize {
         RUN_TUPLES
     }
@@ -158,6 +181,15 @@ impl Sink for TupleSink<'_> {
     /// No run is longer than its task.
     fn get_task_cost(&self) -> Cost {
         8 * TASK_COST
+    }
+}
+
+fn create_shared_run(file: &LogFile, start_offset: u64, tuples: &Arc<SharedTuples>) -> TupleRun {
+    TupleRun {
+        stream: file.get_ordered_stream(),
+        position: file.get_position(start_offset),
+        tuples: RunTuples::Shared(tuples.clone()),
+        groups: Vec::new(),
     }
 }
 
@@ -190,13 +222,13 @@ fn visit_runs(
         let mut run = TupleRun {
             stream: file.get_ordered_stream(),
             position,
-            tuples,
+            tuples: tuples.into(),
             groups,
         };
         visit(&mut run)?;
         if start == 0 {
-            run.tuples.clear();
-            batch.tuples = run.tuples;
+            batch.tuples = std::mem::take(run.tuples.to_mut());
+            batch.tuples.clear();
         }
     }
     ControlFlow::Continue(())

@@ -73,7 +73,7 @@ fn read_sample(store: &dyn LogStore, filter: &str, uses_stored_sample: bool) -> 
     }
     let mut runs = runs.into_inner();
     runs.sort_by_key(|run| run.position);
-    let tuples = runs.into_iter().flat_map(|run| run.tuples);
+    let tuples = runs.into_iter().flat_map(|run| run.tuples.to_vec());
     let sampled = tuples.filter(|tuple| TraceSample::STORED.contains(tuple.fingerprint));
     (sampled.collect(), work.index_bytes_read.load(Relaxed))
 }

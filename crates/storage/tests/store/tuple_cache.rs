@@ -3,7 +3,8 @@
 use crate::indexer::{Node, create_content, get_trace_id};
 use crate::support::*;
 use insitu_formats::fingerprint_trace_id;
-use insitu_model::store::{LogStore, StepScan, Work};
+use insitu_model::run_tuples::RunTuples;
+use insitu_model::store::{LogStore, StepScan, TupleRun, Work};
 use insitu_query::syntax::parse_filter;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
@@ -98,4 +99,38 @@ fn repeated_fetches_stop_reading_their_blocks_columns() {
         byte_count
     });
     assert!(byte_counts[5] < byte_counts[1] / 3, "{byte_counts:?}");
+}
+
+#[test]
+fn queries_share_the_batches_inside_their_windows_in_file_order() {
+    let node = Node::new(0);
+    write_log(&node.logs.join("app.log"), &create_content(0..60_000));
+    let store = open_indexed(&node.logs, node.index.clone());
+    let scanning = open_scanning(&node.logs);
+    let count_step = |store: &dyn LogStore, window| {
+        let filter = parse_filter("not retrying").unwrap();
+        let snapshot = store.open_snapshot(Arc::default());
+        let steps = snapshot.count_steps(&[StepScan { filter, window }], u64::MAX);
+        let mut runs = steps.runs.unwrap();
+        runs.sort_by_key(|run| run.position);
+        for [run, next] in runs.array_windows() {
+            assert!(run.position + run.tuples.len() as u64 <= next.position);
+        }
+        let is_shared = |run: &&TupleRun| matches!(run.tuples, RunTuples::Shared(_));
+        let shared_count: usize = (runs.iter().filter(is_shared).map(|run| run.tuples.len())).sum();
+        let tuples = Vec::from_iter(runs.iter().flat_map(|run| &run.tuples).copied());
+        (steps.counts, tuples, shared_count)
+    };
+    let (_, all, _) = count_step(&*store, Window::ALL);
+    let window = Window {
+        since: all[100].time,
+        until: all[all.len() - 100].time,
+    };
+    let (counts, tuples, shared_count) = count_step(&*store, window);
+    let (expected_counts, expected_tuples, _) = count_step(&*scanning, window);
+    assert!(counts == expected_counts && tuples == expected_tuples);
+    assert!(
+        (tuples.len() / 2..tuples.len()).contains(&shared_count),
+        "{shared_count}"
+    );
 }

@@ -8,6 +8,7 @@ use crate::query::plan::pruning::find_possible_steps;
 use crate::query::select::selection::{Batch, Demand, Sink};
 use crate::snapshot::log_file::LogFile;
 use insitu_index::SegmentUse;
+use insitu_model::run_tuples::SharedTuples;
 use insitu_model::store::Tuple;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -19,6 +20,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// Of all segments of one selection. The tuples of a broader step would only evict those of the rare ones.
 const MAX_RECORDED_TUPLES: usize = 1 << 17;
+/// A query copies a batch that the end of its window cuts, and shares the others.
+const MAX_BATCH_TUPLES: usize = 8 << 10;
 
 /// The tuple cache, as one selection uses it.
 pub struct CachedSelection<'a> {
@@ -142,8 +145,6 @@ impl<'a> CachedSelection<'a> {
 
     fn replay_tuples(&self, used: &SegmentUse, cached: &SegmentTuples) -> ControlFlow<()> {
         let steps = &self.predicates.selection.steps;
-        let is_whole =
-            (steps.iter()).all(|(_, window)| window.intersect(used.window) == used.window);
         let clip_tuple = |tuple: &Tuple| {
             let in_window = (steps.iter().enumerate()).fold(0, |mask, (step, (_, window))| {
                 mask | StepMask::from(window.contains(tuple.time)) << step
@@ -154,16 +155,19 @@ impl<'a> CachedSelection<'a> {
         let mut batch = Batch::default();
         for recorded in &cached.batches {
             self.snapshot.report_progress()?;
-            batch.start_offset = recorded.start_offset;
-            batch.tuples.reserve_exact(recorded.tuples.len());
-            match is_whole {
-                true => batch.tuples.extend_from_slice(&recorded.tuples),
-                false => (batch.tuples).extend(recorded.tuples.iter().filter_map(clip_tuple)),
-            }
             let mut extents = used.extents.iter();
             let extent = extents.find(|(_, extent)| extent.generation == recorded.generation);
             let (file_index, _) = extent.expect("the key has the same extents");
-            batch.flush(&self.snapshot.files[*file_index], self.sink)?;
+            let file = &self.snapshot.files[*file_index];
+            if (recorded.tuples).is_within(steps.iter().map(|(_, window)| *window)) {
+                file.has_matches.store(true, Relaxed);
+                (self.sink).accept_shared(file, recorded.start_offset, &recorded.tuples)?;
+            } else {
+                batch.start_offset = recorded.start_offset;
+                batch.tuples.reserve_exact(recorded.tuples.len());
+                (batch.tuples).extend(recorded.tuples.iter().filter_map(clip_tuple));
+                batch.flush(file, self.sink)?;
+            }
         }
         ControlFlow::Continue(())
     }
@@ -196,6 +200,25 @@ impl Recorder<'_> {
         }
     }
 
+    fn record_batch(&self, file: &LogFile, batch: &Batch) {
+        let step_count = self.selection.predicates.selection.steps.len();
+        let mut start = 0;
+        while start < batch.tuples.len() {
+            // The tuples of one event stay in one batch.
+            let end = (start + MAX_BATCH_TUPLES..batch.tuples.len())
+                .find(|&index| !batch.tuples[index].origin.is_same_event)
+                .unwrap_or(batch.tuples.len());
+            let recorded = CachedBatch {
+                generation: file.content.generation.id,
+                // Each tuple stands for at least one byte.
+                start_offset: batch.start_offset + start as u64,
+                tuples: Arc::new(SharedTuples::new(&batch.tuples[start..end], step_count)),
+            };
+            self.batches.lock().push(recorded);
+            start = end;
+        }
+    }
+
     fn stop_recording(&self) {
         self.is_incomplete.store(true, Relaxed);
     }
@@ -209,12 +232,7 @@ impl Sink for Recorder<'_> {
             {
                 self.stop_recording();
             } else {
-                let recorded = CachedBatch {
-                    generation: file.content.generation.id,
-                    start_offset: batch.start_offset,
-                    tuples: batch.tuples.as_slice().into(),
-                };
-                self.batches.lock().push(recorded);
+                self.record_batch(file, batch);
             }
         }
         let flow = self.selection.sink.accept(file, batch);

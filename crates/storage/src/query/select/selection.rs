@@ -12,6 +12,7 @@ use insitu_model::aggregate::{
 };
 use insitu_model::facts::FactSpec;
 use insitu_model::links::TupleOrigin;
+use insitu_model::run_tuples::SharedTuples;
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
@@ -91,6 +92,21 @@ pub struct Batch {
 pub trait Sink: Sync {
     /// May leave anything in `batch`.
     fn accept(&self, file: &LogFile, batch: &mut Batch) -> ControlFlow<()>;
+
+    /// Like [`Self::accept`], for a batch that has only `tuples`, which is not empty.
+    fn accept_shared(
+        &self,
+        file: &LogFile,
+        start_offset: u64,
+        tuples: &Arc<SharedTuples>,
+    ) -> ControlFlow<()> {
+        let mut batch = Batch {
+            start_offset,
+            tuples: tuples.to_vec(),
+            ..Batch::default()
+        };
+        self.accept(file, &mut batch)
+    }
 
     /// Announces, before any is read, that the matches of all steps add up to at least `count` more.
     fn expect_matches(&self, _count: u64) {}
