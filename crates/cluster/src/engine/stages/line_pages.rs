@@ -21,7 +21,7 @@ const CONTEXT_BYTES_PER_PAGE: u64 = 16 << 20;
 /// Of further deferred lines only the keys are kept.
 const MAX_DEFERRED_BYTES: u64 = 32 << 20;
 /// More keys of deferred lines need a reservation.
-const UNRESERVED_KEY_BYTES: u64 = 4 << 20;
+const UNRESERVED_KEY_BYTES: u64 = 1 << 20;
 
 pub(super) struct LinePager<'a> {
     merger: LineMerger<'a>,
