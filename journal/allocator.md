@@ -61,3 +61,11 @@ the idle cost again, which should be five times the 0.04%.
 | Also purge all arenas at the switch | 183 to 248 |
 | That, and the switch at 120 MiB | 170 to 261 |
 | A period of 20 ms alone (chosen) | 187 to 232 |
+
+## A purge that ends, and a thread that sleeps
+
+The purge stayed on until half of `limits.query_memory` was resident. An agent with full caches never got there, so warm queries paid their page faults again. It now starts 32 MiB above
+the limit, which is about an idle agent's size, and ends 16 MiB lower. The gain for warm queries was not timed.
+
+The thread now sleeps until the process has allocated another 4 MiB in blocks of at least 32 KiB, or for 5 s. It woke 496 times in 10 s on an idle agent, and now 4 times.
+Waking it from the memory pool would miss the indexer and everything else that reserves nothing.

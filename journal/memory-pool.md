@@ -1,0 +1,50 @@
+# One memory pool
+
+**Problem.** The manual called `limits.query_memory` the memory of all queries together. But nine budgets added up to 2.9 times it, and four limiters in statics and five caches came on top.
+An agent may use 256 MB under any load.
+
+**Choice.** One pool with a total, and a *purpose* for each kind of work, with a guaranteed and a largest share. Caches hold what is not reserved. `crates/memory/src/lib.rs` has the rules.
+
+## Deadlock
+
+An owner holds memory while it waits for senders, a coordinator while it waits for aggregates, and both wait for scans. With one total, each can starve what it waits for.
+
+| Option | Result |
+| --- | --- |
+| Fixed shares that add up to the total | The largest single join (96 MiB), set of links (96), pass (48) and aggregate (64) do not fit together, so queries that ran alone before would be truncated |
+| A purpose that holds nothing gets one reservation at once | No deadlock, and the first version. I expected the overdraft to be rare. But 15 concurrent aggregates and joins reserved 114% of the limit |
+| That purpose comes first, may borrow unused guarantees up to 90%, and overdraws only after 2 s (chosen) | The same load reserves 90 to 93% in five runs. A true cycle costs 2 s, once |
+
+Work that can neither wait nor start again may also borrow guarantees, since a refusal truncates its answer: relayed frames, links, keys of context lines, and a hot partition.
+
+## The cache
+
+`quick_cache` 1.0 resists scans only if an entry is small beside its cold region, 3% of the cache. These are hits in each later cycle over entries of 1 MiB, in 32 MiB:
+
+| Entries in the cycle | `quick_cache` | `lru`, where a large entry evicts only idle ones (chosen; 31 fit) |
+| --- | --- | --- |
+| 40 | 22 | 31, by construction |
+| 72, or 200 | 0 | 31, by construction |
+
+A segment's tables take up to 10 MB, and queries visit segments in a cycle. So the one cache type keeps the table cache's rule, on `lru`.
+The first paths of followers keep their own LRU. They are state whose copy on disk is written later, so an eviction could change which lines a follower gets.
+
+## What the total missed
+
+Reserving what had a budget before was not enough. Each row is the highest `VmHWM` of any agent in MiB, in one run, on a shared 32-core VM at a load average of 50 to 1,000.
+The logs are those of the bugs named, with gzip where they are ten times as large. Most of these queries end `truncated`, at their timeout or budget.
+
+| Load | Before this change | After | Change |
+| --- | --- | --- | --- |
+| One trace on 10 million lines of each of 8 nodes (502); 2 queries before, 4 after | 410 | 200 | Senders reserve single partitions, and batches beyond the plan |
+| The same on 1 million lines, 16 queries | 255 | 257 | Owners reserve what they decode beyond the plan, which gained nothing here |
+| `--by first_error` on 20,000 traces of 2,400 events (503), 3 queries | 230 | 198 | The coordinator reserves its outlines |
+| `-C 1000` on 1,000 logs (507), 16 queries; 0.3.0 has 346 | 370 | 333, then 282 | Deferred lines are reserved; then their keys from 1 MiB instead of 4 |
+| `--by message` on 14 million traces (501), 3 queries | | 193 | |
+| Four xz archives of 140 MB (504), 12 queries | | 228 | |
+| 15 `stats`, `traces` and `patterns` on 2.4 million lines; 0.3.0 has 299, 209, 222 and 230 | | 213, 199, 218 | The slowest query took 8.5, 8.6 and 31.5 s, alternating with 8.9, 10.9 and 20.8 s on 0.3.0. The load rose in the last pair |
+| 40 of those on 4.8 million lines | | 255 | |
+| `-C 1000` on 10,000 logs (507), 3 queries, before its change | 374 | Not run | The agents have 135 MiB when idle, with 10,000 files each |
+
+**Left.** What is kept for each file, the indexer's builds, the first MiB or two of each query's buffers, and up to 24 MiB of frames in each owner's pull are outside the total.
+Those frames are the likely cause in the second row. That row, the last two, and 16 searches with much context exceed 256 MB.
