@@ -20,6 +20,8 @@ const ADDRESS_SHARE: u64 = 120;
 const GRAM_SHARE: u64 = 40;
 /// The same for long IDs, such as a job's, which is one per line where there is no trace ID.
 const LONG_ID_SHARE: u64 = 170;
+/// The same for shorter IDs, such as a customer's or an order's. Merges make those that repeat much smaller.
+const SHORT_ID_SHARE: u64 = 70;
 /// Span IDs up to this share are never left out, since one build without them makes every search for one a scan.
 const SPAN_ID_SHARE: u64 = 160;
 /// On top of the target too: for columns of addresses and of durations, whose ranges no word can find.
@@ -43,6 +45,7 @@ pub struct Budget {
     pub gram_bytes: u64,
     pub span_id_bytes: u64,
     pub long_id_bytes: u64,
+    pub short_id_bytes: u64,
     pub address_column_bytes: u64,
     total_bytes: u64,
 }
@@ -71,6 +74,7 @@ impl Budget {
             column_bytes: (total_bytes - required_bytes) * 3 / 4 + BASE_BYTES,
             address_bytes: log_bytes * ADDRESS_SHARE / 10_000,
             long_id_bytes: log_bytes * LONG_ID_SHARE / 10_000,
+            short_id_bytes: log_bytes * SHORT_ID_SHARE / 10_000,
             span_id_bytes: log_bytes * SPAN_ID_SHARE / 10_000,
             gram_bytes: log_bytes * GRAM_SHARE / 10_000,
             address_column_bytes: log_bytes * ADDRESS_COLUMN_SHARE / 10_000,

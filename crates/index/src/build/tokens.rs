@@ -17,6 +17,7 @@ const MAX_COMMON_NUMBER_LENGTH: usize = 3;
 const MAX_SHORT_WORD_LENGTH: u32 = 4;
 /// Longer numbers are usually IDs, which filters search for. Shorter ones in a column are mostly compared.
 const MAX_MEASURE_LENGTH: u32 = 6;
+const MIN_SHORT_ID_LENGTH: u32 = MAX_MEASURE_LENGTH + 1;
 /// Words from this length on are IDs and hashes, for which a search is otherwise a scan.
 const MIN_LONG_ID_LENGTH: u32 = 20;
 const BLOCK_BITS: u32 = 14;
@@ -174,7 +175,7 @@ impl Tokens {
     }
 
     /// Leaves out the classes that cost most for their use until the rest fits in about `max_bytes`. Addresses,
-    /// grams and long IDs may take their shares of `budget` more. `has_columns` is by field. Returns the sorted entries, and for each field the
+    /// grams and IDs may take their shares of `budget` more. `has_columns` is by field. Returns the sorted entries, and for each field the
     /// masks of the length classes that were left out: of words with a digit, and of those without.
     pub fn finish(
         mut self,
@@ -189,11 +190,12 @@ impl Tokens {
             budget.address_bytes,
             budget.gram_bytes,
             budget.long_id_bytes,
+            budget.short_id_bytes,
         ];
         // The span IDs that are kept although they were next to be left out.
         let mut spared_bits = 0;
         loop {
-            let mut share_bits = [0; 3];
+            let mut share_bits = [0; 4];
             let total_bits = self.estimate_bits(|class, bits| {
                 if let Some(share) = find_share(class) {
                     share_bits[share] += bits;
@@ -230,9 +232,19 @@ impl Tokens {
                     spared_bits = spared_bits.max(bits);
                     continue;
                 }
+                if let Some(share) = find_share(class) {
+                    let excess = share_bits[share].saturating_sub(8 * shares[share]);
+                    // Once a share fits, its other classes stay, and leaving them out would save nothing.
+                    if excess == 0 {
+                        continue;
+                    }
+                    share_bits[share] -= bits.min(share_bits[share]);
+                    saved_bits += bits.min(excess);
+                } else {
+                    saved_bits += bits;
+                }
                 dropped_lengths[(class >> LENGTH_BITS) as usize] |=
                     1 << (class % (1 << LENGTH_BITS));
-                saved_bits += bits;
             }
             self.tokens.retain(|token| {
                 let class = token.get_class();
@@ -267,13 +279,15 @@ impl Tokens {
     }
 }
 
-/// The index of the share of the budget that `class` has beside that of all words: for addresses, grams or long IDs.
+/// The index of the share of the budget that `class` has beside that of all words: for addresses, grams, long IDs
+/// or short IDs.
 #[inline]
 fn find_share(class: u32) -> Option<usize> {
     match class % (1 << LENGTH_BITS) {
         ADDRESS_CLASS => Some(0),
         GRAM_CLASS => Some(1),
         MIN_LONG_ID_LENGTH..GRAM_CLASS => Some(2),
+        MIN_SHORT_ID_LENGTH..MIN_LONG_ID_LENGTH if class >> LENGTH_BITS & 1 == 0 => Some(3),
         _ => None,
     }
 }
