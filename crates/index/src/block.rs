@@ -10,7 +10,7 @@ mod writer;
 pub use id_rows::{IdRows, PairRow, list_pairs};
 pub use ids::IdColumn;
 pub use lookup::{FingerprintSet, TraceLookup};
-pub use numbers::NumberColumns;
+pub use numbers::{NumberColumns, NumberWriter};
 pub use reader::BlockReader;
 pub use writer::BlockWriter;
 
@@ -25,7 +25,7 @@ use std::ops::Range;
 /// In the order of the file, which keeps the columns of each kind of query adjacent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
-    /// The list of the numeric columns, which precede it.
+    /// Its section is empty: see [`Block::number_list`].
     Numbers,
     Starts,
     Shapes,
@@ -58,6 +58,8 @@ pub struct Block {
     /// Where the first column starts in the segment, and the size of each column's section.
     pub position: u32,
     pub column_sizes: [u32; Column::ALL.len()],
+    /// Lists the numeric columns, which lie with those of the neighbouring blocks.
+    pub number_list: Section,
 }
 
 impl Block {

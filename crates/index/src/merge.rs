@@ -6,6 +6,7 @@ use super::codec::{IndexError, Result};
 use super::decimal::Decimal;
 use super::dictionary::{Dictionary, DictionaryBuilder, Kind};
 use super::directory_merge::{Member, merge_trace_directories, merge_word_directories};
+use super::section::Prefetcher;
 use super::segment::{Extent, Segment, SegmentWriter};
 use crate::segment_set::ExtentRef;
 use crate::segment_set::SegmentUse;
@@ -72,6 +73,7 @@ impl KeptRows {
         let (mut row_counts, mut choices) = (vec![None; shapes.len()], HashSet::default());
         let blocks = segment.read_block_table(work)?.0;
         let mut reader = BlockReader::default();
+        reader.numbers.prefetcher = Some(Prefetcher::default());
         for index in used
             .extents
             .iter()
@@ -140,6 +142,7 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], severe_share: f64, output:
     let mut extents: Vec<Extent> = Vec::new();
     for (input_index, extent) in sources {
         let input = &mut inputs[input_index];
+        reader.numbers.prefetcher = Some(Prefetcher::default());
         let first_block = writer.get_block_count() as u32;
         if !extents
             .last()

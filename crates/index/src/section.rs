@@ -1,12 +1,15 @@
 //! Checksummed byte ranges of an index file.
 
 use super::codec::{IndexError, Result, ensure};
+use foldhash::HashSet;
 use insitu_model::store::Work;
+use rustix::fs::{Advice, fadvise};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::fs::File;
 use std::io::Write;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering;
@@ -173,6 +176,32 @@ impl SectionReader {
     pub fn read_value<T: DeserializeOwned>(&self, section: Section, work: &Work) -> Result<T> {
         let bytes = self.read_decompressed(section, work)?;
         postcard::from_bytes(&bytes).map_err(|_| IndexError::Corrupt("metadata"))
+    }
+}
+
+/// Has the kernel read whole pieces of one file, for a reader that will need most of the small sections in them.
+#[derive(Default)]
+pub struct Prefetcher {
+    /// The positions of the pieces so far, in units of [`Self::PIECE_BYTES`].
+    requested_pieces: HashSet<u32>,
+}
+
+impl Prefetcher {
+    /// A cloud volume transfers about this much in the time of one request.
+    const PIECE_BYTES: u32 = 32 << 10;
+
+    pub fn prefetch_sections(&mut self, reader: &SectionReader, sections: &[Section]) {
+        let length = NonZeroU64::new(Self::PIECE_BYTES.into());
+        for position in sections
+            .iter()
+            .flat_map(|it| [it.start, it.end.saturating_sub(1)])
+        {
+            let piece = position / Self::PIECE_BYTES;
+            if self.requested_pieces.insert(piece) {
+                let offset = u64::from(piece * Self::PIECE_BYTES);
+                let _ = fadvise(&reader.file, offset, length, Advice::WillNeed);
+            }
+        }
     }
 }
 

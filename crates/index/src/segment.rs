@@ -1,13 +1,13 @@
 //! A segment: one immutable index file, which covers ranges of any number of generations.
 //!
 //! ```text
-//! blocks | word directory | postings and stored lists | constant directory | choice lists
+//! blocks and stripes | word directory | postings and stored lists | constant directory | choice lists
 //!        | shape table | block table | sketches | trace directory | header | footer
 //! ```
 //!
 //! A shared trace directory is a file of the same format with only the last three parts.
 
-use super::block::{Block, BlockWriter, Column, Rows};
+use super::block::{Block, BlockWriter, Column, NumberWriter, Rows};
 use super::codec::{IndexError, Result, ensure};
 use super::dictionary::Dictionary;
 use super::directory::Directory;
@@ -28,7 +28,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x1e";
+const MAGIC: [u8; 8] = *b"insitu\0\x1f";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -261,6 +261,7 @@ pub struct SegmentWriter<W> {
     postings: PostingsWriter,
     rollup: RollupWriter,
     block_writer: BlockWriter,
+    number_writer: NumberWriter,
 }
 
 impl<W: Write> SegmentWriter<W> {
@@ -275,6 +276,7 @@ impl<W: Write> SegmentWriter<W> {
             dictionary,
             blocks: Vec::new(),
             block_writer: BlockWriter::default(),
+            number_writer: NumberWriter::default(),
         }
     }
 
@@ -282,9 +284,10 @@ impl<W: Write> SegmentWriter<W> {
         self.blocks.len()
     }
 
-    /// What has been written, plus the postings.
+    /// What has been written, plus the postings and the last stripe.
     pub fn get_size(&self) -> u64 {
-        u64::from(self.sections.position) + self.postings.get_size() as u64
+        u64::from(self.sections.position)
+            + (self.postings.get_size() + self.number_writer.get_size()) as u64
     }
 
     /// Call it before the first block of each extent.
@@ -307,6 +310,10 @@ impl<W: Write> SegmentWriter<W> {
         self.rollup
             .add_block(self.blocks.len() as u32, &block, rows);
         self.blocks.push(block);
+        self.number_writer.add_block(rows, shapes);
+        if self.number_writer.is_full() {
+            (self.number_writer).write_stripe(&mut self.sections, &mut self.blocks)?;
+        }
         Ok(())
     }
 
@@ -318,6 +325,7 @@ impl<W: Write> SegmentWriter<W> {
         words: Directory,
         write_traces: impl FnOnce(&mut SectionWriter<W>) -> Result<Directory>,
     ) -> Result<W> {
+        (self.number_writer).write_stripe(&mut self.sections, &mut self.blocks)?;
         let lists = self
             .postings
             .write_lists(&mut self.sections, &self.dictionary.shapes)?;

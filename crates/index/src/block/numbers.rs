@@ -1,22 +1,26 @@
 //! A block's numeric columns, which need no other column until their values are given to rows.
 //!
-//! Each column is a section of its own, so that a query reads only those that it needs. They precede the block's
-//! section [`Column::Numbers`], which lists them.
+//! Each column of a block is a section of its own, and one more section lists them. In a *stripe* of consecutive blocks,
+//! the sections of one field are adjacent, and so are the lists, so a scan of one field takes few disk requests.
 //!
 //! ```text
 //! column: mantissas | [formats]
-//! list:   size of all columns | (template | count | size | format + 1, or 0 if the column has formats)...
+//! list:   (template | count | start | size | format + 1, or 0 if the column has formats)...
 //! ```
 
-use super::{Block, Column, Rows};
+use super::{Block, Rows};
 use crate::codec::{Decoder, IndexError, Result, ensure, write_column};
 use crate::decimal::{Decimal, FORMAT_BITS};
 use crate::dictionary::Shape;
-use crate::section::{Section, SectionReader, SectionWriter};
+use crate::section::{Prefetcher, Section, SectionReader, SectionWriter};
 use insitu_model::store::Work;
 use insitu_model::varint::write_varint;
 use std::io::Write;
 use std::ops::Range;
+
+/// A stripe ends at either limit.
+const MAX_STRIPE_BLOCK_COUNT: usize = 128;
+const MAX_STRIPE_BYTES: usize = 2 << 20;
 
 struct ListedColumn {
     template: u32,
@@ -37,6 +41,8 @@ pub struct NumberColumns {
     sections: Vec<Section>,
     values: Vec<Decimal>,
     formats: Vec<u8>,
+    /// Set it if the neighbouring blocks will be loaded too. It must be reset for another segment.
+    pub prefetcher: Option<Prefetcher>,
 }
 
 impl NumberColumns {
@@ -61,6 +67,9 @@ impl NumberColumns {
         let missing = self.columns.iter().filter(|column| is_missing(column));
         self.sections.clear();
         self.sections.extend(missing.map(|column| column.section));
+        if let Some(prefetcher) = &mut self.prefetcher {
+            prefetcher.prefetch_sections(reader, &self.sections);
+        }
         let ranges = reader.read_payloads(&self.sections, work, &mut self.bytes)?;
         let missing = self.columns.iter_mut().filter(|column| is_missing(column));
         for (column, range) in missing.zip(ranges) {
@@ -73,18 +82,20 @@ impl NumberColumns {
     }
 
     fn read_list(&mut self, reader: &SectionReader, work: &Work, block: &Block) -> Result<()> {
-        let section = block.get_section(Column::Numbers);
+        let section = block.number_list;
         if section.start == section.end {
             return Ok(());
         }
+        if let Some(prefetcher) = &mut self.prefetcher {
+            prefetcher.prefetch_sections(reader, &[section]);
+        }
         let ranges = reader.read_payloads(&[section], work, &mut self.bytes)?;
         let mut decoder = Decoder(&self.bytes[ranges[0].clone()]);
-        let mut end = section.start.wrapping_sub(decoder.read_varint()? as u32);
         while !decoder.0.is_empty() {
             let template = decoder.read_varint()? as u32;
             let count = decoder.read_varint()? as usize;
-            let start = end;
-            end = end.wrapping_add(decoder.read_varint()? as u32);
+            let start = decoder.read_varint()? as u32;
+            let end = start.wrapping_add(decoder.read_varint()? as u32);
             let is_ascending = (self.columns.last()).is_none_or(|last| last.template < template);
             ensure(
                 is_ascending && start <= end && count <= block.row_count as usize,
@@ -168,23 +179,40 @@ fn decode_column(
     Ok(())
 }
 
-/// Encodes the numeric columns of blocks, and keeps its buffers between them.
+/// One block's values of one template.
+struct EncodedColumn {
+    template: u32,
+    /// Within the stripe.
+    block_index: usize,
+    count: usize,
+    format: Option<u8>,
+    /// In [`NumberWriter::bytes`].
+    range: Range<usize>,
+}
+
+/// Collects the numeric columns of one stripe at a time.
 #[derive(Default)]
-pub(super) struct NumberWriter {
-    /// By template.
+pub struct NumberWriter {
+    /// By template, for the current block.
     columns: Vec<Vec<Decimal>>,
     values: Vec<i64>,
     bytes: Vec<u8>,
+    encoded_columns: Vec<EncodedColumn>,
+    block_count: usize,
 }
 
 impl NumberWriter {
-    /// Writes the columns of `rows`, which is a whole block, and returns their list.
-    pub fn write_columns(
-        &mut self,
-        writer: &mut SectionWriter<impl Write>,
-        rows: &Rows,
-        shapes: &[Shape],
-    ) -> Result<Vec<u8>> {
+    /// The bytes that are not written yet.
+    pub fn get_size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.block_count >= MAX_STRIPE_BLOCK_COUNT || self.bytes.len() >= MAX_STRIPE_BYTES
+    }
+
+    /// `rows` is a whole block.
+    pub fn add_block(&mut self, rows: &Rows, shapes: &[Shape]) {
         let templates = rows.list_number_templates(shapes);
         for (template, &number) in templates.into_iter().zip(&rows.numbers) {
             if self.columns.len() <= template as usize {
@@ -192,14 +220,12 @@ impl NumberWriter {
             }
             self.columns[template as usize].push(number);
         }
-        let start = writer.position;
-        let mut entries = Vec::new();
-        for (template, column) in self.columns.iter_mut().enumerate() {
+        for (template, column) in (0..).zip(&mut self.columns) {
             let Some(format) = column.first().map(|number| number.get_format()) else {
                 continue;
             };
             let is_uniform = column.iter().all(|number| number.get_format() == format);
-            self.bytes.clear();
+            let start = self.bytes.len();
             self.values.clear();
             (self.values).extend(column.iter().map(|number| number.get_mantissa() as i64));
             write_column(&mut self.bytes, &self.values);
@@ -208,18 +234,41 @@ impl NumberWriter {
                 (self.values).extend(column.iter().map(|number| number.get_format() as i64));
                 write_column(&mut self.bytes, &self.values);
             }
-            let section = writer.write_section(&self.bytes)?;
-            write_varint(&mut entries, template as u64);
-            write_varint(&mut entries, column.len() as u64);
-            write_varint(&mut entries, (section.end - section.start).into());
-            entries.push(if is_uniform { format as u8 + 1 } else { 0 });
+            self.encoded_columns.push(EncodedColumn {
+                template,
+                block_index: self.block_count,
+                count: column.len(),
+                format: is_uniform.then_some(format as u8),
+                range: start..self.bytes.len(),
+            });
             column.clear();
         }
-        let mut list = Vec::new();
-        if !entries.is_empty() {
-            write_varint(&mut list, (writer.position - start).into());
-            list.extend(entries);
+        self.block_count += 1;
+    }
+
+    /// Writes the columns of the blocks that were added since the last call, which are the last of `blocks`, and sets
+    /// their [`Block::number_list`].
+    pub fn write_stripe(
+        &mut self,
+        writer: &mut SectionWriter<impl Write>,
+        blocks: &mut [Block],
+    ) -> Result<()> {
+        let mut lists = vec![Vec::new(); std::mem::take(&mut self.block_count)];
+        self.encoded_columns.sort_by_key(|column| column.template);
+        for column in self.encoded_columns.drain(..) {
+            let section = writer.write_section(&self.bytes[column.range])?;
+            let list = &mut lists[column.block_index];
+            write_varint(list, column.template.into());
+            write_varint(list, column.count as u64);
+            write_varint(list, section.start.into());
+            write_varint(list, (section.end - section.start).into());
+            list.push(column.format.map_or(0, |format| format + 1));
         }
-        Ok(list)
+        self.bytes.clear();
+        let first_index = blocks.len() - lists.len();
+        for (block, list) in blocks[first_index..].iter_mut().zip(lists) {
+            block.number_list = writer.write_section(&list)?;
+        }
+        Ok(())
     }
 }

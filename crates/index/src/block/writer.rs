@@ -1,6 +1,5 @@
 //! Encodes the columns of a block. The functions that decode them describe their formats.
 
-use super::numbers::NumberWriter;
 use super::{Block, Column, IdColumn, Rows};
 use crate::codec::{Result, write_column, write_signed};
 use crate::dictionary::Shape;
@@ -9,12 +8,11 @@ use insitu_formats::Micros;
 use insitu_model::varint::write_varint;
 use std::io::Write;
 
-/// Encodes blocks, and keeps its buffers between them.
+/// Encodes blocks without their numbers, and keeps its buffers between them.
 #[derive(Default)]
 pub struct BlockWriter {
     values: Vec<i64>,
     bytes: Vec<u8>,
-    numbers: NumberWriter,
 }
 
 impl BlockWriter {
@@ -28,9 +26,9 @@ impl BlockWriter {
         shapes: &[Shape],
         encoded: &[(Column, &[u8])],
     ) -> Result<Block> {
-        let number_list = self.numbers.write_columns(writer, rows, shapes)?;
         let mut block = Block {
             position: writer.position,
+            number_list: Default::default(),
             ..block.clone()
         };
         for column in Column::ALL {
@@ -39,7 +37,7 @@ impl BlockWriter {
                 _ if let Some((_, bytes)) = encoded.iter().find(|(known, _)| *known == column) => {
                     self.bytes.extend_from_slice(bytes)
                 }
-                Column::Numbers => self.bytes.extend_from_slice(&number_list),
+                Column::Numbers => {}
                 Column::Starts => self.encode_starts(rows, shapes),
                 Column::Shapes => self.write_values(rows.shapes.iter().map(|&shape| shape.into())),
                 Column::Times => self.encode_times(&rows.times),

@@ -21,6 +21,7 @@ use insitu_index::SegmentUse;
 use insitu_index::block::{Block, BlockReader, Column, Rows};
 use insitu_index::codec::Result;
 use insitu_index::decimal::Decimal;
+use insitu_index::section::Prefetcher;
 use insitu_index::stored_rows::decode_stored_rows;
 use insitu_query::pattern::StepMask;
 use output::BatchWriter;
@@ -128,6 +129,12 @@ impl NodeSnapshot {
             column_hits: ColumnHits::default(),
             memo: Vec::new(),
         };
+        let mut neighbours = plan.tasks[group.tasks.start.saturating_sub(1)..]
+            .iter()
+            .take(3);
+        if neighbours.any(|task| task.block.abs_diff(first.block) == 1) {
+            view.reader.numbers.prefetcher = Some(Prefetcher::default());
+        }
         let (mut output, mut verifier, mut matches) = (
             BatchWriter::new(plan, first.file),
             Verifier::default(),
