@@ -2,11 +2,14 @@
 
 use crate::session::Session;
 use insitu_model::coverage::Round;
+use insitu_protocol::NodeIndex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use std::fmt::Debug;
 use std::time::Duration;
 use tokio::time::Instant;
 
+const MAX_RECORDED_NODES: usize = 16;
 const FIRST_BUCKET_SECONDS: f64 = 0.001;
 /// Each bucket is twice as wide as the last, so the bounds end at 65.536 s.
 const BUCKET_COUNT: u16 = 17;
@@ -56,8 +59,27 @@ impl RoundTimer {
                 "round",
                 query_id = format_args!("{:016x}", session.query.id),
                 round = get_round_name(round),
+                operator = tracing::field::Empty,
+                last_node = tracing::field::Empty,
+                unanswered = tracing::field::Empty,
                 elapsed_ms = tracing::field::Empty
             ),
+        }
+    }
+
+    /// Adds the tag of the round's operator, the node that it has awaited last, and those that gave no reply.
+    pub fn record_waits(
+        &self,
+        operator_tag: u32,
+        last_node: Option<NodeIndex>,
+        unanswered: impl Iterator<Item = impl Debug>,
+    ) {
+        if !self.span.is_disabled() {
+            let unanswered = Vec::from_iter(unanswered.take(MAX_RECORDED_NODES));
+            self.span.record("operator", operator_tag);
+            self.span.record("last_node", last_node);
+            self.span
+                .record("unanswered", tracing::field::debug(unanswered));
         }
     }
 

@@ -23,6 +23,8 @@ pub struct Call {
     /// The callee is the gateway of its region, and may use relays itself.
     pub is_regional: bool,
     pub delegation: Option<Delegation>,
+    /// Without it, a query is urgent for [`crate::timeouts::URGENT_PERIOD`] from its start.
+    pub urgency: Option<Urgency>,
 }
 tag_struct!(Call {
     1: number,
@@ -30,7 +32,21 @@ tag_struct!(Call {
     3: task,
     4: targets,
     5: is_regional,
-    6: delegation
+    6: delegation,
+    20: urgency
+});
+
+/// Whether a query's work gives way to that of other queries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// No revision covers all healthy nodes yet.
+    Urgent,
+    /// The pass only adds sick nodes.
+    Background,
+}
+tag_enum!(Urgency {
+    1: Urgent,
+    2: Background
 });
 
 /// What lets a callee make calls that its targets' tokens do not cover. `agent::access` has the rules.
@@ -311,6 +327,7 @@ impl Call {
             targets,
             is_regional: false,
             delegation: self.delegation.clone(),
+            urgency: self.urgency,
         }
     }
 }

@@ -34,7 +34,7 @@ mod wire;
 
 pub use call::{
     Block, Call, CallMode, Delegation, FileDigest, FileLength, LeafReport, Liveness, QueryAge,
-    RouteFailure, Target, Task, Update, Usage,
+    RouteFailure, Target, Task, Update, Urgency, Usage,
 };
 pub use codec::{Value, decode, encode};
 pub use features::{

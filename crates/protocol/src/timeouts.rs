@@ -68,8 +68,12 @@ pub const ROUND_TIMEOUT: Duration = from_millis(300);
 pub const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Until the query is this old, the pass for a late node is as prompt as the first.
 pub const EARLY_REVISION_PERIOD: Duration = from_millis(700);
-/// An older query has its first revision, so its work gives way to that of new queries.
+/// A query's work gives way to that of new queries this long after its start, or after its last urgent call.
 pub const URGENT_PERIOD: Duration = from_millis(1_500);
+/// A node that answers after this silence is not needed for a useful answer.
+pub const RECOVERY_SILENCE: Duration = from_millis(650);
+/// The passes that add such a node are spread over at most this time, unless they are final.
+pub const MAX_RECOVERY_SPREAD: Duration = Duration::from_secs(4);
 /// The longest time between a late reply and the revision that includes it.
 pub const MAX_REVISION_DELAY: Duration = Duration::from_secs(10);
 /// After the deadline or an interrupt, each remaining round gets this long.

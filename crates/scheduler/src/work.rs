@@ -51,7 +51,7 @@ pub struct Work {
     pub has_huge_aggregate: AtomicBool,
     pub(crate) user: String,
     /// See [`Work::limit_urgency`].
-    urgency_end: Option<Instant>,
+    urgency_end: Mutex<Option<Instant>>,
     cpu_nanos: AtomicU64,
     disk_wait_nanos: AtomicU64,
     priority: SharedPriority,
@@ -71,14 +71,17 @@ impl Work {
 
     /// After `duration`, the work leaves half of the normal priority's budget to others, and its slots if they want them.
     pub fn limit_urgency(self, duration: Duration) -> Work {
-        Work {
-            urgency_end: Some(Instant::now() + duration),
-            ..self
-        }
+        self.set_urgency(duration);
+        self
+    }
+
+    /// Like [`Work::limit_urgency`], from now on.
+    pub fn set_urgency(&self, duration: Duration) {
+        *self.urgency_end.lock() = Some(Instant::now() + duration);
     }
 
     pub(crate) fn is_urgent(&self, now: Instant) -> bool {
-        self.urgency_end.is_none_or(|end| now < end)
+        self.urgency_end.lock().is_none_or(|end| now < end)
     }
 
     /// Counts one unit of progress. If the calling thread's slice has expired, it waits for its next one, so the

@@ -2,7 +2,9 @@
 //!
 //! A call stays open when its round stops waiting, so a late node rejoins by answering it.
 
-use super::cut::{NodeWait, PendingNodes};
+use super::cut::LateNodes;
+use super::health::NodeTable;
+use super::plan::Plan;
 use super::usage::QueryUsage;
 use crate::fanout::{Tree, Updates};
 use crate::leaf::Operator;
@@ -15,15 +17,12 @@ use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll};
 use insitu_memory::{Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
-use insitu_protocol::timeouts::ROUND_TIMEOUT;
-use insitu_protocol::{Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update};
+use insitu_protocol::{
+    Block, Call, CallMode, End, Liveness, NodeIndex, Target, Task, Update, Urgency,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::time::Instant;
-
-/// If more than one node in this many is slow, the query is the cause.
-const NODES_PER_SLOW_NODE: usize = 4;
 
 pub(super) struct Calls {
     session: Arc<Session>,
@@ -34,10 +33,12 @@ pub(super) struct Calls {
     call_count: u32,
     /// The pending nodes of the last revision.
     pub late_nodes: Vec<NodeIndex>,
-    /// Of the nodes that were reported as slow.
-    slow_count: usize,
+    /// That of the current pass.
+    pub urgency: Option<Urgency>,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
-    nodes: Vec<NodeRequests>,
+    pub nodes: NodeTable,
+    /// By node, the number of its large replies to the first round that were not kept.
+    discarded_reply_counts: BTreeMap<NodeIndex, u32>,
     /// Whether a later pass may follow.
     pub keeps_blocks: bool,
     /// Some call has started before the round that takes its blocks.
@@ -46,8 +47,6 @@ pub(super) struct Calls {
     pub unreached_round_count: u32,
     /// The encoded request of the last round that has linked IDs on owners, and the link set that it has made.
     pub last_link_round: Option<(Bytes, u64)>,
-    /// In a long window the few nodes with matches wait for their disks, although they are healthy.
-    pub ignores_slow_nodes: bool,
     /// The size of the blocks that the current pass has received, and that are not kept.
     pub unreserved_bytes: u64,
     pub usage: QueryUsage,
@@ -62,33 +61,6 @@ struct OpenCall {
     is_used: bool,
     /// See [`Calls::expire_calls`].
     is_expired: bool,
-}
-
-#[derive(Clone, Default)]
-struct NodeRequests {
-    /// Why the node cannot answer any more.
-    loss: Option<GapReason>,
-    /// Oldest first.
-    outstanding: Vec<OutstandingCall>,
-    /// It has answered or advanced since [`Calls::clear_progress`].
-    has_progressed: bool,
-    has_answered: bool,
-    /// See [`Update::slow`].
-    is_slow: bool,
-    /// It has stopped being slow once, after a prompt reply.
-    has_had_retry: bool,
-    /// Its large replies to the first round that this node has not kept.
-    discarded_reply_count: u32,
-}
-
-#[derive(Clone, Copy)]
-struct OutstandingCall {
-    call_number: u32,
-    is_first_round: bool,
-    /// When the reply would arrive from a node that answers at once, so that its region's distance does not count as waiting.
-    due: Instant,
-    liveness: Liveness,
-    has_frontier: bool,
 }
 
 impl OpenCall {
@@ -109,7 +81,7 @@ impl OpenCall {
 }
 
 impl Calls {
-    pub fn new(session: &Arc<Session>, contact: &Arc<Contact>, keeps_blocks: bool) -> Calls {
+    pub fn new(session: &Arc<Session>, contact: &Arc<Contact>, plan: &Plan) -> Calls {
         let is_flat = session.get_request().options.plan.flat_fan_out;
         Calls {
             session: session.clone(),
@@ -118,14 +90,14 @@ impl Calls {
             calls: BTreeMap::new(),
             call_count: 0,
             late_nodes: Vec::new(),
-            slow_count: 0,
+            urgency: plan.has_revisions.then_some(Urgency::Urgent),
             updates: SelectAll::new(),
-            nodes: vec![NodeRequests::default(); session.get_nodes().len()],
-            keeps_blocks,
+            nodes: NodeTable::new(session.get_nodes().len(), plan.has_long_window),
+            discarded_reply_counts: BTreeMap::new(),
+            keeps_blocks: plan.has_revisions,
             has_early_calls: false,
             unreached_round_count: 0,
             last_link_round: None,
-            ignores_slow_nodes: false,
             unreserved_bytes: 0,
             usage: QueryUsage::new(session.own_node),
         }
@@ -146,16 +118,9 @@ impl Calls {
     ) -> u32 {
         let number = self.take_call_number();
         let sent = Instant::now();
-        let mut request = OutstandingCall {
-            call_number: number,
-            is_first_round: mode == CallMode::First,
-            due: sent,
-            liveness: Liveness::Responsive,
-            has_frontier: false,
-        };
         for target in &targets {
-            request.due = sent + self.tree.estimate_region_round_trip(target.node);
-            self.nodes[target.node as usize].outstanding.push(request);
+            let due = sent + self.tree.estimate_region_round_trip(target.node);
+            (self.nodes).add_call(target.node, number, mode == CallMode::First, due);
         }
         let call = Call {
             number,
@@ -164,6 +129,7 @@ impl Calls {
             targets,
             is_regional: false,
             delegation: None,
+            urgency: self.urgency,
         };
         let updates = self.tree.call(call.clone(), &self.contact);
         self.updates
@@ -189,6 +155,7 @@ impl Calls {
             targets: vec![Target::new(self.session.own_node)],
             is_regional: false,
             delegation: None,
+            urgency: self.urgency,
         };
         self.tree.call_owner(candidates, call, &self.contact)
     }
@@ -225,10 +192,7 @@ impl Calls {
 
     /// The number of the call in which `target` already owes a reply to the same request.
     pub fn find_outstanding(&self, mode: CallMode, task: &Task, target: &Target) -> Option<u32> {
-        let mut numbers = self.nodes[target.node as usize]
-            .outstanding
-            .iter()
-            .map(|request| request.call_number);
+        let mut numbers = self.nodes.list_outstanding(target.node);
         numbers.find(|number| {
             let open = &self.calls[number];
             open.is_reusable()
@@ -274,9 +238,7 @@ impl Calls {
         };
         let open = self.calls.get_mut(&number)?;
         for &(node, liveness) in &update.liveness {
-            if let Some(request) = self.nodes[node as usize].find_request(number) {
-                request.liveness = liveness;
-            }
+            self.nodes.set_liveness(node, number, liveness);
             if liveness == Liveness::Stalled {
                 self.tree.add_ineligible_node(node);
             }
@@ -285,33 +247,19 @@ impl Calls {
             self.session.sessions.throttle_user(&self.session.user);
         }
         for &node in &update.slow {
-            let was_slow = std::mem::replace(&mut self.nodes[node as usize].is_slow, true);
-            self.slow_count += usize::from(!was_slow);
+            self.nodes.mark_slow(node);
             self.tree.add_ineligible_node(node);
         }
         for &node in &update.advanced {
-            let state = &mut self.nodes[node as usize];
-            state.has_progressed = true;
-            state.find_request(number)?.has_frontier = true;
+            self.nodes.mark_advanced(node, number);
         }
         for node in update.list_finished_nodes() {
-            let state = &mut self.nodes[node as usize];
-            let is_prompt = state.find_request(number)?.due.elapsed() < ROUND_TIMEOUT;
-            // One slow read of a healthy node must not leave it to the passes that wait for all slow nodes.
-            if is_prompt && state.is_slow && !std::mem::replace(&mut state.has_had_retry, true) {
-                state.is_slow = false;
-                self.slow_count -= 1;
-            }
-            state
-                .outstanding
-                .retain(|request| request.call_number != number);
-            state.has_progressed |= !open.is_preview();
-            state.has_answered |= open.is_reusable();
+            (self.nodes).finish_call(node, number, open.is_preview(), open.is_reusable())?;
             open.outstanding_count -= 1;
         }
         // A node that has nothing to show in a preview is still working.
         for &(node, reason) in update.lost.iter().filter(|_| !open.is_preview()) {
-            self.nodes[node as usize].loss.get_or_insert(reason);
+            self.nodes.add_loss(node, reason);
             self.tree.add_ineligible_node(node);
         }
         for (node, services) in update.services {
@@ -334,7 +282,7 @@ impl Calls {
                 && block.output.len() as u64 > FREE_AGGREGATE_BYTES / 2
             {
                 for &node in &block.nodes {
-                    self.nodes[node as usize].discarded_reply_count += 1;
+                    *self.discarded_reply_counts.entry(node).or_default() += 1;
                 }
             }
         }
@@ -346,113 +294,41 @@ impl Calls {
 
     /// Whether each pass may make some node scan again. Passes that do not wait would then never cover all nodes at once.
     pub fn has_repeated_scans(&self) -> bool {
-        (self.nodes.iter()).any(|state| state.discarded_reply_count > 1)
-    }
-
-    pub fn get_loss(&self, node: NodeIndex) -> Option<GapReason> {
-        self.nodes[node as usize].loss
+        self.discarded_reply_counts.values().any(|&count| count > 1)
     }
 
     /// Records what an owner has found out about `node`.
     pub fn add_loss(&mut self, node: NodeIndex, reason: GapReason) {
-        self.nodes[node as usize].loss.get_or_insert(reason);
+        self.nodes.add_loss(node, reason);
         self.tree.add_ineligible_node(node);
     }
 
-    pub fn is_outstanding(&self, node: NodeIndex, call_number: u32) -> bool {
-        let requests = &self.nodes[node as usize].outstanding;
-        requests
-            .iter()
-            .any(|request| request.call_number == call_number)
-    }
-
-    /// `None` if `node` owes no reply. A first round that still runs does not count towards the wait of a later one.
-    pub fn get_wait(&self, node: NodeIndex, is_first_round: bool) -> Option<NodeWait> {
-        let requests = &self.nodes[node as usize].outstanding;
-        let oldest = requests
-            .iter()
-            .find(|request| request.is_first_round == is_first_round);
-        Some(NodeWait {
-            liveness: requests.iter().map(|request| request.liveness).max()?,
-            duration: oldest.map_or(Duration::ZERO, |request| request.due.elapsed()),
-            has_frontier: requests.iter().any(|request| request.has_frontier),
-            is_slow: self.is_slow(node),
-        })
-    }
-
-    /// Whether `node` is one of few that were reported as slow.
-    pub fn is_slow(&self, node: NodeIndex) -> bool {
-        let node_count = self.nodes.len();
-        self.nodes[node as usize].is_slow
-            && !self.ignores_slow_nodes
-            && self.slow_count <= node_count.div_ceil(NODES_PER_SLOW_NODE).min(node_count / 2)
-    }
-
-    /// Whether `node` owes a reply, and the query still waits for it.
-    pub fn is_pending(&self, node: NodeIndex) -> bool {
-        self.get_loss(node).is_none()
-            && self
-                .get_wait(node, true)
-                .is_some_and(|wait| wait.liveness != Liveness::Stalled)
-    }
-
-    pub fn is_silent(&self, node: NodeIndex) -> bool {
-        self.get_wait(node, true)
-            .is_some_and(|wait| wait.liveness == Liveness::Silent)
-    }
-
-    pub fn summarize_late_nodes(&self) -> PendingNodes {
-        let mut state = PendingNodes::default();
+    pub fn summarize_late_nodes(&self) -> LateNodes {
+        let (nodes, mut late_nodes) = (&self.nodes, LateNodes::default());
         for &node in &self.late_nodes {
-            let is_pending = self.is_pending(node);
-            let is_slow = self.is_slow(node);
-            let has_progressed = self.nodes[node as usize].has_progressed;
-            state.has_pending_node |= is_pending;
-            state.has_pending_slow_node |= is_pending && is_slow;
-            state.has_working_fast_node |= is_pending && !is_slow && !self.is_silent(node);
-            state.has_finished_fast_node |= has_progressed && !is_pending && !is_slow;
-            state.has_progressed |= has_progressed;
+            let has_progressed = nodes.has_progressed(node);
+            late_nodes.add_node(
+                nodes.get_health(node),
+                nodes.is_pending(node),
+                has_progressed,
+            );
         }
-        state
-    }
-
-    /// Whether `node` has finished a call of any pass.
-    pub fn has_answered(&self, node: NodeIndex) -> bool {
-        self.nodes[node as usize].has_answered
-    }
-
-    pub fn has_progressed(&self, node: NodeIndex) -> bool {
-        self.nodes[node as usize].has_progressed
-    }
-
-    pub fn clear_progress(&mut self, node: NodeIndex) {
-        self.nodes[node as usize].has_progressed = false;
+        late_nodes
     }
 
     fn build_end(&self) -> End {
         let mut end = End::default();
-        for (node, state) in (0..).zip(&self.nodes) {
-            let wait = self.get_wait(node, true);
-            if state.loss == Some(GapReason::Stalled)
-                || wait.is_some_and(|wait| wait.liveness == Liveness::Stalled)
-            {
+        for node in 0..self.session.get_nodes().len() as NodeIndex {
+            if self.nodes.is_stalled(node) {
                 end.stalled.push(node);
-            } else if state.loss.is_none()
-                && state.has_answered
+            } else if self.nodes.get_loss(node).is_none()
+                && self.nodes.has_answered(node)
                 && self.session.resources.peers.is_stalled(node)
             {
                 end.recovered.push(node);
             }
         }
         end
-    }
-}
-
-impl NodeRequests {
-    fn find_request(&mut self, call_number: u32) -> Option<&mut OutstandingCall> {
-        self.outstanding
-            .iter_mut()
-            .find(|request| request.call_number == call_number)
     }
 }
 

@@ -1,17 +1,25 @@
 //! When a round stops waiting for a node, and when the next revision starts. No I/O.
 //!
 //! Both are guesses that cost only time: a node that a pass leaves out is `pending`, and a later pass includes it.
+//!
+//! A query has two phases. It is *urgent* until a revision covers every healthy node: its passes start at once, wait for
+//! no sick node, and keep their priority. Its *completion* then waits for the sick nodes, and gives way to new queries.
 
-use insitu_protocol::Liveness;
+use super::health::{Health, NodeWait};
+use insitu_protocol::Urgency;
 use insitu_protocol::timeouts::{
-    EARLY_REVISION_PERIOD, MAX_REVISION_DELAY, ROUND_TIMEOUT, SUSPECT_TIMEOUT,
+    EARLY_REVISION_PERIOD, MAX_RECOVERY_SPREAD, MAX_REVISION_DELAY, ROUND_TIMEOUT, SUSPECT_TIMEOUT,
 };
 use std::time::Duration;
 
-/// Until a query has this many revisions, the last late reply of a usually fast node starts a pass at once.
-const MAX_IMMEDIATE_REVISIONS: u32 = 3;
+/// Until a query has this many revisions, the late reply of a healthy node starts a pass at once.
+const MAX_IMMEDIATE_REVISIONS: u32 = 4;
+/// While more than one node in this many still works, the query is slow, and the first to finish starts no pass at once.
+const NODES_PER_WORKING_NODE: usize = 10;
 /// From this many revisions on, a pass that starts with no pending node is final.
 const MAX_CUT_REVISIONS: u32 = 8;
+/// The passes for a recovered node are spread over their query's age divided by this.
+const RECOVERY_SPREAD_DIVISOR: u32 = 4;
 
 /// How long the rounds of one pass wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,108 +33,136 @@ pub(super) enum CutRule {
     Complete,
 }
 
-/// What is known of a node that owes a reply.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct NodeWait {
-    pub liveness: Liveness,
-    /// Since its oldest unanswered request of this kind of round.
-    pub duration: Duration,
-    /// It has announced that its first round will take long.
-    pub has_frontier: bool,
-    /// It is one of few that wait for a slow disk or for their index, or that are behind a slow link.
-    pub is_slow: bool,
-}
-
 /// The state of the round that waits.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct RoundWait {
     pub is_first: bool,
     pub is_half_answered: bool,
+    /// It is a fetch that asks only a few nodes, since the replies of the others are kept.
+    pub is_small_fetch: bool,
     /// A node that the last revision lacked has answered all its requests, and a cut would cost little coverage.
     pub is_delaying_late_node: bool,
-    /// Such a node is not slow, whatever a cut would cost.
-    pub is_delaying_fast_node: bool,
+    /// Such a node is healthy or recovered, whatever a cut would cost.
+    pub is_delaying_healthy_node: bool,
 }
 
-/// What has happened to the pending nodes of the last revision. A *fast* node is one that is not slow.
+/// What has happened to the nodes that the last revision lacks.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct PendingNodes {
+pub(super) struct LateNodes {
     /// The query still waits for one.
-    pub has_pending_node: bool,
-    pub has_pending_slow_node: bool,
-    /// A fast one is responsive, and has not answered yet.
-    pub has_working_fast_node: bool,
-    /// A fast one has answered all its requests.
-    pub has_finished_fast_node: bool,
+    has_pending_node: bool,
+    has_pending_slow_node: bool,
+    /// The healthy and recovered ones that have not answered yet.
+    working_count: usize,
+    /// The best health of those that have answered all their requests.
+    finished_health: Option<Health>,
+    has_healthy_node: bool,
     /// Any has answered a request, or advanced its frontier.
-    pub has_progressed: bool,
-    /// The last revision had no range of most nodes.
-    pub was_mostly_empty: bool,
+    has_progressed: bool,
 }
 
-impl PendingNodes {
-    /// The age of the query at which the next pass starts, if the last of `revision_count` revisions ended at
-    /// `last_revision`. `None` while a pass would show nothing new.
-    ///
-    /// The delays grow geometrically, so that revisions are few however many nodes are late.
-    pub fn get_next_pass_time(
-        self,
-        last_revision: Duration,
-        revision_count: u32,
-    ) -> Option<Duration> {
-        let factor = match (self.has_finished_fast_node, self.has_working_fast_node) {
-            _ if !self.has_pending_node => 1.0,
-            _ if !self.has_progressed => return None,
-            (true, false) if revision_count < MAX_IMMEDIATE_REVISIONS => 1.0,
-            (true, _) => 1.5,
-            (false, _) if self.was_mostly_empty => 1.5,
-            (false, _) => 4.0,
-        };
-        Some(
-            last_revision
-                .mul_f64(factor)
-                .min(last_revision + MAX_REVISION_DELAY),
-        )
+/// The revision that a query waits after.
+pub(super) struct LastRevision {
+    pub number: u32,
+    /// The query's age at its end.
+    pub time: Duration,
+    pub node_count: usize,
+    /// It had no range of most nodes.
+    pub was_mostly_empty: bool,
+    /// It covers only the newest range, although nodes have finished more.
+    pub is_narrowed: bool,
+    /// The query's age when one of its pending nodes had recovered and finished.
+    pub recovery_time: Option<Duration>,
+    /// From 0 to 1, and different for each query.
+    pub spread_share: f64,
+}
+
+impl LateNodes {
+    pub fn add_node(&mut self, health: Health, is_pending: bool, has_progressed: bool) {
+        self.has_pending_node |= is_pending;
+        self.has_pending_slow_node |= is_pending && health == Health::Slow;
+        self.working_count += usize::from(is_pending && health < Health::Slow);
+        self.has_healthy_node |= health == Health::Healthy;
+        self.has_progressed |= has_progressed;
+        if has_progressed && !is_pending {
+            self.finished_health = Some(health.min(self.finished_health.unwrap_or(health)));
+        }
     }
 
-    /// The rule of a pass that starts when its query is `elapsed` old. A fast node that was late must not wait for the
+    /// The age of the query at which the next pass starts, as of `elapsed`. `None` while a pass would show nothing new.
+    ///
+    /// The delays grow geometrically, so that revisions are few however many nodes are late.
+    pub fn plan_next_pass(self, last: &mut LastRevision, elapsed: Duration) -> Option<Duration> {
+        let is_immediate = last.number < MAX_IMMEDIATE_REVISIONS
+            && self.working_count <= last.node_count / NODES_PER_WORKING_NODE;
+        let factor = match self.finished_health {
+            _ if !self.has_pending_node => 1.0,
+            _ if !self.has_progressed => return None,
+            Some(Health::Healthy | Health::Recovered) if is_immediate => 1.0,
+            Some(Health::Healthy | Health::Recovered) => 1.5,
+            _ if last.was_mostly_empty => 1.5,
+            _ => 4.0,
+        };
+        let time = (last.time.mul_f64(factor)).min(last.time + MAX_REVISION_DELAY);
+        if self.finished_health != Some(Health::Recovered) || !self.has_pending_node {
+            return Some(time);
+        }
+        // All queries that have waited for the node get its reply at about the same time.
+        let recovery_time = *last.recovery_time.get_or_insert(elapsed);
+        let spread = (recovery_time / RECOVERY_SPREAD_DIVISOR).min(MAX_RECOVERY_SPREAD);
+        Some(time.max(recovery_time + spread.mul_f64(last.spread_share)))
+    }
+
+    /// The rule of a pass that starts when its query is `elapsed` old. A healthy node that was late must not wait for the
     /// later rounds of a slow one.
     pub fn choose_rule(self, elapsed: Duration, revision_count: u32) -> CutRule {
-        if self.has_finished_fast_node
-            && (elapsed < EARLY_REVISION_PERIOD || self.has_pending_slow_node)
-        {
+        let has_finished_node = (self.finished_health).is_some_and(|health| health < Health::Slow);
+        if has_finished_node && (elapsed < EARLY_REVISION_PERIOD || self.has_pending_slow_node) {
             CutRule::Prompt
-        } else if self.has_pending_node
-            || (self.has_finished_fast_node && revision_count < MAX_CUT_REVISIONS)
+        } else if self.has_pending_node || (has_finished_node && revision_count < MAX_CUT_REVISIONS)
         {
             CutRule::Responsive { query_age: elapsed }
         } else {
             CutRule::Complete
         }
     }
+
+    /// That of the next pass.
+    pub fn get_urgency(self) -> Urgency {
+        match self.has_healthy_node {
+            true => Urgency::Urgent,
+            false => Urgency::Background,
+        }
+    }
 }
 
 impl CutRule {
+    /// How long `round` waits for `node`, from its request on.
+    ///
     /// The share of the nodes that have answered never ends a wait by itself: the few nodes with matches have the most
     /// work. But a later round that most nodes have not answered would give a revision without content.
-    pub fn is_awaited(self, node: NodeWait, round: RoundWait) -> bool {
-        let timeout = if node.is_slow {
+    pub fn get_timeout(self, node: NodeWait, round: RoundWait) -> Duration {
+        let is_slow = node.health == Health::Slow;
+        let timeout = if is_slow {
             SUSPECT_TIMEOUT
         } else {
             ROUND_TIMEOUT
         };
+        let may_cut = round.is_half_answered || is_slow;
         match self {
-            CutRule::Complete => node.liveness != Liveness::Stalled,
-            _ if node.liveness != Liveness::Responsive => false,
-            _ if round.is_first => !node.has_frontier && node.duration < timeout,
-            _ if node.is_slow && round.is_delaying_fast_node => node.duration < timeout,
-            CutRule::Responsive { query_age } => {
+            _ if node.health >= Health::Stalled => Duration::ZERO,
+            CutRule::Complete => Duration::MAX,
+            _ if node.health == Health::Silent => Duration::ZERO,
+            _ if round.is_first && node.has_frontier => Duration::ZERO,
+            _ if round.is_first || (is_slow && round.is_delaying_healthy_node) => timeout,
+            CutRule::Prompt if may_cut => timeout,
+            CutRule::Responsive { query_age }
+                if (may_cut || round.is_small_fetch) && round.is_delaying_late_node =>
+            {
                 // A later round of a node with a frontier may repeat its scan.
-                let allowance = query_age / if node.has_frontier { 1 } else { 2 };
-                node.duration < allowance.max(timeout)
-                    || !(round.is_delaying_late_node && (round.is_half_answered || node.is_slow))
+                timeout.max(query_age / if node.has_frontier { 1 } else { 2 })
             }
-            CutRule::Prompt => node.duration < timeout || !(round.is_half_answered || node.is_slow),
+            CutRule::Prompt | CutRule::Responsive { .. } => Duration::MAX,
         }
     }
 }
@@ -145,25 +181,23 @@ mod tests {
 
     fn list_waits(node: NodeWait, is_first: bool, is_half_answered: bool) -> [bool; 3] {
         RULES.map(|rule| {
-            rule.is_awaited(
-                node,
-                RoundWait {
-                    is_first,
-                    is_half_answered,
-                    ..RoundWait::default()
-                },
-            )
+            let round = RoundWait {
+                is_first,
+                is_half_answered,
+                ..RoundWait::default()
+            };
+            node.duration < rule.get_timeout(node, round)
         })
     }
 
     #[test]
     fn only_the_final_pass_waits_for_a_silent_node_and_none_for_a_stalled_one() {
-        for (liveness, expected) in [
-            (Liveness::Silent, [false, false, true]),
-            (Liveness::Stalled, [false; 3]),
+        for (health, expected) in [
+            (Health::Silent, [false, false, true]),
+            (Health::Stalled, [false; 3]),
         ] {
             let node = NodeWait {
-                liveness,
+                health,
                 ..NodeWait::default()
             };
             assert_eq!(list_waits(node, false, false), expected);
@@ -174,7 +208,7 @@ mod tests {
     fn round_of_only_slow_nodes_does_not_delay_a_late_node() {
         let node = NodeWait {
             duration: 2 * ROUND_TIMEOUT,
-            is_slow: true,
+            health: Health::Slow,
             ..NodeWait::default()
         };
         let round = RoundWait {
@@ -182,7 +216,7 @@ mod tests {
             ..RoundWait::default()
         };
         assert_eq!(
-            RULES.map(|rule| rule.is_awaited(node, round)),
+            RULES.map(|rule| node.duration < rule.get_timeout(node, round)),
             [false, false, true]
         );
     }

@@ -2,7 +2,8 @@
 
 use super::broad::{NextPass, WorkingNodes};
 use super::calls::Calls;
-use super::cut::{CutRule, PendingNodes};
+use super::cut::{CutRule, LastRevision};
+use super::health::Health;
 use super::manifest::build_refused_coverage;
 use super::output::ResultWriter;
 use super::pass::{Context, Pass};
@@ -18,11 +19,10 @@ use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
 use insitu_model::request::Request;
 use insitu_protocol::runtime::{run_until, run_with};
-use insitu_protocol::timeouts::MAX_POLL_PERIOD;
-use insitu_protocol::{BASE_LEVEL, NodeIndex, ToClient};
+use insitu_protocol::{BASE_LEVEL, NodeIndex, ToClient, Urgency};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// Aggregates that reach their deadline together merge their results in turn, for this long after the last may
 /// have held its memory for a repeated scan.
@@ -47,8 +47,7 @@ pub(crate) async fn run_query(
     let context = Context::new(session, &plan, output, contact, started);
     // Its links are dropped after `calls`, so that they pass the end on.
     let mut keepalive;
-    let mut calls = Calls::new(session, contact, plan.has_revisions);
-    calls.ignores_slow_nodes = plan.has_long_window;
+    let mut calls = Calls::new(session, contact, &plan);
     for &node in silent_nodes {
         calls.tree.add_ineligible_node(node);
     }
@@ -85,14 +84,18 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         if pending_nodes.is_empty() {
             break;
         }
-        pending_nodes.retain(|&node| !is_narrowed || calls.is_pending(node));
+        pending_nodes.retain(|&node| !is_narrowed || calls.nodes.is_pending(node));
         calls.finish_pass(pending_nodes);
         let last = LastRevision {
             number: revision,
+            time: context.started.elapsed(),
+            node_count: plan.scopes.len(),
             was_mostly_empty,
             is_narrowed,
+            recovery_time: None,
+            spread_share: context.session.query.id as f64 / u64::MAX as f64,
         };
-        rule = wait_for_next_pass(context, calls, &last).await;
+        rule = wait_for_next_pass(context, calls, last).await;
         if calls.has_repeated_scans() {
             rule = CutRule::Complete;
         }
@@ -116,12 +119,12 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
     let nodes = 0..context.plan.scopes.len() as NodeIndex;
     while rule == CutRule::Complete
         && !context.is_due()
-        && nodes.clone().any(|node| calls.is_pending(node))
+        && nodes.clone().any(|node| calls.nodes.is_pending(node))
     {
-        let waiting_for = nodes.clone().filter(|&node| calls.is_pending(node));
-        context.report_progress(Round::Count, nodes.len(), waiting_for);
+        let waiting_for = nodes.clone().filter(|&node| calls.nodes.is_pending(node));
+        let progress_time = context.report_progress(Round::Count, nodes.len(), waiting_for);
         run_until(
-            timeout(MAX_POLL_PERIOD, calls.receive_update()),
+            timeout_at(progress_time, calls.receive_update()),
             context.wait_until_due(),
         )
         .await;
@@ -155,27 +158,16 @@ async fn repeat_pass(exhausted: Pass<'_>) -> Pass<'_> {
     pass
 }
 
-struct LastRevision {
-    number: u32,
-    was_mostly_empty: bool,
-    /// It covers only the newest range, although nodes have finished more.
-    is_narrowed: bool,
-}
-
 /// Returns once a pass would show something new about the pending nodes of the `last` one, with that pass's rule.
 async fn wait_for_next_pass(
     context: &Context<'_>,
     calls: &mut Calls,
-    last: &LastRevision,
+    mut last: LastRevision,
 ) -> CutRule {
-    let last_revision = context.started.elapsed();
-    let mut next_pass = NextPass::new(*context.early_revisions.lock(), last_revision);
+    let mut next_pass = NextPass::new(*context.early_revisions.lock(), last.time);
     while !context.is_due() {
         let elapsed = context.started.elapsed();
-        let state = PendingNodes {
-            was_mostly_empty: last.was_mostly_empty,
-            ..calls.summarize_late_nodes()
-        };
+        let late_nodes = calls.summarize_late_nodes();
         let (next_time, rule) = match last.is_narrowed {
             true => {
                 let (time, rule) =
@@ -183,35 +175,37 @@ async fn wait_for_next_pass(
                 (Some(time), rule)
             }
             false => (
-                state.get_next_pass_time(last_revision, last.number),
-                state.choose_rule(elapsed, last.number),
+                late_nodes.plan_next_pass(&mut last, elapsed),
+                late_nodes.choose_rule(elapsed, last.number),
             ),
         };
         if next_time.is_some_and(|time| time <= elapsed) {
+            // The passes of a broad pattern would be urgent for seconds.
+            calls.urgency = (!last.is_narrowed).then(|| late_nodes.get_urgency());
             return rule;
         }
-        let waiting_for = calls
-            .late_nodes
-            .iter()
-            .copied()
-            .filter(|&node| calls.is_pending(node));
-        context.report_progress(Round::Count, context.plan.scopes.len(), waiting_for);
+        let waiting_for =
+            (calls.late_nodes.iter().copied()).filter(|&node| calls.nodes.is_pending(node));
+        let progress_time = context.report_progress(Round::Count, last.node_count, waiting_for);
+        let deadline = next_time.map_or(progress_time, |time| {
+            progress_time.min(context.started + time)
+        });
         tokio::select! {
             biased;
             () = context.wait_until_due() => {}
             _ = calls.receive_update() => {}
-            () = sleep(next_time.map_or(MAX_POLL_PERIOD, |time| MAX_POLL_PERIOD.min(time - elapsed))) => {}
+            () = sleep_until(deadline) => {}
         }
     }
+    // The rounds after the deadline have little time.
+    calls.urgency = Some(Urgency::Urgent);
     CutRule::Complete
 }
 
 fn count_working_nodes(context: &Context<'_>, calls: &Calls) -> WorkingNodes {
-    let is_working = |&&node: &&NodeIndex| {
-        calls.is_pending(node) && !calls.is_silent(node) && !calls.is_slow(node)
-    };
-    let working = calls.late_nodes.iter().filter(is_working);
-    let waits = working.filter_map(|&node| calls.get_wait(node, true));
+    let pending = (calls.late_nodes.iter()).filter(|&&node| calls.nodes.is_pending(node));
+    let waits = (pending.map(|&node| calls.nodes.get_wait(node, true)))
+        .filter(|wait| wait.health < Health::Slow);
     WorkingNodes {
         count: waits.clone().count(),
         rangeless_count: waits.filter(|wait| !wait.has_frontier).count(),

@@ -2,14 +2,17 @@
 //!
 //! The `planner` makes a `plan`, and the `executor` runs it once per revision. Each such `pass` makes its rounds with
 //! the code of one of the `stages`, and records in a `manifest` which range of each node it stands for. The `cut` rule
-//! says how long a round waits for a node. All passes share one table of `calls`, so a pass asks only for the replies
+//! says how long a round's `collector` waits for a node of a given `health`.
+//! All passes share one table of `calls`, so a pass asks only for the replies
 //! that no earlier one has asked for.
 
 mod broad;
 mod budget;
 mod calls;
+mod collector;
 mod cut;
 mod executor;
+mod health;
 mod manifest;
 mod output;
 mod owners;

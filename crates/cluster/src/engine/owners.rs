@@ -1,6 +1,7 @@
 //! A round on owners, each of which pulls one hash partition from the senders.
 
 use super::cut::CutRule;
+use super::health::Health;
 use super::pass::Pass;
 use crate::fanout::Updates;
 use crate::leaf::{Operator, OwnerOutput, Senders};
@@ -10,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
-use insitu_protocol::{Liveness, NodeIndex, Usage, Value, decode};
+use insitu_protocol::{NodeIndex, Usage, Value, decode};
 use std::pin::pin;
 use tokio::time::{Instant, sleep};
 
@@ -153,15 +154,11 @@ impl Pass<'_> {
 
     /// Starting again costs the whole shuffle, so even an early revision gives a silent sender a round's time.
     fn is_sender_awaited(&self, node: NodeIndex) -> bool {
-        let is_awaited = self
-            .calls
-            .get_wait(node, false)
-            .is_none_or(|wait| match wait.liveness {
-                Liveness::Responsive => true,
-                Liveness::Silent => self.rule == CutRule::Complete || wait.duration < ROUND_TIMEOUT,
-                Liveness::Stalled => false,
-            });
-        is_awaited && self.calls.get_loss(node).is_none()
+        let wait = self.calls.nodes.get_wait(node, false);
+        match wait.health {
+            Health::Silent => self.rule == CutRule::Complete || wait.duration < ROUND_TIMEOUT,
+            health => health < Health::Silent,
+        }
     }
 
     /// Owners are spaced evenly over the live nodes, and so over the grid's layers, from a start that varies by query.

@@ -163,17 +163,21 @@ impl<'a> Context<'a> {
         self.output.wait_until_empty().await;
     }
 
-    /// Tells the client which of `node_count` nodes the query waits for, unless it has done so lately.
+    /// Tells the client which of `node_count` nodes the query waits for, unless it has done so lately. Returns when
+    /// the next report is due.
     pub fn report_progress(
         &self,
         round: Round,
         node_count: usize,
         waiting_for: impl Iterator<Item = NodeIndex>,
-    ) {
+    ) -> Instant {
         let mut last_progress = self.last_progress.lock();
+        if last_progress.elapsed() < PROGRESS_PERIOD {
+            return *last_progress + PROGRESS_PERIOD;
+        }
         // A coordinator that cannot hear its client must look silent to it.
-        if last_progress.elapsed() < PROGRESS_PERIOD || !self.contact.is_confirmed() {
-            return;
+        if !self.contact.is_confirmed() {
+            return Instant::now() + PROGRESS_PERIOD;
         }
         *last_progress = Instant::now();
         let nodes = Vec::from_iter(waiting_for);
@@ -190,6 +194,7 @@ impl<'a> Context<'a> {
                 .collect(),
         };
         self.output.try_send(ToClient::Progress(progress));
+        *last_progress + PROGRESS_PERIOD
     }
 }
 

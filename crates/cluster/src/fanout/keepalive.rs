@@ -39,6 +39,7 @@ pub(crate) async fn keep_sessions_alive(tree: Arc<Tree>, task: Task, contact: &A
                            task: task.clone(),
                            targets: nodes.into_iter().map(Target::new).collect(),
                            is_regional: false,
+                           urgency: None,
                            delegation: None,
                        };
                        updates.push(tree.call(call, contact));

@@ -78,6 +78,7 @@ impl NodeCall {
             task: encode_task(&operator, self.feature_level),
             targets: senders.targets,
             is_regional: false,
+            urgency: None,
             delegation: None,
         };
         let mut merger = ReplyMerger::new(operator, session.inventory.clone());

@@ -50,9 +50,13 @@ impl AggregateMemory {
         !self.is_exhausted()
     }
 
+    pub fn is_reserved(&self) -> bool {
+        self.reservation.get_amount() > 0
+    }
+
     /// Whether another query waits for this one's memory.
     pub fn is_blocking(&self) -> bool {
-        self.reservation.get_amount() > 0 && self.budget.has_waiters()
+        self.is_reserved() && self.budget.has_waiters()
     }
 
     pub fn has_waited(&self) -> bool {

@@ -15,9 +15,11 @@ use insitu_memory::Reservation;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Priority;
 use insitu_protocol::statement::is_administrative;
-use insitu_protocol::timeouts::{MAX_LEAF_POLL_PERIOD, MIN_POLL_PERIOD, SLOW_DISK_WAIT};
+use insitu_protocol::timeouts::{
+    MAX_LEAF_POLL_PERIOD, MIN_POLL_PERIOD, SLOW_DISK_WAIT, URGENT_PERIOD,
+};
 use insitu_protocol::watch::Ticker;
-use insitu_protocol::{Block, Call, CallMode, Frame, Liveness, Update};
+use insitu_protocol::{Block, Call, CallMode, Frame, Liveness, Update, Urgency};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use std::sync::Arc;
@@ -88,6 +90,12 @@ fn start_call(
         true => (session.sessions).measure_backlog(&session.user, resources.runtime.get_cpu_time()),
         false => Backlog::Short,
     };
+    // A first round may have waited for long in the socket of a paused node, so only the query's age counts for it.
+    match call.urgency.filter(|_| call.mode == CallMode::Later) {
+        Some(Urgency::Urgent) => session.leaf.work.set_urgency(URGENT_PERIOD),
+        Some(Urgency::Background) => session.leaf.work.set_urgency(Duration::ZERO),
+        None => {}
+    }
     if backlog != Backlog::Short {
         sender.send(Notification::Overloaded).ok();
     }

@@ -1,0 +1,229 @@
+//! What one query knows of each node: the calls that it has yet to answer, and its health. No I/O.
+
+use insitu_model::coverage::GapReason;
+use insitu_protocol::timeouts::{RECOVERY_SILENCE, ROUND_TIMEOUT};
+use insitu_protocol::{Liveness, NodeIndex};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// If more than one node in this many is slow, the query is the cause.
+const NODES_PER_SLOW_NODE: usize = 4;
+
+/// In decreasing order of how long a query waits for the node. Only `Lost` is permanent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    /// The query is urgent until a revision covers all such nodes.
+    #[default]
+    Healthy,
+    /// It answers after a silence of [`RECOVERY_SILENCE`], so many queries have waited for it.
+    Recovered,
+    /// It is one of few that wait for a slow disk or for their index, or that are behind a slow link.
+    Slow,
+    /// See [`Liveness::Silent`].
+    Silent,
+    /// See [`Liveness::Stalled`].
+    Stalled,
+    /// It cannot answer any more.
+    Lost,
+}
+
+/// What is known of a node that owes a reply.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct NodeWait {
+    pub health: Health,
+    /// Since its oldest unanswered request of this kind of round.
+    pub duration: Duration,
+    /// It has announced that its first round will take long.
+    pub has_frontier: bool,
+}
+
+/// By node index.
+pub(super) struct NodeTable {
+    nodes: Vec<NodeState>,
+    /// Of the nodes that were reported as slow.
+    slow_count: usize,
+    /// With more slow nodes, none counts as slow.
+    max_slow_count: usize,
+}
+
+#[derive(Clone, Default)]
+struct NodeState {
+    loss: Option<GapReason>,
+    /// Oldest first.
+    outstanding: Vec<OutstandingCall>,
+    /// It has answered or advanced since [`NodeTable::clear_progress`].
+    has_progressed: bool,
+    has_answered: bool,
+    /// See [`insitu_protocol::Update::slow`].
+    is_slow: bool,
+    /// It has stopped being slow once, after a prompt reply.
+    has_had_retry: bool,
+    /// See [`Health::Recovered`].
+    has_recovered: bool,
+}
+
+#[derive(Clone, Copy)]
+struct OutstandingCall {
+    call_number: u32,
+    is_first_round: bool,
+    /// When the reply would arrive from a node that answers at once, so that its region's distance does not count as waiting.
+    due: Instant,
+    liveness: Liveness,
+    /// When `liveness` last stopped being responsive.
+    silent_since: Instant,
+    has_frontier: bool,
+}
+
+impl NodeTable {
+    /// In a long window, the few nodes with matches wait for their disks although they are healthy, so none is slow.
+    pub fn new(node_count: usize, has_long_window: bool) -> NodeTable {
+        NodeTable {
+            nodes: vec![NodeState::default(); node_count],
+            slow_count: 0,
+            max_slow_count: match has_long_window {
+                true => 0,
+                false => node_count.div_ceil(NODES_PER_SLOW_NODE).min(node_count / 2),
+            },
+        }
+    }
+
+    /// Records that `node` owes a reply to the call `call_number`, which could arrive at `due`.
+    pub fn add_call(
+        &mut self,
+        node: NodeIndex,
+        call_number: u32,
+        is_first_round: bool,
+        due: Instant,
+    ) {
+        self.nodes[node as usize].outstanding.push(OutstandingCall {
+            call_number,
+            is_first_round,
+            due,
+            liveness: Liveness::Responsive,
+            silent_since: due,
+            has_frontier: false,
+        });
+    }
+
+    pub fn set_liveness(&mut self, node: NodeIndex, call_number: u32, liveness: Liveness) {
+        let state = &mut self.nodes[node as usize];
+        let Some(call) = state.find_call(call_number) else {
+            return;
+        };
+        match std::mem::replace(&mut call.liveness, liveness) {
+            Liveness::Responsive => call.silent_since = Instant::now(),
+            previous => {
+                let is_long = previous == Liveness::Stalled
+                    || call.silent_since.elapsed() >= RECOVERY_SILENCE;
+                state.has_recovered |= is_long;
+            }
+        }
+    }
+
+    pub fn mark_slow(&mut self, node: NodeIndex) {
+        let was_slow = std::mem::replace(&mut self.nodes[node as usize].is_slow, true);
+        self.slow_count += usize::from(!was_slow);
+    }
+
+    /// See [`insitu_protocol::Update::advanced`].
+    pub fn mark_advanced(&mut self, node: NodeIndex, call_number: u32) {
+        let state = &mut self.nodes[node as usize];
+        state.has_progressed = true;
+        if let Some(call) = state.find_call(call_number) {
+            call.has_frontier = true;
+        }
+    }
+
+    /// `None` unless `node` has owed a reply to the call `call_number`. Only a reply that `is_reusable` counts for
+    /// [`NodeTable::has_answered`], and a preview is no progress.
+    pub fn finish_call(
+        &mut self,
+        node: NodeIndex,
+        call_number: u32,
+        is_preview: bool,
+        is_reusable: bool,
+    ) -> Option<()> {
+        let state = &mut self.nodes[node as usize];
+        let is_prompt = state.find_call(call_number)?.due.elapsed() < ROUND_TIMEOUT;
+        // One slow read of a healthy node must not leave it to the passes that wait for all slow nodes.
+        if is_prompt && state.is_slow && !std::mem::replace(&mut state.has_had_retry, true) {
+            state.is_slow = false;
+            self.slow_count -= 1;
+        }
+        (state.outstanding).retain(|call| call.call_number != call_number);
+        state.has_progressed |= !is_preview;
+        state.has_answered |= is_reusable;
+        Some(())
+    }
+
+    pub fn add_loss(&mut self, node: NodeIndex, reason: GapReason) {
+        self.nodes[node as usize].loss.get_or_insert(reason);
+    }
+
+    pub fn get_loss(&self, node: NodeIndex) -> Option<GapReason> {
+        self.nodes[node as usize].loss
+    }
+
+    pub fn get_health(&self, node: NodeIndex) -> Health {
+        let state = &self.nodes[node as usize];
+        match state.get_liveness() {
+            _ if state.loss.is_some() => Health::Lost,
+            Liveness::Stalled => Health::Stalled,
+            Liveness::Silent => Health::Silent,
+            _ if state.is_slow && self.slow_count <= self.max_slow_count => Health::Slow,
+            _ if state.has_recovered => Health::Recovered,
+            Liveness::Responsive => Health::Healthy,
+        }
+    }
+
+    /// A first round that still runs does not count towards the wait of a later one.
+    pub fn get_wait(&self, node: NodeIndex, is_first_round: bool) -> NodeWait {
+        let calls = &self.nodes[node as usize].outstanding;
+        let oldest = (calls.iter()).find(|call| call.is_first_round == is_first_round);
+        NodeWait {
+            health: self.get_health(node),
+            duration: oldest.map_or(Duration::ZERO, |call| call.due.elapsed()),
+            has_frontier: calls.iter().any(|call| call.has_frontier),
+        }
+    }
+
+    /// The numbers of the calls that `node` has yet to answer.
+    pub fn list_outstanding(&self, node: NodeIndex) -> impl Iterator<Item = u32> {
+        (self.nodes[node as usize].outstanding.iter()).map(|call| call.call_number)
+    }
+
+    /// Whether `node` owes a reply, and the query still waits for it.
+    pub fn is_pending(&self, node: NodeIndex) -> bool {
+        self.list_outstanding(node).next().is_some() && self.get_health(node) < Health::Stalled
+    }
+
+    /// Whether `node` has stalled, also if it was lost for that.
+    pub fn is_stalled(&self, node: NodeIndex) -> bool {
+        let state = &self.nodes[node as usize];
+        state.loss == Some(GapReason::Stalled) || state.get_liveness() == Liveness::Stalled
+    }
+
+    /// Whether `node` has finished a call of any pass.
+    pub fn has_answered(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_answered
+    }
+
+    pub fn has_progressed(&self, node: NodeIndex) -> bool {
+        self.nodes[node as usize].has_progressed
+    }
+
+    pub fn clear_progress(&mut self, node: NodeIndex) {
+        self.nodes[node as usize].has_progressed = false;
+    }
+}
+
+impl NodeState {
+    fn get_liveness(&self) -> Liveness {
+        let values = self.outstanding.iter().map(|call| call.liveness);
+        values.max().unwrap_or_default()
+    }
+
+    fn find_call(&mut self, call_number: u32) -> Option<&mut OutstandingCall> {
+        (self.outstanding.iter_mut()).find(|call| call.call_number == call_number)
+    }
+}
