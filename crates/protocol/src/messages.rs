@@ -223,7 +223,8 @@ pub enum ToClient {
     /// In a resumed query, the fingerprints of matches that are not behind the cursor, apart from recent ones that lie
     /// wholly ahead of it. The user should have them.
     PrecedingMatches(Vec<[u8; 8]>),
-    /// The query has not started, since most other nodes would run it sooner.
+    /// The client should turn to another coordinator, which would answer sooner or reach more nodes. No record of a new
+    /// revision precedes it.
     Saturated,
     /// Several nodes read one file. The client must start the query again with these [`FileSharing::owners`].
     FileOwners(Vec<FileOwner>),

@@ -3,6 +3,8 @@
 //! A silent coordinator is hedged, and the first to send a record continues. Each new one resumes strictly after the
 //! last record that the user has, or else starts with a new revision.
 
+mod outage;
+
 use super::attempt::{Event, start_attempt};
 use super::records::{BufferedRecords, ReturnedRecords};
 use super::timelines::build_traces;
@@ -42,8 +44,10 @@ const MIN_RETRY_TIMEOUT: Micros = SECOND;
 const MAX_REJECTIONS: usize = 3;
 /// How often a query starts again with other owners of shared files. A file takes up to three, and a rotation makes a new one.
 const MAX_SHARING_RESTARTS: usize = 6;
-/// After this many saturated coordinators, the next one has to accept the query.
+/// After this many coordinators that are saturated or reach few nodes, the next one has to accept the query.
 const MAX_DECLINES: usize = 2;
+/// If this many others fail or are silent, the client returns to the coordinator that has declined.
+const CANDIDATES_BEFORE_RETRY: usize = 3;
 /// After the query's timeout, the client fails once this many polls have been answered without a part of the result.
 /// That takes about 20 s. A count stands still while the client is suspended or its output is blocked.
 const MAX_OVERDUE_HEARTBEATS: u32 = 200;
@@ -79,6 +83,7 @@ pub(super) struct Failover {
     /// The names of the coordinators that have another protocol version.
     incompatible_coordinators: BTreeSet<String>,
     returned_records: ReturnedRecords,
+    outage: Option<outage::Outage>,
 }
 
 struct Attempt {
@@ -122,6 +127,7 @@ impl Failover {
             last_error: None,
             last_rejection: None,
             incompatible_coordinators: BTreeSet::new(),
+            outage: None,
         }
     }
 
@@ -129,6 +135,20 @@ impl Failover {
         let statement = Statement::parse(&self.request);
         let statement =
             Arc::new(statement.map_err(|error| ClientError::Failed(error.to_string()))?);
+        while let Err(error) = self.race_attempts(&statement, output).await {
+            if !self.wait_out_outage(error, output).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns after the final summary, or when the user has gone.
+    async fn race_attempts(
+        &mut self,
+        statement: &Arc<Statement>,
+        output: &BatchSender,
+    ) -> Result<(), ClientError> {
         loop {
             self.hedge_silent_attempts()?;
             let (index, event) = match self.race.receive_signal().await {
@@ -141,7 +161,7 @@ impl Failover {
                 (index, Some(Signal::Message(event))) => (index, event),
                 (index, None) => (index, Event::Failed(WireError::Closed)),
             };
-            let mut records = self.accept_event(index, event, &statement).await?;
+            let mut records = self.accept_event(index, event, statement).await?;
             if let Some(Record::Summary(summary)) = records.last_mut()
                 && self.is_stuck
                 && summary.status == Status::Truncated
@@ -192,7 +212,9 @@ impl Failover {
             Event::Saturated => {
                 self.decline_count += 1;
                 let attempt = self.race.attempts.remove(index).key;
-                self.candidates.push_back(attempt.coordinator_index);
+                let retry_index = self.candidates.len().min(CANDIDATES_BEFORE_RETRY);
+                self.candidates
+                    .insert(retry_index, attempt.coordinator_index);
             }
             Event::FileOwners(owners) => {
                 self.file_owners = owners;
@@ -212,6 +234,9 @@ impl Failover {
             Event::Progress(progress) => {
                 self.accept_sign_of_life(index);
                 return Ok(vec![Record::Progress(progress)]);
+            }
+            Event::Lost(losses) if self.lacks_starting_nodes(&losses) => {
+                _ = self.restart_attempts().await
             }
             Event::Lost(losses) => {
                 let index = self.accept_sign_of_life(index);
@@ -459,6 +484,7 @@ impl Failover {
         );
         if !records.is_empty() {
             self.failed_coordinators.remove(&attempt.coordinator_index);
+            self.outage = None;
         }
         records
     }

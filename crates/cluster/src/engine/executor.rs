@@ -30,13 +30,15 @@ const LATE_MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Sends the revisions of the query of `session` to `output`. Dropping the future ends the query on every node.
 ///
-/// `contact` follows the client, which has found the `silent_nodes` silent.
+/// `contact` follows the client, which has found the `silent_nodes` silent. See
+/// [`insitu_protocol::ClientHedge::may_decline`].
 pub(crate) async fn run_query(
     session: &Arc<Session>,
     output: &ResultWriter,
     contact: &Arc<Contact>,
     started: Instant,
     silent_nodes: &[NodeIndex],
+    may_decline: bool,
 ) {
     let plan = plan_query(
         session.get_request(),
@@ -44,7 +46,7 @@ pub(crate) async fn run_query(
         session.get_nodes(),
         session.start.parameters.started,
     );
-    let context = Context::new(session, &plan, output, contact, started);
+    let context = Context::new(session, &plan, output, contact, started, may_decline);
     // Its links are dropped after `calls`, so that they pass the end on.
     let mut keepalive;
     let mut calls = Calls::new(session, contact, &plan);

@@ -40,6 +40,8 @@ pub(super) struct Context<'a> {
     pub plan: &'a Plan,
     pub started: Instant,
     pub output: &'a ResultWriter,
+    /// The client has another coordinator to turn to.
+    pub may_decline: bool,
     contact: &'a Contact,
     interrupt: CancellationToken,
     /// An export has none, since each node's stall timeout bounds its time without progress.
@@ -102,6 +104,7 @@ impl<'a> Context<'a> {
         output: &'a ResultWriter,
         contact: &'a Contact,
         started: Instant,
+        may_decline: bool,
     ) -> Self {
         let options = &session.get_request().options;
         Context {
@@ -109,6 +112,7 @@ impl<'a> Context<'a> {
             plan,
             started,
             output,
+            may_decline,
             contact,
             interrupt: session.interrupt.clone().unwrap_or_default(),
             deadline: options

@@ -7,7 +7,9 @@ use crate::fanout::Merger;
 use crate::leaf::{Operator, Reply, ReplyMerger, encode_task};
 use crate::operators::probe::Probe;
 use insitu_model::coverage::{GapReason, Round};
-use insitu_protocol::{Block, CallMode, FileReport, NodeIndex, Target, Task, Value, encode};
+use insitu_protocol::{
+    Block, CallMode, FileReport, NodeIndex, Target, Task, ToClient, Value, encode,
+};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
@@ -44,6 +46,7 @@ impl Pass<'_> {
         if self.aggregate_memory.is_exhausted() {
             return Reply::default();
         }
+        self.decline_in_minority(&unanswered).await;
         let is_last = self.rule == CutRule::Complete;
         // A few slow nodes would also delay the later rounds of an early revision.
         let has_previews = self.rule != CutRule::Prompt || unanswered.len() * 2 > target_count;
@@ -73,6 +76,27 @@ impl Pass<'_> {
         self.check_shared_files(&request.file_reports.into_inner())
             .await;
         merger.reply
+    }
+
+    /// Sends the client to another coordinator if most nodes are among the `unanswered` ones of the first round, and have
+    /// stalled or are unreachable. This node is then probably on the smaller side of a partition.
+    async fn decline_in_minority(&mut self, unanswered: &[NodeIndex]) {
+        let is_unreached = |&&node: &&NodeIndex| {
+            matches!(
+                self.get_gap_reason(node),
+                GapReason::Stalled | GapReason::Unreachable
+            )
+        };
+        let active_count = (self.session.get_nodes().iter()).filter(|node| node.retired.is_none());
+        if self.context.may_decline
+            && !unanswered.is_empty()
+            && 2 * unanswered.iter().filter(is_unreached).count() > active_count.count()
+            && !self.context.is_due()
+        {
+            self.context.send(ToClient::Saturated).await;
+            // The client closes its channel, which drops this future.
+            self.context.wait_until_overdue().await;
+        }
     }
 
     /// [`Pass::gather`] from all nodes of the manifest.

@@ -118,6 +118,7 @@ pub(super) async fn serve_client(
                         &contact,
                         started,
                         &silent_nodes,
+                        hedge.may_decline,
                     )
                     .await;
                     drop(attachment);

@@ -17,6 +17,7 @@ mod mass_failures;
 mod membership;
 mod network;
 mod operations;
+mod outages;
 mod pages;
 mod pool_fleet;
 mod random_churn;
