@@ -33,6 +33,9 @@ pub(super) struct Calls {
     call_count: u32,
     /// The pending nodes of the last revision.
     pub late_nodes: Vec<NodeIndex>,
+    /// The last revision has a full page of traces, so the unfinished range of a slow node would add little. Its links
+    /// and lines would have to be read again for the whole range, by the node that can least afford it.
+    pub skips_slow_previews: bool,
     /// That of the current pass.
     pub urgency: Option<Urgency>,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
@@ -90,6 +93,7 @@ impl Calls {
             calls: BTreeMap::new(),
             call_count: 0,
             late_nodes: Vec::new(),
+            skips_slow_previews: false,
             urgency: plan.has_revisions.then_some(Urgency::Urgent),
             updates: SelectAll::new(),
             nodes: NodeTable::new(session.get_nodes().len(), plan.has_long_window),
@@ -306,7 +310,8 @@ impl Calls {
     pub fn summarize_late_nodes(&self) -> LateNodes {
         let (nodes, mut late_nodes) = (&self.nodes, LateNodes::default());
         for &node in &self.late_nodes {
-            let has_progressed = nodes.has_progressed(node);
+            let is_shown = !(self.skips_slow_previews && nodes.is_slow_scan(node));
+            let has_progressed = nodes.has_progressed(node) && is_shown;
             late_nodes.add_node(
                 nodes.get_health(node),
                 nodes.is_pending(node),

@@ -204,6 +204,45 @@ mod tests {
         }
     }
 
+    /// Beside a slow node that still works, after a first revision at 10 s.
+    fn plan_pass_for(health: Health, spread_share: f64) -> (Option<Duration>, CutRule, Urgency) {
+        let (mut late_nodes, elapsed) = (LateNodes::default(), Duration::from_secs(12));
+        late_nodes.add_node(Health::Slow, true, false);
+        late_nodes.add_node(health, false, true);
+        let mut last = LastRevision {
+            number: 1,
+            time: Duration::from_secs(10),
+            node_count: 100,
+            was_mostly_empty: false,
+            is_narrowed: false,
+            recovery_time: None,
+            spread_share,
+        };
+        let time = late_nodes.plan_next_pass(&mut last, elapsed);
+        (
+            time,
+            late_nodes.choose_rule(elapsed, 1),
+            late_nodes.get_urgency(),
+        )
+    }
+
+    #[test]
+    fn pass_is_urgent_for_a_healthy_node_and_spread_for_a_recovered_one() {
+        let from_seconds = |seconds| Some(Duration::from_secs(seconds));
+        assert_eq!(
+            plan_pass_for(Health::Healthy, 1.0),
+            (from_seconds(10), CutRule::Prompt, Urgency::Urgent)
+        );
+        for (share, seconds) in [(0.0, 12), (1.0, 15)] {
+            assert_eq!(
+                plan_pass_for(Health::Recovered, share),
+                (from_seconds(seconds), CutRule::Prompt, Urgency::Background)
+            );
+        }
+        let (time, _, urgency) = plan_pass_for(Health::Slow, 0.0);
+        assert_eq!((time, urgency), (from_seconds(20), Urgency::Background));
+    }
+
     #[test]
     fn round_of_only_slow_nodes_does_not_delay_a_late_node() {
         let node = NodeWait {

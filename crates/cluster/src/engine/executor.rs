@@ -7,6 +7,7 @@ use super::health::Health;
 use super::manifest::build_refused_coverage;
 use super::output::ResultWriter;
 use super::pass::{Context, Pass};
+use super::plan::Stage;
 use super::planner::plan_query;
 use super::stages::run_stage;
 use crate::fanout::keep_sessions_alive;
@@ -81,6 +82,9 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         let is_narrowed = pass.manifest.is_narrowed();
         let mut pending_nodes = pass.manifest.list_pending_nodes();
         let was_mostly_empty = pass.manifest.is_mostly_empty();
+        let has_full_page = matches!(plan.stage, Stage::MatchTraces { aggregate: None })
+            && pass.summary.returned_count > 0
+            && pass.get_remaining_count() == 0;
         let summary = Record::Summary(Box::new(pass.into_summary(revision)));
         context.send(ToClient::Records(vec![summary])).await;
         if pending_nodes.is_empty() {
@@ -88,6 +92,7 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         }
         pending_nodes.retain(|&node| !is_narrowed || calls.nodes.is_pending(node));
         calls.finish_pass(pending_nodes);
+        calls.skips_slow_previews = has_full_page && !is_narrowed;
         let last = LastRevision {
             number: revision,
             time: context.started.elapsed(),

@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 /// If more than one node in this many is slow, the query is the cause.
 const NODES_PER_SLOW_NODE: usize = 4;
+/// A node behind a slow link replies promptly in every round, and each retry can cost a pass.
+const MAX_RETRIES: u8 = 2;
 
 /// In decreasing order of how long a query waits for the node. Only `Lost` is permanent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,8 +58,8 @@ struct NodeState {
     has_answered: bool,
     /// See [`insitu_protocol::Update::slow`].
     is_slow: bool,
-    /// It has stopped being slow once, after a prompt reply.
-    has_had_retry: bool,
+    /// How often it has stopped being slow after a prompt reply.
+    retry_count: u8,
     /// See [`Health::Recovered`].
     has_recovered: bool,
 }
@@ -146,7 +148,8 @@ impl NodeTable {
         let state = &mut self.nodes[node as usize];
         let is_prompt = state.find_call(call_number)?.due.elapsed() < ROUND_TIMEOUT;
         // One slow read of a healthy node must not leave it to the passes that wait for all slow nodes.
-        if is_prompt && state.is_slow && !std::mem::replace(&mut state.has_had_retry, true) {
+        if is_prompt && state.is_slow && state.retry_count < MAX_RETRIES {
+            state.retry_count += 1;
             state.is_slow = false;
             self.slow_count -= 1;
         }
@@ -195,6 +198,12 @@ impl NodeTable {
     /// Whether `node` owes a reply, and the query still waits for it.
     pub fn is_pending(&self, node: NodeIndex) -> bool {
         self.list_outstanding(node).next().is_some() && self.get_health(node) < Health::Stalled
+    }
+
+    /// Whether `node` is slow, and still works on the first round.
+    pub fn is_slow_scan(&self, node: NodeIndex) -> bool {
+        let calls = &self.nodes[node as usize].outstanding;
+        self.get_health(node) == Health::Slow && calls.iter().any(|call| call.is_first_round)
     }
 
     /// Whether `node` has stalled, also if it was lost for that.

@@ -58,7 +58,9 @@ impl Pass<'_> {
                 let nodes = &self.calls.nodes;
                 let wait = nodes.get_wait(node, true);
                 let is_working = nodes.is_pending(node) && wait.health < Health::Silent;
-                has_preview && (wait.has_frontier || (is_last && is_working))
+                let is_skipped =
+                    !is_last && self.calls.skips_slow_previews && nodes.is_slow_scan(node);
+                has_preview && !is_skipped && (wait.has_frontier || (is_last && is_working))
             });
         request.mode = if is_last {
             CallMode::LastPreview

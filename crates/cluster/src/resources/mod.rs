@@ -14,6 +14,7 @@ pub(crate) mod page_shares;
 pub(crate) mod reserved_bytes;
 pub(crate) mod served_queries;
 mod services;
+mod slow_calls;
 pub(crate) mod store_calls;
 mod uptimes;
 pub(crate) mod used_queries;
@@ -62,6 +63,7 @@ pub(crate) struct Resources {
     pub uptimes: uptimes::Uptimes,
     pub admission: Admission,
     pacer: pacer::Pacer,
+    pub slow_calls: slow_calls::SlowCalls,
     pub page_shares: page_shares::PageShares,
     pub store_calls: Arc<StoreCalls>,
     pub file_lists: FileLists,
@@ -112,6 +114,7 @@ impl Resources {
             services: services::Services::default(),
             admission: Admission::new(&limits, config.memory.clone()),
             pacer: pacer::Pacer::default(),
+            slow_calls: slow_calls::SlowCalls::default(),
             page_shares: page_shares::PageShares::default(),
             store_calls: Arc::default(),
             file_lists: FileLists::new(&config.memory),

@@ -43,6 +43,10 @@ struct RunningCall {
     frames: Vec<Frame>,
     has_early_frames: bool,
     has_reported_slowness: bool,
+    /// See [`crate::resources::Resources::slow_calls`].
+    is_slowness_expected: bool,
+    /// The operator's tag, until the call has given its sample of slowness.
+    unsampled_tag: Option<u32>,
     reservations: Vec<Reservation>,
     store_watch: StoreWatch,
     started: Instant,
@@ -80,6 +84,9 @@ fn start_call(
     has_early_frames: bool,
 ) -> BoxStream<'static, LocalEvent> {
     let (sender, notifications) = unbounded_channel();
+    // A preview reads nothing.
+    let unsampled_tag =
+        matches!(call.mode, CallMode::First | CallMode::Later).then_some(call.task.tag);
     let call_session = session.clone();
     let resources = &session.resources;
     // An administrative request must reach a busy node, and a hedge joins a first round that runs already.
@@ -126,6 +133,9 @@ fn start_call(
         frames: Vec::new(),
         has_early_frames,
         has_reported_slowness: false,
+        is_slowness_expected: unsampled_tag
+            .is_some_and(|tag| resources.slow_calls.is_slowness_expected(tag)),
+        unsampled_tag,
         reservations: Vec::new(),
         store_watch: session
             .resources
@@ -147,6 +157,7 @@ fn start_call(
 impl RunningCall {
     async fn receive_event(&mut self) -> Option<LocalEvent> {
         loop {
+            self.sample_slowness();
             let is_slow = self.is_slow();
             let result = self.result.as_mut()?;
             if is_slow && !std::mem::replace(&mut self.has_reported_slowness, true) {
@@ -171,11 +182,26 @@ impl RunningCall {
         }
     }
 
+    fn has_slow_store(&self) -> bool {
+        let work = &self.session.leaf.work;
+        work.is_unindexed() || work.get_disk_wait() >= self.earlier_disk_wait + SLOW_DISK_WAIT
+    }
+
+    fn sample_slowness(&mut self) {
+        let is_slow = self.has_slow_store();
+        if let Some(tag) = self
+            .unsampled_tag
+            .take_if(|_| is_slow || self.result.is_none())
+        {
+            self.session.resources.slow_calls.add_sample(tag, is_slow);
+        }
+    }
+
     /// At the low priority, a saturated host gives a query a fiftieth of a core.
     fn is_slow(&self) -> bool {
         let work = &self.session.leaf.work;
-        work.is_unindexed()
-            || work.get_disk_wait() >= self.earlier_disk_wait + SLOW_DISK_WAIT
+        self.is_slowness_expected
+            || self.has_slow_store()
             || (work.get_priority() == Priority::Low
                 && self.session.resources.peers.is_own_host_saturated())
     }
@@ -224,6 +250,7 @@ impl RunningCall {
 
     fn finish(&mut self, result: Result<Block, GapReason>) -> Update {
         self.result = None;
+        self.sample_slowness();
         while let Ok(notification) = self.notifications.try_recv() {
             self.accept_notification(notification);
         }

@@ -9,6 +9,7 @@ mod blocked_queries;
 mod broad;
 mod checker;
 mod clock_steps;
+mod completion;
 mod fleet;
 mod late_nodes;
 mod limits;
