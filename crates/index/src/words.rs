@@ -146,6 +146,8 @@ fn is_plain_word(alphabet: Alphabet) -> bool {
 pub struct WordSet {
     /// One bit per length class.
     lengths: u64,
+    /// The same for the short words that may have only digits. It tells a number from the end of a timestamp, `002146Z`.
+    number_lengths: u16,
     alphabet: Alphabet,
     has_word_without_digit: bool,
 }
@@ -154,6 +156,7 @@ impl WordSet {
     /// All words and addresses, except those with a letter that is not ASCII and folds to `i`.
     pub const ANY: WordSet = WordSet {
         lengths: u64::MAX,
+        number_lengths: u16::MAX,
         alphabet: DIGITS | LETTERS | NON_ASCII | ADDRESS | PLAIN_WORD,
         has_word_without_digit: true,
     };
@@ -167,7 +170,10 @@ impl WordSet {
     /// Inserts a word whose grams are added to the word directory.
     #[inline]
     pub fn insert_with_grams(&mut self, word: &[u8], alphabet: Alphabet) {
-        self.lengths |= 1 << get_length_class(word, alphabet);
+        let length_bit = 1u64 << get_length_class(word, alphabet);
+        self.lengths |= length_bit;
+        // A hex ID stands for all of its length, some of which have no letter.
+        self.number_lengths |= length_bit as u16 * u16::from(alphabet & LETTERS & !HEX_DIGITS == 0);
         self.alphabet |= alphabet | (PLAIN_WORD * u64::from(is_plain_word(alphabet)));
         self.has_word_without_digit |= alphabet & DIGITS == 0;
     }
@@ -187,6 +193,7 @@ impl WordSet {
 
     pub fn extend(&mut self, other: WordSet) {
         self.lengths |= other.lengths;
+        self.number_lengths |= other.number_lengths;
         self.alphabet |= other.alphabet;
         self.has_word_without_digit |= other.has_word_without_digit;
     }
@@ -197,6 +204,9 @@ impl WordSet {
         let has_length = match word.kind {
             WordKind::Whole => {
                 (self.lengths >> class & 1 == 1 || self.alphabet & NON_ASCII_I != 0)
+                    && (alphabet & !DIGITS != 0
+                        || class >= u16::BITS
+                        || self.number_lengths >> class & 1 == 1)
                     && (self.has_word_without_digit || alphabet & DIGITS != 0)
                     && (self.alphabet & PLAIN_WORD != 0 || !is_plain_word(alphabet & !NON_ASCII))
             }
@@ -284,6 +294,7 @@ impl Variables {
         if has_words {
             self.unindexed.extend(WordSet {
                 lengths: dropped_lengths,
+                number_lengths: self.indexed.number_lengths & dropped_lengths as u16,
                 alphabet: self.indexed.alphabet
                     & !(ADDRESS | (PLAIN_WORD * u64::from(!has_plain_words))),
                 has_word_without_digit: self.indexed.has_word_without_digit

@@ -124,3 +124,28 @@ fn more_tuples_are_kept_only_if_they_took_a_read_of_the_log() {
     assert_eq!(count_kept("~\"retry.*charge\"", 150), None);
     assert_eq!(count_kept("retrying", 1_000), None);
 }
+
+/// The last word of such a timestamp is as long as the customer's number.
+#[test]
+fn a_search_for_a_customer_reads_only_the_blocks_that_have_it() {
+    let (logs, directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let format_line = |number: u64| {
+        let random = number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        format!(
+            "2023-11-15T01:00:{:02}.{:06}Z INFO served customer c-{} trace_id={random:032x} span_id={:016x} {}\n",
+            number / 1_000,
+            number % 1_000 * 997,
+            1_000_000 + 2 * (number / 3),
+            random.rotate_left(29),
+            "lorem ipsum ".repeat(12)
+        )
+    };
+    let content = String::from_iter((0..40_000).map(format_line));
+    write_log(&logs.path().join("app.log"), content.as_bytes());
+    let store = open_indexed(logs.path(), create_index_config(directory.path()));
+    for filter in ["c-1000201", "1000201"] {
+        assert_eq!(count_matches(&*store, filter), (0, 0), "{filter}");
+    }
+    let (count, log_bytes) = count_matches(&*store, "1000200");
+    assert!(count == 3 && log_bytes < 2 << 20, "{count}, {log_bytes}");
+}
