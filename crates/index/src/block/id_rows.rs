@@ -1,6 +1,8 @@
 //! A block's rows by their IDs, decoded once for the many lookups of its newest traces.
 
-use super::{Block, BlockReader, Column, FingerprintSet};
+use super::lookup::FingerprintSet;
+use super::reader::BlockReader;
+use super::rows::{Block, Column};
 use crate::codec::{Decoder, Result, ensure};
 use crate::dictionary::Attributes;
 use crate::events::Locator;

@@ -2,7 +2,7 @@
 //! `reader` describes the columns.
 
 use super::reader::are_all_below;
-use super::{Block, Column};
+use super::rows::{Block, Column};
 use crate::codec::{Decoder, GROUP_LENGTH, Result, ensure};
 use crate::events::Locator;
 use crate::section::SectionReader;

@@ -8,7 +8,7 @@
 //! list:   (template | count | start | size | format + 1, or 0 if the column has formats)...
 //! ```
 
-use super::{Block, Rows};
+use super::rows::{Block, Rows};
 use crate::codec::{Decoder, IndexError, Result, ensure, write_column};
 use crate::decimal::{Decimal, FORMAT_BITS};
 use crate::dictionary::Shape;

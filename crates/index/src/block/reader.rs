@@ -1,6 +1,8 @@
 //! Decodes the columns of a block.
 
-use super::{Block, Column, IdColumn, NumberColumns, Rows};
+use super::ids::IdColumn;
+use super::numbers::NumberColumns;
+use super::rows::{Block, Column, Rows};
 use crate::codec::{Decoder, Result, ensure};
 use crate::dictionary::Shape;
 use crate::section::{Section, SectionReader};

@@ -1,6 +1,7 @@
 //! Encodes the columns of a block. The functions that decode them describe their formats.
 
-use super::{Block, Column, IdColumn, Rows};
+use super::ids::IdColumn;
+use super::rows::{Block, Column, Rows};
 use crate::codec::{Result, write_column, write_signed};
 use crate::dictionary::Shape;
 use crate::section::SectionWriter;

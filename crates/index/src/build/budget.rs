@@ -3,7 +3,7 @@
 //! Starts, shapes, times and traces are always stored. Templates, numeric columns and the word directory share
 //! what those leave of the target size, and have a minimum for logs whose short lines leave nothing.
 
-use super::collect::Row;
+use super::row::Row;
 use std::ops::Range;
 
 /// The target size of a segment, in ten-thousandths of its log's size. It leaves room for gzip checkpoints.

@@ -10,23 +10,23 @@ mod values;
 
 use super::padded::Padded;
 use super::profile::Profile;
+use super::row::Row;
 use super::short_key::ShortCache;
 use super::tokens::Tokens;
 use super::variables::MAX_TOKENIZED_EVENT_BYTES;
 use crate::decimal::Decimal;
 use crate::dictionary::{Attributes, FieldKey, Kind};
 use crate::events::LocatedEvent;
+pub use fields::Field;
 use fields::MAX_OCCURRENCE;
-pub use fields::{ANONYMOUS_FIELD, Field};
 use foldhash::fast::FixedState;
 use further_ids::FurtherIds;
 use hashbrown::HashTable;
 use insitu_formats::scan::{mask_any, search_each};
-use insitu_formats::{Event, Micros, Role, fingerprint_trace_id};
+use insitu_formats::{Event, Role, fingerprint_trace_id};
 use insitu_query::filter::has_closed_values;
 use insitu_query::ids::IdKinds;
 use layout::{Action, LayoutCache};
-use outline::OutlineFields;
 use plan::PlanCache;
 pub use plan::{NO_PATTERN, Pattern};
 use std::hash::BuildHasher;
@@ -34,16 +34,11 @@ use std::sync::Arc;
 use values::Effect;
 pub use values::{MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix};
 
-pub struct Row {
-    /// From the start of the row's block.
-    pub start: u32,
-    /// An index into [`Collector::patterns`], or [`NO_PATTERN`].
-    pub pattern: u32,
-    pub time: Micros,
-    pub fingerprint: u64,
-    pub attributes: Attributes,
-    /// The end of the row's range of [`Collector::value_ids`].
-    pub values_end: u32,
+/// The indexes of an outline's fields, other than the anonymous one.
+#[derive(Clone, Copy)]
+pub struct OutlineFields {
+    message: usize,
+    service: usize,
 }
 
 pub struct Collector {

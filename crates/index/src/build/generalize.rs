@@ -5,10 +5,11 @@ mod rare_words;
 mod words;
 
 use super::collect::{
-    ANONYMOUS_FIELD, Collector, Field, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix,
+    Collector, Field, MAX_EXACT_VALUES, SHORT_TEMPLATE_BYTES, Value, split_prefix,
 };
 use super::tokens::{Token, Tokens};
 use crate::addresses::find_addresses;
+use crate::build::row::ANONYMOUS_FIELD;
 use crate::decimal::{Decimal, FORMAT_BITS};
 use crate::dictionary::{FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER};
 use crate::words::{Variables, get_alphabet, get_word_key};

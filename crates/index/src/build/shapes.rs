@@ -1,8 +1,9 @@
 //! Groups rows into shapes, and reduces the detail of fields until the shapes are few enough.
 
 use super::budget::Budget;
-use super::collect::{ANONYMOUS_FIELD, Collector, NO_PATTERN};
+use super::collect::{Collector, NO_PATTERN};
 use super::generalize::{Detail, FieldPlan, MAX_FIELD_TEMPLATES};
+use crate::build::row::ANONYMOUS_FIELD;
 use crate::dictionary::{Attributes, Kind};
 use foldhash::HashMap;
 use hashbrown::HashTable;

@@ -1,7 +1,7 @@
 //! The entries of the word directory while a segment is built.
 
 use super::budget::Budget;
-use super::collect::ANONYMOUS_FIELD;
+use crate::build::row::ANONYMOUS_FIELD;
 use crate::directory::{Entry, KEY_BITS, sort_by_directory_key};
 use crate::grams::visit_grams;
 use crate::words::{

@@ -6,37 +6,27 @@ pub mod output;
 pub mod projector;
 pub mod read_causes;
 pub mod verify;
+pub mod view;
 
 use super::aggregates::rollups::RollupMatches;
 use super::plan::columns::ColumnHits;
-use super::plan::decide::{PredicateMask, RowFacts, Verdict};
+use super::plan::decide::PredicateMask;
 use super::plan::predicates::Predicates;
-use super::plan::task::BlockTask;
-use super::plan::verdicts::VerdictTable;
-use super::plan::{SegmentPlan, TaskGroup};
+use super::plan::segment_plan::{SegmentPlan, TaskGroup};
 use super::scan::ScanTask;
 use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::block_rows::RowMatch;
 use crate::query::select::selection::{Demand, Selection, Sink};
 use insitu_index::SegmentUse;
-use insitu_index::block::{Block, BlockReader, Column, Rows};
+use insitu_index::block::{BlockReader, Column};
 use insitu_index::codec::Result;
-use insitu_index::decimal::Decimal;
 use insitu_index::section::Prefetcher;
-use insitu_index::stored_rows::decode_stored_rows;
 use insitu_query::pattern::StepMask;
 use output::BatchWriter;
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 use verify::Verifier;
-
-const MEMO_COUNT: usize = 1 << 9;
-
-/// A row, and the steps that it matches.
-#[derive(Clone, Copy, Default)]
-pub struct RowMatch {
-    pub row: u32,
-    pub steps: StepMask,
-}
+use view::{BlockView, select_rows};
 
 /// What the rows of one block are decided for.
 enum Goal<'a> {
@@ -45,26 +35,6 @@ enum Goal<'a> {
     /// The groups of those whose values the postings do not give.
     VaryingGroups,
     Matches,
-}
-
-/// Everything that the verdict on a row depends on.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct MemoKey {
-    table: u32,
-    shape: u32,
-    facts: RowFacts,
-}
-
-/// The rows of the current block of a [`TaskGroup`], with buffers that last between blocks.
-pub struct BlockView<'a> {
-    pub snapshot: &'a NodeSnapshot,
-    pub plan: &'a SegmentPlan<'a>,
-    pub task: &'a BlockTask<'a>,
-    pub block: &'a Block,
-    pub table: &'a VerdictTable,
-    reader: BlockReader,
-    column_hits: ColumnHits,
-    memo: Vec<Option<(MemoKey, Verdict)>>,
 }
 
 impl NodeSnapshot {
@@ -199,89 +169,7 @@ impl NodeSnapshot {
     }
 }
 
-/// Replaces `matches` with the rows whose shapes `is_selected` accepts, and gives each the steps of its shape
-/// from `get_steps`. It has no branch that depends on a row.
-#[inline]
-pub fn select_rows(
-    shapes: &[u32],
-    matches: &mut Vec<RowMatch>,
-    is_selected: impl Fn(usize) -> bool,
-    get_steps: impl Fn(usize) -> StepMask,
-) {
-    const CHUNK_ROWS: usize = 1 << u8::BITS;
-    let mut indexes = [0u8; CHUNK_ROWS];
-    matches.clear();
-    for (first_row, chunk) in (0..).step_by(CHUNK_ROWS).zip(shapes.chunks(CHUNK_ROWS)) {
-        let mut count = 0;
-        for (index, &shape) in chunk.iter().enumerate() {
-            indexes[count % CHUNK_ROWS] = index as u8;
-            count += usize::from(is_selected(shape as usize));
-        }
-        matches.extend(indexes[..count].iter().map(|&index| RowMatch {
-            row: first_row + u32::from(index),
-            steps: get_steps(chunk[usize::from(index)] as usize),
-        }));
-    }
-}
-
 impl BlockView<'_> {
-    #[inline]
-    pub fn get_rows(&self) -> &Rows {
-        &self.reader.rows
-    }
-
-    /// Stored rows come with all columns.
-    pub fn load_columns(&mut self, columns: &[Column]) -> Result<()> {
-        let (plan, shapes) = (self.plan, self.plan.decider.get_shapes());
-        if self.task.stored.is_empty() {
-            self.reader.load_columns(
-                &plan.segment.reader,
-                &self.snapshot.work,
-                self.block,
-                shapes,
-                columns,
-            )?;
-        } else if self.reader.rows.shapes.is_empty() {
-            decode_stored_rows(
-                plan.list_stored_rows(self.task),
-                self.block,
-                shapes,
-                &mut self.reader.rows,
-            )?;
-        }
-        Ok(())
-    }
-
-    /// The columns that a match needs.
-    pub fn list_output_columns(&self) -> Vec<Column> {
-        let selection = self.plan.decider.predicates.selection;
-        let mut columns = vec![Column::Times];
-        columns.extend(selection.ids.is_some().then_some(Column::Traces));
-        columns.extend((selection.needs_locators || self.is_clipped()).then_some(Column::Starts));
-        columns
-    }
-
-    /// Whether the block may have late events, or the continuation of the previous file's last frame.
-    fn is_clipped(&self) -> bool {
-        (self.task.file).may_hide_events(self.block.start.offset, self.block.times)
-    }
-
-    /// The steps whose windows contain `row`.
-    #[inline]
-    pub fn get_steps_in_window(&self, row: usize) -> StepMask {
-        let rows = self.get_rows();
-        if self.is_clipped()
-            && (self.task.file).is_hidden(
-                self.block.start.offset + u64::from(rows.starts[row]),
-                rows.times[row],
-            )
-        {
-            return 0;
-        }
-        self.task
-            .get_steps_at(rows.times[row], self.plan.decider.predicates.selection)
-    }
-
     /// Adds the block's matches to the counts of `goal` or else to `output`, or nothing if it returns an error.
     fn find_matches(
         &mut self,
@@ -347,17 +235,6 @@ impl BlockView<'_> {
             (self.column_hits).assign_to_rows(tests, decider, &self.reader)?;
         }
         Ok(())
-    }
-
-    /// Loads the numeric columns whose templates pass `is_needed`. The block's rows must not be stored ones.
-    pub fn load_numbers(&mut self, is_needed: impl Fn(u32) -> bool) -> Result<()> {
-        let reader = &self.plan.segment.reader;
-        (self.reader.numbers).load(reader, &self.snapshot.work, self.block, is_needed)
-    }
-
-    /// The values in a column that [`Self::load_numbers`] has loaded.
-    pub fn get_number_column(&self, template: u32) -> &[Decimal] {
-        self.reader.numbers.get_column(template)
     }
 
     fn list_candidate_columns(&self, goal: &Goal<'_>, output: &BatchWriter<'_>) -> Vec<Column> {
@@ -452,38 +329,5 @@ impl BlockView<'_> {
             *steps &= verdict.matched;
             *steps != 0
         });
-    }
-
-    /// Uses the row's column hits if the block's columns were tested.
-    #[inline]
-    pub fn decide_row(&mut self, row: usize, misses: PredicateMask) -> Verdict {
-        let shape = self.plan.tables.first_shapes[self.reader.rows.shapes[row] as usize];
-        let hits = self.column_hits.get_hits(row);
-        let facts = RowFacts {
-            column_hits: self.task.needs_numbers.then_some(hits),
-            misses,
-        };
-        let key = MemoKey {
-            table: self.task.table as u32,
-            shape,
-            facts,
-        };
-        let hash = (hits ^ u64::from(shape) << 40 ^ misses.rotate_left(20))
-            .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        if self.memo.is_empty() {
-            self.memo.resize(MEMO_COUNT, None);
-        }
-        match &mut self.memo[(hash >> (u64::BITS - MEMO_COUNT.ilog2())) as usize] {
-            Some((known_key, verdict)) if *known_key == key => *verdict,
-            slot => {
-                let decider = &self.plan.decider;
-                let verdict = decider.decide_shape(
-                    &decider.get_shapes()[shape as usize],
-                    &self.table.facts,
-                    facts,
-                );
-                slot.insert((key, verdict)).1
-            }
-        }
     }
 }

@@ -7,9 +7,12 @@ pub mod decide;
 pub mod equal_projections;
 pub mod equal_shapes;
 pub mod number_ranges;
+pub mod outcome;
 pub mod predicates;
+pub mod probes;
 pub mod pruning;
 pub mod sample;
+pub mod segment_plan;
 pub mod shape_counts;
 pub mod spanning;
 pub mod stored;
@@ -28,21 +31,18 @@ use constants::Constants;
 use decide::Decider;
 use equal_projections::Projections;
 use insitu_index::SegmentUse;
-use insitu_index::block::Block;
 use insitu_index::codec::Result;
 use insitu_index::postings::StoredList;
-use insitu_index::segment::Segment;
 use insitu_query::Micros;
 use insitu_query::ids::IdKinds;
-use insitu_query::time::Window;
 use predicates::{Predicates, is_target};
+use probes::{FoundBlocks, run_probes};
 use pruning::SegmentWords;
-use shape_counts::TaskPosting;
+use segment_plan::{SegmentPlan, TaskGroup};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use stored::StoredEntries;
 use task::BlockTask;
-use verdicts::{FoundBlocks, VerdictTables, run_probes};
+use verdicts::VerdictTables;
 
 const STORED_KEY_COST: Cost = 4;
 const STORED_ROW_COST: Cost = 12;
@@ -60,46 +60,6 @@ struct CandidateExtent<'a> {
     file: &'a LogFile,
     table: usize,
     blocks: Range<u32>,
-}
-
-/// Consecutive tasks of one file, for one thread.
-pub struct TaskGroup {
-    pub tasks: Range<usize>,
-    pub cost: Cost,
-    /// The share of `cost` that remains if the sink needs only counts.
-    pub counting_cost: Cost,
-    /// Contains the events of the tasks.
-    pub window: Window,
-}
-
-impl TaskGroup {
-    /// The cost for `sink` as it is now.
-    pub fn estimate_cost(&self, sink: &dyn Sink) -> Cost {
-        match sink.get_demand(self.window) {
-            Demand::Nothing => 0,
-            Demand::Counts => self.counting_cost,
-            Demand::Groups | Demand::Matches => self.cost,
-        }
-    }
-}
-
-pub struct SegmentPlan<'a> {
-    pub segment: &'a Segment,
-    pub decider: Decider<'a>,
-    pub blocks: Arc<Vec<Block>>,
-    pub tables: VerdictTables,
-    pub projections: Projections,
-    column_tests: OnceLock<ColumnTests>,
-    pub tasks: Vec<BlockTask<'a>>,
-    /// By task and step.
-    pub counts: Vec<u64>,
-    /// By task, and only for an aggregate.
-    pub postings: Vec<TaskPosting>,
-    pub stored: StoredList<StoredEntries>,
-    /// The oldest match is before this time.
-    pub first_match_bound: Micros,
-    /// Newest first.
-    pub groups: Vec<TaskGroup>,
 }
 
 impl<'a> SegmentPlan<'a> {
@@ -407,21 +367,4 @@ impl<'a> SegmentPlan<'a> {
         groups.sort_by_key(|group| std::cmp::Reverse(group.window.until));
         self.groups = groups;
     }
-}
-
-/// Sorts `entries` by task, and returns each task's index with its range of them.
-pub fn group_by_task<T>(
-    entries: &mut [T],
-    get_task: impl Fn(&T) -> u32,
-) -> Vec<(usize, Range<usize>)> {
-    // The stable sort merges the ascending runs that the lists have left.
-    entries.sort_by_key(&get_task);
-    let mut end = 0;
-    let groups = entries
-        .chunk_by(|left, right| get_task(left) == get_task(right))
-        .map(|group| {
-            end += group.len();
-            (get_task(&group[0]) as usize, end - group.len()..end)
-        });
-    groups.collect()
 }

@@ -1,11 +1,12 @@
 //! Finds the events that match a set of filters, and hands them to a sink in batches.
 
+pub mod block_rows;
 pub mod cached_tuples;
 pub mod selection;
 
 use super::plan::predicates::Predicates;
 use super::plan::pruning::find_possible_steps;
-use super::plan::{SegmentPlan, TaskGroup};
+use super::plan::segment_plan::{SegmentPlan, TaskGroup};
 use super::scan::ScanTask;
 use super::scan::tail::TailFilter;
 use super::sinks::DiscardingSink;

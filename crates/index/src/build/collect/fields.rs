@@ -3,12 +3,12 @@
 use super::opaque::OpaqueSummary;
 use super::{Collector, hash_text};
 use crate::build::profile::Vocabulary;
+use crate::build::row::ANONYMOUS_FIELD;
 use crate::dictionary::{FieldKey, Kind};
 use hashbrown::HashTable;
 
 /// Fields with further names share the anonymous field.
 const MAX_FIELD_COUNT: usize = 1000;
-pub const ANONYMOUS_FIELD: usize = 0;
 /// Later fields of an event with the same name share one text field.
 pub const MAX_OCCURRENCE: u8 = 8;
 

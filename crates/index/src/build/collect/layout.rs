@@ -2,7 +2,7 @@
 //! same order.
 
 use super::Collector;
-use super::fields::ANONYMOUS_FIELD;
+use crate::build::row::ANONYMOUS_FIELD;
 use crate::dictionary::FieldKey;
 use hashbrown::HashTable;
 use insitu_formats::{Event, Field, Role};

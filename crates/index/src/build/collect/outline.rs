@@ -1,18 +1,11 @@
 //! Collects an *outline*: each event's position, time, level, service and IDs, and nothing about its other values.
 
-use super::Collector;
-use super::fields::ANONYMOUS_FIELD;
+use super::{Collector, OutlineFields};
 use crate::build::padded::Padded;
+use crate::build::row::ANONYMOUS_FIELD;
 use crate::dictionary::FieldKey;
 use crate::words::{WordSet, get_alphabet};
 use insitu_formats::Event;
-
-/// The indexes of an outline's fields, other than the anonymous one.
-#[derive(Clone, Copy)]
-pub struct OutlineFields {
-    message: usize,
-    service: usize,
-}
 
 impl Collector {
     /// Call it before the first event.

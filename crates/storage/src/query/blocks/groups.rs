@@ -1,8 +1,8 @@
 //! Counts the rows that an aggregate cannot tell apart, so that it takes each such group once.
 
-use super::RowMatch;
 use super::projector::Projector;
 use crate::query::aggregates::value_counts::ValueCounts;
+use crate::query::select::block_rows::RowMatch;
 use crate::query::select::selection::{Batch, Projection};
 use foldhash::HashMap;
 use insitu_formats::Micros;

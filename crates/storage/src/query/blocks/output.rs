@@ -4,10 +4,11 @@ use super::groups::Groups;
 use super::json_member::MemberReader;
 use super::projector::Projector;
 use super::verify::Verifier;
-use super::{BlockView, RowMatch};
-use crate::query::plan::SegmentPlan;
-use crate::query::plan::shape_counts::TaskPosting;
+use super::view::BlockView;
+use crate::query::plan::segment_plan::SegmentPlan;
+use crate::query::plan::segment_plan::TaskPosting;
 use crate::query::plan::task::BlockTask;
+use crate::query::select::block_rows::{BlockRows, RowMatch};
 use crate::query::select::selection::{Batch, Selection};
 use crate::snapshot::log_file::LogFile;
 use insitu_index::block::Rows;
@@ -69,7 +70,14 @@ impl<'a> BatchWriter<'a> {
         let get_shape = |found: &RowMatch| view.get_rows().shapes[found.row as usize];
         let selection = self.plan.decider.predicates.selection;
         if let Some(take_rows) = selection.take_rows {
-            take_rows(view, matches);
+            let block_rows = BlockRows {
+                file: view.task.file,
+                segment_id: self.plan.segment.id,
+                dictionary: &self.plan.decider.table.dictionary,
+                block: view.block,
+                rows: view.get_rows(),
+            };
+            take_rows(&block_rows, matches);
         }
         if !selection.has_only_indexed_ids(view.block.times.ids)
             || (self.projector.as_ref())

@@ -1,10 +1,11 @@
 //! Finds the projected values of rows in the index.
 
-use super::{BlockView, RowMatch};
-use crate::query::plan::SegmentPlan;
+use super::view::BlockView;
 use crate::query::plan::decide::{Decider, get_presence};
 use crate::query::plan::equal_projections::Projections;
 use crate::query::plan::predicates::{is_aggregated, is_target};
+use crate::query::plan::segment_plan::SegmentPlan;
+use crate::query::select::block_rows::RowMatch;
 use crate::query::select::selection::{Value, join_field_names};
 use foldhash::HashMap;
 use insitu_index::choices::Choices;

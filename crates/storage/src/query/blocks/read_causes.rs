@@ -1,6 +1,6 @@
 //! Records why rows of indexed blocks were read from the log, for `--explain`.
 
-use super::BlockView;
+use super::view::BlockView;
 use crate::query::plan::decide::PredicateMask;
 use crate::query::plan::predicates::{PredicateInfo, Predicates};
 use foldhash::HashMap;

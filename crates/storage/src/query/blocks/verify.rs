@@ -6,10 +6,11 @@
 use super::json_member::MemberReader;
 use super::output::BatchWriter;
 use super::read_causes::ReadCauses;
-use super::{BlockView, RowMatch, select_rows};
+use super::view::{BlockView, select_rows};
 use crate::content::Reader;
 use crate::content::located::{group_frames, parse_located_events};
 use crate::query::plan::decide::PredicateMask;
+use crate::query::select::block_rows::RowMatch;
 use crate::query::select::selection::{Sink, Value};
 use insitu_formats::{EventReader, ReadState};
 use insitu_index::block::Column;

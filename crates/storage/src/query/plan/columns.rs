@@ -2,7 +2,7 @@
 
 use super::decide::{Decider, PredicateMask, get_candidate_bit, get_hit_bit};
 use super::number_ranges::NumberRanges;
-use super::predicates::Outcome;
+use super::outcome::Outcome;
 use insitu_index::block::{BlockReader, NumberColumns, Rows};
 use insitu_index::codec::{Result, ensure};
 use insitu_index::decimal::{Decimal, DecimalText};

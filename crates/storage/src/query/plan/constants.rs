@@ -1,6 +1,6 @@
 //! A segment's constant text for one selection: which templates have a word, and the lists of choices on demand.
 
-use super::predicates::Outcome;
+use super::outcome::Outcome;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use insitu_index::choices::Choices;

@@ -2,7 +2,8 @@
 
 use super::candidates::Candidates;
 use super::constants::Constants;
-use super::predicates::{Outcome, Predicates};
+use super::outcome::Outcome;
+use super::predicates::Predicates;
 use super::spanning::{TemplateFacts, describe_spanning, may_span_values};
 use crate::query::scan::prefilter::Prefilter;
 use insitu_index::dictionary::{Attributes, FieldKey, Shape};

@@ -2,7 +2,7 @@
 
 use super::constants::ConstantWords;
 use super::predicates::{PredicateInfo, Predicates, Word};
-use super::verdicts::{FoundBlocks, run_probes};
+use super::probes::{FoundBlocks, run_probes};
 use crate::query::node_snapshot::NodeSnapshot;
 use insitu_index::SegmentUse;
 use insitu_index::codec::Result;

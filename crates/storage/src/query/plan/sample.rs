@@ -1,6 +1,6 @@
 //! Plans a selection of sampled traces from the segment's stored sample, so that it reads no postings and no block.
 
-use super::{SegmentPlan, group_by_task};
+use super::segment_plan::{SegmentPlan, group_by_task};
 use insitu_index::codec::{Result, ensure};
 use insitu_index::stored_rows::decode_keys;
 use insitu_model::store::Work;

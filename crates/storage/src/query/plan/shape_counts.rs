@@ -1,7 +1,7 @@
 //! Reads the postings of a plan's candidate shapes, and gives their row counts to its tasks.
 
+use super::segment_plan::{SegmentPlan, TaskPosting, group_by_task};
 use super::task::BlockTask;
-use super::{SegmentPlan, group_by_task};
 use foldhash::HashMap;
 use insitu_index::block::BlockReader;
 use insitu_index::codec::Result;
@@ -16,13 +16,6 @@ const MAX_SUM_COUNT: usize = 1 << 18;
 const MAX_COUNTED_BLOCKS: usize = 64;
 /// Postings of this size take as long to read as one row's shape.
 const POSTING_BYTES_PER_ROW: u64 = 3;
-
-/// The rows in one block of `shape` and of the shapes that have its verdict and its projection.
-pub struct TaskPosting {
-    task: u32,
-    pub shape: u32,
-    pub row_count: u32,
-}
 
 impl SegmentPlan<'_> {
     /// `task_indexes` has the index of each block's task. Returns the stored lists of the shapes that occur in a task.

@@ -1,7 +1,7 @@
 //! Reads the stored lists of a plan, and turns their keys straight into tuples where that is enough.
 
+use super::segment_plan::{SegmentPlan, StoredEntries, group_by_task};
 use super::task::BlockTask;
-use super::{SegmentPlan, group_by_task};
 use crate::query::select::selection::{Batch, Demand, Sink};
 use insitu_index::codec::{Result, ensure};
 use insitu_index::postings::{StoredList, read_stored_list};
@@ -10,27 +10,9 @@ use insitu_index::stored_rows::{RowKey, count_keys, decode_keys};
 use insitu_model::store::{Tuple, Work};
 use insitu_query::time::Window;
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 /// A batch that grows by doubling copies its tuples, and touches twice their pages.
 const MAX_RESERVED_TUPLES: usize = 25 << 10;
-
-/// The keys or the details of a plan's stored lists.
-#[derive(Default)]
-pub struct StoredEntries {
-    /// The index of a task, and the position in `bytes` of one list's entry for its block. By task, and then by
-    /// list.
-    pub positions: Vec<(u32, usize)>,
-    bytes: Vec<u8>,
-}
-
-impl StoredEntries {
-    pub fn list_entries(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
-        self.positions[range]
-            .iter()
-            .map(|&(_, position)| &self.bytes[position..])
-    }
-}
 
 fn sum_sizes(sections: &[Section]) -> u64 {
     sections

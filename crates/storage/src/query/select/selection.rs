@@ -1,8 +1,8 @@
 //! What a selection matches and projects, and the batches in which its matches reach a sink.
 
+use super::block_rows::{BlockRows, RowMatch};
 use crate::pool::{Cost, TASK_COST};
 use crate::query::aggregates::value_counts::ValueCounts;
-use crate::query::blocks::{BlockView, RowMatch};
 use crate::snapshot::log_file::LogFile;
 use insitu_formats::Event;
 use insitu_index::dictionary::Attributes;
@@ -43,7 +43,7 @@ pub struct Selection<'a> {
 
 pub type VisitEvent<'a> = &'a (dyn Fn(&LogFile, &LocatedEvent<'_, '_>) + Sync);
 
-pub type TakeRows<'a> = &'a (dyn Fn(&BlockView<'_>, &mut Vec<RowMatch>) + Sync);
+pub type TakeRows<'a> = &'a (dyn Fn(&BlockRows<'_>, &mut Vec<RowMatch>) + Sync);
 
 /// The values that each match carries.
 #[derive(Clone, Default)]

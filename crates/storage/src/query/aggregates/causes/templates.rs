@@ -2,8 +2,8 @@
 
 use super::build_parsed_event;
 use crate::query::aggregates::permit::{AggregateSize, LargeAggregatePermit};
-use crate::query::blocks::{BlockView, RowMatch};
 use crate::query::node_snapshot::NodeSnapshot;
+use crate::query::select::block_rows::{BlockRows, RowMatch};
 use crate::query::select::selection::{Batch, Demand, Projection, Selection, Sink};
 use crate::snapshot::log_file::LogFile;
 use foldhash::HashMap;
@@ -95,7 +95,7 @@ impl NodeSnapshot {
         };
         let selection = Selection {
             visit: Some(&|file, located| counter.add_event(file, located)),
-            take_rows: Some(&|view, matches| counter.take_rows(view, matches)),
+            take_rows: Some(&|block_rows, matches| counter.take_rows(block_rows, matches)),
             needs_locators: true,
             ..Selection::from_filter(filter, window, Projection::default())
         };
@@ -146,32 +146,32 @@ impl TemplateCounter<'_> {
     }
 
     /// Counts and removes the rows of `matches` whose shapes decide their template.
-    fn take_rows(&self, view: &BlockView<'_>, matches: &mut Vec<RowMatch>) {
+    fn take_rows(&self, block_rows: &BlockRows<'_>, matches: &mut Vec<RowMatch>) {
         let counts = &mut *self.threads.get_or_default().borrow_mut();
-        let file = view.task.file;
+        let file = block_rows.file;
         if !matches.is_empty() {
             file.has_matches.store(true, Relaxed);
         }
         let generation = file.content.generation.id;
-        let scope = Some((view.plan.segment.id, generation));
+        let scope = Some((block_rows.segment_id, generation));
         if counts.rows.scope != scope {
             counts.flush_rows();
             self.limit_memory(counts);
             counts.rows.scope = scope;
-            counts.rows.class_ids = vec![UNRESOLVED; view.plan.decider.get_shapes().len()];
+            counts.rows.class_ids = vec![UNRESOLVED; block_rows.dictionary.shapes.len()];
         }
         let log_start = self.log_starts[&file.stream_index];
-        let rows = view.get_rows();
+        let rows = block_rows.rows;
         matches.retain(|found| {
             let row = found.row as usize;
             let shape = rows.shapes[row] as usize;
             if counts.rows.class_ids[shape] == UNRESOLVED {
-                let class_id = counts.rows.resolve_class(view, shape, log_start);
+                let class_id = counts.rows.resolve_class(block_rows, shape, log_start);
                 counts.rows.class_ids[shape] = class_id.unwrap_or(NEEDS_LOG);
             }
             let class_id = counts.rows.class_ids[shape];
             if class_id != NEEDS_LOG {
-                let offset = view.block.start.offset + u64::from(rows.starts[row]);
+                let offset = block_rows.block.start.offset + u64::from(rows.starts[row]);
                 let (_, stats) = &mut counts.rows.classes[class_id as usize];
                 stats.add_event(rows.times[row], EventId { generation, offset });
             }
@@ -213,18 +213,18 @@ impl RowCounts {
     #[cold]
     fn resolve_class(
         &mut self,
-        view: &BlockView<'_>,
+        block_rows: &BlockRows<'_>,
         shape: usize,
         log_start: Micros,
     ) -> Option<u32> {
-        let dictionary = &view.plan.decider.table.dictionary;
-        let key = find_class_key(dictionary, &view.plan.decider.get_shapes()[shape])?;
+        let dictionary = block_rows.dictionary;
+        let key = find_class_key(dictionary, &block_rows.dictionary.shapes[shape])?;
         let class_id = *self.class_ids_by_key.entry(key).or_insert_with(|| {
             let (message, service, level) = key;
             let Some(template) = find_template(dictionary, message) else {
                 return NEEDS_LOG;
             };
-            let source = view.task.file.get_fields();
+            let source = block_rows.file.get_fields();
             let service = service.map_or(source.service.as_bytes(), |id| {
                 &dictionary.templates[id as usize].text
             });

@@ -1,7 +1,8 @@
 //! Decides a predicate for all values of a template.
 
-use super::{Outcome, PredicateInfo, Word, is_target};
+use super::{PredicateInfo, Word, is_target};
 use crate::query::plan::constants::Constants;
+use crate::query::plan::outcome::Outcome;
 use insitu_index::choices::Choices;
 use insitu_index::dictionary::{
     FieldKey, Kind, PLACEHOLDER, STANDALONE_PLACEHOLDER, parse_masked_choice,
