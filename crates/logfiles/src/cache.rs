@@ -31,6 +31,7 @@ pub(crate) struct Cache {
     directory: Option<PathBuf>,
     state_directory: Option<PathBuf>,
     is_dirty: AtomicBool,
+    change_count: AtomicU64,
     /// The last write to `state_directory` has failed.
     has_failed: AtomicBool,
     pub quota: Quota,
@@ -61,6 +62,7 @@ impl Cache {
             directory,
             state_directory,
             is_dirty: false.into(),
+            change_count: 0.into(),
             has_failed: false.into(),
             quota: Quota(Arc::new(u64::MAX.into())),
         };
@@ -75,6 +77,12 @@ impl Cache {
     /// Notes that something was learned which would be costly or impossible to learn again after a restart.
     pub fn mark_dirty(&self) {
         self.is_dirty.store(true, SeqCst);
+        self.change_count.fetch_add(1, SeqCst);
+    }
+
+    /// The number of calls of [`Cache::mark_dirty`], which follows each change of an archive's known length.
+    pub fn get_change_count(&self) -> u64 {
+        self.change_count.load(SeqCst)
     }
 
     /// The state's own file comes last, so that it is the newer one unless an earlier release has run since.

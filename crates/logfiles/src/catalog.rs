@@ -1,5 +1,6 @@
 //! Keeps the state between listings, and lets one thread list at a time.
 
+use crate::baseline::{Baseline, Counts, Watches};
 use crate::cache::Cache;
 use crate::comparison::Comparer;
 use crate::config::{CatalogConfig, CatalogSource};
@@ -28,6 +29,11 @@ use std::time::{Duration, Instant};
 /// How often a thread that waits for another's listing checks whether that advances.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(15);
 
+/// A listing examines all files if none has done so for this long. The first is for [`Catalog::list`], so that a periodic
+/// caller spares queries that work.
+const MAX_BASELINE_AGE: Duration = Duration::from_secs(15);
+const MAX_QUERY_BASELINE_AGE: Duration = Duration::from_secs(60);
+
 /// Long-lived: caches what it has learned about unchanged files, so that a listing costs only system calls.
 pub struct Catalog(Arc<SharedCatalog>);
 
@@ -43,6 +49,8 @@ pub struct Listing {
     pub repetitions: Vec<Repetition>,
     /// Of all access groups, so no result may name them.
     pub empty_files: Vec<(PathBuf, Stamp)>,
+    /// Equal for the listings of one process in which only the growth of some generations differs.
+    pub file_set_id: u64,
     pub(crate) appearance_times: Arc<AppearanceTimes>,
 }
 
@@ -74,6 +82,7 @@ pub(crate) struct SharedCatalog {
     sources: Vec<SourceRules>,
     cache: Arc<Cache>,
     mounts: Arc<Mounts>,
+    watches: Watches,
     /// Never held during a system call on a log or its directory.
     latest: Mutex<Latest>,
     listing_ended: Condvar,
@@ -85,7 +94,9 @@ pub(crate) struct SharedCatalog {
 
 #[derive(Default)]
 struct Latest {
+    /// Of the last full listing. See [`Latest::get_state`].
     state: Arc<CatalogState>,
+    baseline: Option<Arc<Baseline>>,
     listing: Arc<Listing>,
     listing_start: Option<Instant>,
     /// The last listing has tried to enter no remote mount.
@@ -105,9 +116,25 @@ struct RunningListing {
 struct Turn {
     catalog: Arc<SharedCatalog>,
     guard: Arc<MountGuard>,
+    max_baseline_age: Duration,
+}
+
+/// `state`, with the growth that `baseline` has seen since.
+fn apply_baseline(state: Arc<CatalogState>, baseline: Option<&Baseline>) -> Arc<CatalogState> {
+    match baseline {
+        Some(baseline) => Arc::new(baseline.apply_growth(&state)),
+        None => state,
+    }
 }
 
 impl Latest {
+    /// Releases the lock before it copies anything.
+    fn get_state(latest: MutexGuard<'_, Latest>) -> Arc<CatalogState> {
+        let (state, baseline) = (latest.state.clone(), latest.baseline.clone());
+        drop(latest);
+        apply_baseline(state, baseline.as_deref())
+    }
+
     fn is_running(&self, guard: &Arc<MountGuard>) -> bool {
         let running = self.running.as_ref();
         running.is_some_and(|running| Arc::ptr_eq(&running.guard, guard))
@@ -171,7 +198,7 @@ impl Catalog {
         let stored_state = match predecessor {
             Some(predecessor) => {
                 *predecessor.is_superseded.lock() = true;
-                let state = predecessor.latest.lock().state.clone();
+                let state = Latest::get_state(predecessor.latest.lock());
                 StoredState::copy_from(&state)
             }
             None => StoredState::load(&cache)?,
@@ -186,6 +213,7 @@ impl Catalog {
             sources,
             cache,
             mounts: predecessor.map_or_else(|| Arc::new(Mounts::open()), |it| it.mounts.clone()),
+            watches: Watches::default(),
             listing_ended: Condvar::new(),
             is_superseded: Mutex::new(false),
             saved_access_version: AtomicU64::new(0),
@@ -195,9 +223,18 @@ impl Catalog {
     /// A consistent view of all streams, with each piece of content once and each length fixed.
     /// The access groups that it shows are stored before it is returned.
     pub fn list(&self) -> Listing {
-        let listing = self.0.list_after(Instant::now());
+        Listing::clone(&self.list_shared(false))
+    }
+
+    /// Like [`Catalog::list`], without a copy. With `is_urgent`, it postpones the periodic examination of idle files.
+    pub fn list_shared(&self, is_urgent: bool) -> Arc<Listing> {
+        let max_baseline_age = match is_urgent {
+            true => MAX_QUERY_BASELINE_AGE,
+            false => MAX_BASELINE_AGE,
+        };
+        let listing = self.0.list_after(Instant::now(), max_baseline_age);
         self.0.save_new_groups();
-        Listing::clone(&listing)
+        listing
     }
 
     /// Lets the cache directory grow by at most `bytes` from now on. A gzip file whose checkpoints do not fit
@@ -264,7 +301,7 @@ impl SharedCatalog {
         // Another reader has usually listed since the rotation.
         find_successor(&listing, lost)
             .filter(|found| !Arc::ptr_eq(found, tried))
-            .or_else(|| find_successor(&self.list_after(call_start), lost))
+            .or_else(|| find_successor(&self.list_after(call_start, Duration::ZERO), lost))
     }
 
     /// Why [`Self::relocate`] has not found `lost`. The state keeps the identity of a file that is only unreadable.
@@ -306,16 +343,18 @@ impl SharedCatalog {
             if latest.running.is_some() {
                 self.cache.mark_dirty();
             }
-            let state = latest.state.clone();
-            drop(latest);
-            StoredState::new(&state)
+            StoredState::new(&Latest::get_state(latest))
         };
         let body = self.cache.encode_dirty_state(get_state);
         body.inspect(|body| self.cache.write_state(body));
     }
 
     /// A listing that has started after `call_start`, on this thread or on another.
-    fn list_after(self: &Arc<Self>, call_start: Instant) -> Arc<Listing> {
+    fn list_after(
+        self: &Arc<Self>,
+        call_start: Instant,
+        max_baseline_age: Duration,
+    ) -> Arc<Listing> {
         let is_outdated =
             |latest: &Latest| latest.listing_start.is_none_or(|start| start <= call_start);
         let mut latest = self.latest.lock();
@@ -334,8 +373,14 @@ impl SharedCatalog {
                     thread: None,
                 });
                 let catalog = self.clone();
-                own_thread =
-                    MutexGuard::unlocked(&mut latest, || Turn { catalog, guard }.start_listing());
+                own_thread = MutexGuard::unlocked(&mut latest, || {
+                    Turn {
+                        catalog,
+                        guard,
+                        max_baseline_age,
+                    }
+                    .start_listing()
+                });
                 continue;
             };
             let guard = running.guard.clone();
@@ -406,11 +451,30 @@ impl Turn {
             return;
         };
         running.thread = Some(ThreadWatch::for_current_thread());
-        let previous = latest.state.clone();
+        let (previous, baseline) = (latest.state.clone(), latest.baseline.clone());
         let (previous_listing, previous_start) = (latest.listing.clone(), latest.listing_start);
         drop(latest);
         let start = Instant::now();
-        let Some((mut state, mut listing)) = self.list_files(&previous) else {
+        let context = ReaderContext {
+            cache: catalog.cache.clone(),
+            catalog: Arc::downgrade(catalog),
+            guard: self.guard.clone(),
+        };
+        let (sources, watches) = (&catalog.sources, &catalog.watches);
+        if let Some((baseline, listing)) = (baseline.as_ref())
+            .filter(|baseline| start - baseline.start < self.max_baseline_age)
+            .and_then(|it| {
+                it.list_growth((&previous, &previous_listing), sources, watches, &context)
+            })
+        {
+            return self.publish_listing(previous, Some(baseline), listing, start);
+        }
+        let previous = apply_baseline(previous, baseline.as_deref());
+        let counts = Counts {
+            event_count: watches.count_events(),
+            change_count: catalog.cache.get_change_count(),
+        };
+        let Some((mut state, mut listing)) = self.list_files(&previous, &context) else {
             // The caller lists again, on a thread that it can leave behind.
             catalog.latest.lock().is_local = false;
             return;
@@ -423,17 +487,36 @@ impl Turn {
             catalog.cache.mark_dirty();
         }
         report_unchecked_holes(&mut listing);
-        let mut latest = catalog.latest.lock();
+        static NEXT_FILE_SET_ID: AtomicU64 = AtomicU64::new(1);
+        listing.file_set_id = NEXT_FILE_SET_ID.fetch_add(1, SeqCst);
+        let baseline = (state.is_settled && listing.problems.is_empty())
+            .then(|| Baseline::new((&state, &listing), (start, counts), watches))
+            .flatten();
+        self.publish_listing(Arc::new(state), baseline, Arc::new(listing), start);
+    }
+
+    fn publish_listing(
+        &self,
+        state: Arc<CatalogState>,
+        baseline: Option<Baseline>,
+        listing: Arc<Listing>,
+        start: Instant,
+    ) {
+        let mut latest = self.catalog.latest.lock();
         if latest.is_running(&self.guard) {
-            latest.state = Arc::new(state);
-            latest.listing = Arc::new(listing);
+            (latest.state, latest.listing) = (state, listing);
+            latest.baseline = baseline.map(Arc::new);
             latest.listing_start = Some(start);
             latest.is_local = self.guard.list_mount_points().is_empty();
         }
     }
 
     /// The next state and the listing. It observes again if files move while their contents are compared. `None` if a listing that was to stay local has met a remote mount.
-    fn list_files(&self, previous: &CatalogState) -> Option<(CatalogState, Listing)> {
+    fn list_files(
+        &self,
+        previous: &CatalogState,
+        context: &ReaderContext,
+    ) -> Option<(CatalogState, Listing)> {
         let SharedCatalog {
             patterns,
             sources,
@@ -441,11 +524,6 @@ impl Turn {
             mounts,
             ..
         } = &*self.catalog;
-        let context = ReaderContext {
-            cache: cache.clone(),
-            catalog: Arc::downgrade(&self.catalog),
-            guard: self.guard.clone(),
-        };
         let mut observer = FileObserver::new(patterns, sources, previous, &self.guard, cache);
         let mut deadline = None;
         loop {
@@ -454,7 +532,7 @@ impl Turn {
                 return None;
             }
             let comparer = Comparer::new(cache);
-            let result = reconcile_observation(previous, observation, &comparer, sources, &context);
+            let result = reconcile_observation(previous, observation, &comparer, sources, context);
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + CONSISTENCY_TIMEOUT);
             if !comparer.is_outdated() || Instant::now() > deadline {
                 return Some(result);

@@ -111,6 +111,11 @@ impl Identity {
         self.write_history.get_write_time(0).saturating_mul(1000)
     }
 
+    /// Whether the generation keeps its verdicts now that its file is `current`, which has the same lineage.
+    pub fn is_settled_at(&self, current: &Fingerprint, has_named_group: bool) -> bool {
+        !(self.needs_review(current) || (has_named_group && self.has_shorter_head(current)))
+    }
+
     /// Whether the generation is unverified, or provisional and has grown to `current`.
     fn needs_review(&self, current: &Fingerprint) -> bool {
         let get_end = |file: &Fingerprint| file.get_end_mark().map_or(u64::MAX, |end| end.offset);

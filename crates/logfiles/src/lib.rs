@@ -16,11 +16,14 @@
 //!    `volumes` finds unmounted volumes.
 //!    `access` joins the groups that `discovery` gave each path with those that its content had before.
 //!
+//! While files only grow, `baseline` replaces these steps, and examines only the files that may have a writer.
+//!
 //! A `cursor` reads one file, through `decode` if it is compressed, and checks after each read that the file
 //! still has its fingerprint. If not, the [`ContentReader`] lists again and continues where the content went.
 //! `cache` keeps fingerprints, IDs and gzip checkpoints across restarts.
 
 mod access;
+mod baseline;
 mod cache;
 mod catalog;
 mod comparison;

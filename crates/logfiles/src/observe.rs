@@ -225,28 +225,42 @@ impl<'a> FileObserver<'a> {
         }
         let file_id = stamp.get_file_id();
         let known = (self.new_fingerprints.get(&(stream_hash, file_id)))
-            .or_else(|| previous?.fingerprints.get(&file_id))
-            .filter(|known| !has_data_before(file_id, known.start));
-        if let Some(known) = known.filter(|known| known.is_settled && known.stamp == stamp) {
-            // The state file has no birth times.
-            return Ok(Some(match known.stamp.born == stamp.born {
-                true => known.clone(),
-                false => Arc::new(known.replace_stamp(stamp)),
-            }));
+            .or_else(|| previous?.fingerprints.get(&file_id));
+        let fingerprint = refresh_fingerprint(member, stamp, known, self.sources, self.cache)?;
+        if known.is_none_or(|known| !Arc::ptr_eq(known, &fingerprint)) {
+            self.new_fingerprints.insert(
+                (stream_hash, fingerprint.stamp.get_file_id()),
+                fingerprint.clone(),
+            );
         }
-        let overwrites = self.sources[member.source_index].options.overwrites;
-        let known = known.filter(|known| !overwrites || known.stamp.has_same_write(&stamp));
-        let file = LogFile::open(&member.real_path)?;
-        let fingerprint = Arc::new(Fingerprint::read(&file, known.map(|known| &**known))?);
-        if fingerprint.compression.is_some() || known.is_none() {
-            self.cache.mark_dirty();
-        }
-        self.new_fingerprints.insert(
-            (stream_hash, fingerprint.stamp.get_file_id()),
-            fingerprint.clone(),
-        );
         Ok(Some(fingerprint))
     }
+}
+
+/// The fingerprint of `member`, which has `stamp`. `known` is an earlier one of that inode.
+pub(crate) fn refresh_fingerprint(
+    member: &Member,
+    stamp: Stamp,
+    known: Option<&Arc<Fingerprint>>,
+    sources: &[SourceRules],
+    cache: &Cache,
+) -> Result<Arc<Fingerprint>, ReadError> {
+    let known = known.filter(|known| !has_data_before(stamp.get_file_id(), known.start));
+    if let Some(known) = known.filter(|known| known.is_settled && known.stamp == stamp) {
+        // The state file has no birth times.
+        return Ok(match known.stamp.born == stamp.born {
+            true => known.clone(),
+            false => Arc::new(known.replace_stamp(stamp)),
+        });
+    }
+    let overwrites = sources[member.source_index].options.overwrites;
+    let known = known.filter(|known| !overwrites || known.stamp.has_same_write(&stamp));
+    let file = LogFile::open(&member.real_path)?;
+    let fingerprint = Arc::new(Fingerprint::read(&file, known.map(|known| &**known))?);
+    if fingerprint.compression.is_some() || known.is_none() {
+        cache.mark_dirty();
+    }
+    Ok(fingerprint)
 }
 
 impl Observer for FileObserver<'_> {
@@ -391,7 +405,7 @@ impl StreamObservation {
 }
 
 /// Microseconds since the Unix epoch.
-fn read_clock() -> i64 {
+pub(crate) fn read_clock() -> i64 {
     #[cfg(test)]
     if let Some(time) = crate::histories::clock::get_time() {
         return time;

@@ -51,6 +51,9 @@ pub(crate) struct CatalogState {
     /// Increases with each listing after which a crash could make a file lose a named group, unless the state is saved.
     #[serde(skip)]
     pub access_version: u64,
+    /// The last listing has compared no files, and has found the same names as the one before.
+    #[serde(skip)]
+    pub is_settled: bool,
     /// `None` before the first listing.
     #[serde(skip)]
     pub appearance_times: Option<Arc<AppearanceTimes>>,
@@ -133,6 +136,8 @@ pub(crate) fn reconcile_observation(
         context.cache.mark_dirty();
     }
     remove_copies(&mut observation.streams, &update.copies);
+    state.is_settled =
+        update.is_settled && Arc::ptr_eq(&previous.discovery, &observation.discovery);
     listing.repetitions = update.repetitions;
     state.listing_time = Some(observation.time);
     for observed in &observation.streams {
@@ -373,7 +378,7 @@ fn is_unchanged(generation: &Generation, member: &Member, fingerprint: &Arc<Fing
         && generation.length == fingerprint.get_length()
 }
 
-fn create_generation(
+pub(crate) fn create_generation(
     identity: &Identity,
     member: &Member,
     access: Access,

@@ -73,6 +73,16 @@ impl Volumes {
         }
     }
 
+    /// Records a write to the file of `identity`.
+    pub fn add_write(&mut self, identity: &Identity) {
+        let mut ancestors = Path::new(&identity.real_path).ancestors();
+        let mount_point = ancestors.find(|path| self.0.contains_key(path.as_os_str()));
+        if let Some(volume) = mount_point.and_then(|path| self.0.get_mut(path.as_os_str())) {
+            let modified = identity.fingerprint.stamp.get_modified_micros();
+            volume.modified = volume.modified.max(modified);
+        }
+    }
+
     /// One problem for each volume that `table` lacks at the time `now`.
     pub fn find_missing(
         &mut self,

@@ -8,6 +8,7 @@ use crate::indexer::control::Control;
 use crate::indexer::recheck::CheckedFiles;
 use crate::pool::Pool;
 use crate::snapshot::deleted_logs::DeletedLogs;
+use crate::snapshot::layout_cache::LayoutCache;
 use crate::snapshot::listed_lengths::ListedLengths;
 use crate::snapshot::listing_history::ListingHistory;
 use crate::source::Source;
@@ -15,6 +16,7 @@ use insitu_index::Index;
 use insitu_logfiles::{Catalog, Listing};
 use insitu_query::time::get_current_time;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub struct Shared {
     pub node: String,
@@ -30,6 +32,9 @@ pub struct Shared {
     pub deleted_logs: DeletedLogs,
     pub listing_history: ListingHistory,
     pub pool: Pool,
+    pub layout_cache: LayoutCache,
+    /// Of the last listing.
+    pub file_set_id: AtomicU64,
     pub listed_lengths: ListedLengths,
     /// `None` without an index.
     pub indexer: Option<Arc<Control>>,
@@ -37,22 +42,31 @@ pub struct Shared {
 
 impl Shared {
     /// All files, or those of `groups`.
-    pub fn list_files(&self, groups: Option<&[String]>) -> Listing {
+    pub fn list_files(&self, groups: Option<&[String]>) -> Arc<Listing> {
+        let mut listing = self.list_all_files(false);
+        if let Some(groups) = groups {
+            Arc::make_mut(&mut listing).limit_to_groups(groups);
+        }
+        listing
+    }
+
+    /// See [`Catalog::list_shared`].
+    pub fn list_all_files(&self, is_urgent: bool) -> Arc<Listing> {
         let start = get_current_time();
-        let mut listing = self.catalog.list();
+        let listing = self.catalog.list_shared(is_urgent);
         self.listed_lengths.record_listing(&listing);
         self.listing_history.record_listing(&listing, start);
         if self.indexer.is_none() {
             self.catalog.save_state();
         }
-        let generations = listing
-            .streams
-            .iter()
-            .flat_map(|stream| &stream.generations);
-        self.scan_cache
-            .retain(generations.map(|generation| generation.id));
-        if let Some(groups) = groups {
-            listing.limit_to_groups(groups);
+        if self
+            .file_set_id
+            .swap(listing.file_set_id, Ordering::Relaxed)
+            != listing.file_set_id
+        {
+            let generations = listing.streams.iter().flat_map(|it| &it.generations);
+            self.scan_cache
+                .retain(generations.map(|generation| generation.id));
         }
         listing
     }

@@ -113,6 +113,8 @@ impl Store {
             tuple_cache: create_result_cache(TUPLE_CACHE_BYTES),
             id_row_cache: IdRowCache::default(),
             index: Index::default(),
+            layout_cache: Default::default(),
+            file_set_id: Default::default(),
             listed_lengths: Default::default(),
             checked_files: CheckedFiles::default(),
             deleted_logs: DeletedLogs::open(directories.file_state.as_deref(), &config.sources),
@@ -142,7 +144,7 @@ impl Store {
         may_defer_joins: bool,
     ) -> Arc<dyn Snapshot> {
         let create_layout =
-            || Layout::create_within(&self.shared, self.groups.as_deref(), bounds, &work);
+            || Layout::create_within(&self.shared, self.groups.as_deref(), bounds, true, &work);
         let mut layout = create_layout();
         if !(self.shared.checked_files).recheck_files(
             &layout.files,

@@ -22,6 +22,8 @@ const MAX_LISTING_INTERVAL: i64 = 60_000_000;
 #[derive(Default)]
 pub(crate) struct Update {
     pub has_changed: bool,
+    /// Each file has kept its identity without a comparison.
+    pub is_settled: bool,
     /// The stream and member indexes of each further file of a generation, and of the file that queries read.
     pub copies: Vec<[(usize, usize); 2]>,
     pub repetitions: Vec<Repetition>,
@@ -41,10 +43,7 @@ pub(crate) fn update_identities(
     let verdicts = state.verdicts.clone();
     let has_named_group = state.group_history.has_named_group();
     let is_settled = |file: &Candidate<'_>| {
-        let current = file.file.fingerprint;
-        file.identity.is_some_and(|old| {
-            !(old.needs_review(current) || (has_named_group && old.has_shorter_head(current)))
-        })
+        (file.identity).is_some_and(|old| old.is_settled_at(file.file.fingerprint, has_named_group))
     };
     let has_pairs = !(verdicts.copies.is_empty()
         && verdicts.ambiguous_pairs.is_empty()
@@ -52,6 +51,7 @@ pub(crate) fn update_identities(
     if !is_full_review && !has_pairs && orphans.is_empty() && files.iter().all(is_settled) {
         return Update {
             has_changed: verdicts != previous.verdicts,
+            is_settled: true,
             ..Update::default()
         };
     }
@@ -126,6 +126,7 @@ pub(crate) fn update_identities(
     state.verdicts = Arc::new(next);
     Update {
         has_changed,
+        is_settled: false,
         copies,
         repetitions,
     }

@@ -8,6 +8,7 @@ mod compression;
 mod concurrency;
 mod discovery;
 mod identity;
+mod idle_files;
 mod lookalikes;
 mod mounts;
 mod names;

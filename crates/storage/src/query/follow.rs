@@ -77,7 +77,7 @@ impl NodeSnapshot {
             let id = file.content.generation.id;
             (cursors.files).extend(poll.narrow_file(file, successor).map(|cursor| (id, cursor)));
         }
-        snapshot.segments = group_by_segment(&snapshot.files);
+        snapshot.segments = group_by_segment(&snapshot.files).into();
         (snapshot, cursors)
     }
 

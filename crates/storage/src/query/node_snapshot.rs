@@ -7,7 +7,7 @@ use crate::query::scan::scanned_range::ScannedRange;
 use crate::shared::Shared;
 use crate::snapshot::deleted_logs::view::DeletionView;
 use crate::snapshot::layout::Layout;
-use crate::snapshot::log_file::{LogFile, group_by_segment};
+use crate::snapshot::log_file::LogFile;
 use foldhash::HashMap;
 use insitu_index::SegmentUse;
 use insitu_model::links::QueryFields;
@@ -26,7 +26,7 @@ pub struct NodeSnapshot {
     /// By stream, and then oldest first.
     pub files: Vec<LogFile>,
     /// Newest first.
-    pub segments: Vec<SegmentUse>,
+    pub segments: Arc<[SegmentUse]>,
     pub deletions: Arc<DeletionView>,
     pub fields: OnceLock<Arc<QueryFields>>,
     /// See [`Snapshot::allow_assumptions`]. The snapshots that replace this one share it.
@@ -44,7 +44,7 @@ pub struct NodeSnapshot {
 impl NodeSnapshot {
     pub fn new(shared: Arc<Shared>, work: Arc<Work>, layout: Layout) -> NodeSnapshot {
         let findings = Arc::new(Mutex::new(Findings::new(&layout.listing)));
-        let segments = group_by_segment(&layout.files);
+        let segments = shared.layout_cache.get_segment_uses(&layout.files);
         NodeSnapshot {
             shared,
             work,

@@ -38,6 +38,8 @@ struct State {
     /// By generation ID.
     listed: HashMap<u64, ListedLog>,
     deleted: Arc<Vec<DeletedLog>>,
+    /// The [`Listing::file_set_id`] whose generations `listed` has, and [`list_summary_ids`] of its last layout.
+    recorded_files: Option<(u64, Vec<u64>)>,
     record_start: Option<Micros>,
     /// The state directory had no listing, and none has been recorded since.
     is_new: bool,
@@ -75,6 +77,7 @@ impl DeletedLogs {
                 is_listing_dirty: saved.source_patterns != source_patterns,
                 record_start: saved.record_start.or(is_new.then(get_current_time)),
                 is_new,
+                recorded_files: None,
                 is_dirty: false,
             }),
             state_directory: state_directory.map(|directory| Mutex::new(directory.into())),
@@ -109,7 +112,10 @@ impl DeletedLogs {
         scan_cache: &ScanCache,
         work: &Arc<Work>,
     ) {
-        let mut listed = describe_files(files, scan_cache);
+        if self.record_growth(files, listing, scan_cache) {
+            return;
+        }
+        let mut listed = describe_files(files, |_| true, scan_cache);
         let new_files = self.describe_new_files(files, &listed, work);
         let deselected_ids = self.list_deselected_ids(files, &listed);
         let state = &mut *self.state.lock();
@@ -142,17 +148,10 @@ impl DeletedLogs {
         };
         let missing_logs = Vec::from_iter(state.listed.extract_if(is_deleted));
         let mut has_changed = !missing_logs.is_empty();
-        for (id, mut log) in listed {
-            match state.listed.get(&id) {
-                Some(known) => {
-                    log.keep_known_times(known);
-                    state.is_listing_dirty |=
-                        !known.is_live && (log.is_live || log.content_until > known.content_until);
-                }
-                None => has_changed = true,
-            }
-            state.listed.insert(id, log);
-        }
+        let listed_count = listed.len();
+        has_changed |= state.add_logs(listed);
+        state.recorded_files = (listed_count == files.len() && state.listed.len() == files.len())
+            .then(|| (listing.file_set_id, list_summary_ids(files).collect()));
         if !has_changed {
             return;
         }
@@ -168,6 +167,35 @@ impl DeletedLogs {
         enforce_count_limit(&mut deleted);
         state.deleted = Arc::new(deleted);
         state.is_dirty |= is_dirty;
+    }
+
+    /// Updates only the files whose layouts have changed. Returns false if `listing` may have other generations than the last.
+    fn record_growth(&self, files: &[LogFile], listing: &Listing, scan_cache: &ScanCache) -> bool {
+        let is_current = |recorded: &(u64, Vec<u64>)| recorded.0 == listing.file_set_id;
+        let state = self.state.lock();
+        let Some((_, recorded_ids)) = state.recorded_files.as_ref().filter(|it| is_current(it))
+        else {
+            return false;
+        };
+        let ids = Vec::from_iter(list_summary_ids(files));
+        let is_changed =
+            Vec::from_iter((ids.iter().zip(recorded_ids)).map(|(&id, &old)| id == 0 || id != old));
+        drop(state);
+        // The newest file of a stream gets the time of each listing, and any other depends on its successor.
+        let is_needed = |index: usize| {
+            let next = files.get(index + 1);
+            is_changed[index]
+                || next.is_none_or(|next| next.stream_index != files[index].stream_index)
+                || is_changed[index + 1]
+        };
+        let listed = describe_files(files, is_needed, scan_cache);
+        let mut state = self.state.lock();
+        let Some(recorded) = state.recorded_files.as_mut().filter(|it| is_current(it)) else {
+            return false;
+        };
+        recorded.1 = ids;
+        state.add_logs(listed);
+        true
     }
 
     /// The longest of those with the same key. It holds no lock while it reads a file.
@@ -253,7 +281,29 @@ impl DeletedLogs {
     }
 }
 
+/// 0 for a file without a summary.
+fn list_summary_ids(files: &[LogFile]) -> impl Iterator<Item = u64> {
+    (files.iter()).map(|file| file.get_summary().map_or(0, |summary| summary.id))
+}
+
 impl State {
+    /// Returns whether any of `logs` is new.
+    fn add_logs(&mut self, logs: HashMap<u64, ListedLog>) -> bool {
+        let mut has_new_log = false;
+        for (id, mut log) in logs {
+            match self.listed.get(&id) {
+                Some(known) => {
+                    log.keep_known_times(known);
+                    self.is_listing_dirty |=
+                        !known.is_live && (log.is_live || log.content_until > known.content_until);
+                }
+                None => has_new_log = true,
+            }
+            self.listed.insert(id, log);
+        }
+        has_new_log
+    }
+
     /// One entry for the times of `log`, and one for the time since its last listing if it may have been written then.
     /// `started` is the start of the listing that lacks it.
     fn describe_deletion(

@@ -3,21 +3,23 @@
 
 use super::stream::assumed_dates::assume_dates;
 use super::stream::assumed_years::assume_years;
-use super::stream::order::{StreamPosition, order_files};
+use super::stream::order::order_files;
 use super::stream::repeated_hour::choose_pass;
 use crate::content::Content;
 use crate::shared::Shared;
 use crate::snapshot::deleted_logs::view::DeletionView;
+use crate::snapshot::file_layout::FileLayout;
+use crate::snapshot::layout_cache::add_summary;
 use crate::snapshot::log_file::{LogFile, Part, hash_path, split_content};
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
+use insitu_index::SegmentSet;
 use insitu_index::chunk::Head;
 use insitu_logfiles::{Generation, Listing, Stream};
-use insitu_model::store::{SnapshotBounds, Work};
+use insitu_model::store::{GenerationBound, SnapshotBounds, Work};
 use insitu_query::time::get_current_time;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicI64};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Instant;
 
 pub struct Layout {
@@ -31,101 +33,64 @@ pub struct Layout {
 
 impl Layout {
     pub fn create(shared: &Shared, groups: Option<&[String]>, work: &Arc<Work>) -> Layout {
-        Layout::create_within(shared, groups, None, work)
+        Layout::create_within(shared, groups, None, false, work)
     }
 
-    /// With `bounds`, it has only the content inside them.
+    /// With `bounds`, it has only the content inside them. `is_urgent` says that a query waits for it.
     pub fn create_within(
         shared: &Shared,
         groups: Option<&[String]>,
         bounds: Option<&SnapshotBounds>,
+        is_urgent: bool,
         work: &Arc<Work>,
     ) -> Layout {
         // The index is taken first, so that it covers no byte past a listed length.
         let segments = shared.index.get_segments();
         let (time, started) = (get_current_time(), Instant::now());
-        let mut listing = shared.list_files(None);
+        let mut listing = shared.list_all_files(is_urgent);
         let has_all_files = groups.is_none() && bounds.is_none();
         // Only a layout of all files can record their changes.
         if !has_all_files && shared.deleted_logs.has_unrecorded_change(&listing) {
             Layout::create(shared, None, work);
         }
         if let Some(groups) = groups {
-            listing.limit_to_groups(groups);
+            Arc::make_mut(&mut listing).limit_to_groups(groups);
         }
         if let Some(bounds) = bounds {
-            apply_bounds(&mut listing, bounds);
+            apply_bounds(Arc::make_mut(&mut listing), bounds);
         }
-        let listing = Arc::new(listing);
         work.report_progress();
-        let mut files = Vec::new();
+        let cached = (shared.layout_cache).select_files((&listing, has_all_files), &segments);
+        let file_count = listing.streams.iter().map(|it| it.generations.len()).sum();
+        let (mut files, mut new_layouts) = (Vec::with_capacity(file_count), Vec::new());
         for (stream_index, stream) in listing.streams.iter().enumerate() {
             let first_index = files.len();
+            let create_file = |layout| LogFile::new(layout, listing.clone(), stream_index as u32);
             for generation in &stream.generations {
+                let bound = bounds.and_then(|bounds| bounds.get(&generation.id));
+                if let Some(layout) = cached.get_layout(files.len(), generation)
+                    && bound
+                        .is_none_or(|it| it.is_settled && Path::new(&it.path) == generation.path)
+                {
+                    files.push(create_file(layout.clone()));
+                    continue;
+                }
                 let is_compared = generation.is_compressed
                     && (shared.checked_files).compare_new_archive(generation, &segments, work);
-                let mut content = Content::new(
-                    generation.refresh_length(),
-                    shared.sources[generation.source_index].clone(),
-                    time,
-                );
-                let bound = bounds.and_then(|bounds| bounds.get(&generation.id));
-                if let Some(bound) = bound {
-                    content.is_settled = bound.is_settled;
+                let listed = (stream, generation);
+                let mut layout = create_file_layout(shared, listed, bound, &segments, time, work);
+                if has_all_files {
+                    add_summary(&mut layout, listed, &segments, time);
                 }
-                content.format = shared.scan_cache.get_format(&content, &segments, work);
-                let mut parts = split_content(&content, &segments, work);
-                let mut head = find_head(shared, &content, &parts, work);
-                if head.is_date_assumed {
-                    assume_dates(&mut content, &mut head, &segments, &shared.scan_cache, work);
-                    parts = split_content(&content, &segments, work);
-                } else if head.is_year_assumed {
-                    assume_years(
-                        &mut content,
-                        &mut head,
-                        stream,
-                        &segments,
-                        &shared.scan_cache,
-                        work,
-                    );
-                    if content.year_start.is_some() {
-                        parts = split_content(&content, &segments, work);
-                    }
+                let layout = Arc::new(layout);
+                if layout.get_summary().is_some() {
+                    new_layouts.push((files.len(), layout.clone()));
                 }
-                choose_pass(
-                    &mut content,
-                    &mut head,
-                    stream,
-                    &segments,
-                    &shared.scan_cache,
-                    work,
-                );
-                if content.starts_in_second_pass {
-                    parts = split_content(&content, &segments, work);
+                let file = create_file(layout);
+                if is_compared {
+                    shared.checked_files.add_compared_file(&file);
                 }
-                content.first_time = head.first_time;
-                if content.read_error.get().is_some() {
-                    parts.retain(|part| matches!(part, Part::Indexed(_)));
-                }
-                files.push(LogFile {
-                    head,
-                    visible_start: generation.start,
-                    late_range: OnceLock::new(),
-                    parts,
-                    content,
-                    stream_index: stream_index as u32,
-                    listing: listing.clone(),
-                    position: StreamPosition::default(),
-                    has_matches: AtomicBool::new(false),
-                    has_waited: AtomicBool::new(false),
-                    oldest_scanned_time: AtomicI64::new(Micros::MAX),
-                    filter_path: bound.map(|bound| PathBuf::from(&bound.path)),
-                    followed_service: None,
-                    fields: OnceLock::new(),
-                });
-                if let Some(file) = files.last().filter(|_| is_compared) {
-                    shared.checked_files.add_compared_file(file);
-                }
+                files.push(file);
             }
             let stream_files = &mut files[first_index..];
             order_files(stream_files, first_index, stream, &shared.scan_cache, work);
@@ -138,6 +103,10 @@ impl Layout {
                 &shared.scan_cache,
                 work,
             );
+            shared.layout_cache.set_files(match new_layouts.is_empty() {
+                true => cached,
+                false => Arc::new(cached.add_layouts(new_layouts)),
+            });
             if shared.indexer.is_none() {
                 shared.deleted_logs.save_state();
             }
@@ -157,6 +126,62 @@ impl Layout {
             },
         }
     }
+}
+
+/// The layout of `generation`, a file of `stream`, at `time`.
+fn create_file_layout(
+    shared: &Shared,
+    (stream, generation): (&Stream, &Arc<Generation>),
+    bound: Option<&GenerationBound>,
+    segments: &SegmentSet,
+    time: Micros,
+    work: &Arc<Work>,
+) -> FileLayout {
+    let mut content = Content::new(
+        generation.refresh_length(),
+        shared.sources[generation.source_index].clone(),
+        time,
+    );
+    if let Some(bound) = bound {
+        content.is_settled = bound.is_settled;
+    }
+    content.format = shared.scan_cache.get_format(&content, segments, work);
+    let mut parts = split_content(&content, segments, work);
+    let mut head = find_head(shared, &content, &parts, work);
+    if head.is_date_assumed {
+        assume_dates(&mut content, &mut head, segments, &shared.scan_cache, work);
+        parts = split_content(&content, segments, work);
+    } else if head.is_year_assumed {
+        assume_years(
+            &mut content,
+            &mut head,
+            stream,
+            segments,
+            &shared.scan_cache,
+            work,
+        );
+        if content.year_start.is_some() {
+            parts = split_content(&content, segments, work);
+        }
+    }
+    choose_pass(
+        &mut content,
+        &mut head,
+        stream,
+        segments,
+        &shared.scan_cache,
+        work,
+    );
+    if content.starts_in_second_pass {
+        parts = split_content(&content, segments, work);
+    }
+    content.first_time = head.first_time;
+    if content.read_error.get().is_some() {
+        parts.retain(|part| matches!(part, Part::Indexed(_)));
+    }
+    let mut layout = FileLayout::new(content, head, parts);
+    layout.filter_path = bound.map(|bound| PathBuf::from(&bound.path));
+    layout
 }
 
 /// Keeps only the content inside `bounds`, and the files that may have replaced a lost generation.

@@ -2,9 +2,9 @@
 
 use crate::cache::scans::ScanCache;
 use crate::content::Content;
+use crate::snapshot::file_layout::FileLayout;
 use crate::snapshot::stream::order::StreamPosition;
 use foldhash::HashMap;
-use insitu_index::chunk::Head;
 use insitu_index::events::{FrameCursor, TimeRange};
 use insitu_index::{ExtentRef, SegmentSet, SegmentUse};
 use insitu_logfiles::{Listing, Stream};
@@ -13,35 +13,44 @@ use insitu_query::Micros;
 use insitu_query::filter::SourceFields;
 use insitu_query::time::Window;
 use std::borrow::Cow;
-use std::path::{Path, PathBuf};
+use std::ops::{Deref, DerefMut};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// One generation within a layout.
+/// One generation within a layout: its [`FileLayout`], to which it dereferences, and one query's state. A mutable
+/// dereference copies a layout that is shared.
 pub struct LogFile {
-    pub content: Content,
+    layout: Arc<FileLayout>,
     pub stream_index: u32,
     pub listing: Arc<Listing>,
     pub position: StreamPosition,
-    pub head: Head,
-    /// Events before this offset are part of the previous generation's last frame.
-    pub visible_start: u64,
     /// See [`insitu_model::store::Snapshot::exclude_late_lines`].
     pub late_range: OnceLock<LateRange>,
-    /// In file order.
-    pub parts: Vec<Part>,
     /// The oldest time that scans of this layout have seen.
     pub oldest_scanned_time: AtomicI64,
     /// Some selection has matched an event of the file.
     pub has_matches: AtomicBool,
     /// The query has waited for the indexer in vain, and scans the file itself.
     pub has_waited: AtomicBool,
-    /// The path that filters test, if it is not the generation's. It is set before the first [`LogFile::get_fields`].
-    pub filter_path: Option<PathBuf>,
-    /// Replaces the default service. It is set like `filter_path`.
-    pub followed_service: Option<String>,
-    pub(super) fields: OnceLock<SourceFields>,
+}
+
+impl Deref for LogFile {
+    type Target = FileLayout;
+
+    #[inline]
+    fn deref(&self) -> &FileLayout {
+        &self.layout
+    }
+}
+
+impl DerefMut for LogFile {
+    fn deref_mut(&mut self) -> &mut FileLayout {
+        let layout = Arc::make_mut(&mut self.layout);
+        (layout.summary.0, layout.fields) = (None, OnceLock::new());
+        layout
+    }
 }
 
 /// The events from `offset` on whose time is in `window`.
@@ -61,7 +70,29 @@ pub enum Part {
     },
 }
 
+impl Part {
+    pub fn get_extent(&self) -> Option<&ExtentRef> {
+        match self {
+            Part::Indexed(extent) => Some(extent),
+            Part::Unindexed { .. } => None,
+        }
+    }
+}
+
 impl LogFile {
+    pub fn new(layout: Arc<FileLayout>, listing: Arc<Listing>, stream_index: u32) -> LogFile {
+        LogFile {
+            layout,
+            stream_index,
+            listing,
+            position: StreamPosition::default(),
+            late_range: OnceLock::new(),
+            oldest_scanned_time: AtomicI64::new(Micros::MAX),
+            has_matches: AtomicBool::new(false),
+            has_waited: AtomicBool::new(false),
+        }
+    }
+
     pub fn get_stream(&self) -> &Stream {
         &self.listing.streams[self.stream_index as usize]
     }
@@ -127,31 +158,24 @@ impl LogFile {
 
     /// The times of the file's events, as far as they are known without a scan.
     pub fn get_known_window(&self, scan_cache: &ScanCache) -> Window {
-        let first_write = self.content.generation.write_history.get_write_time(0);
-        let first_time = self.head.first_time.unwrap_or(first_write);
-        let since = first_time.min(self.oldest_scanned_time.load(Ordering::Relaxed));
-        let mut window = Window {
-            since,
-            until: first_time.saturating_add(1),
-        };
-        for part in &self.parts {
-            match part {
-                Part::Indexed(extent) => window = window.unite(extent.chunk.times.to_window()),
-                Part::Unindexed { start, end } => {
-                    let chunks = scan_cache.get_chunks(&self.content, start.offset, *end);
-                    window = chunks
-                        .iter()
-                        .map(|chunk| chunk.times.to_window())
-                        .fold(window, Window::unite);
-                }
-            }
+        let summary_window = self.get_summary().map(|summary| summary.window);
+        let mut window = summary_window.unwrap_or_else(|| self.get_indexed_window());
+        window.since = (window.since).min(self.oldest_scanned_time.load(Ordering::Relaxed));
+        for (start, end) in self.list_unindexed_ranges() {
+            let chunks = scan_cache.get_chunks(&self.content, start.offset, end);
+            let windows = chunks.iter().map(|chunk| chunk.times.to_window());
+            window = windows.fold(window, Window::unite);
         }
         window
     }
 
     /// The start and the end of each [`Part::Unindexed`].
     pub fn list_unindexed_ranges(&self) -> impl Iterator<Item = (&FrameCursor, Option<u64>)> {
-        self.parts.iter().filter_map(|part| match part {
+        let parts = match self.get_summary() {
+            Some(_) => &[][..],
+            None => &self.parts,
+        };
+        parts.iter().filter_map(|part| match part {
             Part::Indexed(_) => None,
             Part::Unindexed { start, end } => Some((start, *end)),
         })
@@ -177,32 +201,25 @@ impl LogFile {
 
     /// The same file, with those extents of `segments` that lie inside its unindexed parts.
     pub fn apply_index(&self, segments: &SegmentSet, work: &Work) -> LogFile {
-        let content = Content {
-            generation: self.content.generation.refresh_length(),
-            ..self.content.clone()
-        };
-        let split_part = |part: &Part| match part {
-            Part::Indexed(_) => vec![part.clone()],
-            Part::Unindexed { start, end } => {
-                split_range(&content, start.clone(), *end, segments, work)
-            }
-        };
-        LogFile {
-            parts: self.parts.iter().flat_map(split_part).collect(),
-            content,
-            stream_index: self.stream_index,
-            listing: self.listing.clone(),
-            position: StreamPosition::default(),
-            head: self.head,
-            visible_start: self.visible_start,
+        let mut file = LogFile {
             late_range: self.late_range.clone(),
             oldest_scanned_time: self.oldest_scanned_time.load(Ordering::Relaxed).into(),
             has_matches: self.has_matches.load(Ordering::Relaxed).into(),
             has_waited: self.has_waited.load(Ordering::Relaxed).into(),
-            filter_path: self.filter_path.clone(),
-            followed_service: self.followed_service.clone(),
-            fields: OnceLock::new(),
+            ..LogFile::new(self.layout.clone(), self.listing.clone(), self.stream_index)
+        };
+        if self.get_summary().is_none() {
+            file.content.generation = self.content.generation.refresh_length();
+            let split_part = |part: &Part| match part {
+                Part::Indexed(_) => vec![part.clone()],
+                Part::Unindexed { start, end } => {
+                    split_range(&file.content, start.clone(), *end, segments, work)
+                }
+            };
+            let parts = self.parts.iter().flat_map(split_part).collect();
+            file.parts = parts;
         }
+        file
     }
 }
 

@@ -59,10 +59,17 @@ impl CheckedFiles {
         let arrival_time = Instant::now();
         let versions = self.0.lock();
         let is_changed = |file: &&LogFile| {
+            let is_checked = file.get_summary().map(|summary| &summary.is_checked);
+            if is_checked.is_some_and(|it| it.load(Ordering::Relaxed)) {
+                return false;
+            }
             let generation = &file.content.generation;
-            versions.by_indexer.get(&generation.id) != Some(&Some(Version::new(generation)))
+            let is_changed = versions.by_indexer.get(&generation.id)
+                != Some(&Some(Version::new(generation)))
                 && get_indexed_length(file) > 0
-                && versions.by_queries.get(&generation.id) != Some(&get_check_key(file))
+                && versions.by_queries.get(&generation.id) != Some(&get_check_key(file));
+            is_checked.inspect(|it| it.store(!is_changed, Ordering::Relaxed));
+            is_changed
         };
         let (archives, mut plain_files): (Vec<_>, Vec<_>) = (files.iter().filter(is_changed))
             .partition(|file| file.content.generation.is_compressed);
@@ -89,7 +96,10 @@ impl CheckedFiles {
         for file in archives {
             self.recheck_archive(file, index, work);
         }
-        files.iter().all(has_valid_segments)
+        let is_checked = |file: &LogFile| {
+            (file.get_summary()).is_some_and(|summary| summary.is_checked.load(Ordering::Relaxed))
+        };
+        (files.iter()).all(|file| is_checked(file) || has_valid_segments(file))
     }
 
     /// A read error leaves `file` unchecked. It becomes a gap if the query reads the file.
@@ -204,10 +214,7 @@ fn has_valid_segments(file: &LogFile) -> bool {
 }
 
 fn list_extents(file: &LogFile) -> impl DoubleEndedIterator<Item = &ExtentRef> {
-    file.parts.iter().filter_map(|part| match part {
-        Part::Indexed(extent) => Some(extent),
-        Part::Unindexed { .. } => None,
-    })
+    file.parts.iter().filter_map(Part::get_extent)
 }
 
 fn get_indexed_length(file: &LogFile) -> u64 {

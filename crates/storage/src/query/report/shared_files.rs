@@ -61,7 +61,7 @@ impl NodeSnapshot {
                 file.parts.clear();
             }
         }
-        snapshot.segments = group_by_segment(&snapshot.files);
+        snapshot.segments = group_by_segment(&snapshot.files).into();
         snapshot
     }
 

@@ -40,7 +40,7 @@ impl NodeSnapshot {
             &self.shared.scan_cache,
             &self.work,
         );
-        snapshot.segments = group_by_segment(&snapshot.files);
+        snapshot.segments = group_by_segment(&snapshot.files).into();
         self.findings.lock().has_late_join |=
             count_split_frames(&snapshot.files) != count_split_frames(&self.files);
         Some(snapshot)

@@ -131,7 +131,7 @@ impl NodeSnapshot {
             work: self.work.clone(),
             time: self.time,
             listing: self.listing.clone(),
-            segments: group_by_segment(&files),
+            segments: group_by_segment(&files).into(),
             files,
             deletions: self.deletions.clone(),
             fields: self.fields.clone(),

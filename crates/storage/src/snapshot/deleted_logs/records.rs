@@ -157,14 +157,21 @@ pub fn get_start_time(file: &LogFile, scan_cache: &ScanCache) -> Micros {
     (file.head.first_time).unwrap_or_else(|| file.get_known_window(scan_cache).since)
 }
 
-/// By generation ID.
-pub fn describe_files(files: &[LogFile], scan_cache: &ScanCache) -> HashMap<u64, ListedLog> {
+/// Those of `files` whose index `is_needed` accepts, by generation ID.
+pub fn describe_files(
+    files: &[LogFile],
+    is_needed: impl Fn(usize) -> bool,
+    scan_cache: &ScanCache,
+) -> HashMap<u64, ListedLog> {
     let now = Instant::now();
-    let mut listed = HashMap::default();
+    let (mut listed, mut indexes) = (HashMap::default(), 0..);
     for files in files.chunk_by(|left, right| left.stream_index == right.stream_index) {
         let stream_hash = hash_path(&files[0].get_stream().path);
         let stream_path = Arc::<str>::from(files[0].get_stream().path.to_string_lossy());
         for (index, file) in files.iter().enumerate() {
+            if !indexes.next().is_some_and(&is_needed) {
+                continue;
+            }
             let generation = &file.content.generation;
             let known = file.get_known_window(scan_cache);
             let next_time = files.get(index + 1).and_then(|next| next.head.first_time);

@@ -14,6 +14,7 @@ use insitu_model::store::Work;
 use insitu_query::time::Window;
 use insitu_streams::continuation::Boundary;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Two files without timestamps that start with this many equal bytes are from two runs.
 const RUN_START_LENGTH: usize = 4;
@@ -35,17 +36,27 @@ pub fn join_continuations(
         let (older, newer) = files.split_at_mut(index);
         let owner = &mut older[owner_index];
         let file = &mut newer[0];
+        let summaries = owner.get_summary().zip(file.get_summary());
+        if summaries
+            .is_some_and(|(owner, file)| file.unrelated_predecessor_id.load(Relaxed) == owner.id)
+        {
+            owner_index = index;
+            continue;
+        }
         // A head with one record has no other to show that its start is missing.
         let may_have_one_record =
             !file.head.is_final && (file.head.start_times).is_none_or(|it| it.min == it.max);
         let is_undated = file.head.first_time.is_none();
-        if file.head.could_continue || may_have_one_record || is_undated {
-            if file.position.is_rotation() && should_defer(owner_index, owner) {
-                deferred_indexes.push(owner_index);
-            } else if file.position.has_predecessor() {
-                // The content records a read error, which becomes a gap.
-                let _ = join_continuation(scan_cache, owner, file, work);
-            }
+        let mut is_decided = !(file.head.could_continue || may_have_one_record || is_undated);
+        if !is_decided && file.position.is_rotation() && should_defer(owner_index, owner) {
+            deferred_indexes.push(owner_index);
+        } else if !is_decided && file.position.has_predecessor() {
+            // The content records a read error, which becomes a gap.
+            is_decided = join_continuation(scan_cache, owner, file, work).is_ok();
+        }
+        // A file that the join has changed has no summary.
+        if is_decided && let Some((owner, file)) = owner.get_summary().zip(file.get_summary()) {
+            file.unrelated_predecessor_id.store(owner.id, Relaxed);
         }
         if Some(file.visible_start) != file.content.generation.length {
             owner_index = index;
@@ -56,7 +67,7 @@ pub fn join_continuations(
 
 /// Undoes [`join_continuations`], except that the last frame stays unindexed.
 pub fn remove_continuations(files: &mut [LogFile]) {
-    for file in files {
+    for file in files.iter_mut().filter(|it| it.get_summary().is_none()) {
         file.visible_start = file.content.generation.start;
         (file.content.continuation, file.content.possible_split) = (None, None);
     }
@@ -81,7 +92,9 @@ fn join_continuation(
 ) -> Result<(), ReadError> {
     let generation: &Arc<Generation> = &file.content.generation;
     if let Some(possible_split) = scan_cache.find_unrelated(&owner.content.generation, generation) {
-        owner.content.possible_split = possible_split;
+        if possible_split.is_some() {
+            owner.content.possible_split = possible_split;
+        }
         return Ok(());
     }
     if !file.head.could_continue && !ends_inside_line(&owner.content) {

@@ -3,9 +3,11 @@
 use super::tail::Tail;
 use crate::cache::scans::{EndTime, ScanCache};
 use crate::content::Content;
+use crate::snapshot::file_layout::FileLayout;
 use crate::snapshot::log_file::{LogFile, Part};
 use insitu_logfiles::{MAX_FILE_COUNT, Stream};
 use insitu_model::store::{LOG_ID_BITS, Work};
+use insitu_query::Micros;
 use insitu_streams::order::{AgeKey, FileNaming, Order, Runs, StartTimes};
 use std::sync::Arc;
 
@@ -49,11 +51,13 @@ pub fn order_files(
     scan_cache: &ScanCache,
     work: &Arc<Work>,
 ) {
-    files.sort_by_key(|file| {
-        let generation = &file.content.generation;
-        let is_live = generation.path == stream.path;
-        AgeKey::new(is_live, file.head.start_times, generation.modified)
-    });
+    let get_age_key = |file: &LogFile| match file.get_summary() {
+        Some(summary) => summary.age_key,
+        None => compute_age_key(file, stream),
+    };
+    if !files.is_sorted_by_key(get_age_key) {
+        files.sort_by_cached_key(get_age_key);
+    }
     let order = (files.len() > 1).then(|| {
         let boundaries = files
             .array_windows()
@@ -74,6 +78,25 @@ pub fn order_files(
     }
 }
 
+pub fn compute_age_key(file: &FileLayout, stream: &Stream) -> AgeKey {
+    let generation = &file.content.generation;
+    let is_live = generation.path == stream.path;
+    AgeKey::new(is_live, file.head.start_times, generation.modified)
+}
+
+/// The latest time of `file` and that of its last event. The first is `None` unless the index covers the whole file.
+pub fn get_end_times(file: &FileLayout) -> [Option<Micros>; 2] {
+    let (mut max_time, mut last_time) = (None, None);
+    for part in &file.parts {
+        let Part::Indexed(extent) = part else {
+            return [None, last_time];
+        };
+        max_time = max_time.max(Some(extent.chunk.times.max));
+        last_time = extent.chunk.end.state.get_time();
+    }
+    [max_time, last_time]
+}
+
 impl Boundary {
     /// Uses the index only where it implies the order that the tail would give.
     fn new(
@@ -90,16 +113,10 @@ impl Boundary {
         else {
             return Boundary::Known(get_order(None));
         };
-        let mut max_time = None;
-        let mut last_time = None;
-        for part in &older.parts {
-            let Part::Indexed(extent) = part else {
-                max_time = None;
-                break;
-            };
-            max_time = max_time.max(Some(extent.chunk.times.max));
-            last_time = extent.chunk.end.state.get_time();
-        }
+        let [max_time, last_time] = match older.get_summary() {
+            Some(summary) => summary.end_times,
+            None => get_end_times(older),
+        };
         // The latest time of the tail is from `last_time` to `max_time`.
         if max_time.is_some() && get_order(max_time) == get_order(last_time) {
             return Boundary::Known(get_order(max_time));

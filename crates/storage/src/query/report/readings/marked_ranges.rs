@@ -44,7 +44,7 @@ impl NodeSnapshot {
     /// Call it after the window's unindexed ranges have been scanned.
     pub(super) fn list_marked_ranges(&self, search: MarkSearch<'_>) -> Vec<MarkedRange<'_>> {
         let mut marked = Vec::new();
-        for used in &self.segments {
+        for used in self.segments.iter() {
             if (used.extents.iter()).any(|(_, extent)| search.selects(extent.chunk.times)) {
                 let tasks = self.list_candidate_ranges(search, used);
                 let tasks =
