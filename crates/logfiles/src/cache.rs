@@ -17,6 +17,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::SystemTime;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -94,8 +95,14 @@ impl Cache {
     /// The bytes of the state's own file, and those of its copy if that was modified later. Without a state directory,
     /// the copy is the only file.
     pub fn read_states(&self) -> Result<[Option<Vec<u8>>; 2], CatalogError> {
-        let [own, copy] = [&self.state_directory, &self.directory].map(|directory| {
+        // Returns the modification time and the body, unless that time is `max_skipped_time` or earlier.
+        let read_state = |directory: &Option<PathBuf>,
+                          max_skipped_time: Option<Option<SystemTime>>| {
             let path = directory.as_ref()?.join(STATE_FILE_NAME);
+            let modified = path.metadata().and_then(|it| it.modified()).ok();
+            if max_skipped_time.is_some_and(|time| modified <= time) {
+                return None;
+            }
             let bytes = match fs::read(&path) {
                 Ok(bytes) => bytes,
                 Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return None,
@@ -103,10 +110,10 @@ impl Cache {
             };
             let (checksum, body) = bytes.split_first_chunk()?;
             let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, STATE_VERSION);
-            is_intact.then_some(Ok((path.metadata().ok()?.modified().ok(), body.to_vec())))
-        });
-        let (own, copy) = (own.transpose()?, copy.and_then(Result::ok));
-        let copy = copy.filter(|copy| own.as_ref().is_none_or(|own| copy.0 > own.0));
+            is_intact.then(|| Ok((modified, body.to_vec())))
+        };
+        let own = read_state(&self.state_directory, None).transpose()?;
+        let copy = read_state(&self.directory, own.as_ref().map(|own| own.0)).and_then(Result::ok);
         Ok([own, copy].map(|file| file.map(|(_, body)| body)))
     }
 

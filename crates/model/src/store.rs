@@ -280,6 +280,11 @@ pub trait Snapshot: LinkSnapshot + Send + Sync {
         Vec::new()
     }
 
+    /// Those of [`Self::list_files`] that have a match.
+    fn list_matching_files(&self) -> Vec<SnapshotFile> {
+        Vec::from_iter(self.list_files().into_iter().filter(|it| it.has_matches))
+    }
+
     /// Every generation of the snapshot, without reading any.
     fn list_files(&self) -> Vec<SnapshotFile> {
         Vec::new()

@@ -17,7 +17,7 @@ use insitu_model::store::Work;
 use insitu_query::time::SECOND;
 use long_frames::{LongFramePermit, MAX_SHORT_BUFFER_BYTES};
 use std::ops::{ControlFlow, Range};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 /// Fits the L2 cache, so that the parser reads what the kernel has just copied.
@@ -25,6 +25,13 @@ pub const READ_BYTES: usize = 256 << 10;
 const CACHE_LINE_BYTES: usize = 64;
 /// How long a file must be idle before its unterminated last line counts as an event.
 const SETTLE_TIME: Micros = SECOND;
+
+static READ_ERROR_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Increases after any [`Content::read_error`] is set, which saves looking at that of each shared layout.
+pub fn count_read_errors() -> u64 {
+    READ_ERROR_COUNT.load(Ordering::SeqCst)
+}
 
 /// Parses `buffer`, which starts at `buffer_offset`, and returns the length of the frames that it read.
 pub fn parse_events(
@@ -206,6 +213,7 @@ impl Reader {
         let record_error = |error: &ReadError| {
             if let ReadError::Unreadable(_) = error {
                 self.content.read_error.get_or_init(|| error.clone());
+                READ_ERROR_COUNT.fetch_add(1, Ordering::SeqCst);
             }
         };
         while self.inner.step_toward(offset).inspect_err(record_error)? {

@@ -20,6 +20,7 @@ use crate::config::{IndexConfig, OpenError};
 use crate::shared::Shared;
 use crate::snapshot::layout::Layout;
 use crate::snapshot::log_file::group_by_segment;
+use crate::snapshot::stream::boundaries::record_boundaries;
 use compaction::Compaction;
 use control::Demand;
 use disk::{Disk, WriteError};
@@ -212,6 +213,7 @@ impl Indexer {
                 self.disk.check_writable()?;
             }
             self.rechecker.save_state();
+            record_boundaries(&layout.files, &self.shared.scan_cache, &self.control.work);
             self.run_next_job(layout, uses, interval)
         };
         run_job().unwrap_or_else(|error: WriteError| {

@@ -266,6 +266,11 @@ impl Snapshot for NodeSnapshot {
         self.identify_files(window, filters, query_start)
     }
 
+    fn list_matching_files(&self) -> Vec<SnapshotFile> {
+        let files = (self.files.iter()).filter(|file| file.has_matches.load(Ordering::Relaxed));
+        Vec::from_iter(files.map(|file| self.describe_file(file)))
+    }
+
     fn list_files(&self) -> Vec<SnapshotFile> {
         Vec::from_iter(self.files.iter().map(|file| self.describe_file(file)))
     }

@@ -108,7 +108,7 @@ impl Store {
             fingerprint_seed: config.fingerprint_seed,
             sources,
             catalog,
-            scan_cache: ScanCache::default(),
+            scan_cache: ScanCache::open(config.index.as_ref().map(|index| &*index.directory)),
             tail_cache: TailCache::default(),
             tuple_cache: create_result_cache(TUPLE_CACHE_BYTES),
             id_row_cache: IdRowCache::default(),

@@ -130,14 +130,17 @@ impl Leaf {
 
     /// Any file may have events of a timeline, but a search needs only those with a match.
     fn list_result_files(&self) -> Vec<SnapshotFile> {
-        let mut files = self.get_snapshot().list_files();
-        if let Operation::Search { context, .. } = self.request.operation {
-            if context > 0 {
-                add_context_files(&*self.get_snapshot(), &mut files, context as usize);
+        let snapshot = self.get_snapshot();
+        match self.request.operation {
+            Operation::Search { context: 0, .. } => snapshot.list_matching_files(),
+            Operation::Search { context, .. } => {
+                let mut files = snapshot.list_files();
+                add_context_files(&*snapshot, &mut files, context as usize);
+                files.retain(|file| file.has_matches);
+                files
             }
-            files.retain(|file| file.has_matches);
+            _ => snapshot.list_files(),
         }
-        files
     }
 }
 

@@ -1,8 +1,9 @@
 //! What scans have learned about content that the index does not cover. It lets later scans skip chunks by
-//! time and run in parallel. It is kept in memory only.
+//! time and run in parallel. Only its `boundaries` outlast the process.
 
 use crate::content::{Content, EventStream, parse_events};
 use crate::snapshot::stream::assumed_years::YearCheck;
+use crate::snapshot::stream::boundaries::Boundaries;
 use crate::snapshot::stream::repeated_hour::Pass;
 use crate::snapshot::stream::split_line::{PossibleSplit, may_start_inside_line};
 use crate::snapshot::stream::zone_check::WrongZone;
@@ -17,6 +18,7 @@ use insitu_streams::order::StartTimes;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 const CHUNK_BYTES: u64 = 2 << 20;
@@ -139,12 +141,22 @@ fn read_format(
 
 /// No lock is held during a read.
 #[derive(Default)]
-pub struct ScanCache(Mutex<HashMap<u64, Entry>>);
+pub struct ScanCache {
+    entries: Mutex<HashMap<u64, Entry>>,
+    pub boundaries: Boundaries,
+}
 
 impl ScanCache {
+    pub fn open(index_directory: Option<&Path>) -> ScanCache {
+        ScanCache {
+            entries: Mutex::default(),
+            boundaries: index_directory.map(Boundaries::open).unwrap_or_default(),
+        }
+    }
+
     /// Evicts the generations that are not in `listed_ids`.
     pub fn retain(&self, listed_ids: impl Iterator<Item = u64>) {
-        let mut entries = self.0.lock();
+        let mut entries = self.entries.lock();
         if !entries.is_empty() {
             let listed_ids: HashSet<u64> = listed_ids.collect();
             entries.retain(|id, _| listed_ids.contains(id));
@@ -158,7 +170,7 @@ impl ScanCache {
                 .length
                 .is_none_or(|length| chunk.end.offset <= length)
         };
-        let unchecked_mark = (self.0.lock().get(&generation.id))
+        let unchecked_mark = (self.entries.lock().get(&generation.id))
             .filter(|entry| !Arc::ptr_eq(&entry.generation, generation))
             .and_then(|entry| Some(entry.chunks.values().rev().find(is_listed)?.mark));
         let has_changed = unchecked_mark.is_some_and(|mark| !generation.has_mark(&mark));
@@ -175,7 +187,7 @@ impl ScanCache {
             possible_split: None,
             chunks: BTreeMap::new(),
         };
-        let mut entries = self.0.lock();
+        let mut entries = self.entries.lock();
         let entry = entries.entry(generation.id).or_insert_with(create_entry);
         if has_changed || entry.generation.source_index != generation.source_index {
             *entry = create_entry();

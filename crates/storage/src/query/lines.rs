@@ -62,7 +62,7 @@ impl NodeSnapshot {
             .files
             .iter()
             .enumerate()
-            .map(|(index, file)| (file.content.generation.id, index))
+            .map(|(index, file)| (file.get_generation_id(), index))
             .collect();
         move |key| Some((*file_indexes.get(&key.id.generation)?, key.id.offset))
     }

@@ -22,6 +22,8 @@ pub struct NodeSnapshot {
     pub shared: Arc<Shared>,
     pub work: Arc<Work>,
     pub time: Micros,
+    /// See [`Layout::read_error_count`].
+    pub read_error_count: u64,
     pub listing: Arc<insitu_logfiles::Listing>,
     /// By stream, and then oldest first.
     pub files: Vec<LogFile>,
@@ -49,6 +51,7 @@ impl NodeSnapshot {
             shared,
             work,
             time: layout.time,
+            read_error_count: layout.read_error_count,
             listing: layout.listing,
             files: layout.files,
             segments,

@@ -12,9 +12,10 @@ mod stem_services;
 mod undecided;
 mod unknown_units;
 
+use crate::content::count_read_errors;
 use crate::query::node_snapshot::NodeSnapshot;
 use crate::query::report::findings::CUT_NOTICE;
-use crate::snapshot::log_file::LogFile;
+use crate::snapshot::log_file::{LogFile, Part};
 use crate::snapshot::stream::zone_check::describe_wrong_zone;
 use insitu_formats::TimeSource;
 use insitu_formats::limits::MIN_CUT_BYTES;
@@ -98,17 +99,19 @@ impl NodeSnapshot {
         })
     }
 
-    /// Those of all ranges that the index or a scan has seen.
+    /// Those of all ranges that the index or a scan has seen, except in files that are [`LogFile::is_decided`].
     fn list_known_times(&self) -> impl Iterator<Item = TimeRange> {
-        let extents = self.segments.iter().flat_map(|used| &used.extents);
-        let cached = self.files.iter().flat_map(|file| {
+        let files = self.files.iter().filter(|file| !file.is_decided());
+        let extents =
+            (files.clone()).flat_map(|file| file.parts.iter().filter_map(Part::get_extent));
+        let cached = files.flat_map(|file| {
             let get_chunks = |(start, end): (&FrameCursor, _)| {
                 (self.shared.scan_cache).get_chunks(&file.content, start.offset, end)
             };
             file.list_unindexed_ranges().flat_map(get_chunks)
         });
         let scanned = Vec::from_iter(self.scanned_ranges.lock().iter().map(|range| range.times));
-        (extents.map(|(_, extent)| extent.chunk.times))
+        (extents.map(|extent| extent.chunk.times))
             .chain(cached.map(|chunk| chunk.times))
             .chain(scanned)
     }
@@ -139,7 +142,8 @@ impl NodeSnapshot {
     /// Also those of reads whose callers go on without their result. Such a read may affect any event of its file.
     fn list_read_gaps(&self) -> Vec<Gap> {
         let mut findings = self.findings.lock();
-        for file in &self.files {
+        let has_new_error = count_read_errors() != self.read_error_count;
+        for file in (self.files.iter()).filter(|it| has_new_error || it.get_outline().is_none()) {
             if let Some(error) = file.content.read_error.get() {
                 findings.add_error(file, Window::ALL, error);
             }
@@ -162,8 +166,8 @@ impl NodeSnapshot {
         let untimed_paths: BTreeSet<&String> = self
             .files
             .iter()
-            .filter(|file| file.head.first_time.is_none())
             .filter(|file| file.has_matches.load(Ordering::Relaxed))
+            .filter(|file| file.head.first_time.is_none())
             .map(|file| &file.get_fields().path)
             .collect();
         for files in self

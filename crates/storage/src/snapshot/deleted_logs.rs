@@ -283,7 +283,7 @@ impl DeletedLogs {
 
 /// 0 for a file without a summary.
 fn list_summary_ids(files: &[LogFile]) -> impl Iterator<Item = u64> {
-    (files.iter()).map(|file| file.get_summary().map_or(0, |summary| summary.id))
+    (files.iter()).map(|file| file.get_outline().map_or(0, |outline| outline.id))
 }
 
 impl State {

@@ -41,18 +41,32 @@ impl Clone for FileSummaryCell {
 }
 
 /// What a query needs of a file that the index covers, even if it lies outside the window.
+#[repr(C)]
 pub struct FileSummary {
-    /// Unique in the process.
-    pub id: u64,
-    /// The `id` of a predecessor whose last frame is known to end in it, or 0.
+    /// The ID of a predecessor whose last frame is known to end in it, or 0.
     pub unrelated_predecessor_id: AtomicU64,
+    /// The ID of a predecessor whose events are known to precede all of this file's, or 0.
+    pub sequential_predecessor_id: AtomicU64,
     /// The file is known to agree with the index.
     pub is_checked: AtomicBool,
-    /// See [`super::log_file::LogFile::get_known_window`].
-    pub window: Window,
+    pub outline: FileOutline,
+    /// The ID of a predecessor that the indexer has tried to join with this file, or 0.
+    pub examined_predecessor_id: AtomicU64,
     pub age_key: AgeKey,
     /// See [`super::stream::order::get_end_times`].
     pub end_times: [Option<Micros>; 2],
+}
+
+/// Each query has a copy, so that a pass over its files reads no other memory.
+#[derive(Clone, Copy)]
+pub struct FileOutline {
+    /// Of the layout, and unique in the process.
+    pub id: u64,
+    pub generation_id: u64,
+    /// See [`FileLayout::get_indexed_window`].
+    pub window: Window,
+    /// No event has a second reading or reaches the field limit.
+    pub is_decided: bool,
 }
 
 impl FileLayout {

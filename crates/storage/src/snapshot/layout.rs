@@ -5,7 +5,7 @@ use super::stream::assumed_dates::assume_dates;
 use super::stream::assumed_years::assume_years;
 use super::stream::order::order_files;
 use super::stream::repeated_hour::choose_pass;
-use crate::content::Content;
+use crate::content::{Content, count_read_errors};
 use crate::shared::Shared;
 use crate::snapshot::deleted_logs::view::DeletionView;
 use crate::snapshot::file_layout::FileLayout;
@@ -25,6 +25,8 @@ use std::time::Instant;
 pub struct Layout {
     /// Just before the listing.
     pub time: Micros,
+    /// [`count_read_errors`] at a time when none of the shared layouts had one.
+    pub read_error_count: u64,
     pub listing: Arc<Listing>,
     /// By stream, and then oldest first.
     pub files: Vec<LogFile>,
@@ -60,6 +62,7 @@ impl Layout {
             apply_bounds(Arc::make_mut(&mut listing), bounds);
         }
         work.report_progress();
+        let read_error_count = count_read_errors();
         let cached = (shared.layout_cache).select_files((&listing, has_all_files), &segments);
         let file_count = listing.streams.iter().map(|it| it.generations.len()).sum();
         let (mut files, mut new_layouts) = (Vec::with_capacity(file_count), Vec::new());
@@ -113,6 +116,7 @@ impl Layout {
         }
         Layout {
             time,
+            read_error_count,
             listing,
             files,
             deletions: DeletionView {

@@ -1,13 +1,16 @@
 //! Keeps the layouts of the indexed files between queries, so that a query examines only the files that have changed.
 
-use super::file_layout::{FileLayout, FileSummary};
+use super::file_layout::{FileLayout, FileOutline, FileSummary};
 use super::log_file::{LogFile, Part, group_by_segment};
 use super::stream::order::{compute_age_key, get_end_times};
+use crate::content::count_read_errors;
 use foldhash::HashMap;
 use insitu_index::{ExtentRef, SegmentSet, SegmentUse};
 use insitu_logfiles::{Generation, Listing, Stream};
 use insitu_query::Micros;
+use insitu_query::ids::IdKinds;
 use parking_lot::Mutex;
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -21,6 +24,8 @@ pub struct LayoutCache {
 #[derive(Default)]
 pub struct CachedFiles {
     file_set_id: u64,
+    /// [`count_read_errors`] when no layout had one.
+    read_error_count: u64,
     segments: Arc<SegmentSet>,
     /// In the order of the listing.
     entries: Vec<Option<CachedFile>>,
@@ -93,11 +98,28 @@ pub fn add_summary(
         && !layout.head.first_time.is_some_and(has_two_passes)
         && !layout.parts.is_empty()
         && has_current_extents(layout, segments);
+    let is_decided = |extent: &ExtentRef| {
+        let times = extent.chunk.times;
+        !times.undecided.has_any(u8::MAX)
+            && times.other_times.is_none()
+            && !times.ids.has_any(IdKinds::EXCESS_FIELDS)
+    };
     layout.summary.0 = is_stable.then(|| FileSummary {
-        id: NEXT_ID.fetch_add(1, Relaxed),
+        outline: FileOutline {
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            generation_id: listed.id,
+            window: layout.get_indexed_window(),
+            is_decided: content.ambiguous_times.is_none()
+                && layout
+                    .parts
+                    .iter()
+                    .filter_map(Part::get_extent)
+                    .all(is_decided),
+        },
+        sequential_predecessor_id: 0.into(),
+        examined_predecessor_id: 0.into(),
         unrelated_predecessor_id: 0.into(),
         is_checked: false.into(),
-        window: layout.get_indexed_window(),
         age_key: compute_age_key(layout, stream),
         end_times: get_end_times(layout),
     });
@@ -112,8 +134,7 @@ impl CachedFiles {
         generation: &Arc<Generation>,
     ) -> Option<&Arc<FileLayout>> {
         let file = self.entries.get(index)?.as_ref()?;
-        (file.address == get_address(generation) && file.layout.content.read_error.get().is_none())
-            .then_some(&file.layout)
+        (file.address == get_address(generation)).then_some(&file.layout)
     }
 
     /// A copy with `layouts`, each with the index of its generation in the listing.
@@ -125,6 +146,7 @@ impl CachedFiles {
         }
         CachedFiles {
             file_set_id: self.file_set_id,
+            read_error_count: self.read_error_count,
             segments: self.segments.clone(),
             entries,
         }
@@ -139,21 +161,36 @@ impl LayoutCache {
         segments: &Arc<SegmentSet>,
     ) -> Arc<CachedFiles> {
         let cached = self.files.lock().clone();
-        let has_same_index = Arc::ptr_eq(&cached.segments, segments)
+        let read_error_count = count_read_errors();
+        let is_unchanged = Arc::ptr_eq(&cached.segments, segments)
+            && cached.read_error_count == read_error_count
             && !segments.segments.iter().any(|segment| segment.is_damaged());
-        if has_same_index && is_whole && cached.file_set_id == listing.file_set_id {
+        if is_unchanged && is_whole && cached.file_set_id == listing.file_set_id {
             return cached;
         }
-        let files = cached.entries.iter().flatten();
-        let files = HashMap::from_iter(files.map(|file| (file.address, file)));
-        let find_file = |generation| {
-            let file = *files.get(&get_address(generation))?;
-            (has_same_index || has_current_extents(&file.layout, segments)).then(|| file.clone())
+        let files = LazyCell::new(|| {
+            HashMap::from_iter((cached.entries.iter().flatten()).map(|file| (file.address, file)))
+        });
+        let has_same_order = is_whole && cached.file_set_id == listing.file_set_id;
+        let find_file = |(index, generation): (usize, _)| {
+            let file = match has_same_order {
+                true => cached.entries[index].as_ref()?,
+                false => *files.get(&get_address(generation))?,
+            };
+            let is_valid = || {
+                file.layout.content.read_error.get().is_none()
+                    && has_current_extents(&file.layout, segments)
+            };
+            (is_unchanged || is_valid()).then(|| file.clone())
         };
         Arc::new(CachedFiles {
             file_set_id: listing.file_set_id,
+            read_error_count,
             segments: segments.clone(),
-            entries: list_generations(listing).map(find_file).collect(),
+            entries: list_generations(listing)
+                .enumerate()
+                .map(find_file)
+                .collect(),
         })
     }
 
@@ -168,8 +205,8 @@ impl LayoutCache {
 
     /// Like [`group_by_segment`].
     pub fn get_segment_uses(&self, files: &[LogFile]) -> Arc<[SegmentUse]> {
-        let get_key = |file: &LogFile| match file.get_summary() {
-            Some(summary) => FileKey::Summary(summary.id),
+        let get_key = |file: &LogFile| match file.get_outline() {
+            Some(outline) => FileKey::Summary(outline.id),
             None => {
                 let extents = file.parts.iter().filter_map(Part::get_extent);
                 FileKey::Extents(extents.map(get_extent_key).collect())

@@ -2,7 +2,7 @@
 
 use crate::cache::scans::ScanCache;
 use crate::content::Content;
-use crate::snapshot::file_layout::FileLayout;
+use crate::snapshot::file_layout::{FileLayout, FileOutline};
 use crate::snapshot::stream::order::StreamPosition;
 use foldhash::HashMap;
 use insitu_index::events::{FrameCursor, TimeRange};
@@ -23,6 +23,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// dereference copies a layout that is shared.
 pub struct LogFile {
     layout: Arc<FileLayout>,
+    /// That of the layout's summary.
+    outline: Option<FileOutline>,
     pub stream_index: u32,
     pub listing: Arc<Listing>,
     pub position: StreamPosition,
@@ -47,6 +49,7 @@ impl Deref for LogFile {
 
 impl DerefMut for LogFile {
     fn deref_mut(&mut self) -> &mut FileLayout {
+        self.outline = None;
         let layout = Arc::make_mut(&mut self.layout);
         (layout.summary.0, layout.fields) = (None, OnceLock::new());
         layout
@@ -82,6 +85,7 @@ impl Part {
 impl LogFile {
     pub fn new(layout: Arc<FileLayout>, listing: Arc<Listing>, stream_index: u32) -> LogFile {
         LogFile {
+            outline: layout.get_summary().map(|summary| summary.outline),
             layout,
             stream_index,
             listing,
@@ -91,6 +95,23 @@ impl LogFile {
             has_matches: AtomicBool::new(false),
             has_waited: AtomicBool::new(false),
         }
+    }
+
+    /// `None` unless the layout is shared, and so has only indexed parts.
+    #[inline]
+    pub fn get_outline(&self) -> Option<&FileOutline> {
+        self.outline.as_ref()
+    }
+
+    /// See [`FileOutline::is_decided`]. False if that is not known without a look at the parts.
+    #[inline]
+    pub fn is_decided(&self) -> bool {
+        self.outline.is_some_and(|outline| outline.is_decided)
+    }
+
+    #[inline]
+    pub fn get_generation_id(&self) -> u64 {
+        (self.outline).map_or_else(|| self.content.generation.id, |it| it.generation_id)
     }
 
     pub fn get_stream(&self) -> &Stream {
@@ -158,7 +179,7 @@ impl LogFile {
 
     /// The times of the file's events, as far as they are known without a scan.
     pub fn get_known_window(&self, scan_cache: &ScanCache) -> Window {
-        let summary_window = self.get_summary().map(|summary| summary.window);
+        let summary_window = self.outline.map(|outline| outline.window);
         let mut window = summary_window.unwrap_or_else(|| self.get_indexed_window());
         window.since = (window.since).min(self.oldest_scanned_time.load(Ordering::Relaxed));
         for (start, end) in self.list_unindexed_ranges() {
@@ -171,7 +192,7 @@ impl LogFile {
 
     /// The start and the end of each [`Part::Unindexed`].
     pub fn list_unindexed_ranges(&self) -> impl Iterator<Item = (&FrameCursor, Option<u64>)> {
-        let parts = match self.get_summary() {
+        let parts = match self.outline {
             Some(_) => &[][..],
             None => &self.parts,
         };
@@ -183,8 +204,8 @@ impl LogFile {
 
     /// Takes the size of the file for a compressed file of unknown length.
     pub fn get_unindexed_length(&self) -> u64 {
-        let generation = &self.content.generation;
         let get_length = |(start, end): (&FrameCursor, Option<u64>)| {
+            let generation = &self.content.generation;
             end.or(generation.length)
                 .map_or(generation.file_size, |end| end.saturating_sub(start.offset))
         };

@@ -3,6 +3,7 @@
 pub mod ambiguous_times;
 pub mod assumed_dates;
 pub mod assumed_years;
+pub mod boundaries;
 pub mod continuation;
 pub mod next_timestamp;
 pub mod order;

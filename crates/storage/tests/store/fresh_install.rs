@@ -1,6 +1,9 @@
-//! Before the index exists, an early answer reads only the archives of its window.
+//! Before the index exists, an early answer reads only the archives of its window. After a restart, it reads none.
 
-use crate::support::{find_lines, open_scanning, write_log};
+use crate::support::{
+    count_matches, create_index_config, find_lines, open_indexed, open_scanning, wait_until,
+    write_log,
+};
 use insitu_model::store::Work;
 use insitu_query::time::{HOUR, MINUTE, Window};
 use std::fs::File;
@@ -69,4 +72,29 @@ fn early_snapshot_of_hourly_docker_archives_joins_only_the_files_of_its_window()
     assert!(snapshot.join_files(Window::ALL).is_none());
     let count = find_lines(&*snapshot, "first second", Window::ALL, 0).0;
     assert_eq!(count, HOUR_COUNT as u64 - 1);
+}
+
+#[test]
+fn first_query_after_a_restart_reads_only_the_rotation_that_has_split_a_line() {
+    let (logs, index) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mut file_length = 0;
+    for hour in 0..HOUR_COUNT {
+        let mut content = format_record(hour, 0, "second\\n");
+        content.extend((0..60).map(|minute| format_record(hour, minute, "INFO served\\n")));
+        if hour == 5 {
+            content += &format_record(hour, 59, "INFO first ");
+        }
+        let name = format!("app.log.{}.gz", HOUR_COUNT - hour);
+        write_log(&logs.path().join(name), content.as_bytes());
+        file_length = content.len() as u64;
+    }
+    let store = open_indexed(logs.path(), create_index_config(index.path()));
+    // Each rotation but one has a key of at least 8 bytes.
+    let state_path = index.path().join("boundaries.state");
+    wait_until(|| state_path.metadata().is_ok_and(|it| it.len() >= 18 * 8));
+    drop(store);
+    let store = open_indexed(logs.path(), create_index_config(index.path()));
+    let (count, read_length) = count_matches(&*store, "first second");
+    assert_eq!(count, 1);
+    assert!(read_length < 10 * file_length, "{read_length} bytes read");
 }

@@ -44,7 +44,7 @@ impl NodeSnapshot {
         for files in (self.files).chunk_by(|left, right| left.stream_index == right.stream_index) {
             let zone_times =
                 find_ambiguous_zone(files, self.time, &self.shared.scan_cache, &self.work);
-            for file in files {
+            for file in (files.iter()).filter(|it| zone_times.is_some() || !it.is_decided()) {
                 for times in file.content.ambiguous_times.iter().chain(&zone_times) {
                     self.report_ambiguous_times(file, times, selection);
                 }

@@ -77,18 +77,23 @@ impl NodeSnapshot {
             Part::Unindexed { .. } => true,
         };
         let identify_file = |(index, file): (usize, &LogFile)| {
-            let generation = &file.content.generation;
             let shared_identity = self.shared_identities.get(&index).copied();
             // Another node's snapshot of it may have a line more.
             let is_newest = (self.files.get(index + 1))
                 .is_none_or(|next| next.stream_index != file.stream_index);
-            let is_needed =
-                shared_identity.is_some() || is_newest || file.parts.iter().any(may_overlap);
+            let is_needed = shared_identity.is_some()
+                || is_newest
+                || (file.get_outline()).is_none_or(|outline| outline.window.overlaps(window))
+                    && file.parts.iter().any(may_overlap);
+            if !is_needed {
+                return None;
+            }
+            let generation = &file.content.generation;
             let mut verdicts = Vec::new();
             for filter in filters.iter().filter(|_| shared_identity.is_some()) {
                 append_verdicts(filter, file, false, &mut verdicts);
             }
-            is_needed.then(|| FileIdentity {
+            Some(FileIdentity {
                 verdicts,
                 generation: generation.id,
                 is_shared: shared_identity.is_some(),

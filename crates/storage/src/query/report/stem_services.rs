@@ -7,11 +7,15 @@ use crate::snapshot::log_file::LogFile;
 use insitu_logfiles::ReadError;
 use insitu_query::filter::Target;
 
-/// Whether the events of `file` have a service that ends in a number, and that only its name gives.
-fn has_numbered_default_service(file: &LogFile) -> bool {
+fn has_numbered_stem(file: &LogFile) -> bool {
     let stem = file.get_stream().path.file_stem().unwrap_or_default();
     (stem.as_encoded_bytes().last()).is_some_and(u8::is_ascii_digit)
-        && file.head.get_service().is_empty()
+}
+
+/// Whether the events of `file` have a service that only its name gives.
+fn has_stem_as_service(file: &LogFile) -> bool {
+    let stem = file.get_stream().path.file_stem().unwrap_or_default();
+    file.head.get_service().is_empty()
         && !file.content.source.has_configured_service()
         && *file.get_fields().service == *stem
 }
@@ -24,7 +28,11 @@ impl NodeSnapshot {
         if tests.is_empty() {
             return;
         }
-        for file in (self.files.iter()).filter(|file| has_numbered_default_service(file)) {
+        let streams = (self.files).chunk_by(|left, right| left.stream_index == right.stream_index);
+        let files = streams
+            .filter(|files| has_numbered_stem(&files[0]))
+            .flatten();
+        for file in files.filter(|file| has_stem_as_service(file)) {
             let Some((stem_path, stem_service)) = file.get_stream().get_stem_service() else {
                 continue;
             };

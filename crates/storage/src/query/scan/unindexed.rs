@@ -130,6 +130,7 @@ impl NodeSnapshot {
             shared: self.shared.clone(),
             work: self.work.clone(),
             time: self.time,
+            read_error_count: self.read_error_count,
             listing: self.listing.clone(),
             segments: group_by_segment(&files).into(),
             files,
@@ -172,7 +173,13 @@ impl NodeSnapshot {
             .segments
             .iter()
             .filter(|used| used.window.overlaps(window));
-        for (index, extent) in segments.flat_map(|used| &used.extents) {
+        let may_overlap = |index: usize| {
+            (self.files[index].get_outline()).is_none_or(|outline| outline.window.overlaps(window))
+        };
+        for (index, extent) in segments
+            .flat_map(|used| &used.extents)
+            .filter(|it| may_overlap(it.0))
+        {
             let times = extent.chunk.times.to_window();
             if times.overlaps(window) {
                 add_extent(*index, Some(times), extent.chunk.get_length(), true);

@@ -36,18 +36,15 @@ pub fn join_continuations(
         let (older, newer) = files.split_at_mut(index);
         let owner = &mut older[owner_index];
         let file = &mut newer[0];
-        let summaries = owner.get_summary().zip(file.get_summary());
+        let summaries = owner.get_outline().zip(file.get_summary());
         if summaries
             .is_some_and(|(owner, file)| file.unrelated_predecessor_id.load(Relaxed) == owner.id)
         {
             owner_index = index;
             continue;
         }
-        // A head with one record has no other to show that its start is missing.
-        let may_have_one_record =
-            !file.head.is_final && (file.head.start_times).is_none_or(|it| it.min == it.max);
-        let is_undated = file.head.first_time.is_none();
-        let mut is_decided = !(file.head.could_continue || may_have_one_record || is_undated);
+        let mut is_decided =
+            !may_continue_frame(file) || scan_cache.boundaries.is_unrelated(owner, file);
         if !is_decided && file.position.is_rotation() && should_defer(owner_index, owner) {
             deferred_indexes.push(owner_index);
         } else if !is_decided && file.position.has_predecessor() {
@@ -55,7 +52,7 @@ pub fn join_continuations(
             is_decided = join_continuation(scan_cache, owner, file, work).is_ok();
         }
         // A file that the join has changed has no summary.
-        if is_decided && let Some((owner, file)) = owner.get_summary().zip(file.get_summary()) {
+        if is_decided && let Some((owner, file)) = owner.get_outline().zip(file.get_summary()) {
             file.unrelated_predecessor_id.store(owner.id, Relaxed);
         }
         if Some(file.visible_start) != file.content.generation.length {
@@ -65,9 +62,17 @@ pub fn join_continuations(
     deferred_indexes
 }
 
+/// Whether the start of `file` may be the rest of another file's last frame.
+pub fn may_continue_frame(file: &LogFile) -> bool {
+    let head = &file.head;
+    // A head with one record has no other to show that its start is missing.
+    let may_have_one_record = !head.is_final && head.start_times.is_none_or(|it| it.min == it.max);
+    head.could_continue || may_have_one_record || head.first_time.is_none()
+}
+
 /// Undoes [`join_continuations`], except that the last frame stays unindexed.
 pub fn remove_continuations(files: &mut [LogFile]) {
-    for file in files.iter_mut().filter(|it| it.get_summary().is_none()) {
+    for file in files.iter_mut().filter(|it| it.get_outline().is_none()) {
         file.visible_start = file.content.generation.start;
         (file.content.continuation, file.content.possible_split) = (None, None);
     }

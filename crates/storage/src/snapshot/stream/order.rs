@@ -10,12 +10,13 @@ use insitu_model::store::{LOG_ID_BITS, Work};
 use insitu_query::Micros;
 use insitu_streams::order::{AgeKey, FileNaming, Order, Runs, StartTimes};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A position in a stream is a generation's rank above an offset of this many bits.
 const OFFSET_BITS: u32 = 41;
 
 /// Where a file is in its stream.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StreamPosition {
     /// The index in the layout of the stream's oldest file.
     first_index: usize,
@@ -55,13 +56,31 @@ pub fn order_files(
         Some(summary) => summary.age_key,
         None => compute_age_key(file, stream),
     };
-    if !files.is_sorted_by_key(get_age_key) {
+    let is_sequential = |older: &LogFile, newer: &LogFile| {
+        (older.get_outline().zip(newer.get_summary()))
+            .filter(|_| stream.naming == FileNaming::Rotations)
+            .is_some_and(|(older, newer)| newer.sequential_predecessor_id.load(Relaxed) == older.id)
+    };
+    if !files.is_sorted_by(|older, newer| {
+        is_sequential(older, newer) || get_age_key(older) <= get_age_key(newer)
+    }) {
         files.sort_by_cached_key(get_age_key);
     }
+    let find_boundary = |[older, newer]: &[LogFile; 2]| {
+        if is_sequential(older, newer) {
+            return Boundary::Known(Order::Sequential);
+        }
+        let boundary = Boundary::new(stream.naming, older, newer, scan_cache);
+        if let (Boundary::Known(Order::Sequential), FileNaming::Rotations) =
+            (&boundary, stream.naming)
+            && let Some((older, newer)) = older.get_outline().zip(newer.get_summary())
+        {
+            newer.sequential_predecessor_id.store(older.id, Relaxed);
+        }
+        boundary
+    };
     let order = (files.len() > 1).then(|| {
-        let boundaries = files
-            .array_windows()
-            .map(|[older, newer]| Boundary::new(stream.naming, older, newer, scan_cache));
+        let boundaries = files.array_windows().map(find_boundary);
         Arc::new(StreamOrder {
             naming: stream.naming,
             boundaries: boundaries.collect(),

@@ -45,14 +45,15 @@ impl NodeSnapshot {
     pub(super) fn list_marked_ranges(&self, search: MarkSearch<'_>) -> Vec<MarkedRange<'_>> {
         let mut marked = Vec::new();
         for used in self.segments.iter() {
-            if (used.extents.iter()).any(|(_, extent)| search.selects(extent.chunk.times)) {
+            let mut extents = (used.extents.iter()).filter(|it| !self.files[it.0].is_decided());
+            if extents.any(|(_, extent)| search.selects(extent.chunk.times)) {
                 let tasks = self.list_candidate_ranges(search, used);
                 let tasks =
                     tasks.unwrap_or_else(|error| self.replace_by_scans(used, Window::ALL, &error));
                 self.add_marked_ranges(search, tasks, &mut marked);
             }
         }
-        for file in &self.files {
+        for file in self.files.iter().filter(|it| it.get_outline().is_none()) {
             let scanned_times = (self.scanned_ranges.lock().iter())
                 .filter(|range| range.generation == file.content.generation.id)
                 .fold(TimeRange::default(), |times, range| {
