@@ -76,7 +76,7 @@ impl Baseline {
         let rotations = (state.discovery.streams.iter())
             .flat_map(|stream| stream.members.iter().rev().skip(1))
             .filter_map(|member| positions.get(member.real_path.as_os_str()));
-        let watched_paths = watches.watch_files(rotations.map(|&it| &**get_generation(it)));
+        let watched_paths = watches.watch_files(rotations.map(|&it| &**get_generation(it)))?;
         let mut unwatched_files = Vec::new();
         for stream in &state.discovery.streams {
             let stream_state = state.streams.get(stream.get_key())?;

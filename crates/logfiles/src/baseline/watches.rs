@@ -41,7 +41,7 @@ static MAX_WATCH_COUNT: LazyLock<usize> = LazyLock::new(|| {
 
 #[derive(Default)]
 pub(crate) struct Watches {
-    instance: OnceLock<Option<OwnedFd>>,
+    instance: OnceLock<OwnedFd>,
     event_count: Mutex<u64>,
     /// The descriptor of each watch, and a stamp that its file had after the watch was added.
     files: Mutex<HashMap<FileId, (i32, Stamp)>>,
@@ -51,7 +51,7 @@ impl Watches {
     /// Increases with any event, also an overflow of the queue or the removal of a watch.
     pub fn count_events(&self) -> u64 {
         let mut event_count = self.event_count.lock();
-        while let Some(Some(instance)) = self.instance.get() {
+        while let Some(instance) = self.instance.get() {
             match rustix::io::read(instance, &mut [0; 4096]) {
                 Err(Errno::AGAIN) => break,
                 Ok(_) => *event_count += 1,
@@ -65,16 +65,14 @@ impl Watches {
     }
 
     /// Watches those of `files` that are idle and local, and no others. Returns the real paths of the files that cannot leave
-    /// their listed stamps without an event.
+    /// their listed stamps without an event, or `None` while another thread does this.
     pub fn watch_files<'a>(
         &self,
         files: impl Iterator<Item = &'a Generation>,
-    ) -> HashSet<&'a OsStr> {
+    ) -> Option<HashSet<&'a OsStr>> {
         let mut paths = HashSet::default();
         // The lock's holder may be blocked by a disk.
-        let Some(mut watched) = self.files.try_lock() else {
-            return paths;
-        };
+        let mut watched = self.files.try_lock()?;
         let (now, mut is_local) = (crate::observe::read_clock(), HashMap::default());
         let mut is_idle = |file: &&Generation| {
             let has_local_type = || {
@@ -88,11 +86,15 @@ impl Watches {
         };
         let files = Vec::from_iter(files.filter(&mut is_idle).take(*MAX_WATCH_COUNT));
         if files.len() < MIN_FILE_COUNT && watched.is_empty() {
-            return paths;
+            return Some(paths);
         }
-        let create_instance = || inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
-        let Some(instance) = self.instance.get_or_init(create_instance) else {
-            return paths;
+        if self.instance.get().is_none()
+            && let Ok(instance) = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)
+        {
+            self.instance.get_or_init(|| instance);
+        }
+        let Some(instance) = self.instance.get() else {
+            return Some(paths);
         };
         let mut earlier = std::mem::take(&mut *watched);
         let mut descriptors = Vec::from_iter(earlier.values().map(|watch| watch.0));
@@ -114,6 +116,6 @@ impl Watches {
             // The kernel has removed the watch of a deleted file already.
             let _ = inotify::remove_watch(instance, descriptor);
         }
-        paths
+        Some(paths)
     }
 }
