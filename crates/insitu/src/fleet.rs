@@ -7,8 +7,10 @@ use crate::{ExitStatus, host};
 use anyhow::{bail, ensure};
 use futures::StreamExt;
 use insitu_client::Client;
+use insitu_model::coverage::GapReason;
 use insitu_model::record::{Record, Status};
 use insitu_model::request::{Operation, Options, Request};
+use insitu_protocol::FeatureLevel;
 use insitu_query::Micros;
 use insitu_query::time::{SECOND, Window};
 use insitu_transport::TlsNetwork;
@@ -144,6 +146,56 @@ pub async fn pull_inventory(deployment: &mut Deployment) -> anyhow::Result<ExitS
     Ok(ExitStatus::Complete)
 }
 
+/// Coordinated by the nodes of the published inventory.
+fn create_client(deployment: &Deployment) -> anyhow::Result<Client> {
+    let nodes = (deployment.get_published_inventory().inventory).list_active_nodes();
+    Ok(Client::new(
+        Arc::new(TlsNetwork::for_user(deployment.operator.clone())?),
+        Arc::new(UserSigner::new(&deployment.operator)?),
+        nodes
+            .map(|node| (node.name.clone(), node.address.clone()))
+            .collect(),
+    ))
+}
+
+/// The running nodes that lack `level`.
+pub async fn list_outdated_nodes(
+    deployment: &Deployment,
+    level: FeatureLevel,
+) -> anyhow::Result<Vec<String>> {
+    let client = create_client(deployment)?;
+    let list_answering_nodes = async |min_feature_level| {
+        let mut response = client.run(Request {
+            operation: Operation::Status,
+            window: Window::ALL,
+            options: Options {
+                timeout: STATUS_TIMEOUT,
+                min_feature_level,
+                ..Options::default()
+            },
+        });
+        let mut reports = BTreeMap::new();
+        while let Ok(Some(record)) = response.next_record().await {
+            if let Record::Node(report) = record {
+                reports.insert(report.node, report.health.err());
+            }
+        }
+        reports
+    };
+    // If all nodes lack `level`, none coordinates the second query.
+    let (mut all, current) = (
+        list_answering_nodes(0).await,
+        list_answering_nodes(level).await,
+    );
+    all.retain(|name, failure| {
+        failure.is_none()
+            && current
+                .get(name)
+                .is_none_or(|it| *it == Some(GapReason::Version))
+    });
+    Ok(all.into_keys().collect())
+}
+
 /// The times of a node's oldest and newest log. The oldest is known only if the node can read all its logs.
 #[derive(Clone, Copy, Default)]
 pub struct LogTimes {
@@ -157,14 +209,7 @@ pub async fn fetch_log_times(
     names: &[String],
     future_window: Window,
 ) -> anyhow::Result<BTreeMap<String, LogTimes>> {
-    let nodes = deployment.inventory.list_active_nodes();
-    let client = Client::new(
-        Arc::new(TlsNetwork::for_user(deployment.operator.clone())?),
-        Arc::new(UserSigner::new(&deployment.operator)?),
-        nodes
-            .map(|node| (node.name.clone(), node.address.clone()))
-            .collect(),
-    );
+    let client = create_client(deployment)?;
     let mut response = client.run(Request {
         operation: Operation::Status,
         window: Window::ALL,

@@ -1,8 +1,10 @@
 //! The share of the registrars in the operator's commands.
 
 use crate::deployment::Deployment;
+use crate::fleet::list_outdated_nodes;
 use crate::registry_client::{REGISTRAR_TIMEOUT, RegistryClient, list_registrars};
 use anyhow::{Context, bail, ensure};
+use insitu_protocol::registry::ROSTER_LEVEL;
 use insitu_trust::{OperatorAction, Pool, Proposal, Registry, Roster};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,6 +43,25 @@ pub fn set_registry(
     }
     registry.pools = pools;
     inventory.registry = Some(Arc::new(registry));
+    Ok(())
+}
+
+/// Fails if the fleet is about to get its first registrars while an agent runs that cannot read a roster.
+pub async fn check_releases(deployment: &Deployment) -> anyhow::Result<()> {
+    let published = &deployment.get_published_inventory().inventory;
+    if published.registry.is_some()
+        || deployment.inventory.registry.is_none()
+        || deployment.agent_inventories.is_empty()
+    {
+        return Ok(());
+    }
+    let names = list_outdated_nodes(deployment, ROSTER_LEVEL).await?;
+    ensure!(
+        names.is_empty(),
+        "{} nodes, such as {:?}, run a release without registrars, and would be missing from every result; upgrade them first",
+        names.len(),
+        names[0]
+    );
     Ok(())
 }
 

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::time::timeout;
 
+/// From this level on, an agent can read a roster.
+pub const ROSTER_LEVEL: crate::FeatureLevel = 3;
 /// Above the usual time of a change.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);

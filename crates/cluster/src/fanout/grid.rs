@@ -63,6 +63,23 @@ impl Grid {
             || self.get_layer(first) == self.get_layer(second)
     }
 
+    /// The members of the group and of the layer of `node`. Some are listed twice.
+    pub fn list_peers(self, node: NodeIndex) -> impl Iterator<Item = NodeIndex> {
+        let layer = self.get_layer(node);
+        let start = if self.is_fully_connected() {
+            0
+        } else {
+            layer * self.width
+        };
+        let is_last = self.is_fully_connected() || layer + 1 == self.get_layer_count();
+        let end = if is_last {
+            self.node_count
+        } else {
+            start + self.width
+        };
+        (start..end).chain((self.get_group(node)..self.node_count).step_by(self.width as usize))
+    }
+
     /// The members of `group` that could relay for `caller`, starting with the one that is its peer.
     pub fn list_relays(
         self,

@@ -90,6 +90,28 @@ impl Topology {
         self.cells[first as usize].region == self.cells[second as usize].region
     }
 
+    /// Those that [`Topology::are_peers`] accepts, in increasing order.
+    pub fn list_peers(&self, node: NodeIndex) -> Vec<NodeIndex> {
+        let cell = self.cells[node as usize];
+        let mut peers = Vec::new();
+        for (index, region) in self.regions.iter().enumerate() {
+            if index == cell.region {
+                let positions = region.grid.list_peers(cell.position);
+                peers.extend(positions.map(|position| region.nodes[position as usize]));
+            } else {
+                let stride = match self.cells.len() <= MAX_FLAT_NODE_COUNT as usize {
+                    true => 1,
+                    false => self.get_gateway_stride(cell.region, index),
+                };
+                let nodes = region.nodes.iter().skip((cell.position % stride) as usize);
+                peers.extend(nodes.step_by(stride as usize));
+            }
+        }
+        peers.sort_unstable();
+        peers.dedup();
+        peers
+    }
+
     pub fn are_peers(&self, first: NodeIndex, second: NodeIndex) -> bool {
         let [first, second] = [first, second].map(|node| self.cells[node as usize]);
         if first.region == second.region {
@@ -254,6 +276,8 @@ mod tests {
         let edge_sites = [&[1_400][..], &[3; 200]].concat();
         for sizes in [
             &[667; 3][..],
+            &[30, 20],
+            &[60, 41],
             &[100; 20],
             &[1_999, 1],
             &[1_970, 30],
@@ -263,7 +287,9 @@ mod tests {
             let nodes = 0..topology.get_node_count() as u32;
             for node in nodes.clone().step_by(7) {
                 let peers = nodes.clone().filter(|&it| topology.are_peers(node, it));
-                let peer_count = peers.count();
+                let peers = Vec::from_iter(peers);
+                assert_eq!(topology.list_peers(node), peers);
+                let peer_count = peers.len();
                 assert!(peer_count <= 300, "{peer_count} peers in {sizes:?}");
             }
         }

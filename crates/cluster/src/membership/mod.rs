@@ -123,8 +123,6 @@ impl Membership {
         verifier: Arc<dyn Verifier>,
         status: Arc<AgentStatus>,
     ) -> Membership {
-        let inventory = verifier.get_inventory();
-        let version = InventoryVersion::new(&inventory);
         Membership {
             installed_address: verifier
                 .get_installed_inventory()
@@ -136,7 +134,7 @@ impl Membership {
             runtime,
             verifier,
             status,
-            hashed_inventory: Mutex::new((inventory, version)),
+            hashed_inventory: Mutex::default(),
             inventory_changed: Arc::default(),
             registry: RegistryState::default(),
             state: Mutex::default(),
@@ -152,6 +150,11 @@ impl Membership {
     /// The current inventory and its version.
     pub fn get_inventory(&self) -> (Arc<Inventory>, InventoryVersion) {
         let inventory = self.verifier.get_inventory();
+        // A roster has its hash, and holding on to one would make the next change copy it.
+        if inventory.roster_hash.is_some() {
+            let version = InventoryVersion::new(&inventory);
+            return (inventory, version);
+        }
         let mut hashed = self.hashed_inventory.lock();
         if !Arc::ptr_eq(&hashed.0, &inventory) {
             *hashed = (inventory.clone(), InventoryVersion::new(&inventory));

@@ -12,10 +12,11 @@ use insitu_trust::{Verifier, count_majority, is_roster_serial};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Each attempt but the last has found other registrars.
 const MAX_ATTEMPTS: usize = 4;
+const FIRST_ROSTER_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 
@@ -60,7 +61,10 @@ pub(crate) async fn start_query_check(
     if availability == Availability::Silent && limit == default_limit {
         return conclude(true);
     }
-    if availability != Availability::Confirmed || !may_repeat || !is_roster_serial(serial) {
+    if !is_roster_serial(serial) {
+        return conclude(!context.wait_for_first_roster(limit).await);
+    }
+    if availability != Availability::Confirmed || !may_repeat {
         return conclude(context.confirm_roster(limit).await.is_none());
     }
     let (sender, receiver) = oneshot::channel();
@@ -93,6 +97,18 @@ impl Context {
             self.get_state().changes.send_replace(());
         }
         result.ok().flatten()
+    }
+
+    /// A fleet that has just got its registrars has no roster for a moment, in which no result should be partial.
+    async fn wait_for_first_roster(&self, limit: Duration) -> bool {
+        let started = *self.get_state().first_roster_wait.get_or_init(Instant::now);
+        while self.confirm_roster(limit).await.is_none() {
+            if started.elapsed() >= FIRST_ROSTER_TIMEOUT.max(limit) {
+                return false;
+            }
+            sleep(PROBE_DELAY / 5).await;
+        }
+        true
     }
 
     async fn catch_up(&self) -> Option<u64> {

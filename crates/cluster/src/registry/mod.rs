@@ -28,9 +28,10 @@ use insitu_protocol::registry::{RegistryRequest, RegistryResponse, send_registry
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_trust::{FIRST_ROSTER_SERIAL, Inventory, TrustError, TrustStore, Verifier};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 /// The votes of one majority must all arrive within this time. A starting registrar relies on that.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,6 +42,8 @@ pub(crate) struct RegistryState {
     acceptor: acceptor::Acceptor,
     submissions: proposer::Submissions,
     availability: Mutex<confirmation::Availability>,
+    /// When a query first met an inventory with registrars, and no roster yet.
+    first_roster_wait: OnceLock<Instant>,
     pub pulls: updates::Pulls,
     /// Changes with the inventory or the charter.
     changes: Arc<watch::Sender<()>>,
@@ -58,6 +61,7 @@ pub(crate) async fn run_registry_tasks(resources: &Arc<Resources>) {
     let Some(context) = Context::new(resources) else {
         return resources.config.status.admitted.cancel();
     };
+    let agent_start = Instant::now();
     let changes = context.get_state().changes.clone();
     (context.get_store()).add_inventory_listener(move || changes.send_replace(()));
     if !context.has_registrars() {
@@ -69,7 +73,7 @@ pub(crate) async fn run_registry_tasks(resources: &Arc<Resources>) {
             context.load_ballot_state().await;
             loop {
                 context.wait_until(|| context.is_registrar()).await;
-                context.recover().await;
+                context.recover(agent_start).await;
                 context.propose_changes().await;
             }
         };

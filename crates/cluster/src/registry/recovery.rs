@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
-const RETRY_PERIOD: Duration = Duration::from_millis(100);
-/// If no other registrar can have a roster, this one waits so long for the pings of nodes that have one.
+const RETRY_PERIOD: Duration = Duration::from_millis(50);
+/// If no other registrar can have a roster, this one waits so long after its start for the pings of nodes that have one.
 const PING_TIMEOUT: Duration = Duration::from_millis(1_500);
 const WARNING_DELAY: Duration = Duration::from_secs(10);
 
@@ -53,7 +53,7 @@ fn merge_states(state: &mut BallotState, other: BallotState) {
 
 impl Context {
     /// Returns once this node is an active registrar, or no registrar.
-    pub(super) async fn recover(&self) {
+    pub(super) async fn recover(&self, agent_start: Instant) {
         let acceptor = &self.get_state().acceptor;
         acceptor.is_active.store(false, SeqCst);
         let started = Instant::now();
@@ -67,7 +67,7 @@ impl Context {
             let may_miss_roster = others.is_empty() || self.get_store().get_roster().is_none();
             if evidence.is_sufficient(&others)
                 && inventory.list_registrars() == self.get_inventory().list_registrars()
-                && (!may_miss_roster || started.elapsed() >= PING_TIMEOUT)
+                && (!may_miss_roster || agent_start.elapsed() >= PING_TIMEOUT)
                 && self.activate(evidence.state.clone()).await
             {
                 return;

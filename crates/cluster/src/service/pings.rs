@@ -119,20 +119,23 @@ fn is_reachable(node: &Node) -> bool {
     node.retired.is_none() && !node.is_expected()
 }
 
-/// This node's active peers, and whether there are other active nodes.
+/// This node's active peers, and whether they must pass a new inventory on to other nodes.
 fn list_peers(resources: &Resources, inventory: &Arc<Inventory>) -> (Vec<NodeIndex>, bool) {
     let Some(own_node) = inventory.find_index(&resources.config.node) else {
         return Default::default();
     };
     let topology = resources.get_topology(inventory, inventory.nodes.len());
-    let is_peer = |index: &NodeIndex| topology.are_peers(own_node as NodeIndex, *index);
-    let is_active = |index: &NodeIndex| is_reachable(&inventory.nodes[*index as usize]);
-    let mut indexes = (0..inventory.nodes.len() as NodeIndex).filter(|&it| it as usize != own_node);
-    let peers = indexes.clone().filter(is_peer).filter(is_active).collect();
-    (
-        peers,
-        indexes.any(|index| !is_peer(&index) && is_active(&index)),
-    )
+    let mut peers = topology.list_peers(own_node as NodeIndex);
+    peers
+        .retain(|&peer| peer as usize != own_node && is_reachable(&inventory.nodes[peer as usize]));
+    let mut active_nodes = inventory
+        .nodes
+        .iter()
+        .enumerate()
+        .filter(|it| it.0 != own_node && is_reachable(it.1));
+    let has_other_nodes =
+        !is_roster_serial(inventory.serial) && active_nodes.nth(peers.len()).is_some();
+    (peers, has_other_nodes)
 }
 
 /// When many nodes are added at once, all peers of the first to start can be new ones that do not run yet.
@@ -174,7 +177,6 @@ async fn ping_peers(resources: &Arc<Resources>) {
                 resources.membership.forget_other_nodes(&names);
                 forget_previous_occupants(resources, previous.serial, &inventory);
             }
-            let has_other_nodes = has_other_nodes && !is_roster;
             (resources.membership).start_spreading(inventory.serial, names, has_other_nodes);
             // A peer that has moved gets a new task, and is no suspect for its old machine's silence.
             let old_nodes = previous
@@ -188,7 +190,7 @@ async fn ping_peers(resources: &Arc<Resources>) {
             };
             resources
                 .peers
-                .retain_peers(|peer| peers.contains(peer) && has_same_address(peer));
+                .retain_peers(|peer| peers.binary_search(peer).is_ok() && has_same_address(peer));
             if !is_roster || !resources.config.status.synchronized.is_cancelled() {
                 resources.peers.request_all_pings();
             }

@@ -44,6 +44,8 @@ pub(super) struct Draft<'a> {
     pub charter: Option<Arc<SignedInventory>>,
     pub time: i64,
     pub credential: &'a Credential,
+    /// The slots that were free at the start of this change, once an admission has needed them.
+    free_slots: Option<Vec<usize>>,
 }
 
 impl<'a> Draft<'a> {
@@ -61,12 +63,13 @@ impl<'a> Draft<'a> {
             inventory: inventory.map(Arc::unwrap_or_clone).unwrap_or_default(),
             charter,
             time: 0,
+            free_slots: None,
             credential,
         }
     }
 
     pub fn start_change(&mut self, time: i64) {
-        self.time = time;
+        (self.time, self.free_slots) = (time, None);
         self.inventory.serial = (self.inventory.serial + 1).max(FIRST_ROSTER_SERIAL);
         self.expire_terminations();
     }
@@ -133,12 +136,20 @@ impl<'a> Draft<'a> {
             records.retain(|it| it.node.name != node.name || it.node.get_key() != Some(key));
         }
         let is_free = |slot: &Node| {
-            slot.is_vacant()
-                && slot.retired <= Some(self.time.saturating_sub(SLOT_QUARANTINE))
-                && slot.labels.get("region") == node.labels.get("region")
+            slot.is_vacant() && slot.retired <= Some(self.time.saturating_sub(SLOT_QUARANTINE))
         };
-        let own_index = inventory.find_index(&node.name);
-        let index = own_index.or_else(|| inventory.nodes.iter().position(is_free));
+        let index = inventory.find_index(&node.name).or_else(|| {
+            let slots = &inventory.nodes;
+            let list_free = || {
+                (0..slots.len())
+                    .filter(|&index| is_free(&slots[index]))
+                    .collect()
+            };
+            let free_slots = self.free_slots.get_or_insert_with(list_free);
+            let has_region =
+                |&index: &usize| slots[index].labels.get("region") == node.labels.get("region");
+            Some(free_slots.remove(free_slots.iter().position(has_region)?))
+        });
         inventory.put_node(index, node);
     }
 

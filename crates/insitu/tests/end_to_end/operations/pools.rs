@@ -488,6 +488,38 @@ fn certificates_renew_themselves_and_an_expired_one_is_replaced_with_the_token()
 }
 
 #[test]
+fn migration_waits_for_the_upgrade_and_leaves_every_result_complete() {
+    let mut fixed = Installation::start(&REGISTRARS);
+    fixed.stop_agent("c");
+    super::membership::prepend_setting(&fixed, "c", "simulated_feature_level = 2");
+    fixed.start_agent("c");
+    let path = fixed.get_path("inventory.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(
+        path,
+        text.replace("[[node]]\n", "[[node]]\nregistrar = true\n"),
+    )
+    .unwrap();
+    assert_output(
+        &fixed.run_init(),
+        1,
+        "such as \"c\", run a release without registrars",
+    );
+    fixed.stop_agent("c");
+    fixed.deploy_node("c");
+    assert_output(&fixed.run_init(), 0, "inventory 2");
+    std::thread::scope(|scope| {
+        let publication = scope.spawn(|| fixed.run_operator_command(&["node", "publish"]));
+        loop {
+            assert_output(&fixed.admin.run(&SEARCH_ALL).unwrap(), 0, "3/3 nodes");
+            if publication.is_finished() {
+                break assert_output(&publication.join().unwrap(), 0, "3 of 3 nodes");
+            }
+        }
+    });
+}
+
+#[test]
 fn inventory_file_with_wrong_registrars_or_pools_is_refused() {
     let installation = Installation::create(&REGISTRARS);
     let path = installation.get_path("inventory.toml");
