@@ -32,6 +32,9 @@ The cost is two round trips and four `fsync`s in series for a change, which does
 - **Enrolment has two steps.** The certificate comes without a change of the roster, and the agent proposes its join once it listens. With one step, every query during an agent's start would be partial.
 - **The index is the slot.** A terminated node's record moves out of the list of nodes, so the topology and the engine needed no notion of slots. Trailing vacancies are not trimmed: a query of the previous roster would be refused.
 - **Rosters count from 1,000,000,001.** A flag beside the serial number would have touched every comparison in clients, gossip and calls.
+- **A pool's node is never ready on its stored roster.** The first version was, so that only new machines would wait for a majority. A recorded history showed a node that had left, rebooted behind a partition,
+  printed `ready`, and was absent from a `complete` result. It now answers queries meanwhile, and only `ready` waits.
+- **A join names no serial number,** so one that a partition had delayed brought back a node that had left: 2 of the first 1,000 seeds of `random_churn`. A terminated key now returns only with a request that names its termination.
 - **A member cannot change its address,** since a copy of its disk would take its place unnoticed. It leaves and returns.
 
 The operator's directory keeps all its files: fixed nodes, which include the registrars, still need them. A pool's nodes add none.

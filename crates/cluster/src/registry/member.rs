@@ -34,9 +34,6 @@ impl Context {
             };
             let status = &self.0.config.status;
             if let Err(error) = admission {
-                if status.admitted.is_cancelled() {
-                    tracing::error!(%error, "the registrars refuse this node");
-                }
                 status.refusal.get_or_init(|| error.0);
                 return status.admitted.cancel();
             }
@@ -70,7 +67,7 @@ impl Context {
         node.filter(|node| node.get_key() == own_key && !node.is_expected())
     }
 
-    /// A node stores its first roster when it is ready. So it was ready before if the one from its disk lists it.
+    /// A node stores its first roster when it is ready. So a fixed node was ready before if the one from its disk lists it.
     fn is_listed(&self) -> bool {
         let installed = self.get_store().get_installed_inventory();
         let address = installed.find_node(self.get_name()).map(|it| &it.address);
@@ -101,23 +98,8 @@ impl Context {
     }
 
     async fn admit_pool_node(&self, setup: &PoolSetup) -> Result<(), TrustError> {
-        let was_ready = self.is_listed();
-        while self.confirm_roster(PHASE_TIMEOUT).await.is_none() {
-            let ask = self.ask_registrars(&RegistryRequest::GetRequiredSerial);
-            if let Ok(Some((_, RegistryResponse::Refused(cause)))) =
-                timeout(RETRY_PERIOD, ask).await
-            {
-                return Err(TrustError(cause));
-            }
-            // A restart does not wait for the registrars. If the node has left, it returns once they answer.
-            if was_ready && self.is_listed() {
-                self.0.config.status.admitted.cancel();
-            }
-            sleep(2 * RETRY_PERIOD).await;
-        }
-        if was_ready && self.is_listed() {
-            return Ok(());
-        }
+        // Even a stored roster that lists this node proves nothing: it may have been terminated since.
+        self.confirm_roster(PHASE_TIMEOUT).await;
         let log_range = self.measure_log_range().await.unwrap_or_default();
         loop {
             let serial = self.get_serial();

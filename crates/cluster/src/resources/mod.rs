@@ -77,11 +77,7 @@ pub(crate) struct Resources {
 }
 
 pub(crate) fn find_node(inventory: &Inventory, name: &str) -> Option<NodeIndex> {
-    inventory
-        .nodes
-        .iter()
-        .position(|node| node.name == name)
-        .map(|index| index as NodeIndex)
+    inventory.find_index(name).map(|index| index as NodeIndex)
 }
 
 impl Resources {

@@ -282,7 +282,7 @@ fn node_that_was_taken_for_gone_returns_and_one_that_has_left_returns_with_its_n
 }
 
 #[test]
-fn node_that_has_left_and_restarts_without_registrars_returns_once_they_answer() {
+fn node_that_has_left_and_restarts_is_ready_only_once_the_registrars_list_it() {
     simulate(async {
         let fleet = PoolFleet::start(1, 3, 3).await;
         fleet.join_pool(3).await;
@@ -290,12 +290,13 @@ fn node_that_has_left_and_restarts_without_registrars_returns_once_they_answer()
         fleet.leave_pool(3).await;
         set_partition(&fleet, &[3], &[0, 1, 2], true);
         fleet.start_agent(3);
-        timeout(5 * SECOND, fleet.wait_until_ready(3))
-            .await
-            .unwrap()
-            .unwrap();
+        assert!(
+            timeout(60 * SECOND, fleet.wait_until_ready(3))
+                .await
+                .is_err()
+        );
         set_partition(&fleet, &[3], &[0, 1, 2], false);
-        sleep(5 * SECOND).await;
+        fleet.wait_until_ready(3).await.unwrap();
         let answer = fleet.run_query("alice", 0).await.unwrap();
         assert_eq!(find_status(&answer, 3), Some(NodeStatus::Complete));
     });

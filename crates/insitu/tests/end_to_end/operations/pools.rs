@@ -422,8 +422,12 @@ fn results_are_partial_and_joins_wait_until_the_registrars_return_with_empty_dis
     let output = pool.fixed.admin.run(&only_pool).unwrap();
     assert_output(&output, 3, "the list of nodes is unconfirmed");
     assert_output(&output, 3, "line 19 of web-1");
+    // A member that restarts answers, but cannot know whether it is still listed.
     pool.kill_machine("web-1");
-    pool.start_machine("web-1").unwrap();
+    let agent = pool.build_agent_command("web-1").spawn().unwrap();
+    pool.agents.insert("web-1".into(), agent);
+    let has_lines = || Ok(pool.fixed.admin.run(&only_pool)?.exit_code == 3);
+    wait_until("web-1 answers", TIMEOUT, has_lines).unwrap();
 
     let socket_path = pool.fixed.get_path("notify");
     let socket = UnixDatagram::bind(&socket_path).unwrap();
@@ -445,6 +449,7 @@ fn results_are_partial_and_joins_wait_until_the_registrars_return_with_empty_dis
     ["a", "b"]
         .iter()
         .for_each(|node| pool.fixed.start_agent(node));
+    pool.wait_until_ready("web-1").unwrap();
     pool.wait_until_ready("web-2").unwrap();
     assert_eq!(
         pool.search_all(&[]),
