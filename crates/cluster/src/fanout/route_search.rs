@@ -138,8 +138,8 @@ impl<'a> Checks<'a> {
         }
     }
 
-    /// `mass_cause` is set in a mass failure. A refused node is then not checked on the route that has just failed,
-    /// and a silent one, which may only be late, gets no TLS handshake until such a route has worked for another.
+    /// `mass_cause` is set in a mass failure. A refused node is then checked on one further route, and a silent one, which
+    /// may only be late, on existing connections. The others follow once they have worked for some node.
     fn start_first_checks(&mut self, first: &FirstRoutes, mass_cause: Option<SearchCause>) {
         let routes = self.checker.get_routes();
         let skipped_count = usize::from(mass_cause == Some(SearchCause::Refusal));
@@ -148,7 +148,7 @@ impl<'a> Checks<'a> {
                 self.start_check(route);
             }
         }
-        if mass_cause != Some(SearchCause::Silence) {
+        if mass_cause.is_none() || self.routes.is_empty() {
             (first.other_routes.iter()).for_each(|&route| self.start_check(route));
         }
         self.check_proven_forwarders();

@@ -349,7 +349,9 @@ impl Tree {
     }
 
     fn is_eligible(&self, node: NodeIndex) -> bool {
-        self.host.get_nodes()[node as usize].retired.is_none()
+        let entry = &self.host.get_nodes()[node as usize];
+        entry.retired.is_none()
+            && !entry.is_expected()
             && self.host.get_peers().is_responsive(node)
             && !self.host.get_routes().has_refused(node)
             && !self.has_slow_link(node)

@@ -17,6 +17,8 @@ use insitu_protocol::{Call, Delegation, NodeIndex, Query, Target};
 use insitu_trust::{
     PermitKey, QuerySecret, Token, derive_pull_token, verify_gateway_certificate, verify_permit,
 };
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 /// What one node knows of a query's tokens.
@@ -25,6 +27,8 @@ pub(crate) struct Access {
     /// Present on the coordinator.
     secret: Option<QuerySecret>,
     permit_key: OnceLock<PermitKey>,
+    /// Those that `permit_key` has signed. Each further substitute of a relay needs the same ones.
+    permits: Mutex<BTreeMap<NodeIndex, Bytes>>,
     own_token: OnceLock<Token>,
     /// See [`Delegation::pull_tokens`].
     pull_tokens: OnceLock<Bytes>,
@@ -206,9 +210,17 @@ impl Session {
         if route.forwarder.is_some() || !is_ancestor(self.own_node, route.node) {
             nodes.push(route.node);
         }
-        let find_permit = |node| match gateway_key.as_ref().or_else(find_key) {
-            Some(key) => Some((node, Bytes::copy_from_slice(&key.sign_permit(node)))),
-            None => received
+        let sign_permit = |key: &PermitKey, node| Bytes::copy_from_slice(&key.sign_permit(node));
+        let find_permit = |node| match (&gateway_key, find_key()) {
+            (Some(key), _) => Some((node, sign_permit(key, node))),
+            (None, Some(key)) => {
+                let mut permits = self.access.permits.lock();
+                let permit = permits
+                    .entry(node)
+                    .or_insert_with(|| sign_permit(key, node));
+                Some((node, permit.clone()))
+            }
+            (None, None) => received
                 .permits
                 .iter()
                 .find(|permit| permit.0 == node)
