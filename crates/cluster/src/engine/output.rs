@@ -3,8 +3,9 @@
 //! Lines leave in numbered *groups* of frames, which a page of timelines refers to. So they can leave while their round
 //! still waits for other nodes, and a later revision sends only the groups that the client lacks.
 
-use foldhash::HashSet;
+use bytes::Bytes;
 use foldhash::quality::RandomState;
+use foldhash::{HashMap, HashSet};
 use insitu_protocol::timelines::TimelinePage;
 use insitu_protocol::{Frame, FrameKind, Outgoing, ToClient};
 use parking_lot::Mutex;
@@ -35,6 +36,8 @@ struct SentLines {
     /// The frames of the next early group, with their hashes.
     unsent_frames: Vec<(u64, Frame)>,
     early_bytes: usize,
+    /// The hashes of the offered frames, by address and length. The bytes keep their address from being reused.
+    offered_hashes: HashMap<(usize, usize), (u64, Bytes)>,
     hasher: RandomState,
 }
 
@@ -77,6 +80,8 @@ impl ResultWriter {
             let hash = lines.hasher.hash_one(&frame.bytes);
             if lines.known_hashes.insert(hash) {
                 lines.early_bytes += frame.bytes.len();
+                let entry = (hash, frame.bytes.clone());
+                lines.offered_hashes.insert(get_location(frame), entry);
                 lines.unsent_frames.push((hash, frame.clone()));
             }
         }
@@ -126,7 +131,11 @@ impl SentLines {
         frames: Vec<Frame>,
         may_repeat: bool,
     ) -> Option<Outgoing> {
-        let hash_frame = |frame: Frame| (self.hasher.hash_one(&frame.bytes), frame);
+        let offered_hashes = std::mem::take(&mut self.offered_hashes);
+        let hash_frame = |frame: Frame| match offered_hashes.get(&get_location(&frame)) {
+            Some(&(hash, _)) => (hash, frame),
+            None => (self.hasher.hash_one(&frame.bytes), frame),
+        };
         let mut frames = Vec::from_iter(frames.into_iter().map(hash_frame));
         let mut missing_hashes = HashSet::from_iter(frames.iter().map(|(hash, _)| *hash));
         let used_groups = Vec::from_iter(self.groups.extract_if(.., |group| {
@@ -153,6 +162,10 @@ impl SentLines {
         self.early_bytes = 0;
         new_group
     }
+}
+
+fn get_location(frame: &Frame) -> (usize, usize) {
+    (frame.bytes.as_ptr().addr(), frame.bytes.len())
 }
 
 fn list_numbers(groups: &[Group]) -> Vec<u32> {

@@ -1,10 +1,10 @@
 //! Sums the time, the network bytes and the disk reads of each round of a query.
 
+use foldhash::HashMap;
 use insitu_model::coverage::Round;
 use insitu_model::record::{LogReadCause, RoundStats, Stats};
 use insitu_protocol::NodeIndex;
 use insitu_trust::Node;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(super) struct QueryUsage {
@@ -19,7 +19,7 @@ struct Usage {
     elapsed: Duration,
     /// The duration of the longest call, and the node that it waited for last.
     longest_wait: Option<(Duration, NodeIndex)>,
-    received_bytes: BTreeMap<NodeIndex, u64>,
+    received_bytes: HashMap<NodeIndex, u64>,
     log_bytes_read: u64,
     index_bytes_read: u64,
 }
@@ -84,7 +84,10 @@ impl QueryUsage {
         };
         for (_, usage) in &self.rounds {
             total.add_bytes(
-                usage.received_bytes.clone(),
+                usage
+                    .received_bytes
+                    .iter()
+                    .map(|(&node, &count)| (node, count)),
                 usage.log_bytes_read,
                 usage.index_bytes_read,
             );

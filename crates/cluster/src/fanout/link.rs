@@ -196,12 +196,11 @@ impl Exchange {
         if !named.all(|node| self.outstanding.binary_search(node).is_ok()) {
             return Err(GapReason::Failed);
         }
-        for node in update.list_finished_nodes() {
-            let index = self.outstanding.binary_search(&node);
-            self.outstanding
-                .remove(index.map_err(|_| GapReason::Failed)?);
-        }
-        Ok(())
+        let mut finished = Vec::from_iter(update.list_finished_nodes());
+        finished.sort_unstable();
+        let mut finished = finished.into_iter().peekable();
+        (self.outstanding).retain(|node| finished.next_if_eq(node).is_none());
+        finished.next().map_or(Ok(()), |_| Err(GapReason::Failed))
     }
 }
 

@@ -153,9 +153,12 @@ impl HedgedRole {
                 .map(|target| (target.node, Liveness::Responsive));
             update.liveness.splice(..0, resets);
         }
-        for node in update.list_finished_nodes() {
-            targets.retain(|target| self.role == Role::Relay && target.node != node);
-        }
+        let mut finished = Vec::from_iter(update.list_finished_nodes());
+        finished.sort_unstable();
+        targets.retain(|target| match self.role {
+            Role::Relay => finished.binary_search(&target.node).is_err(),
+            Role::Owner => finished.is_empty(),
+        });
         update
     }
 }

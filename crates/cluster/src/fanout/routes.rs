@@ -101,6 +101,14 @@ impl Routes {
         (found.elapsed() < DETOUR_EXPIRY).then_some(detour)
     }
 
+    /// In increasing order.
+    pub(super) fn list_detoured_nodes(&self) -> Vec<NodeIndex> {
+        let detours = &mut self.state.lock().detours;
+        let now = Instant::now();
+        detours.retain(|_, (_, found)| now - *found < DETOUR_EXPIRY);
+        detours.keys().copied().collect()
+    }
+
     pub(super) fn add_detour(&self, detour: Detour) {
         let Route { node, forwarder } = detour.route;
         let mut state = self.state.lock();
@@ -116,11 +124,17 @@ impl Routes {
 
     /// A search that failed before `node` answered says nothing about its routes now.
     pub fn record_answer(&self, node: NodeIndex) {
+        self.record_answers(&[node]);
+    }
+
+    pub(super) fn record_answers(&self, nodes: &[NodeIndex]) {
         let mut state = self.state.lock();
-        state.refusals.remove(&node);
-        state.wide_searches.remove(&node);
-        state.deferred_nodes.remove(&node);
-        state.sweep_times.remove(&node);
+        for node in nodes {
+            state.refusals.remove(node);
+            state.wide_searches.remove(node);
+            state.deferred_nodes.remove(node);
+            state.sweep_times.remove(node);
+        }
     }
 
     /// Records that `node` has refused a connection of this agent.

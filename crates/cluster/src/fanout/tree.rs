@@ -37,8 +37,8 @@ pub(crate) struct Tree {
     idle_links: Mutex<BTreeMap<Route, Link>>,
     /// The nodes that get no further role in this query.
     ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
-    /// Of a root, the nodes that have replied and were not lost since.
-    attached_nodes: Mutex<BTreeSet<NodeIndex>>,
+    /// Of a root, by node: whether it has replied and was not lost since.
+    is_attached: Mutex<Vec<bool>>,
     /// The nodes that have been silent in a call without a relay.
     late_nodes: Mutex<BTreeSet<NodeIndex>>,
     /// The bytes of frames that its links may still receive without a reservation.
@@ -64,7 +64,7 @@ impl Tree {
             is_root,
             idle_links: Mutex::default(),
             ineligible_nodes: Mutex::default(),
-            attached_nodes: Mutex::default(),
+            is_attached: Mutex::default(),
             late_nodes: Mutex::default(),
             remaining_frame_bytes: AtomicU64::new(u64::MAX),
         })
@@ -110,8 +110,15 @@ impl Tree {
             Subtree::Region(_) => self.is_root,
             Subtree::Group(_) => self.is_root || call.is_regional,
         };
+        let (stalled_nodes, detoured_nodes) = match self.is_root {
+            true => (
+                self.host.get_peers().list_stalled_nodes(),
+                self.host.get_routes().list_detoured_nodes(),
+            ),
+            false => Default::default(),
+        };
         for target in std::mem::take(&mut call.targets) {
-            if self.is_root && self.host.get_peers().is_stalled(target.node) {
+            if stalled_nodes.binary_search(&target.node).is_ok() {
                 // Its relay will probably return it, and this search is then under way.
                 drop(self.search_route(target.node, SearchCause::Silence));
             }
@@ -119,7 +126,7 @@ impl Tree {
                 .topology
                 .find_subtree(own_node, target.node, self.is_flat);
             match subtree.filter(is_allowed) {
-                Some(subtree) if self.find_detour(target.node).is_none() => {
+                Some(subtree) if detoured_nodes.binary_search(&target.node).is_err() => {
                     subtrees.entry(subtree).or_default().push(target);
                 }
                 _ => leaves.push(target),
@@ -147,19 +154,25 @@ impl Tree {
     }
 
     fn update_attached_nodes(&self, update: &Update) {
-        let mut nodes = self.attached_nodes.lock();
-        for &node in update.block.iter().flat_map(|block| &block.nodes) {
-            nodes.insert(node);
-            self.host.get_routes().record_answer(node);
-        }
-        for (node, _) in &update.lost {
-            nodes.remove(node);
+        let answered = update.block.as_ref().map_or(&[][..], |block| &block.nodes);
+        self.host.get_routes().record_answers(answered);
+        let mut is_attached = self.is_attached.lock();
+        is_attached.resize(self.topology.get_node_count(), false);
+        let changes = answered.iter().map(|&node| (node, true));
+        for (node, value) in changes.chain(update.lost.iter().map(|loss| (loss.0, false))) {
+            if let Some(entry) = is_attached.get_mut(node as usize) {
+                *entry = value;
+            }
         }
     }
 
     /// The nodes that have a session, in increasing order.
     pub(super) fn list_attached_nodes(&self) -> Vec<NodeIndex> {
-        self.attached_nodes.lock().iter().copied().collect()
+        let is_attached = self.is_attached.lock();
+        let nodes = (0..).zip(is_attached.iter());
+        nodes
+            .filter_map(|(node, is_attached)| is_attached.then_some(node))
+            .collect()
     }
 
     /// Gives each target of `call` that `updates` return a branch of its own.

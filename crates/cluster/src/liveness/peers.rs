@@ -235,6 +235,11 @@ impl Peers {
             .is_some_and(|stall| stall.timeout + MAX_STALL_CREDIT >= stall_timeout)
     }
 
+    /// In increasing order.
+    pub fn list_stalled_nodes(&self) -> Vec<NodeIndex> {
+        self.stalled_nodes.lock().keys().copied().collect()
+    }
+
     pub fn is_stalled(&self, node: NodeIndex) -> bool {
         self.stalled_nodes.lock().contains_key(&node)
     }
