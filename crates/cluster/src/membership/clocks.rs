@@ -2,7 +2,7 @@
 //!
 //! A peer's time is advanced by the monotonic clock, so a step of this node's wall clock shows before the next ping.
 
-use super::is_recent;
+use super::REPORT_VALIDITY;
 use insitu_protocol::runtime::to_micros;
 use insitu_query::Micros;
 use std::collections::BTreeMap;
@@ -40,7 +40,10 @@ impl PeerClocks {
             let high = offset.saturating_sub(to_micros(now - sample.received));
             0.clamp(low, high)
         };
-        let samples = self.0.values().filter(|sample| is_recent(sample.received));
+        let samples = self
+            .0
+            .values()
+            .filter(|sample| now - sample.received < REPORT_VALIDITY);
         let mut offsets = Vec::from_iter(samples.map(get_least_offset));
         if offsets.is_empty() {
             return 0;

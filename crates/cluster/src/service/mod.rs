@@ -19,7 +19,8 @@ use crate::resources::served_queries::{QueryFile, write_served_queries};
 use crate::session::table::Sessions;
 use agent::Agent;
 use coordinator::serve_client;
-use futures::future::join4;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use insitu_model::coverage::GapReason;
 use insitu_model::store::{LogStore, Scheduler};
 use insitu_protocol::engine_threads::EngineThreads;
@@ -82,16 +83,14 @@ pub async fn run_agent_on(
             resources.spawn(serve_channel(agent.clone(), incoming));
         }
     };
-    run_with(
-        accept_channels,
-        join4(
-            apply_limit_changes(&resources),
-            pings::join_fleet(&resources),
-            pings::save_history_periodically(&resources),
-            write_served_queries(&resources.served_queries, &*resources.runtime, query_file),
-        ),
-    )
-    .await;
+    // Unlike a `join`, this polls only the one that was woken, and every query wakes this task three times.
+    let duties = FuturesUnordered::from_iter([
+        apply_limit_changes(&resources).boxed(),
+        pings::join_fleet(&resources).boxed(),
+        pings::save_history_periodically(&resources).boxed(),
+        write_served_queries(&resources.served_queries, &*resources.runtime, query_file).boxed(),
+    ]);
+    run_with(accept_channels, duties.count()).await;
     pings::save_history(&resources).await;
 }
 

@@ -202,13 +202,12 @@ impl RotatingFile {
     /// Opens the file for each line, so that an operator can move or delete it at any time.
     fn append_line(&self, line: &[u8]) -> io::Result<()> {
         let max_bytes = self.max_audit_bytes.load(Ordering::Relaxed) / AUDIT_FILE_COUNT;
-        std::fs::create_dir_all(self.path.parent().unwrap_or(&self.path))?;
-        if self
-            .path
-            .metadata()
-            .is_ok_and(|metadata| metadata.len() + line.len() as u64 > max_bytes)
-        {
-            std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
+        match self.path.metadata() {
+            Ok(metadata) if metadata.len() + line.len() as u64 > max_bytes => {
+                std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
+            }
+            Ok(_) => {}
+            Err(_) => std::fs::create_dir_all(self.path.parent().unwrap_or(&self.path))?,
         }
         File::options()
             .append(true)
