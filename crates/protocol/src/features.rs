@@ -19,6 +19,8 @@ pub const CANDIDATE_LEVEL: FeatureLevel = 3;
 pub const CURSOR_LEVEL: FeatureLevel = 3;
 /// From this level on, a coordinator has late nodes leave out their later lines.
 pub const LATE_LINES_LEVEL: FeatureLevel = 3;
+/// From this level on, a node sends several partitions of its tuples in one reply.
+pub const BUNDLE_LEVEL: FeatureLevel = 3;
 /// That of 0.3.0, the oldest release whose agents and clients take part in a query.
 pub const BASE_LEVEL: FeatureLevel = 2;
 

@@ -27,8 +27,14 @@ pub struct FrameHeader {
     /// The node that made the frame. Of concatenated text, that is the first part's.
     pub node: NodeIndex,
     pub kind: FrameKind,
+    /// In a reply with several hash partitions of tuples, the index of this frame's. Otherwise 0.
+    pub partition: u32,
 }
-tag_struct!(FrameHeader { 1: node, 2: kind });
+tag_struct!(FrameHeader {
+    1: node,
+    2: kind,
+    3: partition
+});
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FrameKind {
@@ -52,7 +58,11 @@ tag_enum!(FrameKind {
 impl Frame {
     pub fn new(node: NodeIndex, kind: FrameKind, bytes: impl Into<Bytes>) -> Frame {
         Frame {
-            header: FrameHeader { node, kind },
+            header: FrameHeader {
+                node,
+                kind,
+                partition: 0,
+            },
             bytes: bytes.into(),
         }
     }

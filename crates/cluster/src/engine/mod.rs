@@ -15,6 +15,7 @@ mod executor;
 mod health;
 mod manifest;
 mod output;
+mod owner_placement;
 mod owners;
 mod pass;
 mod plan;

@@ -2,6 +2,7 @@
 
 use super::cut::CutRule;
 use super::health::Health;
+use super::owner_placement::OwnerPlacement;
 use super::pass::Pass;
 use crate::fanout::Updates;
 use crate::leaf::{Operator, OwnerOutput, Senders};
@@ -11,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
-use insitu_protocol::{NodeIndex, Usage, Value, decode};
+use insitu_protocol::{BUNDLE_LEVEL, NodeIndex, Usage, Value, decode};
 use std::pin::pin;
 use tokio::time::{Instant, sleep};
 
@@ -41,6 +42,7 @@ impl Pass<'_> {
         &mut self,
         operators: Vec<O>,
         senders: &Senders,
+        placement: &OwnerPlacement,
     ) -> Result<Vec<Result<T, GapReason>>, ManifestChanged>
     where
         T: Value,
@@ -51,7 +53,7 @@ impl Pass<'_> {
         let had_gaps = self.manifest.has_tuple_gaps();
         let number = self.calls.take_call_number();
         let call_owner = |(index, operator): (usize, &O)| {
-            let candidates = self.list_owner_candidates(index, operators.len());
+            let candidates = self.list_owner_candidates(placement, index);
             receive_output::<T>(self.calls.call_owner(
                 number,
                 self.encode_task(operator),
@@ -161,17 +163,31 @@ impl Pass<'_> {
         }
     }
 
-    /// Owners are spaced evenly over the live nodes, and so over the grid's layers, from a start that varies by query.
-    fn list_owner_candidates(&self, index: usize, owner_count: usize) -> Vec<NodeIndex> {
+    /// `partition_bytes` is `None` unless relays can pull the partitions in bundles.
+    pub fn place_owners(&self, owner_count: u32, partition_bytes: Option<u64>) -> OwnerPlacement {
+        let (nodes, seed) = (
+            self.manifest.list_live_nodes(),
+            self.session.query.id as u32,
+        );
+        let topology = self.session.get_topology();
+        let is_direct = self.request.options.plan.direct_shuffle;
+        let has_bundles = self.manifest.get_feature_level() >= BUNDLE_LEVEL
+            && topology.get_region_count() == 1
+            && topology.has_relays(self.session.own_node, is_direct)
+            && topology.has_relays(self.session.own_node, None)
+            && self.calls.unreached_round_count < MAX_UNREACHED_ROUNDS;
+        match partition_bytes.filter(|_| has_bundles) {
+            Some(bytes) => OwnerPlacement::new_bundled(nodes, &topology, owner_count, bytes, seed),
+            None => OwnerPlacement::new_spread(nodes, owner_count, seed),
+        }
+    }
+
+    fn list_owner_candidates(&self, placement: &OwnerPlacement, index: usize) -> Vec<NodeIndex> {
         if self.calls.unreached_round_count >= MAX_UNREACHED_ROUNDS {
             return Vec::new();
         }
-        let mut nodes = self.manifest.list_live_nodes();
-        let first = self.session.query.id as u32 as usize + index * nodes.len() / owner_count;
-        let distance = first.checked_rem(nodes.len()).unwrap_or(0);
-        nodes.rotate_left(distance);
-        nodes
-            .into_iter()
+        let candidates = placement.list_candidates(index);
+        candidates
             .take_while(|&node| node != self.session.own_node)
             .collect()
     }

@@ -37,12 +37,18 @@ pub(crate) struct ReadPartition {
     pub count: u32,
     pub count_per_pass: u32,
     pub presence: Option<Presence>,
+    /// Above 1, a relay may request this many consecutive partitions of the pass at once, for as many owners.
+    pub bundle_size: u32,
+    /// Set by that relay: the reply also has this many partitions after `index`, and each frame names its own.
+    pub further_count: u32,
 }
 tag_struct!(ReadPartition {
     1: index,
     2: count,
     3: count_per_pass,
-    4: presence
+    4: presence,
+    5: bundle_size,
+    6: further_count
 });
 
 #[derive(Clone, Copy)]
@@ -83,28 +89,30 @@ impl Operator for ReadPartition {
             && self.index < self.count
             && self.count as usize <= MAX_PARTITIONS
             && self.count.checked_rem(self.count_per_pass) == Some(0)
+            && self.further_count < self.count_per_pass - self.index % self.count_per_pass
     }
 
     async fn run(self, call: NodeCall, tuples: SelectedTuples) -> Result<Block, GapReason> {
         let scan = self.join_scan(&call, tuples).await;
         let _guard = scan.abandoned.clone().drop_guard();
-        let mut sent_count = 0;
+        let mut sent_counts = vec![0; self.list_indexes().len()];
         loop {
             let change = scan.has_changed.notified();
             let result = {
                 let state = scan.state.lock();
-                let batches = state
-                    .batches
-                    .get(&self.index)
-                    .map_or(&[][..], Vec::as_slice);
-                (batches.iter().skip(sent_count))
-                    .for_each(|batch| call.add_early_frame(batch.clone()));
-                sent_count = batches.len();
+                for (&index, batches) in state.batches.range(self.list_indexes()) {
+                    let sent_count = &mut sent_counts[(index - self.index) as usize];
+                    for mut batch in batches.iter().skip(*sent_count).cloned() {
+                        batch.header.partition = if self.further_count > 0 { index } else { 0 };
+                        call.add_early_frame(batch);
+                    }
+                    *sent_count = batches.len();
+                }
                 state.result.clone()
             };
             if let Some(result) = result {
                 scan.pulled_indexes
-                    .send_modify(|indexes| _ = indexes.insert(self.index));
+                    .send_modify(|indexes| indexes.extend(self.list_indexes()));
                 return result;
             }
             change.await;
@@ -135,6 +143,22 @@ pub(super) fn is_presence_set(frame: &Frame) -> bool {
 }
 
 impl ReadPartition {
+    /// The request for the bundle with this partition, if that has others.
+    pub fn find_bundle(self) -> Option<ReadPartition> {
+        let position = self.index.checked_rem(self.count_per_pass)?;
+        let offset = position.checked_rem(self.bundle_size)?;
+        let size = (self.count_per_pass - (position - offset)).min(self.bundle_size);
+        (size > 1 && self.further_count == 0).then_some(ReadPartition {
+            index: self.index - offset,
+            further_count: size - 1,
+            ..self
+        })
+    }
+
+    fn list_indexes(self) -> Range<u32> {
+        self.index..self.index + self.further_count + 1
+    }
+
     /// The first owner's pull starts a scan for all partitions of the pass. Without memory for those, or once they are
     /// released, a pull scans for its own.
     async fn join_scan(self, call: &NodeCall, tuples: SelectedTuples) -> Arc<PartitionScan> {
@@ -157,7 +181,7 @@ impl ReadPartition {
             Some(scan) if pass.call_number == call.number && scan.indexes.contains(&self.index) => {
                 scan.clone()
             }
-            _ => self.start_scan(call, tuples, self.index..self.index + 1, None),
+            _ => self.start_scan(call, tuples, self.list_indexes(), None),
         }
     }
 

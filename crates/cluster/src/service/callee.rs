@@ -333,7 +333,8 @@ impl Callee<'_> {
             (false, true) => RelayKind::Far,
             (false, false) => RelayKind::Near,
         };
-        let updates = tree.call(call, &self.contact);
+        let shared_updates = (session.bundle_pulls).share_call(session, tree, &call, &self.contact);
+        let updates = shared_updates.unwrap_or_else(|| tree.call(call, &self.contact));
         let updates = merge_updates(updates, targets.clone(), merger, kind);
         let updates = describe_incomplete_nodes(session.clone(), updates, targets);
         let events = updates.map(|update| LocalEvent::Update(Box::new(update)));

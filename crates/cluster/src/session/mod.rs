@@ -1,12 +1,14 @@
 //! One node's state for one query, which all of the node's roles in that query share.
 
 pub(crate) mod access;
+mod bundle_pulls;
 pub(crate) mod table;
 
 use crate::fanout::{Topology, Tree};
 use crate::leaf::Leaf;
 use crate::resources::{Resources, find_node};
 use access::Access;
+use bundle_pulls::BundlePulls;
 use insitu_memory::{Purpose, Rank, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_model::request::Request;
@@ -46,6 +48,7 @@ pub(crate) struct Session {
     /// The links that this node has opened as a relay. Only its callers' links keep them, so that two relays cannot keep
     /// each other's sessions.
     relay_tree: Mutex<Weak<Tree>>,
+    pub bundle_pulls: BundlePulls,
     /// Of the replies that count towards the send rate.
     pub sent_bytes: AtomicU64,
     /// See [`Session::wait_until_recorded`].
@@ -148,6 +151,7 @@ impl Session {
             sent_bytes: AtomicU64::new(0),
             record_number: OnceLock::new(),
             relay_tree: Mutex::default(),
+            bundle_pulls: BundlePulls::default(),
             user,
             query,
             expiry,

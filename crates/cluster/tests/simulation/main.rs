@@ -7,6 +7,7 @@
 mod aggregates;
 mod blocked_queries;
 mod broad;
+mod bundles;
 mod checker;
 mod clock_steps;
 mod completion;

@@ -319,18 +319,22 @@ async fn join_on_owners(
     }));
     let join = build_join(pass, selections, bounds);
     let count = shuffle.pass_count * shuffle.owner_count;
+    let expected_bytes = selections.sum_weights() * ENCODED_TUPLE_BYTES / u64::from(count);
+    let placement = pass.place_owners(shuffle.owner_count, Some(expected_bytes));
     let build_operator = |index| JoinPartition {
         partition: ReadPartition {
             index,
             count,
             count_per_pass: shuffle.owner_count,
+            bundle_size: placement.bundle_size,
+            further_count: 0,
             presence: (presence_steps != 0).then_some(Presence {
                 steps: presence_steps,
                 settled_until: join.matcher.settled_until,
             }),
         },
         senders: senders.clone(),
-        expected_bytes: selections.sum_weights() * ENCODED_TUPLE_BYTES / u64::from(count),
+        expected_bytes,
         join: join.clone(),
     };
     let mut results: Vec<Result<JoinResult, GapReason>> = Vec::new();
@@ -342,7 +346,10 @@ async fn join_on_owners(
         let operators: Vec<JoinPartition> = (first_index..first_index + shuffle.owner_count)
             .map(build_operator)
             .collect();
-        for mut result in pass.gather_from_owners(operators, &senders).await? {
+        for mut result in pass
+            .gather_from_owners(operators, &senders, &placement)
+            .await?
+        {
             // Each aggregate may take megabytes, so only one is kept.
             if let (Some(Ok(first)), Ok(result)) = (results.first_mut(), &mut result) {
                 first.aggregate.merge(std::mem::take(&mut result.aggregate));

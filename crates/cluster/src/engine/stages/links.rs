@@ -532,8 +532,9 @@ async fn run_owners(
             ..template.clone()
         };
         let operators = (first_index..first_index + shuffle.owner_count).map(build_operator);
+        let placement = pass.place_owners(shuffle.owner_count, None);
         let results = pass
-            .gather_from_owners(operators.collect(), &all_senders)
+            .gather_from_owners(operators.collect(), &all_senders, &placement)
             .await?;
         if let Some(reason) = results.into_iter().find_map(Result::err) {
             return Ok(Err(reason));
