@@ -15,6 +15,8 @@ const USUAL_MESSAGE_BYTES: usize = 256;
 const COMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 /// A shorter message is one or two log lines or a list of hashes, and would shrink by less than its header.
 const MIN_COMPRESSED_BYTES: usize = 1_200;
+/// Most of a shorter call is tokens, signatures and fingerprints, and a coordinator sends one to each relay.
+const MIN_COMPRESSED_CALL_BYTES: usize = 8 << 10;
 pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
 /// What the transport adds to a message: its frame header, and a TLS record's header and tag.
 const FRAME_OVERHEAD_BYTES: u64 = 32;
@@ -116,10 +118,23 @@ impl WireWriter {
     }
 
     pub async fn send(&mut self, message: &(impl Value + Sync)) -> Result<(), WireError> {
+        self.send_message(message, MIN_COMPRESSED_BYTES).await
+    }
+
+    /// Like [`Self::send`], for a `message` with a [`crate::Call`].
+    pub async fn send_call(&mut self, message: &(impl Value + Sync)) -> Result<(), WireError> {
+        self.send_message(message, MIN_COMPRESSED_CALL_BYTES).await
+    }
+
+    async fn send_message(
+        &mut self,
+        message: &(impl Value + Sync),
+        min_compressed_bytes: usize,
+    ) -> Result<(), WireError> {
         let mut bytes = Vec::with_capacity(USUAL_MESSAGE_BYTES);
         append_value(message, &mut bytes);
         let mut bytes = Bytes::from(bytes);
-        let is_compressed = bytes.len() >= MIN_COMPRESSED_BYTES && !self.sender.is_loopback();
+        let is_compressed = bytes.len() >= min_compressed_bytes && !self.sender.is_loopback();
         let chunk_length = if is_compressed {
             COMPRESSED_CHUNK_BYTES
         } else {

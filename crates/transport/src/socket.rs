@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BytesMut};
 use socket2::{SockRef, TcpKeepalive};
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::pin::Pin;
@@ -17,6 +18,11 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(30))
     .with_interval(Duration::from_secs(5));
+
+thread_local! {
+    /// The last read buffer that was emptied. One of this size is too large for the allocator's own thread cache.
+    static SPARE_BUFFER: Cell<BytesMut> = Cell::default();
+}
 
 /// Totals of one process. Bytes include TLS, but not TCP and IP headers.
 #[derive(Debug, Default)]
@@ -81,12 +87,14 @@ impl AsyncRead for Socket {
         let socket = self.get_mut();
         if socket.read_buffer.is_empty() {
             ready!(socket.stream.poll_read_ready(context))?;
-            let mut buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
-            let length = ready!(tokio_util::io::poll_read_buf(
-                Pin::new(&mut socket.stream),
-                context,
-                &mut buffer
-            ))?;
+            let mut buffer = SPARE_BUFFER.take();
+            buffer.reserve(READ_BUFFER_BYTES);
+            let stream = Pin::new(&mut socket.stream);
+            let Poll::Ready(length) = tokio_util::io::poll_read_buf(stream, context, &mut buffer)?
+            else {
+                SPARE_BUFFER.set(buffer);
+                return Poll::Pending;
+            };
             for counter in [&socket.counters.received_bytes, &socket.received_bytes] {
                 counter.fetch_add(length as u64, Ordering::Relaxed);
             }
@@ -96,7 +104,7 @@ impl AsyncRead for Socket {
         output.put_slice(&socket.read_buffer[..length]);
         socket.read_buffer.advance(length);
         if socket.read_buffer.is_empty() {
-            socket.read_buffer = BytesMut::new();
+            SPARE_BUFFER.set(std::mem::take(&mut socket.read_buffer));
         }
         Poll::Ready(Ok(()))
     }

@@ -167,7 +167,11 @@ impl Exchange {
         (self.tree.host).authorize_call(self.route, &mut call, self.tree.is_root());
         self.link = self.tree.take_idle_link(self.route);
         if let Some(link) = &mut self.link {
-            return Ok(link.get_wire().writer.send(&ToCallee::Call(call)).await?);
+            return Ok(link
+                .get_wire()
+                .writer
+                .send_call(&ToCallee::Call(call))
+                .await?);
         }
         let host = self.tree.host.clone();
         let round_trip = host.get_peers().get_round_trip(self.route.get_first_hop());

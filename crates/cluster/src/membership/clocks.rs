@@ -38,7 +38,7 @@ impl PeerClocks {
             let offset = own_time.saturating_sub(sample.peer_time);
             let low = offset.saturating_sub(to_micros(now - sample.sent));
             let high = offset.saturating_sub(to_micros(now - sample.received));
-            0.clamp(low, high)
+            0.max(low).min(high)
         };
         let samples = self
             .0

@@ -80,7 +80,7 @@ impl Host for Session {
                 .resources
                 .open_wire(&self.inventory, route.get_first_hop())
                 .await?;
-            wire.writer.send(&Hello::Open(Box::new(open))).await?;
+            wire.writer.send_call(&Hello::Open(Box::new(open))).await?;
             Ok(wire)
         };
         send_open.boxed()
