@@ -318,6 +318,11 @@ impl Call {
         1 + (window_count + 1).ilog2()
     }
 
+    /// Whether it makes the callee the owner of a partition.
+    pub fn is_for_owner(&self) -> bool {
+        (self.delegation.as_ref()).is_some_and(|it| !it.pull_tokens.is_empty())
+    }
+
     /// The same call for other `targets`.
     pub fn with_targets(&self, targets: Vec<Target>) -> Call {
         Call {

@@ -165,7 +165,10 @@ impl Exchange {
 
     async fn send_call(&mut self, mut call: Call) -> Result<(), GapReason> {
         (self.tree.host).authorize_call(self.route, &mut call, self.tree.is_root());
-        self.link = self.tree.take_idle_link(self.route);
+        // An abandoned call closes its link, so an owner gets another than the one that must carry the query's end.
+        if !call.is_for_owner() {
+            self.link = self.tree.take_idle_link(self.route);
+        }
         if let Some(link) = &mut self.link {
             return Ok(link
                 .get_wire()

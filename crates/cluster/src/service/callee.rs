@@ -306,7 +306,7 @@ impl Callee<'_> {
             return None;
         }
         self.contact.renew();
-        self.is_owner = (call.delegation.as_ref()).is_some_and(|it| !it.pull_tokens.is_empty());
+        self.is_owner = call.is_for_owner();
         let targets = BTreeSet::from_iter(call.targets.iter().map(|target| target.node));
         if targets.iter().eq([&session.own_node]) {
             let mut events =
