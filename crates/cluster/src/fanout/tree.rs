@@ -274,8 +274,13 @@ impl Tree {
         if self.topology.are_peers(own_node, node) {
             return Some(Route::new_direct(node));
         }
+        // A peer that has refused may be back, and its dial is cheap. A forwarded call costs the permits of a group.
+        let routes = self.host.get_routes();
+        if routes.has_refused(node) {
+            return None;
+        }
         let mut forwarders = self.topology.list_forwarders(own_node, node).into_iter();
-        let forwarder = forwarders.find(|&forwarder| self.is_eligible(forwarder))?;
+        let forwarder = forwarders.find(|&it| self.is_eligible(it) && !routes.has_refused(it))?;
         Some(Route::new_forwarded(node, forwarder))
     }
 
@@ -366,7 +371,6 @@ impl Tree {
         entry.retired.is_none()
             && !entry.is_expected()
             && self.host.get_peers().is_responsive(node)
-            && !self.host.get_routes().has_refused(node)
             && !self.has_slow_link(node)
             && !self.host.get_peers().is_saturated(node)
             && !self.has_detour(node)
