@@ -191,6 +191,12 @@ pub(super) fn plan_inline_tuples(
     )
 }
 
+/// Whether a query whose nodes have tuples of `weights` would save a round if all could send them with their counts.
+pub(super) fn is_worth_recording(weights: impl Iterator<Item = u64> + Clone) -> bool {
+    weights.clone().max() > Some(MIN_INLINE_TUPLES)
+        && weights.sum::<u64>() <= MAX_COORDINATOR_TUPLES
+}
+
 /// The tuples that each of the other regions than the coordinator's may send with its counts. If a region's fit, it takes
 /// no part in the semi-join's two rounds.
 pub(super) fn plan_region_tuples(max_inline_tuples: u64, region_count: usize) -> u64 {

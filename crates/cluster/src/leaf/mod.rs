@@ -104,6 +104,8 @@ pub(crate) struct Leaf {
     /// Set once the node has met an event with undecided IDs. Its selections then have their step.
     has_candidates: AtomicBool,
     pub links: link_state::LinkState,
+    /// On the coordinator: those of the first round, which is the same request in every pass.
+    pub inline_allowances: OnceLock<Vec<(NodeIndex, u64)>>,
     /// Of the aggregates so far.
     pub value_kinds: Mutex<ValueKinds>,
     pub partitions: tokio::sync::Mutex<PendingPass>,
@@ -162,6 +164,7 @@ impl Leaf {
             selections: Mutex::default(),
             has_candidates: AtomicBool::new(false),
             links: link_state::LinkState::default(),
+            inline_allowances: OnceLock::new(),
             value_kinds: Mutex::default(),
             partitions: tokio::sync::Mutex::default(),
         }

@@ -55,7 +55,7 @@ impl Leaf {
         (selections.iter().rfind(|selection| selection.key == key)).cloned()
     }
 
-    pub(super) fn drop_selections(&self, is_dropped: impl Fn(&Selection) -> bool) {
+    pub fn drop_selections(&self, is_dropped: impl Fn(&Selection) -> bool) {
         (self.selections.lock()).retain(|selection| !is_dropped(selection));
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct SelectTuples {
     pub max_relayed_tuples: u64,
     /// Each other region than the coordinator's may send this many, since a further round costs more there than bytes.
     pub max_region_tuples: u64,
+    /// In increasing order of nodes. Each may send this many tuples with its reply, and near relays forward them.
+    pub allowances: Vec<(NodeIndex, u64)>,
 }
 tag_struct!(SelectTuples {
     1: key,
@@ -40,6 +42,7 @@ tag_struct!(SelectTuples {
     4: max_inline_tuples,
     5: max_relayed_tuples,
     6: max_region_tuples,
+    7: allowances,
 });
 
 #[derive(Clone, Debug)]
@@ -122,7 +125,14 @@ impl SelectTuples {
             max_inline_tuples,
             max_relayed_tuples,
             max_region_tuples,
+            allowances: Vec::new(),
         }
+    }
+
+    fn is_within_allowance(&self, tuples: &NodeTuples) -> bool {
+        (self.allowances)
+            .binary_search_by_key(&tuples.node, |&(node, _)| node)
+            .is_ok_and(|index| tuples.get_weight() <= self.allowances[index].1)
     }
 }
 
@@ -157,7 +167,9 @@ impl Operator for SelectTuples {
     }
 
     fn reduce(&self, reply: &mut Reply<Self::Output>) {
-        limit_inline_tuples(reply, self.max_relayed_tuples);
+        limit_inline_tuples(reply, self.max_relayed_tuples, |tuples| {
+            self.is_within_allowance(tuples)
+        });
     }
 
     fn reduce_on_relay(&mut self, reply: &mut Reply<Self::Output>, kind: RelayKind) {
@@ -171,18 +183,27 @@ impl Operator for SelectTuples {
                     true => inline_count,
                     false => self.max_relayed_tuples,
                 };
-                limit_inline_tuples(reply, limit);
+                limit_inline_tuples(reply, limit, |_| false);
                 self.max_region_tuples = self.max_region_tuples.saturating_sub(inline_count);
             }
         }
     }
 }
 
-/// Keeps the tuples of the nodes with the fewest, which are the likeliest sources of a semi-join.
-fn limit_inline_tuples(reply: &mut Reply<Vec<NodeTuples>>, max_count: u64) {
+/// Keeps the tuples of the nodes with the fewest, which are the likeliest sources of a semi-join, and those that
+/// `is_exempt` accepts.
+fn limit_inline_tuples(
+    reply: &mut Reply<Vec<NodeTuples>>,
+    max_count: u64,
+    is_exempt: impl Fn(&NodeTuples) -> bool,
+) {
     reply.output.sort_by_key(NodeTuples::get_weight);
     let mut relayed_count = 0;
-    for tuples in reply.output.iter_mut().filter(|tuples| tuples.is_inline) {
+    for tuples in reply
+        .output
+        .iter_mut()
+        .filter(|tuples| tuples.is_inline && !is_exempt(tuples))
+    {
         relayed_count += tuples.get_weight();
         if relayed_count > max_count {
             tuples.is_inline = false;
@@ -221,7 +242,8 @@ pub(super) fn select_tuples(
         is_copy_free: false,
         logs_with_copies: Vec::new(),
     };
-    let is_inline = tuples.get_weight() <= operator.max_inline_tuples && selection.is_held();
+    let is_small = tuples.get_weight() <= operator.max_inline_tuples;
+    let is_inline = (is_small || operator.is_within_allowance(&tuples)) && selection.is_held();
     if is_inline {
         tuples.is_inline = true;
         reply.frames = leaf.encode_steps(&selection, StepMask::MAX);
@@ -243,6 +265,10 @@ pub(super) fn select_tuples(
         if !key.has_other_values {
             tuples.ungrouped_steps = leaf.find_ungrouped_steps(&selection);
         }
+    }
+    // No later round needs these tuples, and the query may stay open for long.
+    if is_inline && !is_small && tuples.keyless_ranks == 0 && tuples.group_bytes == 0 {
+        leaf.drop_selections(|other| std::ptr::eq(other, &*selection));
     }
     reply.output.push(tuples);
     Ok(reply)

@@ -16,6 +16,7 @@ pub(crate) mod served_queries;
 mod services;
 mod slow_calls;
 pub(crate) mod store_calls;
+mod tuple_history;
 mod uptimes;
 pub(crate) mod used_queries;
 
@@ -60,6 +61,7 @@ pub(crate) struct Resources {
     topology: Mutex<Option<(Arc<Inventory>, Arc<Topology>)>>,
     pub membership: Membership,
     pub services: services::Services,
+    pub tuple_history: tuple_history::TupleHistory,
     pub uptimes: uptimes::Uptimes,
     pub admission: Admission,
     pacer: pacer::Pacer,
@@ -108,6 +110,7 @@ impl Resources {
             uptimes: uptimes::Uptimes::new(membership.instance_id),
             membership,
             services: services::Services::default(),
+            tuple_history: tuple_history::TupleHistory::default(),
             admission: Admission::new(&limits, config.memory.clone()),
             pacer: pacer::Pacer::default(),
             slow_calls: slow_calls::SlowCalls::default(),

@@ -12,6 +12,7 @@ mod checker;
 mod clock_steps;
 mod completion;
 mod fleet;
+mod inline_tuples;
 mod late_nodes;
 mod limits;
 mod linked_ids;

@@ -7,7 +7,10 @@ use crate::engine::budget::BudgetSearch;
 use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
 use crate::engine::plan::{Decision, SemiJoinPlan};
-use crate::engine::planner::{plan_inline_tuples, plan_region_tuples, plan_semi_join};
+use crate::engine::planner::{
+    MAX_COORDINATOR_TUPLES, is_worth_recording, plan_inline_tuples, plan_region_tuples,
+    plan_semi_join,
+};
 use crate::leaf::{Reply, SelectionKey, SemiJoinFilter};
 use crate::operators::join_partition::borrow_batches;
 use crate::operators::read_tuples::ReadTuples;
@@ -162,9 +165,23 @@ impl Selections {
 pub(super) async fn count_tuples(pass: &mut Pass<'_>) -> Selections {
     let node_count = pass.session.get_nodes().len();
     let key = SelectionKey::new(pass.request.window.since);
-    let operator = build_operator(pass, key, &Links::default(), None, node_count);
+    let mut operator = build_operator(pass, key, &Links::default(), None, node_count);
+    let session = pass.session;
+    let history = &session.resources.tuple_history;
+    if operator.max_inline_tuples > 0 {
+        let divide_budget = || history.divide_budget(MAX_COORDINATOR_TUPLES);
+        operator.allowances = (session.leaf.inline_allowances.get_or_init(divide_budget)).clone();
+    }
     let reply = pass.scan(operator).await;
-    Selections::new(key, reply, &pass.manifest)
+    let selections = Selections::new(key, reply, &pass.manifest);
+    let weights = (selections.by_node.values()).map(|tuples| (tuples.node, tuples.get_weight()));
+    if is_worth_recording(weights.clone().map(|(_, weight)| weight)) {
+        let manifest = &pass.manifest;
+        history.record_weights(weights, |node| {
+            manifest.is_counted(node) && manifest.get_frontier(node).is_none()
+        });
+    }
+    selections
 }
 
 /// Starts from the `counted` tuples of the first round, and moves `since` until the fleet's tuples fit the budget. If it
