@@ -83,6 +83,13 @@ impl Selection {
         self.held_runs.is_some()
     }
 
+    /// Those of the held tuples that lack the key.
+    pub fn count_held_keyless_tuples(&self) -> u64 {
+        let runs = self.held_runs.iter().flat_map(|(runs, _)| runs);
+        let tuples = runs.flat_map(|run| &run.tuples);
+        tuples.filter(|tuple| tuple.origin.rank != KEY_RANK).count() as u64
+    }
+
     pub(super) fn has_large_graph(&self) -> bool {
         self.graph.as_ref().is_some_and(|graph| graph.is_large)
     }

@@ -255,7 +255,11 @@ pub(super) fn select_tuples(
         let has_few_tuples = is_inline && range == Window::ALL;
         tuples.extent = (!has_few_tuples).then(|| leaf.find_log_extent());
         tuples.keyless_ranks = leaf.find_keyless_ranks(&selection);
-        if is_inline && tuples.keyless_ranks != 0 {
+        // More IDs need link memory, which only a later call can wait for.
+        if is_inline
+            && tuples.keyless_ranks != 0
+            && selection.count_held_keyless_tuples() <= MAX_INLINE_IDS
+        {
             let list = ListKeylessIds {
                 partition: IdPartition::ALL,
                 max_count: MAX_INLINE_IDS,
