@@ -154,6 +154,15 @@ impl ScanCache {
         }
     }
 
+    /// True from the start of the first [`Self::get_format`] for `generation` on.
+    pub fn has_entry(&self, generation: &Generation) -> bool {
+        self.entries.lock().contains_key(&generation.id)
+    }
+
+    pub fn remove_entry(&self, generation: &Generation) {
+        self.entries.lock().remove(&generation.id);
+    }
+
     /// Evicts the generations that are not in `listed_ids`.
     pub fn retain(&self, listed_ids: impl Iterator<Item = u64>) {
         let mut entries = self.entries.lock();

@@ -6,10 +6,11 @@ use super::stream::assumed_years::assume_years;
 use super::stream::order::order_files;
 use super::stream::repeated_hour::choose_pass;
 use crate::content::{Content, count_read_errors};
+use crate::pool::{Cost, THREAD_COST};
 use crate::shared::Shared;
 use crate::snapshot::deleted_logs::view::DeletionView;
 use crate::snapshot::file_layout::FileLayout;
-use crate::snapshot::layout_cache::add_summary;
+use crate::snapshot::layout_cache::{CachedFiles, add_summary};
 use crate::snapshot::log_file::{LogFile, Part, hash_path, split_content};
 use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
@@ -18,6 +19,7 @@ use insitu_index::chunk::Head;
 use insitu_logfiles::{Generation, Listing, Stream};
 use insitu_model::store::{GenerationBound, SnapshotBounds, Work};
 use insitu_query::time::get_current_time;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -64,6 +66,7 @@ impl Layout {
         work.report_progress();
         let read_error_count = count_read_errors();
         let cached = (shared.layout_cache).select_files((&listing, has_all_files), &segments);
+        read_new_starts(shared, &listing, &cached, &segments, time, work);
         let file_count = listing.streams.iter().map(|it| it.generations.len()).sum();
         let (mut files, mut new_layouts) = (Vec::with_capacity(file_count), Vec::new());
         for (stream_index, stream) in listing.streams.iter().enumerate() {
@@ -130,6 +133,39 @@ impl Layout {
             },
         }
     }
+}
+
+/// Reads the format and the head of each file of `listing` that neither the caches nor `segments` know, on all idle threads.
+/// Concurrent layouts divide these files between them.
+fn read_new_starts(
+    shared: &Shared,
+    listing: &Listing,
+    cached: &CachedFiles,
+    segments: &SegmentSet,
+    time: Micros,
+    work: &Arc<Work>,
+) {
+    let generations = listing.streams.iter().flat_map(|it| &it.generations);
+    let is_new = |&(index, generation): &(usize, &Arc<Generation>)| {
+        cached.get_layout(index, generation).is_none()
+            && segments.get_extents(generation.id).is_empty()
+            && !shared.scan_cache.has_entry(generation)
+    };
+    let new_files = Vec::from_iter(generations.enumerate().filter(is_new));
+    let cost = new_files.len() as Cost * THREAD_COST;
+    let _ = shared.pool.run(&new_files, cost, |&(_, generation)| {
+        if !shared.scan_cache.has_entry(generation) {
+            let source = shared.sources[generation.source_index].clone();
+            let mut content = Content::new(generation.refresh_length(), source, time);
+            content.format = shared.scan_cache.get_format(&content, segments, work);
+            let head = shared.scan_cache.get_head(&content, work);
+            // After an error, the file's layout reads it again, and has the gap.
+            if head.is_err() || content.read_error.get().is_some() {
+                shared.scan_cache.remove_entry(generation);
+            }
+        }
+        ControlFlow::Continue(())
+    });
 }
 
 /// The layout of `generation`, a file of `stream`, at `time`.
