@@ -464,7 +464,10 @@ fn resume_beside_new_event(trace: usize, change_state: fn(&LocalCluster)) -> Ans
     let _machine = share_machine();
     let logs = Logs::new();
     logs.append_lines("app.log", 0..LINE_COUNT, "request");
-    let query = Query::traces("{request}", ALL_TIME).with_limit(None);
+    // A line that is dated over `clock_skew` after the query's start is late, and no part of the export.
+    let query = Query::traces("{request}", ALL_TIME)
+        .with_limit(None)
+        .with_clock_skew(600_000 * MILLISECOND);
     logs.resume_beside_cluster(&query, "first", |cluster| {
         change_state(cluster);
         let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
