@@ -20,15 +20,18 @@ Now they divide the files between them, and use all idle slots.
 
 ## Figures
 
-The flagship over `insitu-bench week --thinning 60`: 3,696 files, 5.3 GB of logs. The three builds ran at the same time, once, at a load average of 250 on 32 cores.
+The flagship over `insitu-bench week --thinning 60`: 3,696 files, 5.3 GB of logs, in the page cache. The builds alternated on 8 cores of a busy machine, only twice each.
+These logs are so thin that the newest 100 timelines span about a day, which has to be indexed first.
 
-| Build | First timelines | The agent's CPU time until then |
-| --- | --- | --- |
-| Before | None in 50 s | Over 23.6 s |
-| Deferred joins | 36.7 s | 11.1 s |
-| Also parallel starts | 12.0 s | 9.7 s |
+| Build | First timelines, s | The agent's CPU time until then, s | 100 timelines, s |
+| --- | --- | --- | --- |
+| Before | 9.6, 6.8 | 18.2, 18.4 | Over 25 twice |
+| Deferred joins | 7.1, 5.2 | 9.5, 8.7 | Over 25, 21.1 |
+| Also parallel starts | 2.0, 2.2 | 6.1, 5.1 | 8.1, 9.1 |
+
+The last build also had the other changes of that time. At a load average of 250 on 32 cores, the first timelines took over 50, 36.7 and 12.0 s.
 
 ## Left
 
-Before its first answer the agent has read 1.5 GB, more than the archives have. The first listing decodes the start of each archive on one thread, and a query repeats it rather than wait for the indexer's.
+Before its first answer the agent has read 1.1 to 1.5 GB, more than the archives have. The first listing decodes the start of each archive on one thread, and a query repeats it rather than wait for the indexer's.
 A format is read for every file, also outside the window. On a disk with 125 MB a second, the target of 5 s needs both to follow the window.
