@@ -4,10 +4,11 @@
 
 use insitu_logfiles::{Catalog, Generation, SourcePaths};
 use rand::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const SAMPLE_COUNT: usize = 1000;
 const SCAN_RANGE_LENGTH: u64 = 32 << 20;
@@ -16,6 +17,31 @@ fn print_duration<T>(label: &str, action: impl FnOnce() -> T) -> T {
     let start = Instant::now();
     let result = action();
     println!("{label}: {:.1?}", start.elapsed());
+    result
+}
+
+/// Prints the means of this thread's CPU time and reads over the `repeat_count` operations of `action`.
+fn print_resource_usage<T>(label: &str, repeat_count: u32, action: impl FnOnce() -> T) -> T {
+    let read_usage = || {
+        let text = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        let find_counter = |name| {
+            let value = text.lines().find_map(|line| line.strip_prefix(name));
+            value.and_then(|value| value.parse().ok()).unwrap_or(0.0)
+        };
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+        let microseconds = cpu_time.unwrap_or_default().as_secs_f64() * 1e6;
+        [
+            microseconds,
+            find_counter("rchar: "),
+            find_counter("syscr: "),
+        ]
+    };
+    let (before, result, after) = (read_usage(), action(), read_usage());
+    let [microseconds, byte_count, read_count] =
+        [0, 1, 2].map(|index| (after[index] - before[index]) / f64::from(repeat_count));
+    println!(
+        "{label}: {microseconds:.0} µs of CPU, {byte_count:.0} bytes in {read_count:.1} reads"
+    );
     result
 }
 
@@ -89,7 +115,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let largest = find_largest().ok_or("the directory has no log file")?;
     let state_size = catalog.prune_cache(&catalog.list());
-    print_duration("building checkpoints", || largest.build_checkpoints())?;
+    print_resource_usage("building checkpoints", 1, || largest.build_checkpoints())?;
     let length = find_largest()
         .and_then(|file| file.length)
         .ok_or("the largest file is not seekable")?;
@@ -103,11 +129,34 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
     println!("matches: {match_count}");
     let mut random = SmallRng::seed_from_u64(0);
-    print_percentiles("fetch", || {
-        largest
-            .open_reader()
-            .read_at(random.random_range(0..length), &mut [0; 300])
-            .expect("the file is intact");
+    let mut fetches = Vec::new();
+    print_resource_usage("fetch", SAMPLE_COUNT as u32, || {
+        print_percentiles("fetch", || {
+            let (offset, mut bytes) = (random.random_range(0..length), [0; 300]);
+            let result = largest.open_reader().read_at(offset, &mut bytes);
+            fetches.push((
+                offset,
+                bytes[..result.expect("the file is intact")].to_vec(),
+            ));
+        })
     });
-    Ok(())
+
+    // Without a cache directory, the reader has no checkpoints.
+    let catalog = Catalog::new(vec![SourcePaths::Directory(directory.into())], None)?;
+    let files = catalog
+        .list()
+        .streams
+        .into_iter()
+        .flat_map(|it| it.generations);
+    let file = files.max_by_key(|file| file.file_size);
+    let mut reader = file.ok_or("the file is gone")?.open_reader();
+    fetches.sort();
+    print_resource_usage("pass without checkpoints", 1, || {
+        for (offset, bytes) in fetches {
+            let mut expected = vec![0; bytes.len()];
+            reader.read_at(offset, &mut expected)?;
+            assert_eq!(bytes, expected, "the fetch at offset {offset} is wrong");
+        }
+        Ok(())
+    })
 }

@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::cursor::FileCursor;
-use crate::decode::SPACING;
+use crate::decode::MAX_SMALL_CONTENT_LENGTH;
 use crate::discovery::Member;
 use crate::error::ReadError;
 use crate::file::LogFile;
@@ -143,7 +143,7 @@ impl<'a> Comparer<'a> {
             || current.prefix_hash.is_none()
             || earlier
                 .get_end_mark()
-                .is_some_and(|end| end.offset <= SPACING);
+                .is_some_and(|end| end.offset <= MAX_SMALL_CONTENT_LENGTH);
         let read_marks = || self.open_cursor(file)?.is_continuation_of(earlier);
         earlier.starts_like(current)
             && (!is_cheap || self.check_result(read_marks()) != Some(false))

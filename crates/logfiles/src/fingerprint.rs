@@ -1,7 +1,8 @@
 //! Identifies the content of one file from a few short reads.
 
 use crate::decode::{
-    Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH, SPACING,
+    Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH,
+    MAX_SMALL_CONTENT_LENGTH,
 };
 use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
@@ -283,7 +284,7 @@ impl Fingerprint {
     pub fn inherit_from(&self, plain: &Fingerprint) {
         let is_compressed_form = plain.compression.is_none()
             && self.trailer_length == Some(plain.get_used_size() as u32)
-            && plain.get_used_size() > SPACING
+            && plain.get_used_size() > MAX_SMALL_CONTENT_LENGTH
             && self.prefix_hash.is_some()
             && (self.start, self.prefix_hash) == (plain.start, plain.prefix_hash);
         if is_compressed_form {

@@ -3,7 +3,7 @@
 use crate::access::{Access, GroupSet};
 use crate::cache::Cache;
 use crate::catalog::SharedCatalog;
-use crate::decode::{Checkpoints, Compression, SPACING};
+use crate::decode::{Checkpoints, Compression, MAX_SMALL_CONTENT_LENGTH};
 use crate::error::ReadError;
 use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
@@ -154,7 +154,7 @@ impl Generation {
             .is_some_and(Compression::allows_checkpoints)
             && self.cache.is_enabled()
             && end.as_ref().is_none_or(|end| {
-                end.checkpoints == Checkpoints::Absent && end.mark.offset > SPACING
+                end.checkpoints == Checkpoints::Absent && end.mark.offset > MAX_SMALL_CONTENT_LENGTH
             })
     }
 
@@ -173,7 +173,7 @@ impl Generation {
         let end = self.fingerprint.decoded_end.lock();
         !self.is_compressed
             || end.as_ref().is_some_and(|end| {
-                end.checkpoints == Checkpoints::Dense || end.mark.offset <= SPACING
+                end.checkpoints == Checkpoints::Dense || end.mark.offset <= MAX_SMALL_CONTENT_LENGTH
             })
     }
 

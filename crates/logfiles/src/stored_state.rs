@@ -5,6 +5,7 @@ mod earlier_release;
 use crate::access::{Doubts, GroupHistory};
 use crate::cache::Cache;
 use crate::config::{CatalogConfig, CatalogSource};
+use crate::decode::{CHECKPOINT_VERSION, Checkpoints};
 use crate::discovery::Discovery;
 use crate::error::CatalogError;
 use crate::identity::{AbsentIdentities, Verdicts};
@@ -30,6 +31,9 @@ pub(crate) struct StoredState {
     verdicts: Verdicts,
     #[serde(deserialize_with = "deserialize_or_default")]
     doubts: foldhash::HashMap<u64, Doubts>,
+    /// The format of the checkpoint files that `state` refers to.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    checkpoint_version: u64,
 }
 
 /// For a last field, before which an older state file ends.
@@ -49,6 +53,7 @@ impl StoredState {
             absent_identities: state.absent_identities.clone(),
             verdicts: Verdicts::clone(&state.verdicts),
             doubts: state.group_history.doubts.clone(),
+            checkpoint_version: CHECKPOINT_VERSION,
         }
     }
 
@@ -94,6 +99,15 @@ impl StoredState {
         self.state.volumes.remove_volumes(|mount_point| {
             !has_every_path && !patterns.iter().any(|it| it.may_enter(mount_point))
         });
+        if self.checkpoint_version != CHECKPOINT_VERSION {
+            // The indexer records them again, before a query finds that they are stale.
+            let streams = self.state.streams.values();
+            for fingerprint in streams.flat_map(|stream| stream.fingerprints.values()) {
+                if let Some(end) = &mut *fingerprint.decoded_end.lock() {
+                    end.checkpoints = Checkpoints::Absent;
+                }
+            }
+        }
         self.group_history.doubts = self.doubts;
         self.group_history.apply_config(group_paths);
         CatalogState {
@@ -155,5 +169,38 @@ mod tests {
         );
         cache.write_state(&postcard::to_vec(&fields).unwrap());
         assert_eq!(list_files(), expected);
+    }
+
+    #[test]
+    fn archive_in_a_state_of_0_3_0_needs_new_checkpoints() {
+        let directory = tempfile::tempdir().unwrap();
+        let [logs, cache_directory] = ["logs", "cache"].map(|name| directory.path().join(name));
+        fs::create_dir(&logs).unwrap();
+        let file = File::create(logs.join("a.log.1.gz")).unwrap();
+        let mut encoder = flate2::write::GzEncoder::new(file, flate2::Compression::default());
+        std::io::copy(&mut "job failed\n".repeat(200_000).as_bytes(), &mut encoder).unwrap();
+        encoder.finish().unwrap();
+        let build_missing_checkpoints = || {
+            let paths = vec![SourcePaths::Directory(logs.clone())];
+            let catalog = Catalog::new(paths, Some(cache_directory.clone())).unwrap();
+            let generation = catalog.list().streams[0].generations[0].clone();
+            let were_missing = generation.needs_checkpoints();
+            generation.build_checkpoints().unwrap();
+            (were_missing, generation.length)
+        };
+        assert_eq!(build_missing_checkpoints(), (true, None));
+        assert_eq!(build_missing_checkpoints(), (false, Some(2_200_000)));
+        let cache = Cache::open(Some(cache_directory.clone()), None);
+        let stored = StoredState::load(&cache).unwrap();
+        let fields = (
+            stored.state,
+            stored.group_history,
+            stored.olddirs,
+            stored.path_hashes,
+            stored.absent_identities,
+        );
+        cache.write_state(&postcard::to_vec(&fields).unwrap());
+        assert_eq!(build_missing_checkpoints(), (true, Some(2_200_000)));
+        assert_eq!(build_missing_checkpoints(), (false, Some(2_200_000)));
     }
 }

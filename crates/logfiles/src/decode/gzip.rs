@@ -1,26 +1,31 @@
 //! Decodes all members of a gzip file, from its start or from a checkpoint.
 
-use super::INPUT_BUFFER_LENGTH;
-use super::checkpoints::{Checkpoint, CheckpointWriter, SPACING};
+use super::checkpoints::{Checkpoint, CheckpointWriter, Packing, SPACING};
 use super::inflate::{Bits, Inflater, Stop, WINDOW_LENGTH};
 use super::input::FileRange;
-use std::io::{self, BufRead, BufReader, Read};
-use std::sync::LazyLock;
+use super::lookahead::LookaheadReader;
+use super::references::find_references;
+use crate::file::clip_buffer;
+use std::io::{self, BufRead, Read};
 
 /// The CRC and length after a member's deflate data.
 const TRAILER_LENGTH: usize = 8;
 /// Above the length of any block's header.
 const MAX_BLOCK_HEADER_LENGTH: usize = 1 << 10;
-/// A checkpoint is put inside a block once the block has this much content. Usual blocks have less.
-const MIN_SPLIT_BLOCK_LENGTH: u64 = SPACING / 2;
+/// A checkpoint is at the first symbol in this much content after a multiple of [`SPACING`]. A stored block has no
+/// symbols, so there it is at the next block.
+const MAX_SYMBOL_SEARCH_LENGTH: u64 = 1 << 10;
+/// No code takes over 15 bits for a byte, so this much input nearly always decodes to a whole window.
+const MAX_WINDOW_INPUT_LENGTH: usize = 2 * WINDOW_LENGTH;
 
 pub(super) struct GzipDecoder {
-    input: BufReader<FileRange>,
+    input: LookaheadReader,
     inflater: Inflater,
     state: State,
     content_offset: u64,
-    /// The content offset and the bit offset of the current block, while checkpoints are written.
-    block_start: (u64, u64),
+    /// The bit offset and the first bytes of the current block, while checkpoints are written.
+    block_bit_offset: u64,
+    block_header: Vec<u8>,
     pub checkpoint_writer: Option<CheckpointWriter>,
 }
 
@@ -34,52 +39,55 @@ enum State {
 }
 
 impl GzipDecoder {
+    /// The caller expects to need `input_length` bytes of `input`.
     pub fn new(
         input: FileRange,
+        input_length: usize,
         checkpoint_writer: Option<CheckpointWriter>,
     ) -> io::Result<GzipDecoder> {
         Ok(GzipDecoder {
-            input: BufReader::with_capacity(INPUT_BUFFER_LENGTH, input),
+            input: LookaheadReader::new(input, input_length),
             inflater: Inflater::new()?,
             state: State::InMember,
             content_offset: 0,
-            block_start: (0, 0),
+            block_bit_offset: 0,
+            block_header: Vec::new(),
             checkpoint_writer,
         })
     }
 
-    pub fn resume(input: FileRange, checkpoint: &Checkpoint) -> io::Result<GzipDecoder> {
-        let mut decoder = GzipDecoder::new(
-            FileRange {
-                position: checkpoint.bit_offset / 8,
-                ..input
-            },
-            None,
-        )?;
-        let mut first_byte = [0];
-        decoder.input.read_exact(&mut first_byte)?;
-        let header = read_block_header(decoder.input.get_ref(), checkpoint)?;
-        resume_inflater(
-            &mut decoder.inflater,
-            checkpoint,
-            &header,
-            &first_byte,
-            &checkpoint.window,
-        )?;
+    /// The caller expects to need `input_length` bytes from `checkpoint` on.
+    pub fn resume(
+        input: FileRange,
+        input_length: usize,
+        checkpoint: &Checkpoint,
+    ) -> io::Result<GzipDecoder> {
+        let position = checkpoint.bit_offset / 8;
+        let min_length = checkpoint.packing.map_or(1, |it| it.input_length);
+        let input = FileRange { position, ..input };
+        let mut decoder = GzipDecoder::new(input, input_length.max(min_length), None)?;
+        let following = decoder.input.peek_bytes(position, min_length)?;
+        let window = unpack_window(checkpoint, following).ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidData, super::input::CHANGED_ARCHIVE)
+        })?;
+        let (position, block_header) = get_bits(checkpoint, following);
+        decoder.inflater.resume(position, block_header, &window)?;
+        decoder.input.consume(1);
         decoder.state = State::InResumedMember;
         decoder.content_offset = checkpoint.content_offset;
         Ok(decoder)
     }
 
     fn inflate_member(&mut self, output: &mut [u8]) -> io::Result<usize> {
-        let splits_block = self.is_checkpoint_due()
-            && self.content_offset - self.block_start.0 >= MIN_SPLIT_BLOCK_LENGTH;
-        // Single bytes reach the end of the current symbol.
-        let output = if splits_block {
-            &mut output[..1]
-        } else {
-            output
+        let splits_block =
+            self.content_offset % SPACING < MAX_SYMBOL_SEARCH_LENGTH && self.is_checkpoint_due();
+        let output_end = match self.checkpoint_writer {
+            // Single bytes reach the end of the current symbol.
+            Some(_) if splits_block => self.content_offset + 1,
+            Some(_) => (self.content_offset + 1).next_multiple_of(SPACING),
+            None => u64::MAX,
         };
+        let output = clip_buffer(output, self.content_offset, output_end);
         let input = self.input.fill_buf()?;
         let is_input_finished = input.is_empty();
         let progress = self
@@ -94,11 +102,15 @@ impl GzipDecoder {
             Stop::End => self.state = State::BetweenMembers,
             Stop::Invalid(cause) => self.state = State::Invalid(cause),
             Stop::Block { unused_bit_count } => {
-                self.block_start = (self.content_offset, self.get_bit_offset(unused_bit_count));
+                self.block_bit_offset = self.get_bit_offset(unused_bit_count);
+                let bytes =
+                    (self.input).peek_bytes(self.block_bit_offset / 8, MAX_BLOCK_HEADER_LENGTH)?;
+                bytes[..bytes.len().min(MAX_BLOCK_HEADER_LENGTH)]
+                    .clone_into(&mut self.block_header);
                 self.record_checkpoint(unused_bit_count)?;
             }
             Stop::Buffer
-                if splits_block && progress.produced > 0 && !self.input.buffer().is_empty() =>
+                if splits_block && progress.produced > 0 && self.input.has_buffered_bytes() =>
             {
                 if let Some(bit_count) = self.inflater.find_symbol_start() {
                     self.record_checkpoint(bit_count)?;
@@ -129,7 +141,7 @@ impl GzipDecoder {
 
     /// The position `bit_count` bits before the end of the consumed input.
     fn get_bit_offset(&self, bit_count: u64) -> u64 {
-        (self.input.get_ref().position - self.input.buffer().len() as u64) * 8 - bit_count
+        self.input.get_position() * 8 - bit_count
     }
 
     /// Records the position that [`Self::get_bit_offset`] gives for `bit_count`, if a checkpoint is due.
@@ -137,49 +149,26 @@ impl GzipDecoder {
         if !self.is_checkpoint_due() {
             return Ok(());
         }
+        let bit_offset = self.get_bit_offset(bit_count);
         let mut checkpoint = Checkpoint {
             content_offset: self.content_offset,
-            bit_offset: self.get_bit_offset(bit_count),
-            block_bit_offset: self.block_start.1,
+            bit_offset,
+            block_bit_offset: self.block_bit_offset,
             has_checksum: false,
+            block_header: match bit_offset == self.block_bit_offset {
+                true => Vec::new(),
+                false => self.block_header.clone(),
+            },
+            packing: None,
             window: self.inflater.get_window(),
         };
-        clear_unreferenced(&mut checkpoint, self.input.get_ref())?;
-        (self.checkpoint_writer.iter_mut()).for_each(|writer| writer.append(&checkpoint));
+        let following = (self.input).peek_bytes(bit_offset / 8, MAX_WINDOW_INPUT_LENGTH)?;
+        pack_window(&mut checkpoint, following);
+        if let Some(writer) = &mut self.checkpoint_writer {
+            writer.append(checkpoint);
+        }
         Ok(())
     }
-}
-
-/// Up to `max_length` bytes of `input` from the one that has `bit_offset`.
-fn read_bytes(input: &FileRange, bit_offset: u64, max_length: usize) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; max_length];
-    let length = input.file.read_at(bit_offset / 8, &mut bytes)?;
-    bytes.truncate(length);
-    Ok(bytes)
-}
-
-/// The first bytes of the block that `checkpoint` is inside, or nothing if it is at a block's start.
-fn read_block_header(input: &FileRange, checkpoint: &Checkpoint) -> io::Result<Vec<u8>> {
-    match checkpoint.block_bit_offset == checkpoint.bit_offset {
-        true => Ok(Vec::new()),
-        false => read_bytes(input, checkpoint.block_bit_offset, MAX_BLOCK_HEADER_LENGTH),
-    }
-}
-
-/// `header` is from [`read_block_header`], and `bytes` start at the byte of `checkpoint`.
-fn resume_inflater(
-    inflater: &mut Inflater,
-    checkpoint: &Checkpoint,
-    header: &[u8],
-    bytes: &[u8],
-    window: &[u8],
-) -> io::Result<()> {
-    let to_bits = |bytes, bit_offset: u64| Bits {
-        bytes,
-        bit_index: (bit_offset % 8) as u32,
-    };
-    let header = (!header.is_empty()).then(|| to_bits(header, checkpoint.block_bit_offset));
-    inflater.resume(to_bits(bytes, checkpoint.bit_offset), header, window)
 }
 
 impl Read for GzipDecoder {
@@ -210,47 +199,42 @@ impl Read for GzipDecoder {
     }
 }
 
-/// Zeroes the bytes of the window of `checkpoint` that the deflate data after it in `input` never copies, so that it compresses well.
-///
-/// Inflates twice, with two windows that differ in every byte and together spell each byte's index. An output
-/// byte that differs between the runs was copied from the window, and names its source.
-fn clear_unreferenced(checkpoint: &mut Checkpoint, input: &FileRange) -> io::Result<()> {
-    static MARKER_WINDOWS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
-        let encode_high = |index: usize| (index >> 8) as u8 | (!(index as u8) & 0x80);
-        [
-            (0..WINDOW_LENGTH).map(|index| index as u8).collect(),
-            (0..WINDOW_LENGTH).map(encode_high).collect(),
-        ]
-    });
-    // No valid code takes over 15 bits for a byte, so this nearly always decodes to a whole window.
-    let following = read_bytes(input, checkpoint.bit_offset, 2 * WINDOW_LENGTH)?;
-    let header = read_block_header(input, checkpoint)?;
-    let window = &checkpoint.window;
-    let mut inflater = Inflater::new()?;
-    let [low_bytes, high_bytes] = MARKER_WINDOWS.each_ref().map(|marker_window| {
-        resume_inflater(
-            &mut inflater,
-            checkpoint,
-            &header,
-            &following,
-            &marker_window[..window.len()],
-        )
-        .ok()?;
-        let mut output = vec![0; WINDOW_LENGTH];
-        let progress = inflater.inflate(&following[1..], &mut output, false);
-        (progress.produced == WINDOW_LENGTH || matches!(progress.stop, Stop::End)).then_some(output)
-    });
-    if let (Some(low_bytes), Some(high_bytes)) = (low_bytes, high_bytes) {
-        let mut sparse_window = vec![0; window.len()];
-        for (low, high) in low_bytes
-            .into_iter()
-            .zip(high_bytes)
-            .filter(|(low, high)| low != high)
-        {
-            let index = usize::from(high & 0x7f) << 8 | usize::from(low);
-            sparse_window[index] = window[index];
-        }
-        checkpoint.window = sparse_window;
+/// The position of `checkpoint` in `following`, which starts at its byte, and the header of the block that it is inside.
+fn get_bits<'a>(checkpoint: &'a Checkpoint, following: &'a [u8]) -> (Bits<'a>, Option<Bits<'a>>) {
+    let to_bits = |bytes, bit_offset: u64| Bits {
+        bytes,
+        bit_index: (bit_offset % 8) as u32,
+    };
+    let header = (checkpoint.block_bit_offset != checkpoint.bit_offset)
+        .then(|| to_bits(&checkpoint.block_header, checkpoint.block_bit_offset));
+    (to_bits(following, checkpoint.bit_offset), header)
+}
+
+/// Reduces the window of `checkpoint` to the bytes that `following` copies. Keeps it whole if that is cut off or invalid.
+fn pack_window(checkpoint: &mut Checkpoint, following: &[u8]) {
+    let (position, block_header) = get_bits(checkpoint, following);
+    let window_length = checkpoint.window.len();
+    if let Some(references) = find_references(position, block_header, window_length) {
+        let indexes = references.window_indexes.into_iter().map(usize::from);
+        checkpoint.window = indexes.map(|index| checkpoint.window[index]).collect();
+        (checkpoint.block_header).truncate(references.block_header_length);
+        checkpoint.packing = Some(Packing {
+            window_length,
+            input_length: references.input_length,
+        });
     }
-    Ok(())
+}
+
+/// The window of `checkpoint`, with zeros for the bytes that are never copied. `None` unless it was packed for `following`.
+fn unpack_window(checkpoint: &Checkpoint, following: &[u8]) -> Option<Vec<u8>> {
+    let Some(packing) = checkpoint.packing else {
+        return Some(checkpoint.window.clone());
+    };
+    let (position, block_header) = get_bits(checkpoint, following);
+    let indexes = find_references(position, block_header, packing.window_length)?.window_indexes;
+    let mut window = vec![0; packing.window_length];
+    for (index, byte) in indexes.iter().zip(&checkpoint.window) {
+        window[usize::from(*index)] = *byte;
+    }
+    (indexes.len() == checkpoint.window.len()).then_some(window)
 }

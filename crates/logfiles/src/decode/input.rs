@@ -10,7 +10,9 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-const BLOCK_LENGTH: u64 = 32 << 10;
+/// The damage of an archive that differs from what was recorded about it.
+pub(super) const CHANGED_ARCHIVE: &str = "the archive has changed since it was first read";
+pub(super) const BLOCK_LENGTH: u64 = 8 << 10;
 /// An archive without checkpoints is hashed in ranges whose lengths double from the first of these to the second.
 const MIN_RANGE_LENGTH: u64 = 128 << 10;
 const MAX_RANGE_LENGTH: u64 = 4 << 20;
@@ -37,23 +39,28 @@ pub(super) enum ChecksumTable {
 }
 
 impl ChecksumTable {
-    /// Records or verifies the `block` at `offset`.
-    fn check_block(&self, offset: u64, block: &[u8]) -> io::Result<()> {
-        let (index, entry_offset) = (offset / BLOCK_LENGTH, get_table_length(offset));
-        let entry = create_entry(index, crc32fast::hash(block).to_le_bytes());
+    /// Records or verifies the `blocks` at `offset`.
+    fn check_blocks(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        let (first_index, entry_offset) = (offset / BLOCK_LENGTH, get_table_length(offset));
+        let entries = (blocks.chunks(BLOCK_LENGTH as usize).zip(first_index..))
+            .map(|(block, index)| create_entry(index, crc32fast::hash(block).to_le_bytes()));
         match self {
             ChecksumTable::Recording(table) => {
                 let mut table = table.lock();
-                if table.len() as u64 == entry_offset {
-                    table.extend(entry.as_flattened());
+                if let Some(known_length) = table.len().checked_sub(entry_offset as usize) {
+                    table.extend(entries.flatten().flatten().skip(known_length));
                 }
             }
             ChecksumTable::Stored { file, position } => {
-                let mut stored = Entry::default();
-                let result = file.read_exact_at(stored.as_flattened_mut(), position + entry_offset);
-                if result.is_ok() && stored == create_entry(index, stored[0]) && stored != entry {
-                    let cause = "the archive has changed since it was first read";
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+                let count = blocks.len().div_ceil(BLOCK_LENGTH as usize);
+                let mut stored = vec![Entry::default(); count];
+                let bytes = stored.as_flattened_mut().as_flattened_mut();
+                let is_read = file.read_exact_at(bytes, position + entry_offset).is_ok();
+                let has_changed = |((entry, stored), index): ((Entry, Entry), u64)| {
+                    stored != entry && stored == create_entry(index, stored[0])
+                };
+                if is_read && entries.zip(stored).zip(first_index..).any(has_changed) {
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, CHANGED_ARCHIVE));
                 }
             }
         }
@@ -115,9 +122,7 @@ impl io::Read for FileRange {
                 let length = self
                     .file
                     .read_at(start, clip_buffer(&mut blocks, start, self.end))?;
-                for (block, index) in blocks[..length].chunks(BLOCK_LENGTH as usize).zip(0..) {
-                    checksums.check_block(start + index * BLOCK_LENGTH, block)?;
-                }
+                checksums.check_blocks(start, &blocks[..length])?;
                 blocks
                     .get(skipped_length as usize..length)
                     .unwrap_or_default()

@@ -4,18 +4,20 @@ mod checkpoints;
 mod gzip;
 mod inflate;
 mod input;
+mod lookahead;
 mod memory;
+mod references;
 mod sequential;
 mod zstd;
 mod zstd_frames;
 
-pub(crate) use checkpoints::{CheckpointFile, Checkpoints, SPACING};
+pub(crate) use checkpoints::{CHECKPOINT_VERSION, CheckpointFile, Checkpoints};
 pub(crate) use input::get_hashed_range;
 
 use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
 use crate::mark::{ContentMark, MARK_LENGTH};
-use checkpoints::{Checkpoint, CheckpointWriter};
+use checkpoints::{Checkpoint, CheckpointWriter, SPACING, StoredCheckpoints};
 use gzip::GzipDecoder;
 use input::{ChecksumTable, FileRange, RangeHasher};
 use parking_lot::Mutex;
@@ -23,15 +25,19 @@ use sequential::SequentialDecoder;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::sync::Arc;
 use zstd::ZstdDecoder;
 
 /// The bytes that [`Compression::detect`] needs.
 pub(crate) const MAGIC_LENGTH: usize = 5;
-/// About the compressed size of the content between two checkpoints.
+/// An archive with at most this much content is cheap to decode from its start, and has no checkpoints.
+pub(crate) const MAX_SMALL_CONTENT_LENGTH: u64 = 1 << 20;
 const INPUT_BUFFER_LENGTH: usize = 128 << 10;
 /// About a millisecond of inflating.
 const STEP_LENGTH: u64 = 1 << 20;
+/// Starting at a checkpoint takes as long as inflating this much.
+const RESUMPTION_COST: u64 = 64 << 10;
 const SKIP_BUFFER_LENGTH: usize = 256 << 10;
 /// Decoded content that is kept for short steps backward. Without dense checkpoints, the last read is kept as well.
 const HISTORY_LENGTH: usize = 64 << 10;
@@ -169,7 +175,8 @@ impl Decompressor {
         let has_checkpoints = known_end.as_ref().is_some_and(|end| end.has_checkpoints());
         let mut filled = self.copy_history(offset, buffer);
         if filled < buffer.len() {
-            self.choose_decoder(offset + filled as u64, known_end.as_ref())?;
+            let range = offset + filled as u64..offset.saturating_add(buffer.len() as u64);
+            self.choose_decoder(range, known_end.as_ref())?;
             self.skip_to(offset + filled as u64)?;
             let is_dense = |end: &DecodedEnd| end.checkpoints == Checkpoints::Dense;
             let kept_length = if known_end.as_ref().is_some_and(is_dense) {
@@ -199,7 +206,7 @@ impl Decompressor {
         if is_past_end || self.is_near(offset) {
             return Ok(false);
         }
-        self.choose_decoder(offset, known_end.as_ref())?;
+        self.choose_decoder(offset..offset, known_end.as_ref())?;
         if self.is_near(offset) {
             return Ok(false);
         }
@@ -223,7 +230,7 @@ impl Decompressor {
         let mut end = end.clone();
         if let Some(writer) = decoder
             .take_checkpoint_writer()
-            .filter(|_| end.mark.offset > SPACING)
+            .filter(|_| end.mark.offset > MAX_SMALL_CONTENT_LENGTH)
         {
             let result = writer.finish(end.mark.offset);
             end.checkpoints = result
@@ -255,28 +262,35 @@ impl Decompressor {
         buffer.len()
     }
 
-    /// Replaces the decoder if it is past `offset`, or if a checkpoint is nearer.
-    fn choose_decoder(&mut self, offset: u64, known_end: Option<&DecodedEnd>) -> io::Result<()> {
-        let can_continue = self.decoder.is_some() && self.position <= offset;
-        if !can_continue || offset / SPACING != self.position / SPACING {
-            let checkpoint = self.find_checkpoint(
-                offset,
-                if can_continue { self.position } else { 0 },
-                known_end,
-            );
-            if checkpoint.is_some() || !can_continue {
-                // The old decoder's memory must not delay the new one.
-                self.decoder = None;
-                self.decoder = Some(match self.create_decoder(checkpoint.as_ref()) {
-                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                        Decoder::Failed(FailedDecoder(error.to_string()))
-                    }
-                    result => result?,
-                });
-                self.position = checkpoint.map_or(0, |checkpoint| checkpoint.content_offset);
-                self.history.clear();
-                self.reached_end = None;
-            }
+    /// Replaces the decoder if it is past the start of `range`, or if a checkpoint is nearer.
+    fn choose_decoder(
+        &mut self,
+        range: Range<u64>,
+        known_end: Option<&DecodedEnd>,
+    ) -> io::Result<()> {
+        let can_continue = self.decoder.is_some() && self.position <= range.start;
+        let floor = match can_continue {
+            true => self.position + RESUMPTION_COST,
+            false => 0,
+        };
+        if can_continue && range.start - range.start % SPACING <= floor {
+            return Ok(());
+        }
+        let (stored, checkpoint) = self.find_checkpoint(range.start, floor, known_end).unzip();
+        let checkpoint = checkpoint.flatten();
+        if checkpoint.is_some() || !can_continue {
+            // The old decoder's memory must not delay the new one.
+            self.decoder = None;
+            let decoder = self.create_decoder(stored, checkpoint.as_ref(), range.end);
+            self.decoder = Some(match decoder {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    Decoder::Failed(FailedDecoder(error.to_string()))
+                }
+                result => result?,
+            });
+            self.position = checkpoint.map_or(0, |checkpoint| checkpoint.content_offset);
+            self.history.clear();
+            self.reached_end = None;
         }
         Ok(())
     }
@@ -293,22 +307,33 @@ impl Decompressor {
         Ok(())
     }
 
+    /// The archive's checkpoints, unless they are absent or damaged, and the last one in `floor + 1..=offset`.
     fn find_checkpoint(
         &self,
         offset: u64,
         floor: u64,
         known_end: Option<&DecodedEnd>,
-    ) -> Option<Checkpoint> {
+    ) -> Option<(StoredCheckpoints, Option<Checkpoint>)> {
         let length = known_end.filter(|end| end.has_checkpoints())?.mark.offset;
         let checkpoint_file = self.archive.checkpoint_file.as_ref()?;
-        checkpoint_file.find(offset.min(length), floor, length).unwrap_or_else(|error| {
+        let result = (checkpoint_file.open(self.archive.file_size, length)).and_then(|stored| {
+            let checkpoint = stored.find_checkpoint(offset.min(length), floor)?;
+            Ok((stored, checkpoint))
+        });
+        if let Err(error) = &result {
             tracing::warn!(path = %checkpoint_file.path.display(), %error, "discarding checkpoints");
             self.archive.end.lock().as_mut()?.checkpoints = Checkpoints::Absent;
-            None
-        })
+        }
+        result.ok()
     }
 
-    fn create_decoder(&self, checkpoint: Option<&Checkpoint>) -> io::Result<Decoder> {
+    /// The decoder's first read is to end at `read_end`.
+    fn create_decoder(
+        &self,
+        stored: Option<StoredCheckpoints>,
+        checkpoint: Option<&Checkpoint>,
+        read_end: u64,
+    ) -> io::Result<Decoder> {
         let Archive {
             file,
             file_size,
@@ -316,18 +341,23 @@ impl Decompressor {
             checkpoint_file,
             end,
         } = &self.archive;
-        let known_end = end.lock().clone().filter(DecodedEnd::has_checkpoints);
+        let known_end = end.lock().clone().filter(|_| stored.is_some());
         let writer = (checkpoint_file.clone())
-            .filter(|_| known_end.is_none() && checkpoint.is_none())
+            .filter(|_| stored.is_none())
             .map(|target| CheckpointWriter::new(target, *file_size));
-        let hasher = known_end.is_none().then(|| self.input_hasher.clone());
-        let checksums = match checkpoint_file.as_ref().zip(known_end) {
+        let hasher = stored.is_none().then(|| self.input_hasher.clone());
+        let checksums = match stored.zip(known_end.as_ref()) {
             Some((_, end)) if end.damage.is_some() => None,
-            Some((stored, end)) => stored.open_checksums(*file_size, end.mark.offset),
+            Some((stored, _)) => Some(stored.get_checksums()),
             None => writer
                 .as_ref()
                 .map(|it| ChecksumTable::Recording(it.checksums.clone())),
         };
+        // An eighth above the archive's mean ratio, so that a fetch seldom takes a second read.
+        let input_length = known_end.map_or(INPUT_BUFFER_LENGTH, |end| {
+            let content_length = read_end - checkpoint.map_or(0, |it| it.content_offset);
+            (content_length as f64 * 1.125 * *file_size as f64 / end.mark.offset as f64) as usize
+        });
         let input = FileRange {
             file: file.clone(),
             position: 0,
@@ -337,9 +367,11 @@ impl Decompressor {
         };
         Ok(match (compression, checkpoint) {
             (Compression::Gzip, Some(checkpoint)) => {
-                Decoder::Gzip(GzipDecoder::resume(input, checkpoint)?.into())
+                Decoder::Gzip(GzipDecoder::resume(input, input_length, checkpoint)?.into())
             }
-            (Compression::Gzip, None) => Decoder::Gzip(GzipDecoder::new(input, writer)?.into()),
+            (Compression::Gzip, None) => {
+                Decoder::Gzip(GzipDecoder::new(input, input_length, writer)?.into())
+            }
             (Compression::Zstd, Some(checkpoint)) => {
                 Decoder::Zstd(ZstdDecoder::resume(input, checkpoint)?.into())
             }

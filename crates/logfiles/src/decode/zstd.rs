@@ -1,6 +1,6 @@
 //! Decodes a zstd file, and records a checkpoint every few windows. See journal/archive-checkpoints.md.
 
-use super::checkpoints::{Checkpoint, CheckpointWriter, MAX_WINDOW_LENGTH, SPACING};
+use super::checkpoints::{Checkpoint, CheckpointWriter, MAX_WINDOW_LENGTH};
 use super::input::FileRange;
 use super::memory::{OVERHEAD_BYTES, UNRESERVED_BYTES, reserve_decoder_memory};
 use super::zstd_frames::{FrameReader, MAX_BLOCK_LENGTH};
@@ -9,7 +9,7 @@ use std::io::{self, Read};
 
 /// The content between two checkpoints is this many windows, and at least `MIN_DISTANCE`.
 const WINDOWS_PER_CHECKPOINT: u64 = 4;
-const MIN_DISTANCE: u64 = 8 * SPACING;
+const MIN_DISTANCE: u64 = 8 << 20;
 /// The most compressed bytes that restoring a checkpoint decodes for their tables.
 const MAX_REPLAYED_BYTES: u64 = 1 << 20;
 /// Recording holds this many windows in memory.
@@ -115,11 +115,13 @@ impl ZstdDecoder {
         {
             let bit_offset = 8 * self.reader.get_position();
             self.checkpoint_offset = self.content_offset;
-            writer.append(&Checkpoint {
+            writer.append(Checkpoint {
                 content_offset: self.content_offset,
                 bit_offset,
                 block_bit_offset: bit_offset,
                 has_checksum: false,
+                block_header: Vec::new(),
+                packing: None,
                 window: Vec::new(),
             });
         }
@@ -140,7 +142,7 @@ impl ZstdDecoder {
                 && let Some(writer) = self.checkpoint_writer.as_mut()
                 && writer.is_due(checkpoint.content_offset)
             {
-                writer.append(&checkpoint);
+                writer.append(checkpoint);
             }
             return;
         }
@@ -156,6 +158,8 @@ impl ZstdDecoder {
                 bit_offset: 8 * position,
                 block_bit_offset: 8 * tables_position,
                 has_checksum: frame.has_checksum,
+                block_header: Vec::new(),
+                packing: None,
                 window: std::mem::take(&mut self.history),
             });
         }

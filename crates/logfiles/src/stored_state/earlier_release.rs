@@ -63,6 +63,7 @@ impl StoredState {
             doubts: group_history.doubts.clone(),
             group_history,
             verdicts: Verdicts::default(),
+            checkpoint_version: 0,
             ..self
         }
     }

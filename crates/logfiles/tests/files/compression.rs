@@ -294,7 +294,7 @@ fn restart_needs_no_read_to_list_and_one_short_read_to_fetch() {
     let mark = generation.open_reader().create_mark(5_000_000).unwrap();
     let cache_size = catalog.prune_cache(&catalog.list());
     assert!(
-        cache_size < content.len() as u64 / 300,
+        cache_size < content.len() as u64 / 200,
         "the cache has {cache_size} bytes"
     );
     drop(catalog);
@@ -314,7 +314,7 @@ fn restart_needs_no_read_to_list_and_one_short_read_to_fetch() {
             Ok(99)
         )
     };
-    assert!(count_bytes_read(fetch) < 400_000);
+    assert!(count_bytes_read(fetch) < 100_000);
 
     logs.remove("a.log.1.gz");
     catalog.prune_cache(&catalog.list());
@@ -561,4 +561,67 @@ fn bit_that_flips_directly_after_a_checkpoint_is_damage() {
     let content = &generate_lines(0..60_000)[..(4 << 20) + (160 << 10)];
     let result = read_after_bit_flip(content, compress_gzip_at(content.as_bytes(), 0), 100);
     assert!(matches!(result, Err(ReadError::Damaged(_))), "{result:?}");
+}
+
+/// Lines with `field_count` fields from a large vocabulary, so that a checkpoint has much of its window.
+fn generate_wide_lines(field_count: usize, length: usize) -> String {
+    let mut random = SmallRng::seed_from_u64(0);
+    let words = Vec::from_iter((0..1000).map(|_| format!("{:x} ", random.random::<u64>())));
+    let mut content = String::new();
+    while content.len() < length {
+        content.extend((0..field_count).map(|_| words.choose(&mut random).unwrap().as_str()));
+        content.push('\n');
+    }
+    content
+}
+
+#[test]
+fn checkpoints_are_as_dense_as_half_a_percent_of_the_content_allows() {
+    for (content, max_mean_read_length) in [
+        (generate_lines(0..100_000), 100_000),
+        (generate_wide_lines(20, 12 << 20), 180_000),
+    ] {
+        let logs = LogDirectory::new();
+        logs.write("a.log.1.gz", compress_gzip(&content));
+        logs.wait_for_settled_stamps();
+        let catalog = logs.open_catalog();
+        list_generations(&catalog)[0].build_checkpoints().unwrap();
+        let size = fs::read(&list_checkpoint_files(&logs)[0]).unwrap().len();
+        assert!(size < content.len() / 200, "{size} bytes of checkpoints");
+        let generation = list_generations(&catalog).remove(0);
+        let read_length = count_bytes_read(|| {
+            for offset in (0..100).map(|index| index * content.len() / 100) {
+                let mut bytes = [0; 100];
+                let result = generation.open_reader().read_at(offset as u64, &mut bytes);
+                assert!(result == Ok(100) && content.as_bytes()[offset..].starts_with(&bytes));
+            }
+        });
+        assert!(read_length / 100 < max_mean_read_length, "{read_length}");
+    }
+}
+
+#[test]
+fn damage_in_any_part_of_the_checkpoints_changes_no_byte() {
+    let (logs, content) = (LogDirectory::new(), generate_lines(0..15_000));
+    logs.write("a.log.1.gz", compress_gzip(&content));
+    let catalog = logs.open_catalog();
+    list_generations(&catalog)[0].build_checkpoints().unwrap();
+    let path = list_checkpoint_files(&logs).remove(0);
+    let original = fs::read(&path).unwrap();
+    let tail_start = original.len() - 128;
+    let indexes = (0..tail_start).step_by(tail_start / 40);
+    for index in indexes.chain((tail_start..original.len()).step_by(3)) {
+        let mut bytes = original.clone();
+        bytes[index] ^= 1 << (index % 8);
+        fs::write(&path, bytes).unwrap();
+        let generation = list_generations(&catalog).remove(0);
+        for offset in (1000..content.len() - 40_000).step_by(256 << 10) {
+            let mut bytes = vec![0; 40_000];
+            let result = generation.open_reader().read_at(offset as u64, &mut bytes);
+            assert_eq!(result, Ok(bytes.len()), "byte {index}");
+            assert!(content.as_bytes()[offset..].starts_with(&bytes));
+        }
+        generation.build_checkpoints().unwrap();
+        assert!(generation.is_seekable());
+    }
 }
