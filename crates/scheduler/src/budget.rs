@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 const WORK_BUDGET: Duration = Duration::from_millis(100);
 /// The normal priority would shorten a work that needs this many times `WORK_BUDGET` by little.
 const LONG_WORK_FACTOR: f64 = 5.0;
+/// Less CPU time is mostly the cost of a work's start, and says nothing about its rest.
+const MIN_EXTRAPOLATED_TIME: Duration = Duration::from_millis(4);
 /// The share of one core that all works together get at normal priority, on average over `AVERAGING_SECONDS`.
 const NODE_CORE_SHARE: f64 = 0.2;
 const AVERAGING_SECONDS: f64 = 10.0;
@@ -35,7 +37,8 @@ pub(crate) struct Budget {
 /// Demotes `work` before it has used its budget if that is far too small. `finished_share` of the work is done.
 pub fn demote_long_work(work: &Work, finished_share: f64) {
     let max_seconds = LONG_WORK_FACTOR * WORK_BUDGET.as_secs_f64();
-    if work.get_cpu_time().as_secs_f64() > max_seconds * finished_share {
+    let cpu_time = work.get_cpu_time();
+    if cpu_time >= MIN_EXTRAPOLATED_TIME && cpu_time.as_secs_f64() > max_seconds * finished_share {
         work.demote(Priority::Low);
     }
 }
@@ -172,6 +175,8 @@ mod tests {
     fn work_is_demoted_early_only_if_it_needs_many_budgets() {
         for (finished_share, expected) in [(0.1, Priority::Normal), (0.01, Priority::Low)] {
             let work = Work::for_user("a");
+            work.add_cpu_time(MIN_EXTRAPOLATED_TIME / 2);
+            demote_long_work(&work, 1e-6);
             work.add_cpu_time(QUERY_TIME);
             demote_long_work(&work, finished_share);
             assert_eq!(work.get_priority(), expected);

@@ -10,6 +10,8 @@ use std::time::Duration;
 const FIRST_SLICE_COST: f64 = 16e6;
 /// A pattern with this many times that cost needs an early revision, so its first slice is smaller by the same factor.
 const LONG_SCAN_FACTOR: f64 = 4.0;
+/// A regex scan above this cost also starts with such a slice, since only its first has the normal priority.
+const MIN_LONG_REGEX_COST: f64 = 1e9;
 /// An hour of a busy host's indexed log, even with a margin of another hour, is one slice.
 const COST_PER_INDEXED_BYTE: f64 = 1.0 / 160.0;
 /// A lookup reads a few pages of each day's directory, so a week of a busy host is one slice.
@@ -93,7 +95,11 @@ impl Slicer {
             elapsed: Duration::ZERO,
         };
         let is_long = slicer.sum_costs(Micros::MIN) > LONG_SCAN_FACTOR * FIRST_SLICE_COST;
+        let is_very_long = slicer.sum_costs(Micros::MIN) > MIN_LONG_REGEX_COST;
         let first_cost = match (slicing, index_use) {
+            (Slicing::Disjoint, IndexUse::Nothing) if is_very_long => {
+                FIRST_SLICE_COST / LONG_SCAN_FACTOR
+            }
             (Slicing::Growing, IndexUse::Scan) if is_long => FIRST_SLICE_COST / LONG_SCAN_FACTOR,
             _ => FIRST_SLICE_COST,
         };
