@@ -9,6 +9,7 @@ use insitu_query::Micros;
 use insitu_trust::{FIRST_ROSTER_SERIAL, is_roster_serial};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -255,6 +256,7 @@ impl<'a> Exchange<'a> {
         self.peer_version = Some(gossip.inventory);
         let (inventory, version) = self.membership.get_inventory();
         if gossip.inventory.serial <= version.serial {
+            self.membership.registry.has_caught_up.store(true, Relaxed);
             match gossip.is_unconfirmed {
                 true => self.membership.verifier.add_unconfirmed_peer(),
                 false => self.membership.verifier.confirm_inventory(),

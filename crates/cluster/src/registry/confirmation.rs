@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt};
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
 use insitu_trust::{Verifier, count_majority, is_roster_serial};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -93,6 +94,7 @@ impl Context {
         let previous = std::mem::replace(&mut *self.get_state().availability.lock(), availability);
         if availability == Availability::Confirmed {
             self.get_store().confirm_inventory();
+            self.get_state().has_caught_up.store(true, Relaxed);
         } else if availability == Availability::Silent && previous != availability {
             self.get_state().changes.send_replace(());
         }

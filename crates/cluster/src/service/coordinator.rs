@@ -183,6 +183,10 @@ async fn verify_and_check(
         .stall_timeout
         .map(to_duration);
     let check = start_query_check(resources, may_repeat, stall_timeout).await;
+    if check.is_unconfirmed && !resources.membership.registry.has_caught_up.load(Relaxed) {
+        let cause = "the agent has reached no other node since its start, so it cannot know which users are revoked";
+        return Err(Refusal::new(GapReason::Unauthorized, cause));
+    }
     if resources.verifier.get_inventory().serial != serial {
         verify_query(resources, user, signed_query, secret)?;
     }

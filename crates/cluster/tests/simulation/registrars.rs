@@ -322,6 +322,32 @@ fn delayed_join_does_not_bring_back_a_node_that_has_left() {
 }
 
 #[test]
+fn isolated_node_with_an_old_disk_does_not_serve_a_revoked_user() {
+    for address in [0, 3] {
+        simulate(async {
+            let fleet = PoolFleet::start(1, 3, 3).await;
+            fleet.join_pool(3).await;
+            fleet.get_machine(address).store.store_inventory().unwrap();
+            let old_disk = fleet.copy_disk(address);
+            fleet
+                .change_charter(|_, revocations| _ = revocations.insert("mallory".into(), 1))
+                .await;
+            fleet.kill_agent(address);
+            fleet.replace_disk(address, &old_disk);
+            set_partition(&fleet, &[address], &[0, 1, 2, 3], true);
+            fleet.start_agent(address);
+            for _ in 0..2 {
+                let error = fleet.run_query("mallory", address).await.err().unwrap();
+                assert!(
+                    error.to_string().contains("reached no other node"),
+                    "{error}"
+                );
+            }
+        });
+    }
+}
+
+#[test]
 fn one_machine_cannot_remove_another() {
     simulate(async {
         let fleet = PoolFleet::start(1, 3, 3).await;
