@@ -41,11 +41,13 @@ impl Purger {
         self.obsolete_since = ids
             .map(|id| (id, *self.obsolete_since.get(&id).unwrap_or(&now)))
             .collect();
-        let used = uses.iter().find(|used| {
+        let due_segments = uses.iter().filter(|used| {
             (self.obsolete_since.get(&used.segment.id)).is_some_and(|&since| now - since >= timeout)
                 && used.segment.reader.length <= quota
                 && self.resume_time <= Some(now)
-        })?;
+        });
+        // Retention makes one segment of each stream obsolete every hour, so none may wait for the newer ones.
+        let used = due_segments.min_by_key(|used| self.obsolete_since[&used.segment.id])?;
         let pause = Duration::from_secs_f64(used.segment.reader.length as f64 / BYTES_PER_SECOND);
         self.resume_time = Some(now + pause);
         Some(used)
