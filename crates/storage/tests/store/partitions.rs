@@ -8,7 +8,7 @@ use std::path::Path;
 
 const FIRST_MIDNIGHT: i64 = 19_675 * DAY;
 
-/// Six hours from `start`, in lines of about 10 KB.
+/// Six hours from `start`, in lines of about 40 KB.
 fn write_generation(path: &Path, start: i64, line_count: i64) {
     let name = path.file_name().unwrap().to_str().unwrap();
     let format_line = |number: i64| {
@@ -20,7 +20,7 @@ fn write_generation(path: &Path, start: i64, line_count: i64) {
             (time as u64 / HOUR as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15),
             time / 1_000,
             &name[..3],
-            " ".repeat(10 << 10)
+            " ".repeat(40 << 10)
         )
     };
     write_log(
@@ -34,10 +34,10 @@ fn past_days_are_split_by_stream_and_give_the_same_answers() {
     let (logs, index) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let starts = [12 * HOUR, 18 * HOUR, DAY].map(|offset| FIRST_MIDNIGHT + offset);
     let streams = [
-        ("payment", 600),
+        ("payment", 1_200),
         ("checkout", 600),
-        ("cron", 10),
-        ("audit", 10),
+        ("cron", 5),
+        ("audit", 5),
     ];
     let write_generations = |generation: usize| {
         for (name, line_count) in streams {

@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 const PAST_DAY_DELAY: Micros = 90 * MINUTE;
 /// A large stream has at least this share of the node's bytes, and [`MIN_LARGE_BYTES_PER_DAY`].
 const LARGE_STREAM_DIVISOR: u64 = 64;
-const MIN_LARGE_BYTES_PER_DAY: u64 = 8 << 20;
+/// Each segment has tables of its own, and each output of a split reads all those of the inputs.
+const MIN_LARGE_BYTES_PER_DAY: u64 = 64 << 20;
 /// Only a stream of this many times the minimum causes a split, so one whose size hovers at the minimum is not
 /// split off and merged in turn.
 const SPLIT_FACTOR: u64 = 2;
