@@ -22,6 +22,7 @@ use insitu_protocol::{
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::Instant;
 
 pub(super) struct Calls {
@@ -36,6 +37,8 @@ pub(super) struct Calls {
     /// The last revision has a full page of traces, so the unfinished range of a slow node would add little. Its links
     /// and lines would have to be read again for the whole range, by the node that can least afford it.
     pub skips_slow_previews: bool,
+    /// See [`super::cut::RoundWait::queue_delay`]. It stays for the later rounds, whose queues this node does not see.
+    pub queue_delay: Duration,
     /// That of the current pass.
     pub urgency: Option<Urgency>,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
@@ -93,6 +96,7 @@ impl Calls {
             calls: BTreeMap::new(),
             call_count: 0,
             late_nodes: Vec::new(),
+            queue_delay: Duration::ZERO,
             skips_slow_previews: false,
             urgency: plan.has_revisions.then_some(Urgency::Urgent),
             updates: SelectAll::new(),

@@ -22,6 +22,9 @@ const MIN_YIELD_SILENCE: Duration = Duration::from_secs(2);
 /// A long stall timeout gets this many probes, in place of one each [`PROBE_PERIOD`].
 const PROBES_PER_STALL_TIMEOUT: u32 = 8;
 
+/// What each competing query adds to a round's timeout, while the fleet is congested.
+const QUEUE_DELAY_PER_QUERY: Duration = Duration::from_millis(100);
+
 struct Collector<'r> {
     request: &'r RoundRequest,
     started: Instant,
@@ -160,6 +163,14 @@ impl Collector<'_> {
             return None;
         }
         let is_complete = pass.rule == CutRule::Complete;
+        if !is_complete
+            && pass.calls.queue_delay.is_zero()
+            && self.started.elapsed() >= ROUND_TIMEOUT
+            && let Some(query_count) =
+                (pass.session.sessions).measure_congestion(&pass.session.user)
+        {
+            pass.calls.queue_delay = QUEUE_DELAY_PER_QUERY * query_count as u32;
+        }
         if is_complete && !self.is_late && self.expected.len() < self.unanswered.len() {
             // A node that had stalled when the round started may have recovered.
             self.request_missing_replies(pass);
@@ -242,6 +253,7 @@ impl Collector<'_> {
             || NODES_PER_CUT_NODE * self.unanswered.len() <= pass.session.get_nodes().len();
         RoundWait {
             is_first: self.request.mode == CallMode::First,
+            queue_delay: pass.calls.queue_delay,
             is_half_answered: 2 * self.unanswered.len() <= self.target_count,
             is_small_fetch: self.request.round == Round::Fetch
                 && !pass.context.fetched_sets.lock().is_empty()

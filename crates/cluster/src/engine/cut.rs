@@ -38,6 +38,8 @@ pub(super) enum CutRule {
 pub(super) struct RoundWait {
     pub is_first: bool,
     pub is_half_answered: bool,
+    /// How long a healthy node may need for the other queries in its queue. A cut would only add a pass to that queue.
+    pub queue_delay: Duration,
     /// It is a fetch that asks only a few nodes, since the replies of the others are kept.
     pub is_small_fetch: bool,
     /// A node that the last revision lacked has answered all its requests, and a cut would cost little coverage.
@@ -146,7 +148,7 @@ impl CutRule {
         let timeout = if is_slow {
             SUSPECT_TIMEOUT
         } else {
-            ROUND_TIMEOUT
+            ROUND_TIMEOUT + round.queue_delay
         };
         let may_cut = round.is_half_answered || is_slow;
         match self {

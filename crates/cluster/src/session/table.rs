@@ -11,6 +11,7 @@ use crate::resources::used_queries::UsedQueries;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
 use insitu_protocol::NodeIndex;
+use insitu_protocol::statement::has_revisions;
 use insitu_protocol::timeouts::SLOW_DISK_WAIT;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -24,6 +25,8 @@ use tokio::time::Instant;
 const SESSION_LIMIT_FACTOR: usize = 8;
 /// A query counts as load while it works on this node, and for this long afterwards, which bridges its other rounds.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(250);
+/// Under overload, a first pass can take this long from its first round to its next call of this node.
+const OVERLOADED_ACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a queued query looks for queries that have stopped counting as load.
 const QUEUE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// While queries are being refused, the queue holds `max_queries` divided by this.
@@ -58,6 +61,9 @@ struct Entry {
     start_time: Instant,
     attachment_count: usize,
     activity_count: usize,
+    /// The calls that have started on this node.
+    call_count: usize,
+    has_revisions: bool,
     last_activity: Instant,
 }
 
@@ -164,8 +170,9 @@ impl Sessions {
         if table.overload.is_throttled(user) && table.entries.values().any(is_recent) {
             return None;
         }
+        let is_overloaded = table.overload.is_reported();
         let (user_share, load) = self.count_load(&table, user, |entry| {
-            entry.is_active() && !is_stalled(entry.coordinator)
+            entry.is_active(is_overloaded) && !is_stalled(entry.coordinator)
         });
         let max_count = self.limits.borrow().max_queries * if user_share == 0 { 2 } else { 1 };
         (load < max_count).then_some(user_share as u32)
@@ -186,6 +193,15 @@ impl Sessions {
         let other_loads =
             (counts_by_user.values()).map(|&count| count.min(self.get_max_user_load()));
         (user_share, user_share + other_loads.sum::<usize>())
+    }
+
+    /// The number of queries that compete with one of `user`, if that is over half of `max_queries`. Healthy nodes then
+    /// answer late because of their queues.
+    pub fn measure_congestion(&self, user: &str) -> Option<usize> {
+        let table = self.table.lock();
+        let is_overloaded = table.overload.is_reported();
+        let (_, load) = self.count_load(&table, user, |entry| entry.is_active(is_overloaded));
+        (load > self.limits.borrow().max_queries.div_ceil(2)).then_some(load)
     }
 
     /// What a new query of `user` finds on this node, whose process has used `cpu_time`.
@@ -239,6 +255,8 @@ impl Sessions {
             start_time: Instant::now(),
             attachment_count: 1,
             activity_count: 0,
+            call_count: 0,
+            has_revisions: has_revisions(session.get_request()),
             last_activity: Instant::now(),
         };
         table.entries.insert(session.query.id, entry);
@@ -270,6 +288,7 @@ impl Sessions {
     fn change_activity(&self, query_id: u64, change: isize) {
         if let Some(entry) = self.table.lock().entries.get_mut(&query_id) {
             entry.activity_count = entry.activity_count.saturating_add_signed(change);
+            entry.call_count += usize::from(change > 0);
             entry.last_activity = Instant::now();
         }
     }
@@ -343,9 +362,13 @@ impl Entry {
             && self.work.get_disk_wait() < SLOW_DISK_WAIT
     }
 
-    fn is_active(&self) -> bool {
-        self.attachment_count > 0
-            && (self.is_working() || self.last_activity.elapsed() < ACTIVITY_TIMEOUT)
+    /// A first pass waits for no sick node, so while some node `is_overloaded`, it probably waits in that node's queue.
+    fn is_active(&self, is_overloaded: bool) -> bool {
+        let timeout = match is_overloaded && self.has_revisions && self.call_count == 1 {
+            true => OVERLOADED_ACTIVITY_TIMEOUT,
+            false => ACTIVITY_TIMEOUT,
+        };
+        self.attachment_count > 0 && (self.is_working() || self.last_activity.elapsed() < timeout)
     }
 
     fn attach(&mut self) -> Option<Attachment> {

@@ -2,11 +2,11 @@
 
 use crate::fleet::*;
 use crate::revisions::{list_incomplete_nodes, run_with_revisions, with_revisions};
-use futures::future::join;
+use futures::future::{join, join_all};
 use insitu_model::record::Status;
 use insitu_model::request::Request;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 fn build_flagship() -> Request {
     with_revisions(build_traces_request(FLAGSHIP))
@@ -76,5 +76,26 @@ fn unfinished_range_of_a_slow_node_is_shown_only_beside_a_page_that_is_not_full(
             };
             assert_eq!(revisions.iter().any(is_preview), has_previews);
         });
+    }
+}
+
+/// The first revisions of `query_count` queries of different users, 10 ms apart, for which only node 5 has much work.
+async fn flood_one_node(query_count: usize) -> Vec<Answer> {
+    let (fleet, request) = (&Fleet::start(1, 6, 50).await, &build_flagship());
+    fleet.slow_down_scans(5, Duration::from_millis(1_500));
+    *fleet.get_process(5).computing_since.lock() = Some(Instant::now());
+    let answers = join_all((0..query_count).map(async |index| {
+        sleep(Duration::from_millis(10 * index as u64)).await;
+        let client = fleet.create_client(&format!("user-{index}"), [index % 5]);
+        read_answer(client.run(request.clone())).await.unwrap()
+    }));
+    answers.await
+}
+
+#[test]
+fn congestion_adds_no_passes() {
+    // The last queries find few others at work.
+    for answer in &simulate(flood_one_node(60))[..30] {
+        assert_eq!(answer.summary.status, Status::Complete);
     }
 }
