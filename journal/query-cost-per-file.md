@@ -43,7 +43,8 @@ With one file, the scan threads have 28% of the samples. The rest is the coordin
 - It needs a full listing in which no file was compared, no name changed and nothing failed. It accepts only a plain file that keeps its lineage. Everything else leads to a full listing, so the rules of identity exist once.
 - A file counts as watched only if its stamp, read after the watch was added, is the listed one. Events are counted before the full listing, and any later event, also an overflow, ends the baseline.
 - The last file of each stream, and every file on another file system than the known local ones, gets a `stat` each time.
-- What is lost: a write through a memory map of an idle rotation has no event until the map is closed. It cannot add a line, since growth needs a call that has one. A full listing finds it within 60 s.
+- A write through a memory map has no event until the map is closed. The first version watched plain rotations too, and so gave old answers for up to 60 s, also to a logger that fills a preallocated file.
+  Only archives are watched now, which no logger maps. The figures above are from before that change, so plain rotations cost what the row without watches shows.
 
 ## Wrong guesses
 

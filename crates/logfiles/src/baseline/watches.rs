@@ -64,7 +64,7 @@ impl Watches {
         *event_count
     }
 
-    /// Watches those of `files` that are idle and local, and no others. Returns the real paths of the files that cannot leave
+    /// Watches those of `files` that are compressed, idle and local, and no others. Returns the real paths of the files that cannot leave
     /// their listed stamps without an event, or `None` while another thread does this.
     pub fn watch_files<'a>(
         &self,
@@ -79,7 +79,9 @@ impl Watches {
                 let file_system = rustix::fs::statfs(&file.real_path);
                 file_system.is_ok_and(|it| LOCAL_FILE_SYSTEMS.contains(&(it.f_type as u32)))
             };
-            file.fingerprint.is_settled
+            // A write through a memory map has no event, and a logger may map a plain file.
+            file.is_compressed
+                && file.fingerprint.is_settled
                 && now.saturating_sub(file.modified) > MIN_IDLE_TIME
                 && !file.is_remote()
                 && *(is_local.entry(file.get_file_id().0)).or_insert_with(has_local_type)
