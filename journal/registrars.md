@@ -38,3 +38,25 @@ The cost is two round trips and four `fsync`s in series for a change, which does
 - **A member cannot change its address,** since a copy of its disk would take its place unnoticed. It leaves and returns.
 
 The operator's directory keeps all its files: fixed nodes, which include the registrars, still need them. A pool's nodes add none.
+
+## Measurements
+
+Real agents on loopback, five registrars, on a machine with a load of 150 to 1,000, so only bytes and CPU time are reliable. A change is a join or a leave.
+Its cost is the median over 40 leaves, less an idle period as long. The two large rosters had 70 running agents, and expected machines for the rest, so they lack the pings of new peers.
+
+| Roster | Bytes into an agent | Its CPU, ms | Runs |
+| --- | --- | --- | --- |
+| 10,000, first version | 1,900 | 7.4 to 10.7 | 5 |
+| With the spare roster, the name index and known voters | 1,900 | 6.7, 7.3 | 2 |
+| With the spare really unused, free slots listed once, and peers from the grid | 1,650 | 2.4 | 1 |
+| 2,000, last version | 1,760 | 1.2 | 1 |
+| 300 running agents, last version | 2,580 | 2.3 | 1 |
+
+The second row gained almost nothing, which was a wrong guess twice over: a cache of the inventory's hash still held the spare, so every change copied it, and the first measured change
+replayed 9,930 admissions, each of which scanned for a free slot. The last three rows have two changes of warm-up, so part of their gain is the method's. The changes within a row were not measured apart.
+What remains at 10,000 is linear: `Topology::new` reads each node's region label. Three signatures are the roofline, at about 0.2 ms.
+
+From an agent's start until a search returned its lines took 0.33 to 0.39 s at 200 and 300 nodes, of which 0.3 s is the delay before a roster is required.
+With two changes a second among 200 nodes, a pattern query's p99 of 100 runs was 229, 158 and 277 ms, against 155, 139 and 164 ms without. All 600 results were complete and right.
+
+Without registrars, peers still push each inventory, now as a zstd patch: under 500 bytes for one node added to 10,000. Every agent still pings all its peers for it.
