@@ -51,7 +51,7 @@ The marks that depend on the previous event are absent when a frame is read alon
 
 ## Cost
 
-Instructions of `examples/throughput` by cachegrind, in the `quick` profile, on 500 KB of nine samples, against the commit before:
+Instructions of `examples/throughput` by cachegrind, in a release build without LTO, on 500 KB of nine samples, against the commit before:
 
 | Step | Change |
 | --- | --- |
