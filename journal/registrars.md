@@ -57,6 +57,7 @@ replayed 9,930 admissions, each of which scanned for a free slot. The last three
 What remains at 10,000 is linear: `Topology::new` reads each node's region label. Three signatures are the roofline, at about 0.2 ms.
 
 From an agent's start until a search returned its lines took 0.33 to 0.39 s at 200 and 300 nodes, of which 0.3 s is the delay before a roster is required.
-With two changes a second among 200 nodes, a pattern query's p99 of 100 runs was 229, 158 and 277 ms, against 155, 139 and 164 ms without. All 600 results were complete and right.
+With two changes a second among 200 nodes, a pattern query's p99 of 100 runs was 229, 158 and 277 ms, against 155, 139 and 164 ms without. With the last version, the slowest of 60 runs took 73, 58 and 55 ms, against 108, 90 and 65 ms without,
+so the machine's load hides the difference. All 960 results were complete, with the right count.
 
 Without registrars, peers still push each inventory, now as a zstd patch: under 500 bytes for one node added to 10,000. Every agent still pings all its peers for it.
