@@ -22,6 +22,16 @@ and the shared CPUs 97 to 100% busy. So **the latencies below decide nothing**, 
 With the page size, the history, the previews and the urgency switched off, and then on, useful answers had a p50 of 931 and 1,377 ms, and a p99 of 7.8 and 12.5 s. **The new behaviour had the worse run.**
 Both runs cut healthy nodes at 300 ms equally often (587 and 588 times in first passes), which no rule here causes. The second also cut them 50 times as slow, against 2. Its counts show no disk wait and no missing index on those nodes, so the history is unlikely to be the cause, and pings under load are. It needs an idle machine.
 
+A second pair had the faster leaves and indexer, the shared CPUs 74% busy, and the new behaviour first. The faults ended 4 s after the last query, so its final answers do not count.
+
+| Switches | p50 | p90 | Slowest of 60 (ms) |
+| --- | --- | --- | --- |
+| On | 166 | 346 | 911 |
+| Off | 159 | 249 | 649 |
+
+So **neither pair shows a gain in latency**, and a loss is not ruled out. Every useful answer was a first revision, and most had three serial rounds: 70 ms for the count, 27 for the links and 28 for the lines at p50.
+The two slowest with the switches on started 0.2 s apart, and waited 400 ms in the count for thin nodes. The cause is unknown.
+
 ## Overload
 
 Healthy, 10, 20 and 100 offered queries a second gave 9.8, 8.8 and 5.8 right answers. At 100, up to 84 queries were open, a right one had five revisions, and nodes shed 63 as `overloaded`.
