@@ -1,6 +1,6 @@
 //! jemalloc, set up to return a query's memory to the host within seconds, even if the agent is then idle.
 //! With 32 arenas, a network thread seldom shares a lock with a thread of low priority.
-//! journal/allocator.md compares it with glibc's allocator and mimalloc.
+//! journal/design/allocator.md compares it with glibc's allocator and mimalloc.
 
 #![expect(
     unsafe_code,

@@ -2,7 +2,7 @@
 //!
 //! A static glibc opens each module that /etc/nsswitch.conf names with `dlopen`, and the host's libc with it,
 //! which crashes unless both are the same release. The modules `files` and `dns` are built in since glibc 2.34.
-//! journal/static-binary.md has the alternatives.
+//! journal/design/static-binary.md has the alternatives.
 
 #![expect(unsafe_code, reason = "glibc is configured through a C function")]
 

@@ -1,6 +1,6 @@
 //! The semi-join's set of fingerprints. It has false positives and no false negatives.
 //!
-//! All encodings start with a tag byte. `journal/id-filter.md` compares them.
+//! All encodings start with a tag byte. `journal/design/id-filter.md` compares them.
 
 use crate::{DecodeError, scale_hash};
 

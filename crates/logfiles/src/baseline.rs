@@ -1,6 +1,6 @@
 //! Lists only the files that may have been written, for as long as nothing but their growth follows a full listing.
 //!
-//! Any other change, and any doubt, leads to a full listing. See journal/query-cost-per-file.md.
+//! Any other change, and any doubt, leads to a full listing. See journal/design/query-cost-per-file.md.
 
 mod watches;
 

@@ -1,6 +1,6 @@
 //! Positioned reads of one open file that take no lock of its writer and leave the page cache as they found it.
 //!
-//! journal/writer-locks.md lists the locks that each system call takes.
+//! journal/design/writer-locks.md lists the locks that each system call takes.
 
 mod file_system;
 mod mapped;

@@ -1,5 +1,5 @@
 //! Every duration that decides how long a query waits for a node, except the query's own `stall_timeout` and
-//! `timeout`. `journal/revisions.md` has the measurements behind them.
+//! `timeout`. `journal/design/revisions.md` has the measurements behind them.
 //!
 //! A *silence* counts from the call or from the oldest unanswered poll. The peer's measured round trip is added to
 //! each limit on a silence.

@@ -2,7 +2,7 @@
 //!
 //! After a pause, TCP sends only 10 packets in its first round trip, and no option of an unprivileged socket changes
 //! that. Half a megabyte then takes six round trips on one lane, and one on 48. The frames keep their order: the sender
-//! fills one lane's initial window, and ends it with a [`Frame::Switch`] to the next. `journal/routes.md` has the figures.
+//! fills one lane's initial window, and ends it with a [`Frame::Switch`] to the next. `journal/design/routes.md` has the figures.
 
 use crate::TransportError;
 use crate::frame::Frame;

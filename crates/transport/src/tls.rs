@@ -95,7 +95,7 @@ impl Configs {
     fn new(credential: Arc<Credential>) -> Result<Arc<Configs>, rustls::Error> {
         #[expect(
             deprecated,
-            reason = "aws-lc-rs takes 50 ms to start in each process; see journal/transport.md"
+            reason = "aws-lc-rs takes 50 ms to start in each process; see journal/design/transport.md"
         )]
         let mut provider = rustls::crypto::ring::default_provider();
         provider

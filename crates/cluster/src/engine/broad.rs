@@ -1,4 +1,4 @@
-//! Plans the early revisions of a pattern that is broad or has a long window. No I/O. `journal/broad-patterns.md` has
+//! Plans the early revisions of a pattern that is broad or has a long window. No I/O. `journal/design/broad-patterns.md` has
 //! the measurements behind the thresholds.
 //!
 //! The first revision covers only the newest range, the second adds an estimate from a sample, and then the whole

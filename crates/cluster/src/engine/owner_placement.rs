@@ -1,7 +1,7 @@
 //! Chooses the nodes that own the partitions of a shuffle.
 //!
 //! The owners in one layer of the grid pull through the same relays. If they have consecutive partitions, a *bundle*,
-//! each relay calls its nodes once for all of them. `journal/partition-bundles.md` has the measurements.
+//! each relay calls its nodes once for all of them. `journal/design/partition-bundles.md` has the measurements.
 
 use crate::fanout::Topology;
 use insitu_protocol::NodeIndex;

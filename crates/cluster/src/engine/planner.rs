@@ -1,4 +1,4 @@
-//! Makes a query's plan, and its later decisions from exact tuple counts. No I/O. `journal/join-plans.md` has the
+//! Makes a query's plan, and its later decisions from exact tuple counts. No I/O. `journal/design/join-plans.md` has the
 //! measurements behind the thresholds.
 
 use super::broad::is_long_window;
@@ -280,7 +280,7 @@ fn is_filter_worthwhile(
 }
 
 /// A Bloom filter is faster to build and to probe. A sorted set is smaller and has fewer false positives.
-/// The figures are the differences in `journal/id-filter.md`.
+/// The figures are the differences in `journal/design/id-filter.md`.
 fn choose_filter_kind(
     overrides: &PlanOverrides,
     source: &Source,

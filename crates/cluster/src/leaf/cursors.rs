@@ -1,4 +1,4 @@
-//! Answers a follower's poll from the cursors of the last one that it has received. `journal/follow.md` has the design.
+//! Answers a follower's poll from the cursors of the last one that it has received. `journal/design/follow.md` has the design.
 
 use super::Leaf;
 use super::snapshot_bounds::write_bounds;

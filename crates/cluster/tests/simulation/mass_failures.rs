@@ -189,7 +189,7 @@ fn other_coordinator_does_not_wait_for_a_stalled_third() {
 }
 
 #[test]
-#[ignore = "prints the table of journal/mass-failure.md"]
+#[ignore = "prints the table of journal/design/mass-failure.md"]
 fn print_mass_failure_costs() {
     for (node_count, grid_width) in [(2_000, 48), (10_000, 104)] {
         let print = |case: &str, costs: Costs| {

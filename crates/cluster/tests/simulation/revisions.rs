@@ -672,7 +672,7 @@ fn incident_gets_a_useful_answer_within_half_a_second() {
     }
 }
 
-/// This misses the target of 500 ms, because no query knows such a node from an earlier one (journal/slow-nodes.md).
+/// This misses the target of 500 ms, because no query knows such a node from an earlier one (journal/design/slow-nodes.md).
 #[test]
 fn incident_with_unreported_delays_gets_a_useful_answer_within_700_ms() {
     for (useful_time, ..) in simulate(measure_incident(0, Sickness::UnreportedDelay, 4)) {
@@ -681,7 +681,7 @@ fn incident_with_unreported_delays_gets_a_useful_answer_within_700_ms() {
 }
 
 #[test]
-#[ignore = "prints the table of journal/revisions.md"]
+#[ignore = "prints the table of journal/design/revisions.md"]
 fn print_incident_times() {
     [Sickness::SlowDisk, Sickness::UnreportedDelay]
         .into_iter()

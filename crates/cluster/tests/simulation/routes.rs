@@ -480,7 +480,7 @@ fn random_broken_links_lose_no_node_in_the_final_revision() {
 }
 
 #[test]
-#[ignore = "prints the table of journal/routes.md"]
+#[ignore = "prints the table of journal/design/routes.md"]
 fn print_region_times() {
     for (node_count, has_labels) in [(100, false), (100, true), (300, false), (300, true)] {
         simulate(async {

@@ -1,5 +1,5 @@
 //! Chooses an event's trace and request ID among its candidates, by their slots and by the file's [`crate::profile`]. If the
-//! evidence leaves several, the event is undecided and keeps them all. `journal/id-profile.md` has the reasons.
+//! evidence leaves several, the event is undecided and keeps them all. `journal/design/id-profile.md` has the reasons.
 
 use crate::fields::id_slot::{Cue, IdCandidate, Offer, Position};
 use crate::fields::meaning::{Encoding, fold_name};

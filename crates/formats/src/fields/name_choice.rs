@@ -1,5 +1,5 @@
 //! Marks a record whose fields state two levels or two services, unless the file's first records show which field is the
-//! logger's. `journal/competing-names.md` has the reasons.
+//! logger's. `journal/design/competing-names.md` has the reasons.
 
 use crate::fields::canonical::Canonical;
 use crate::fields::meaning::fold_name;

@@ -1,7 +1,7 @@
 //! Reviews a text line that starts an event or has a timestamp, but may be part of a message.
 //!
 //! The evidence is the previous event and the loggers that the file's first lines show.
-//! journal/lines-inside-messages.md has the reasons for the rules.
+//! journal/design/lines-inside-messages.md has the reasons for the rules.
 
 use crate::fields::record::Record;
 use crate::framing::time_prefix::{self, MAX_ZONE_LAG, PrefixedLine};

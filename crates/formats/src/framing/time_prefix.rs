@@ -1,6 +1,6 @@
 //! Lines without a level whose timestamp follows other text, the *prefix*. Such a line may be the record of a second
 //! logger (`redis: 2024/03/05 10:00:00 refused`) or part of a message (`17 2020-03-01 10:00:00 declined`).
-//! journal/record-boundaries.md has the reasons for the rules.
+//! journal/design/record-boundaries.md has the reasons for the rules.
 
 use crate::context::FileLayout;
 use crate::fields::name_table::NameTable;

@@ -85,7 +85,7 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
 }
 
 /// Writing blocks while a pager waits, so it has its own thread and the connection stays alive. Rendering does
-/// not: freeing records on another thread contends for the allocator's lock (journal/terminal-output.md).
+/// not: freeing records on another thread contends for the allocator's lock (journal/design/terminal-output.md).
 async fn print_records(
     mut batches: mpsc::Receiver<Vec<Record>>,
     renderer: &mut Renderer,

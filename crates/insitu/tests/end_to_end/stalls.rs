@@ -164,7 +164,7 @@ fn ten_paused_nodes_are_named() {
     let logs = tempfile::tempdir().unwrap();
     let queries = build_queries(&write_logs(logs.path(), 36), 36);
     let fixture = Fixture::start_for_stalls(logs.path());
-    // While 36 agents index on two cores, one may be named without a fault (journal/priority.md).
+    // While 36 agents index on two cores, one may be named without a fault (journal/design/priority.md).
     fixture.cluster.client.wait_until_indexed().unwrap();
     for nodes in fixture.cluster.get_node_names().chunks_exact(10) {
         check_pause(&fixture, &fixture.cluster.client, &queries, nodes);

@@ -27,7 +27,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The content bytes between two checkpoints, where their size allows it. See journal/gzip-checkpoints.md.
+/// The content bytes between two checkpoints, where their size allows it. See journal/design/gzip-checkpoints.md.
 pub(super) const SPACING: u64 = 256 << 10;
 /// That of `zstd -19`.
 pub(super) const MAX_WINDOW_LENGTH: usize = 8 << 20;

@@ -1,4 +1,4 @@
-//! Decodes a zstd file, and records a checkpoint every few windows. See journal/archive-checkpoints.md.
+//! Decodes a zstd file, and records a checkpoint every few windows. See journal/design/archive-checkpoints.md.
 
 use super::checkpoints::{Checkpoint, CheckpointWriter, MAX_WINDOW_LENGTH};
 use super::input::FileRange;

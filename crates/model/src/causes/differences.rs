@@ -1,4 +1,4 @@
-//! Ranks the field values that set the matches apart from a baseline. `journal/causes.md` explains the statistic.
+//! Ranks the field values that set the matches apart from a baseline. `journal/design/causes.md` explains the statistic.
 
 mod field_kinds;
 

@@ -1,5 +1,5 @@
 //! Keeps the tuples that steps have matched in segments. In an incident, people send the same steps many times with other
-//! windows and patterns, and a segment never changes. journal/candidate-shapes.md has the gain.
+//! windows and patterns, and a segment never changes. journal/design/candidate-shapes.md has the gain.
 
 use insitu_memory::Cache;
 use insitu_model::run_tuples::SharedTuples;

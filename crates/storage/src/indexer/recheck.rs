@@ -2,7 +2,7 @@
 //!
 //! A listing sees only that a file has changed and grown. So a changed file is read again, and the segments whose
 //! checksums differ are discarded. A file that has stopped changing is read at once, from a large budget that
-//! refills slowly. Files that keep growing take turns within a small one. See journal/edits-in-place.md.
+//! refills slowly. Files that keep growing take turns within a small one. See journal/design/edits-in-place.md.
 
 mod before_query;
 mod piece_checksums;

@@ -1,4 +1,4 @@
-//! Narrows a snapshot to the events that a follower's cursors have not passed. `journal/follow.md` has the design.
+//! Narrows a snapshot to the events that a follower's cursors have not passed. `journal/design/follow.md` has the design.
 
 mod changed_formats;
 mod fragments;

@@ -295,7 +295,7 @@ fn log_that_comes_and_goes_during_an_outage_is_a_gap() {
     assert_eq!(list_gaps_after(true, &|_| {}), []);
 }
 
-/// The twin histories of `journal/follow-unlisted-lines.md`. Each pair leaves the same files.
+/// The twin histories of `journal/design/follow-unlisted-lines.md`. Each pair leaves the same files.
 #[test]
 fn lost_lines_that_leave_an_ordinary_history_have_no_gap() {
     for has_loss in [false, true] {

@@ -1,5 +1,5 @@
 //! The rechecks that a query does itself, so that it sees an edit before the indexer does: those of new archives, and
-//! of small local plain files. See journal/bug-808-edit-before-compression.md.
+//! of small local plain files. See journal/bugs/bug-808-edit-before-compression.md.
 
 use super::piece_checksums::{PIECE_BYTES, PieceChecksums};
 use super::{DISK_PAUSE_FACTOR, MAX_DISK_PAUSE, MAX_STEP_DISK_WAIT, Recheck, Version};

@@ -1,4 +1,4 @@
-//! Adds a gap for each sign of lines that were written and deleted between two listings. `journal/follow-unlisted-lines.md`
+//! Adds a gap for each sign of lines that were written and deleted between two listings. `journal/design/follow-unlisted-lines.md`
 //! has the histories that leave none.
 
 use super::{Poll, is_excluded_path};

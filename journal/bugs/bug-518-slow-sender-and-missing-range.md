@@ -7,6 +7,6 @@
   as all others. They are `pending`, and the final pass waits for them. An unindexed node always goes newest first.
 - **Not done.** A sender that is slow for a cause that it cannot report is still awaited: from outside, it looks like the one node that has most of the tuples.
 - **Cost.** A slow sender adds one aborted and one partial shuffle. An unindexed node causes more revisions, whose rounds take CPU from its indexer
-  ([outlines](outlines.md) has the earlier measurements; they were not repeated).
+  ([outlines](../design/outlines.md) has the earlier measurements; they were not repeated).
 - **Tests.** `slow_sender_does_not_delay_the_join_of_the_other_nodes` (10 s before) and `unindexed_node_finishes_its_newest_range_before_it_waits_for_older_logs`
   in crates/cluster/tests/simulation/broad.rs.

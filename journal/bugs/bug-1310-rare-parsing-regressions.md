@@ -13,4 +13,4 @@
 **Failed attempt.** Inferring from the index of the usual time that its logger writes it before any payload caused bug 1376, and was undone.
 
 **Two readings.** Otherwise the second logger's record has the bytes of the first's with a payload `time`, which is bug 603 and needs only one logger. No rule can date both,
-so the event is undecided: see [choice-of-a-time.md](choice-of-a-time.md).
+so the event is undecided: see [choice-of-a-time.md](../design/choice-of-a-time.md).

@@ -16,4 +16,4 @@
 
 **Second follow-up.** `api_hatumeke` and `job_backfill` have one form, so no rule on the value alone can work. If all request IDs of a file's first lines, and at least three, share a prefix and a length, a value of that form is an ID unless it is a known word. Test: `pronounceable_letters_are_an_id_if_the_other_ids_of_the_file_have_their_form`. Without such lines, the issue is open.
 
-**Closed** by [the profile](id-profile.md), whose sample also supplies the form. Without a form, words that may be random are undecided, as `brave-purple-otter` is. Flagging every unlisted word would flag `checkout-worker` and `not-propagated`, so a known last word or a negation still decides. "A placeholder if most events have it" needs 8 events, because a short file may have only one request. Test: `words_that_may_be_random_are_undecided_unless_the_sample_has_a_form`.
+**Closed** by [the profile](../design/id-profile.md), whose sample also supplies the form. Without a form, words that may be random are undecided, as `brave-purple-otter` is. Flagging every unlisted word would flag `checkout-worker` and `not-propagated`, so a known last word or a negation still decides. "A placeholder if most events have it" needs 8 events, because a short file may have only one request. Test: `words_that_may_be_random_are_undecided_unless_the_sample_has_a_form`.

@@ -12,4 +12,4 @@
 
 **Cost and attempts.** More matches with such lines are `possible`, and the index is built again.
 
-**What was left,** and its fix, is in [bounds-of-undated-events.md](bounds-of-undated-events.md).
+**What was left,** and its fix, is in [bounds-of-undated-events.md](../design/bounds-of-undated-events.md).

@@ -11,6 +11,6 @@
 **Two readings.** The choice stays. If it assumes a stale clock that does not return to within a day of where it left, the lines before the jump are an `ambiguous` gap over
 both years. Selecting them by time also flagged the newest line, which a misdated one can follow, so they are selected by offset. The first line's date in the file's name decides.
 
-**What is left.** See [the evidence for other times](evidence-for-other-times.md).
+**What is left.** See [the evidence for other times](../design/evidence-for-other-times.md).
 
 **Test.** `a_pause_of_months_without_years_gives_the_right_date_or_a_gap`.

@@ -20,7 +20,7 @@ One node that is stepped alone, and all others that are stepped together, give t
 2. Around such a step, a node's offset is the sum of two hulls. If its own clock was steady and the offset is the same on both sides, it takes that offset. This also removes a relay's steps.
 
 Bug 1277 rejected the monotonic clock, since a reboot resets it and a paused virtual machine stops it. Both only lose evidence here. The first version dropped all steps at a reboot, which was needless: those that it had seen are kept now. Only a step at the reboot itself stays in the reference, and
-[promises](../docs/promises.md#4-timelines-are-in-order) states that: a longer outage gives the same samples, and the offsets then equal those of a step of all other clocks. A pause looks like a step of all clocks, which `bound_reference_step` already handles.
+[promises](../../docs/promises.md#4-timelines-are-in-order) states that: a longer outage gives the same samples, and the offsets then equal those of a step of all other clocks. A pause looks like a step of all clocks, which `bound_reference_step` already handles.
 Steps under 1 s stay in the reference too: on a host that only steps its clock, they correct the drift of the boot time.
 
 The random test found an older fault. `compose` moved the caller's periods by one offset also where that was uncertain by a minute, so some times behind a relay had no period. They now get both.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each query reads up to 64 MiB of changed files to compare them with the index ([bug 808](bug-808-edit-before-compression.md)). After a rotation that is the whole live file.
+Each query reads up to 64 MiB of changed files to compare them with the index ([bug 808](../bugs/bug-808-edit-before-compression.md)). After a rotation that is the whole live file.
 
 ## Roofline
 

@@ -12,4 +12,4 @@
 
 **What is left.** A single ID, or a pair of 64-bit IDs, has exactly the form of the checksum in bug 1032 or the list in bug 1067. Taking it would merge unrelated requests, so it is left out, as in f0cb4ee.
 
-**Closed** by [the profile](id-profile.md). Usual hex digits are the trace, and rare ones are dismissed. A UUID is undecided unless the logger labels its IDs, since a tenant has the same bytes. Test: `brackets_at_the_start_of_the_message_have_the_trace_if_that_is_usual`.
+**Closed** by [the profile](../design/id-profile.md). Usual hex digits are the trace, and rare ones are dismissed. A UUID is undecided unless the logger labels its IDs, since a tenant has the same bytes. Test: `brackets_at_the_start_of_the_message_have_the_trace_if_that_is_usual`.

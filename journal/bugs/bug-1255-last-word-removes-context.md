@@ -16,4 +16,4 @@
 
 **What is left.** A context of only the ID in another layout, or first lines without the context.
 
-**Closed** by [the profile](id-profile.md). The ID counts if its slot is usual, and is undecided in a file without a profile. That reverses the fix of bug 1305 where a body has the logger's slot and all of its members. Test: `the_context_after_a_word_of_a_request_counts_in_the_usual_slot`.
+**Closed** by [the profile](../design/id-profile.md). The ID counts if its slot is usual, and is undecided in a file without a profile. That reverses the fix of bug 1305 where a body has the logger's slot and all of its members. Test: `the_context_after_a_word_of_a_request_counts_in_the_usual_slot`.

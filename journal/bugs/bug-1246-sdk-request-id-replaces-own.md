@@ -14,4 +14,4 @@
 
 **What is left.** If the first 8 KiB lack that name, the line equals one whose logger writes the label and whose message has the pair.
 
-**Closed** by [the profile](id-profile.md), which replaces those rules. The usual slot wins, and without one the event is undecided. Tests: `the_usual_request_id_dismisses_that_of_an_sdk_or_a_response` and the two after it.
+**Closed** by [the profile](../design/id-profile.md), which replaces those rules. The usual slot wins, and without one the event is undecided. Tests: `the_usual_request_id_dismisses_that_of_an_sdk_or_a_response` and the two after it.

@@ -10,4 +10,4 @@
 
 **The oracle** accepts `whole: false` in a complete result only for a timeline with a late line. At first it ignored shared lines, and refused a right answer of `linked_ids_keep_the_promises` whose late line was a batch's.
 
-**Superseded** by [late-nodes.md](late-nodes.md): counts and groups have no flag like `whole`, so the lines are now left out.
+**Superseded** by [late-nodes.md](../design/late-nodes.md): counts and groups have no flag like `whole`, so the lines are now left out.

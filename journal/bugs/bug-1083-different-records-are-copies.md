@@ -16,4 +16,4 @@
 
 **Second follow-up.** Taking a record and a text line without a common word for different ones caused bug 1321, and was undone.
 
-**Closed.** `{"state":"retrying"}` and `retrying the upload` are the same bytes as one record and as two, so `possible` is the right answer. See [Copies of one record](copies-of-one-record.md).
+**Closed.** `{"state":"retrying"}` and `retrying the upload` are the same bytes as one record and as two, so `possible` is the right answer. See [Copies of one record](../design/copies-of-one-record.md).

@@ -13,7 +13,7 @@ So did one with `1.5s` and `1500000000`.
 
 **Cost.** `attempt failed` and `attempt 2 failed`, in two files and at one time, are only a `possible` repetition.
 
-**Later.** `shop retrying` and `views retrying` may be one record or two, with the same bytes. [Copies of one record](copies-of-one-record.md) replaced the comparison of words.
+**Later.** `shop retrying` and `views retrying` may be one record or two, with the same bytes. [Copies of one record](../design/copies-of-one-record.md) replaced the comparison of words.
 
 **The copy without the trace ID.** Comparing all simultaneous events of different ID fields caused bugs 1192 and 1202, and was undone. A node now compares the newest 4,096 of them, only if they share an ID and both have a message,
 and assumes no copy past that limit. Test: `copy_without_the_trace_id_is_no_certain_repetition`. It costs the count round a read of those events.

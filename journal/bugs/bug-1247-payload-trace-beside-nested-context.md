@@ -14,4 +14,4 @@
 
 **What is left.** Without such records, or if both objects are usual for a context, the line stays in both traces.
 
-**Closed** by [the profile](id-profile.md). The line is no longer in both traces: the usual slot wins, or it is undecided. Test: `a_trace_of_a_payload_is_dismissed_or_undecided`.
+**Closed** by [the profile](../design/id-profile.md). The line is no longer in both traces: the usual slot wins, or it is undecided. Test: `a_trace_of_a_payload_is_dismissed_or_undecided`.

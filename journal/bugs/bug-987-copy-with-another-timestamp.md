@@ -12,4 +12,4 @@
 
 **Attempts.** The first rule asked only that no common field differ. The random tests rejected it: two services' events with one message, and otherwise unrelated fields, became `possible`.
 
-**Later.** Handlers that each read the clock gave times that do not overlap. [Copies of one record](copies-of-one-record.md) replaced this rule.
+**Later.** Handlers that each read the clock gave times that do not overlap. [Copies of one record](../design/copies-of-one-record.md) replaced this rule.
