@@ -46,6 +46,7 @@ The history behind the code: each problem, the options with their numbers, and w
 - [Choosing an event's IDs by its file's profile](design/id-profile.md)
 - [IDs in a second header and in captured headers](design/ids-in-headers.md)
 - [The incident and the week as benchmarks](design/incident-and-week-benchmarks.md)
+- [The changes for the incident and the week, measured together](design/incident-and-week-together.md)
 - [The incident workload on real machines](design/incident.md)
 - [The layout of the index](design/index-layout.md)
 - [Queries that the index does not decide](design/index-scans.md)

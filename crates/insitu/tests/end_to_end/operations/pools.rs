@@ -426,7 +426,11 @@ fn results_are_partial_and_joins_wait_until_the_registrars_return_with_empty_dis
     pool.kill_machine("web-1");
     let agent = pool.build_agent_command("web-1").spawn().unwrap();
     pool.agents.insert("web-1".into(), agent);
-    let has_lines = || Ok(pool.fixed.admin.run(&only_pool)?.exit_code == 3);
+    let has_lines = || {
+        let output = pool.fixed.admin.run(&only_pool)?;
+        let text = String::from_utf8(output.stdout)?;
+        Ok(output.exit_code == 3 && text.contains("line 19 of web-1"))
+    };
     wait_until("web-1 answers", TIMEOUT, has_lines).unwrap();
 
     let socket_path = pool.fixed.get_path("notify");
