@@ -21,6 +21,7 @@
 //! The network, the log store, trust and the runtime are traits, so `tests/simulation` runs this same code
 //! on virtual time.
 
+mod call_timing;
 mod config;
 mod engine;
 mod fanout;

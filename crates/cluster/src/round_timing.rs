@@ -48,6 +48,8 @@ pub(crate) struct RoundTimer {
     round: Round,
     pub started: Instant,
     span: tracing::Span,
+    /// For each reply, its time in microseconds since `started`, and its nodes. Empty unless `span` is enabled.
+    replies: Vec<(u64, Vec<NodeIndex>)>,
 }
 
 impl RoundTimer {
@@ -58,12 +60,23 @@ impl RoundTimer {
             span: tracing::debug_span!(
                 "round",
                 query_id = format_args!("{:016x}", session.query.id),
+                user = session.user,
                 round = get_round_name(round),
                 operator = tracing::field::Empty,
                 last_node = tracing::field::Empty,
                 unanswered = tracing::field::Empty,
+                replies = tracing::field::Empty,
                 elapsed_ms = tracing::field::Empty
             ),
+            replies: Vec::new(),
+        }
+    }
+
+    /// Records that the reply of `nodes` has just arrived.
+    pub fn record_reply(&mut self, nodes: &[NodeIndex]) {
+        if !self.span.is_disabled() {
+            let elapsed_micros = self.started.elapsed().as_micros() as u64;
+            self.replies.push((elapsed_micros, nodes.to_vec()));
         }
     }
 
@@ -78,6 +91,8 @@ impl RoundTimer {
             let unanswered = Vec::from_iter(unanswered.take(MAX_RECORDED_NODES));
             self.span.record("operator", operator_tag);
             self.span.record("last_node", last_node);
+            self.span
+                .record("replies", tracing::field::debug(&self.replies));
             self.span
                 .record("unanswered", tracing::field::debug(unanswered));
         }

@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 pub use insitu_scheduler::{
     Priority, Scheduler, Work, demote_long_work, read_host_load, read_process_cpu_time,
+    read_thread_times,
 };
 
 pub trait LogStore: Send + Sync {

@@ -55,6 +55,27 @@ impl OsThread {
     }
 }
 
+/// The totals of one thread since its start.
+#[derive(Clone, Copy, Debug)]
+pub struct ThreadTimes {
+    pub cpu: Duration,
+    /// The time for which it has waited for a core. Zero on a kernel without `CONFIG_SCHED_INFO`.
+    pub run_queue: Duration,
+}
+
+/// Those of the calling thread.
+pub fn read_thread_times() -> ThreadTimes {
+    let schedstat = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let wait_nanos = schedstat
+        .split(' ')
+        .nth(1)
+        .and_then(|text| text.parse().ok());
+    ThreadTimes {
+        cpu: OsThread::get_current().read_cpu_time(),
+        run_queue: Duration::from_nanos(wait_nanos.unwrap_or(0)),
+    }
+}
+
 /// Lets other threads that wait for one thread tell whether it is blocked.
 #[derive(Clone, Debug)]
 pub struct ThreadWatch {

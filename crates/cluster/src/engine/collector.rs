@@ -52,7 +52,7 @@ impl Pass<'_> {
         if targets.is_empty() {
             return Vec::new();
         }
-        let timer = RoundTimer::start(self.session, request.round);
+        let mut timer = RoundTimer::start(self.session, request.round);
         let started = timer.started;
         let mut collector = Collector {
             request,
@@ -96,6 +96,7 @@ impl Pass<'_> {
                 () = &mut late_end, if collector.is_late => break,
                 reply = self.calls.receive_update() => {
                     if let Some(block) = reply.and_then(|reply| collector.match_reply(self, reply)) {
+                        timer.record_reply(&block.nodes);
                         self.accept_block(request, block, merger);
                     }
                 }

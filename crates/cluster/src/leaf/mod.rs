@@ -53,6 +53,7 @@ pub(crate) use selections::ENCODED_TUPLE_BYTES;
 pub(crate) use slicer::Slicing;
 pub(crate) use trace_lines::TraceSet;
 
+use crate::call_timing::{JobTimer, JobTimes};
 use crate::resources::Resources;
 use insitu_join::get_step_scans;
 use insitu_model::aggregate::ValueKinds;
@@ -86,6 +87,7 @@ pub(crate) struct Leaf {
     file_owners: Vec<FileOwner>,
     pub statement: Statement,
     pub work: Arc<Work>,
+    pub job_times: Mutex<JobTimes>,
     /// Only store calls lock it, since opening the snapshot may hang.
     snapshot: Mutex<Option<Arc<dyn Snapshot>>>,
     /// Set when the snapshot is opened.
@@ -154,6 +156,7 @@ impl Leaf {
             file_owners: query.sharing.owners.clone(),
             statement,
             work: Arc::new(work),
+            job_times: Mutex::default(),
             snapshot: Mutex::default(),
             poll: OnceLock::new(),
             bounds_hash: OnceLock::new(),
@@ -177,9 +180,10 @@ impl Leaf {
     ) -> Result<T, GapReason> {
         let registration = self.resources.store_calls.register(self.work.clone())?;
         let leaf = self.clone();
+        let timer = JobTimer::start();
         let run_job = move || {
             let _registration = registration;
-            job(&leaf)
+            timer.run_job(&leaf.job_times, || job(&leaf))
         };
         run_blocking(
             &*self.resources.runtime,

@@ -1,5 +1,6 @@
 //! Runs one call on this node's own logs, and reports meanwhile whether its disk makes progress.
 
+use crate::call_timing::CallTimer;
 use crate::fanout::Updates;
 use crate::leaf::{NodeCall, Notification};
 use crate::liveness::{Contact, Detector};
@@ -106,7 +107,9 @@ fn start_call(
     if backlog != Backlog::Short {
         sender.send(Notification::Overloaded).ok();
     }
+    let timer = CallTimer::start(&session.leaf, session.query.id, &call);
     let result = async move {
+        let _timer = timer;
         if backlog == Backlog::Full {
             return Err(GapReason::Overloaded);
         }

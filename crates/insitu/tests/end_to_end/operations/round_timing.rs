@@ -56,4 +56,13 @@ fn each_round_has_a_histogram_and_a_span() {
         })
         .unwrap();
     }
+    wait_until("a call's CPU time is logged", TIMEOUT, || {
+        let text = fs::read_to_string(installation.get_path("a/stderr"))?;
+        let mut records = text.lines().flat_map(serde_json::from_str::<Value>);
+        Ok(
+            records
+                .any(|record| record["message"] == "call" && record["cpu_us"].as_u64() > Some(0)),
+        )
+    })
+    .unwrap();
 }
