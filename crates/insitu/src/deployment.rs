@@ -14,11 +14,11 @@
 //! ```
 
 use crate::config::{AgentFile, ConfigText, SharedSettings};
-use crate::copy_marker::{get_marker_path, is_copied_file, is_copy, renew_marker};
 use anyhow::{Context, bail, ensure};
 use insitu_query::Micros;
 use insitu_query::filter::CANONICAL_FIELDS;
 use insitu_query::time::HOUR;
+use insitu_trust::copy_marker::{get_marker_path, is_copied_file, is_copy, renew_marker};
 use insitu_trust::{
     Authority, Credential, Inventory, Node, OPERATOR_USER, Revocations, Role, SignedInventory,
     Visibility, get_current_time, write_atomically,
@@ -308,7 +308,7 @@ impl Deployment {
     fn record_change(&self) -> anyhow::Result<()> {
         match self.is_unverified_copy {
             true => Ok(()),
-            false => renew_marker(&self.directory),
+            false => Ok(renew_marker(&self.directory)?),
         }
     }
 

@@ -10,7 +10,6 @@ mod agent;
 mod allocator;
 mod commands;
 pub mod config;
-mod copy_marker;
 mod deployment;
 mod exit_status;
 mod fleet;

@@ -29,6 +29,8 @@ pub struct Gossip {
     /// In place of `signed_inventory` at first, if the receiver `accepts_patches`: see [`insitu_trust::TrustStore::export_patch`].
     pub inventory_patch: Option<Bytes>,
     pub accepts_patches: bool,
+    /// The fleet has registrars, and the sender lacks [`insitu_trust::TrustStore::has_caught_up`].
+    pub is_catching_up: bool,
 }
 tag_struct!(Gossip {
     1: instance_id,
@@ -44,4 +46,5 @@ tag_struct!(Gossip {
     11: is_unverified,
     20: inventory_patch,
     21: accepts_patches,
+    22: is_catching_up,
 });

@@ -74,7 +74,7 @@ pub(crate) async fn answer_offer(
         };
         if current == offered {
             if peer.name == OPERATOR_USER {
-                trust.confirm_inventory();
+                trust.mark_caught_up();
             }
             let store_result = tokio::task::spawn_blocking(move || trust.store_inventory()).await;
             current = match store_result.map_err(std::io::Error::other)? {

@@ -10,6 +10,7 @@
 //! Times are microseconds since the Unix epoch.
 
 mod authority;
+pub mod copy_marker;
 mod credential;
 mod enrolled;
 mod files;
@@ -59,7 +60,7 @@ pub trait Verifier: Send + Sync {
         self.get_inventory()
     }
 
-    /// False while the node has no stored state, and no other node or operator has shown that its inventory is current.
+    /// False while the node has no stored state or only a copy of it, and no other node or operator has shown that its inventory is current.
     fn is_inventory_confirmed(&self) -> bool {
         true
     }

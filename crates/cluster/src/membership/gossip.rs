@@ -6,10 +6,9 @@ use bytes::Bytes;
 use insitu_protocol::runtime::to_micros;
 use insitu_protocol::{Gossip, InventoryVersion};
 use insitu_query::Micros;
-use insitu_trust::{FIRST_ROSTER_SERIAL, is_roster_serial};
+use insitu_trust::{FIRST_ROSTER_SERIAL, Inventory, count_majority, is_roster_serial};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -193,6 +192,7 @@ impl<'a> Exchange<'a> {
             inventory_patch,
             accepts_patches: true,
             is_unconfirmed: !self.membership.verifier.is_inventory_confirmed(),
+            is_catching_up: self.membership.is_catching_up(),
             ..Gossip::default()
         }
     }
@@ -256,10 +256,9 @@ impl<'a> Exchange<'a> {
         self.peer_version = Some(gossip.inventory);
         let (inventory, version) = self.membership.get_inventory();
         if gossip.inventory.serial <= version.serial {
-            self.membership.registry.has_caught_up.store(true, Relaxed);
             match gossip.is_unconfirmed {
                 true => self.membership.verifier.add_unconfirmed_peer(),
-                false => self.membership.verifier.confirm_inventory(),
+                false => self.confirm_inventory(&inventory, gossip),
             }
         }
         let is_conflict = match gossip.inventory.serial.cmp(&version.serial) {
@@ -277,6 +276,25 @@ impl<'a> Exchange<'a> {
             state.add_finding(finding);
         } else if gossip.inventory == version || inventory.find_node(&self.peer).is_some() {
             state.findings.remove(&finding);
+        }
+    }
+
+    /// The peer has stored state, and no newer inventory than `inventory`. Each registrar stores a confirmed revocation,
+    /// and a majority of them does not roll back at one time.
+    fn confirm_inventory(&self, inventory: &Inventory, gossip: &Gossip) {
+        let membership = self.membership;
+        membership.verifier.confirm_inventory();
+        let Some(store) = (membership.verifier.get_store()).filter(|it| !it.has_caught_up()) else {
+            return;
+        };
+        let mut compared = membership.registry.compared_registrars.lock();
+        if inventory.is_registrar(&self.peer) {
+            compared.insert(self.peer.to_string());
+        }
+        let own_count = usize::from(inventory.is_registrar(&membership.node));
+        let majority = count_majority(inventory.list_registrars().len());
+        if !gossip.is_catching_up || compared.len() + own_count >= majority {
+            store.mark_caught_up();
         }
     }
 

@@ -193,6 +193,12 @@ impl Membership {
         address != self.installed_address.as_ref()
     }
 
+    /// The opposite of [`insitu_trust::TrustStore::has_caught_up`], in a fleet with registrars.
+    pub fn is_catching_up(&self) -> bool {
+        (self.verifier.get_store())
+            .is_some_and(|store| !store.has_caught_up() && store.get_inventory().registry.is_some())
+    }
+
     pub fn is_retired(&self) -> bool {
         let inventory = self.verifier.get_inventory();
         (inventory.find_node(&self.node)).is_some_and(|node| node.retired.is_some())

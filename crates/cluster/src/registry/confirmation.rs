@@ -8,9 +8,8 @@ use crate::resources::Resources;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt};
 use insitu_protocol::registry::{RegistryRequest, RegistryResponse};
-use insitu_trust::{Verifier, count_majority, is_roster_serial};
+use insitu_trust::{count_majority, is_roster_serial};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -93,8 +92,7 @@ impl Context {
         };
         let previous = std::mem::replace(&mut *self.get_state().availability.lock(), availability);
         if availability == Availability::Confirmed {
-            self.get_store().confirm_inventory();
-            self.get_state().has_caught_up.store(true, Relaxed);
+            self.get_store().mark_caught_up();
         } else if availability == Availability::Silent && previous != availability {
             self.get_state().changes.send_replace(());
         }

@@ -139,7 +139,7 @@ impl Context {
                 Some((name, RegistryResponse::Committed { serial }))
                     if self.pull_update(&name, serial).await =>
                 {
-                    self.get_store().confirm_inventory();
+                    self.get_store().mark_caught_up();
                     return Ok(());
                 }
                 Some((_, RegistryResponse::Refused(cause))) => return Err(TrustError(cause)),

@@ -28,7 +28,7 @@ use insitu_protocol::registry::{RegistryRequest, RegistryResponse, send_registry
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use insitu_trust::{FIRST_ROSTER_SERIAL, Inventory, TrustError, TrustStore, Verifier};
 use parking_lot::Mutex;
-use std::sync::atomic::AtomicBool;
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -45,8 +45,8 @@ pub(crate) struct RegistryState {
     availability: Mutex<confirmation::Availability>,
     /// When a query first met an inventory with registrars, and no roster yet.
     first_roster_wait: OnceLock<Instant>,
-    /// Since the agent's start, some node has had no newer inventory. Until then, its disk may be an old one.
-    pub has_caught_up: AtomicBool,
+    /// The registrars with stored state that have had no newer inventory since the agent's start.
+    pub compared_registrars: Mutex<BTreeSet<String>>,
     pub pulls: updates::Pulls,
     /// Changes with the inventory or the charter.
     changes: Arc<watch::Sender<()>>,

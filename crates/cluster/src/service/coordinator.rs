@@ -183,8 +183,9 @@ async fn verify_and_check(
         .stall_timeout
         .map(to_duration);
     let check = start_query_check(resources, may_repeat, stall_timeout).await;
-    if check.is_unconfirmed && !resources.membership.registry.has_caught_up.load(Relaxed) {
-        let cause = "the agent has reached no other node since its start, so it cannot know which users are revoked";
+    if check.is_unconfirmed && resources.membership.is_catching_up() {
+        let cause = "since its start, the agent has reached no other node that has caught up and no majority of the \
+            registrars, so it cannot know which users are revoked; start the registrars, or run `insitu node publish`";
         return Err(Refusal::new(GapReason::Unauthorized, cause));
     }
     if resources.verifier.get_inventory().serial != serial {

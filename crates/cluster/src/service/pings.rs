@@ -39,7 +39,7 @@ const MAX_FALLBACK_NODES: usize = 64;
 /// How long a node that knows no other waits for a ping. Its peers try every [`FIRST_PING_PERIOD`] while it is down.
 const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_millis(1_500);
 const CONFIRMATION_POLL_PERIOD: Duration = Duration::from_millis(20);
-pub const UNCONFIRMED_INVENTORY_MESSAGE: &str = "the agent has no stored inventory and has reached no node that has one, so it \
+pub const UNCONFIRMED_INVENTORY_MESSAGE: &str = "the agent has no stored inventory, or one from a backup, and has reached no node that has its own, so it \
     cannot know which users are revoked; start another node, or run `insitu node publish`";
 
 struct PingChannel<'a> {

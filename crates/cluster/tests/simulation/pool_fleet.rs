@@ -17,7 +17,7 @@ use insitu_trust::*;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -132,6 +132,14 @@ impl PoolFleet {
         self.machines.lock()[&address].clone()
     }
 
+    /// What `insitu user revoke` confirms: each machine but those of `excluded` has stored the revocation.
+    pub fn is_revocation_enforced(&self, user: &str, excluded: &BTreeSet<usize>) -> bool {
+        self.machines.lock().iter().all(|(address, machine)| {
+            excluded.contains(address)
+                || (machine.store.has_revocation(user) && machine.store.is_inventory_confirmed())
+        })
+    }
+
     pub fn get_time(&self) -> Micros {
         Process::new(0, self.epoch, 0).get_time()
     }
@@ -218,10 +226,12 @@ impl PoolFleet {
         }
     }
 
+    /// The copy has no marker, so like a snapshot it is not recognised as one.
     pub fn copy_disk(&self, address: usize) -> Disk {
         let paths = self.get_path(address, "state").read_dir().unwrap();
         let paths = paths.map(|entry| entry.unwrap().path());
         paths
+            .filter(|path| *path != copy_marker::get_marker_path(&self.get_path(address, "state")))
             .map(|path| (path.clone(), fs::read(path).unwrap()))
             .collect()
     }

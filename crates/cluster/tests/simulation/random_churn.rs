@@ -29,6 +29,7 @@ struct History {
     leaving: BTreeSet<usize>,
     left: BTreeSet<usize>,
     is_revocation_confirmed: bool,
+    is_revocation_enforced: bool,
 }
 
 struct Run {
@@ -56,6 +57,10 @@ async fn check_query(
         return false;
     };
     let (summary, after) = (&answer.summary, history.lock().clone());
+    assert!(
+        user != "mallory" || !before.is_revocation_enforced,
+        "{summary:?}"
+    );
     for address in 0..MAX_ADDRESS {
         let is_terminated = find_status(&answer, address) == Some(NodeStatus::Terminated);
         assert!(
@@ -201,6 +206,11 @@ impl Run {
             self.history.clone(),
             self.choose_member(),
         );
+        {
+            let mut history = history.lock();
+            history.is_revocation_enforced |= history.is_revocation_confirmed
+                && fleet.is_revocation_enforced("mallory", &history.leaving);
+        }
         let user = ["alice", "mallory"][usize::from(self.rng.random_bool(0.2))];
         (self.tasks)
             .spawn(async move { _ = check_query(&fleet, &history, user, coordinator).await });

@@ -348,6 +348,56 @@ fn isolated_node_with_an_old_disk_does_not_serve_a_revoked_user() {
 }
 
 #[test]
+fn nodes_with_old_disks_that_reach_only_each_other_do_not_serve_a_revoked_user() {
+    simulate(async {
+        let fleet = PoolFleet::start(1, 3, 5).await;
+        fleet.join_pool(5).await;
+        let (restored, others) = ([0, 3, 5], [1, 2, 4]);
+        let old_disks = restored.map(|address| {
+            fleet.get_machine(address).store.store_inventory().unwrap();
+            fleet.copy_disk(address)
+        });
+        fleet
+            .change_charter(|_, revocations| _ = revocations.insert("mallory".into(), 1))
+            .await;
+        set_partition(&fleet, &restored, &others, true);
+        restored.into_iter().for_each(|it| fleet.kill_agent(it));
+        for (address, disk) in restored.into_iter().zip(&old_disks) {
+            fleet.replace_disk(address, disk);
+            fleet.start_agent(address);
+        }
+        sleep(30 * SECOND).await;
+        for address in restored {
+            let error = fleet.run_query("mallory", address).await.err().unwrap();
+            assert!(error.to_string().contains("node publish"), "{error}");
+        }
+        // One node that has kept running is enough, without a majority of the registrars.
+        fleet.kill_agent(1);
+        fleet.kill_agent(2);
+        set_partition(&fleet, &restored, &others, false);
+        sleep(30 * SECOND).await;
+        for address in restored {
+            assert_unconfirmed(&fleet.run_query("alice", address).await.unwrap());
+            let error = fleet.run_query("mallory", address).await.err().unwrap();
+            assert!(error.to_string().contains("is revoked"), "{error}");
+        }
+    });
+}
+
+#[test]
+fn restarted_fleet_answers_while_its_registrars_cannot_vote() {
+    simulate(async {
+        let fleet = PoolFleet::start(1, 3, 4).await;
+        (0..4).for_each(|address| fleet.kill_agent(address));
+        (1..4).for_each(|address| fleet.start_agent(address));
+        sleep(5 * SECOND).await;
+        for address in 1..4 {
+            assert_unconfirmed(&fleet.run_query("alice", address).await.unwrap());
+        }
+    });
+}
+
+#[test]
 fn one_machine_cannot_remove_another() {
     simulate(async {
         let fleet = PoolFleet::start(1, 3, 3).await;

@@ -6,6 +6,7 @@ mod roster;
 use patch::Patch;
 pub use roster::{PoolSetup, ROSTER_FILE_NAME};
 
+use crate::copy_marker::{get_marker_path, is_copy, renew_marker};
 use crate::{
     Credential, Identity, Inventory, Role, SignedInventory, TrustError, VerifiedRequest, Verifier,
     Visibility, request, write_atomically,
@@ -14,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use roster::RosterState;
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -29,6 +30,12 @@ pub struct TrustPaths {
     pub adopted_inventory: PathBuf,
 }
 
+impl TrustPaths {
+    fn get_state_directory(&self) -> &Path {
+        self.adopted_inventory.parent().unwrap_or(Path::new("."))
+    }
+}
+
 pub struct TrustStore {
     paths: TrustPaths,
     credential: RwLock<Arc<Credential>>,
@@ -38,6 +45,10 @@ pub struct TrustStore {
     /// See [`Verifier::is_inventory_confirmed`].
     is_confirmed: AtomicBool,
     is_alone_without_state: bool,
+    /// The state directory is a restored backup, so only a confirmed peer or the operator confirms its inventory.
+    is_restored: bool,
+    /// See [`TrustStore::has_caught_up`].
+    has_caught_up: AtomicBool,
     /// Together, these two also confirm the inventory.
     has_unconfirmed_peer: AtomicBool,
     trusts_unconfirmed_peers: AtomicBool,
@@ -94,17 +105,27 @@ impl TrustStore {
             && installed.inventory.registry.is_none()
             && installed.inventory.list_active_nodes().count() == 1;
         let roster_path = paths.adopted_inventory.with_file_name(ROSTER_FILE_NAME);
-        let is_confirmed = adopted.is_some() || is_alone_without_state;
+        let state_directory = paths.get_state_directory();
+        // A node that knows no other has none to ask.
+        let is_restored = is_copy(state_directory)
+            && adopted.as_ref().is_some_and(|adopted| {
+                adopted.inventory.registry.is_some()
+                    || adopted.inventory.list_active_nodes().count() > 1
+            });
+        let is_confirmed = (adopted.is_some() && !is_restored) || is_alone_without_state;
         let newest = adopted.filter(|adopted| {
             installed.inventory.serial <= adopted.inventory.serial
                 || installed.find_loss(adopted).is_some()
         });
-        let stored_serial = stored_serial.filter(|_| newest.is_some());
+        let is_marked = get_marker_path(state_directory).exists() && !is_copy(state_directory);
+        let stored_serial = stored_serial.filter(|_| newest.is_some() && is_marked);
         let store = TrustStore {
             roster: RosterState::load(roster_path, &credential),
             installed: installed.inventory.clone(),
             is_confirmed: is_confirmed.into(),
             is_alone_without_state,
+            is_restored,
+            has_caught_up: false.into(),
             has_unconfirmed_peer: false.into(),
             trusts_unconfirmed_peers: (installed.inventory.serial <= 1).into(),
             paths,
@@ -125,6 +146,17 @@ impl TrustStore {
     /// Call it once this node reaches the network of the fleet, where any node with stored state would have informed it.
     pub fn trust_unconfirmed_peers(&self) {
         self.trusts_unconfirmed_peers.store(true, Relaxed);
+    }
+
+    /// Whether this process has every revocation that was confirmed before its start. A snapshot of a disk looks current,
+    /// so with registrars only they, the operator or another process that has caught up can show that.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Relaxed)
+    }
+
+    pub fn mark_caught_up(&self) {
+        self.confirm_inventory();
+        self.has_caught_up.store(true, Relaxed);
     }
 
     /// Calls `listener`, which must not block, after each adoption of a newer inventory.
@@ -208,6 +240,7 @@ impl TrustStore {
                 Visibility::Public,
                 true,
             )?;
+            renew_marker(self.paths.get_state_directory())?;
             *stored_serial = Some(serial);
         }
         Ok(())
@@ -279,6 +312,7 @@ impl Verifier for TrustStore {
         self.is_confirmed.load(Relaxed)
             || (self.has_unconfirmed_peer.load(Relaxed)
                 && self.trusts_unconfirmed_peers.load(Relaxed)
+                && !self.is_restored
                 && self.get_charter().inventory.registry.is_none())
     }
 

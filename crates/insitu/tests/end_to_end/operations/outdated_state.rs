@@ -74,6 +74,33 @@ fn agent_without_state_waits_for_a_peer_or_the_operator() {
 }
 
 #[test]
+fn restored_agents_that_reach_only_each_other_wait_for_a_current_node() {
+    let mut installation = Installation::start(&["a", "b", "c"]);
+    let user = copy_user(&installation);
+    installation.add_user("eve", "1d");
+    installation.copy_directory("cluster/users/eve", "eve");
+    let eve = insitu_testkit::Client::new(BINARY, installation.get_path("eve/client.toml"));
+    run_command(&installation, &["node", "publish"]);
+    for node in ["a", "b"] {
+        installation.stop_agent(node);
+        installation.copy_directory(&format!("{node}/state"), &format!("{node}/backup"));
+        installation.start_agent(node);
+    }
+    run_command(&installation, &["user", "revoke", "eve"]);
+    for node in ["a", "b", "c"] {
+        installation.stop_agent(node);
+    }
+    for node in ["a", "b"] {
+        installation.copy_directory(&format!("{node}/backup"), &format!("{node}/state"));
+        installation.start_agent(node);
+    }
+    assert_output(&search_all(&eve), 1, "insitu node publish");
+    installation.start_agent("c");
+    assert_output(&search_all(&user), 0, "complete: 3/3");
+    assert_output(&search_all(&eve), 1, "revoked");
+}
+
+#[test]
 fn restarted_old_machine_does_not_coordinate_for_a_moved_node() {
     let mut installation = Installation::start(&["a", "b"]);
     let user = copy_user(&installation);

@@ -2,7 +2,7 @@
 //!
 //! A marker file holds its own creation time, which no copy of it has. A snapshot of the file system keeps that time.
 
-use anyhow::Context;
+use crate::TrustError;
 use std::fs::{Metadata, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -39,7 +39,7 @@ pub fn is_copied_file(path: &Path, link_path: &Path) -> bool {
 }
 
 /// Call it after each change of `directory`, so that an earlier backup is a copy even if it is restored into the same files.
-pub fn renew_marker(directory: &Path) -> anyhow::Result<()> {
+pub fn renew_marker(directory: &Path) -> Result<(), TrustError> {
     let path = get_marker_path(directory);
     let write = || -> io::Result<()> {
         let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
@@ -48,7 +48,8 @@ pub fn renew_marker(directory: &Path) -> anyhow::Result<()> {
         file.write_all(content.as_bytes())?;
         file.persist(&path)?.sync_all()
     };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    write()
+        .map_err(|error| TrustError::with_cause(format!("cannot write {}", path.display()), error))
 }
 
 fn format_creation_time(metadata: &Metadata) -> String {
