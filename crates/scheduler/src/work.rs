@@ -1,5 +1,6 @@
 //! The unit of scheduling: one query on one node, or the indexer.
 
+use crate::budget::WORK_BUDGET;
 use crate::runner::end_expired_slice;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -115,6 +116,11 @@ impl Work {
     /// The time in reads that each took over 10 ms, or behind those of other works.
     pub fn get_disk_wait(&self) -> Duration {
         Duration::from_nanos(self.disk_wait_nanos.load(Relaxed))
+    }
+
+    /// Whether the work has lost the normal priority for good, by its own CPU time or by [`Work::demote`].
+    pub fn is_long(&self) -> bool {
+        self.priority.get() != Priority::Normal || self.get_cpu_time() >= WORK_BUDGET
     }
 
     pub fn get_priority(&self) -> Priority {

@@ -229,6 +229,7 @@ impl Calls {
 
     /// Drops the replies that the pass did not use.
     pub fn finish_pass(&mut self, pending_nodes: Vec<NodeIndex>) {
+        self.nodes.add_revision(pending_nodes.clone());
         self.late_nodes = pending_nodes;
         for open in self.calls.values_mut() {
             if !std::mem::take(&mut open.is_used) {

@@ -6,7 +6,6 @@
 //! no sick node, and keep their priority. Its *completion* then waits for the sick nodes, and gives way to new queries.
 
 use super::health::{Health, NodeWait};
-use insitu_protocol::Urgency;
 use insitu_protocol::timeouts::{
     EARLY_REVISION_PERIOD, MAX_RECOVERY_SPREAD, MAX_REVISION_DELAY, ROUND_TIMEOUT, SUSPECT_TIMEOUT,
 };
@@ -58,7 +57,6 @@ pub(super) struct LateNodes {
     working_count: usize,
     /// The best health of those that have answered all their requests.
     finished_health: Option<Health>,
-    has_healthy_node: bool,
     /// Any has answered a request, or advanced its frontier.
     has_progressed: bool,
 }
@@ -84,7 +82,6 @@ impl LateNodes {
         self.has_pending_node |= is_pending;
         self.has_pending_slow_node |= is_pending && health == Health::Slow;
         self.working_count += usize::from(is_pending && health < Health::Slow);
-        self.has_healthy_node |= health == Health::Healthy;
         self.has_progressed |= has_progressed;
         if has_progressed && !is_pending {
             self.finished_health = Some(health.min(self.finished_health.unwrap_or(health)));
@@ -126,14 +123,6 @@ impl LateNodes {
             CutRule::Responsive { query_age: elapsed }
         } else {
             CutRule::Complete
-        }
-    }
-
-    /// That of the next pass.
-    pub fn get_urgency(self) -> Urgency {
-        match self.has_healthy_node {
-            true => Urgency::Urgent,
-            false => Urgency::Background,
         }
     }
 }
@@ -207,7 +196,7 @@ mod tests {
     }
 
     /// Beside a slow node that still works, after a first revision at 10 s.
-    fn plan_pass_for(health: Health, spread_share: f64) -> (Option<Duration>, CutRule, Urgency) {
+    fn plan_pass_for(health: Health, spread_share: f64) -> (Option<Duration>, CutRule) {
         let (mut late_nodes, elapsed) = (LateNodes::default(), Duration::from_secs(12));
         late_nodes.add_node(Health::Slow, true, false);
         late_nodes.add_node(health, false, true);
@@ -221,28 +210,23 @@ mod tests {
             spread_share,
         };
         let time = late_nodes.plan_next_pass(&mut last, elapsed);
-        (
-            time,
-            late_nodes.choose_rule(elapsed, 1),
-            late_nodes.get_urgency(),
-        )
+        (time, late_nodes.choose_rule(elapsed, 1))
     }
 
     #[test]
-    fn pass_is_urgent_for_a_healthy_node_and_spread_for_a_recovered_one() {
+    fn pass_is_immediate_for_a_healthy_node_and_spread_for_a_recovered_one() {
         let from_seconds = |seconds| Some(Duration::from_secs(seconds));
         assert_eq!(
             plan_pass_for(Health::Healthy, 1.0),
-            (from_seconds(10), CutRule::Prompt, Urgency::Urgent)
+            (from_seconds(10), CutRule::Prompt)
         );
         for (share, seconds) in [(0.0, 12), (1.0, 15)] {
             assert_eq!(
                 plan_pass_for(Health::Recovered, share),
-                (from_seconds(seconds), CutRule::Prompt, Urgency::Background)
+                (from_seconds(seconds), CutRule::Prompt)
             );
         }
-        let (time, _, urgency) = plan_pass_for(Health::Slow, 0.0);
-        assert_eq!((time, urgency), (from_seconds(20), Urgency::Background));
+        assert_eq!(plan_pass_for(Health::Slow, 0.0).0, from_seconds(20));
     }
 
     #[test]

@@ -188,7 +188,7 @@ async fn wait_for_next_pass(
         };
         if next_time.is_some_and(|time| time <= elapsed) {
             // The passes of a broad pattern would be urgent for seconds.
-            calls.urgency = (!last.is_narrowed).then(|| late_nodes.get_urgency());
+            calls.urgency = (!last.is_narrowed).then(|| calls.nodes.get_urgency());
             return rule;
         }
         let waiting_for =

@@ -2,7 +2,7 @@
 
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::{RECOVERY_SILENCE, ROUND_TIMEOUT};
-use insitu_protocol::{Liveness, NodeIndex};
+use insitu_protocol::{Liveness, NodeIndex, Urgency};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -46,6 +46,8 @@ pub(super) struct NodeTable {
     slow_count: usize,
     /// With more slow nodes, none counts as slow.
     max_slow_count: usize,
+    /// For each revision, the nodes that it has left pending.
+    pending_by_revision: Vec<Vec<NodeIndex>>,
 }
 
 #[derive(Clone, Default)]
@@ -82,6 +84,7 @@ impl NodeTable {
         NodeTable {
             nodes: vec![NodeState::default(); node_count],
             slow_count: 0,
+            pending_by_revision: Vec::new(),
             max_slow_count: match has_long_window {
                 true => 0,
                 false => node_count.div_ceil(NODES_PER_SLOW_NODE).min(node_count / 2),
@@ -179,6 +182,21 @@ impl NodeTable {
         }
     }
 
+    pub fn add_revision(&mut self, pending_nodes: Vec<NodeIndex>) {
+        self.pending_by_revision.push(pending_nodes);
+    }
+
+    /// That of the next pass. A healthy node that misses a pass of the completion does not make the query urgent again.
+    pub fn get_urgency(&self) -> Urgency {
+        let lacks_healthy_node = |nodes: &Vec<NodeIndex>| {
+            (nodes.iter()).any(|&node| self.get_health(node) == Health::Healthy)
+        };
+        match self.pending_by_revision.iter().all(lacks_healthy_node) {
+            true => Urgency::Urgent,
+            false => Urgency::Background,
+        }
+    }
+
     /// A first round that still runs does not count towards the wait of a later one.
     pub fn get_wait(&self, node: NodeIndex, is_first_round: bool) -> NodeWait {
         let calls = &self.nodes[node as usize].outstanding;
@@ -234,5 +252,25 @@ impl NodeState {
 
     fn find_call(&mut self, call_number: u32) -> Option<&mut OutstandingCall> {
         (self.outstanding.iter_mut()).find(|call| call.call_number == call_number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn query_is_urgent_until_one_revision_covers_all_healthy_nodes() {
+        let mut nodes = NodeTable::new(8, false);
+        nodes.mark_slow(7);
+        for (pending_nodes, expected) in [
+            (vec![1, 7], Urgency::Urgent),
+            (vec![2, 7], Urgency::Urgent),
+            (vec![7], Urgency::Background),
+            (vec![1], Urgency::Background),
+        ] {
+            nodes.add_revision(pending_nodes);
+            assert_eq!(nodes.get_urgency(), expected);
+        }
     }
 }

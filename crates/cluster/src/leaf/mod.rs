@@ -88,6 +88,8 @@ pub(crate) struct Leaf {
     pub statement: Statement,
     pub work: Arc<Work>,
     pub job_times: Mutex<JobTimes>,
+    /// The query was older than [`URGENT_PERIOD`] when it reached this node, as after a pause.
+    pub is_reached_late: bool,
     /// Only store calls lock it, since opening the snapshot may hang.
     snapshot: Mutex<Option<Arc<dyn Snapshot>>>,
     /// Set when the snapshot is opened.
@@ -157,6 +159,7 @@ impl Leaf {
             statement,
             work: Arc::new(work),
             job_times: Mutex::default(),
+            is_reached_late: to_duration(age) >= URGENT_PERIOD,
             snapshot: Mutex::default(),
             poll: OnceLock::new(),
             bounds_hash: OnceLock::new(),

@@ -2,9 +2,10 @@
 
 use crate::call_timing::CallTimer;
 use crate::fanout::Updates;
-use crate::leaf::{NodeCall, Notification};
+use crate::leaf::{NodeCall, Notification, Operator};
 use crate::liveness::{Contact, Detector};
 use crate::operators::decode_task;
+use crate::operators::probe::Probe;
 use crate::resources::overload::Backlog;
 use crate::resources::store_calls::StoreWatch;
 use crate::session::Session;
@@ -55,7 +56,8 @@ struct RunningCall {
     earlier_disk_wait: Duration,
     ticker: Ticker,
     detector: Detector,
-    _activity: Activity,
+    /// `None` for a probe.
+    _activity: Option<Activity>,
 }
 
 /// Runs `call`, whose only target is this node. `contact` follows the caller.
@@ -104,6 +106,12 @@ fn start_call(
         Some(Urgency::Background) => session.leaf.work.set_urgency(Duration::ZERO),
         None => {}
     }
+    let is_completion = match call.mode {
+        _ if call.urgency == Some(Urgency::Background) => true,
+        CallMode::First => call.urgency.is_some() && session.leaf.is_reached_late,
+        CallMode::Later | CallMode::Preview | CallMode::LastPreview => false,
+    };
+    let activity = (call.task.tag != Probe::TAG).then(|| Activity::new(&session, is_completion));
     if backlog != Backlog::Short {
         sender.send(Notification::Overloaded).ok();
     }
@@ -148,7 +156,7 @@ fn start_call(
         earlier_disk_wait: session.leaf.work.get_disk_wait(),
         ticker: Ticker::new(MIN_POLL_PERIOD),
         detector: Detector::new(session.stall_timeout, Duration::ZERO),
-        _activity: Activity::new(&session),
+        _activity: activity,
         session,
     };
     stream::unfold(running, async |mut running| {

@@ -2,7 +2,7 @@
 //!
 //! Nearly every query has a session on every node, so this table is also the node's view of the whole
 //! fleet's load. A coordinator admits queries by it, and refuses the excess before it costs any other node. A query
-//! that only waits for other nodes is no load.
+//! that only waits for other nodes is no load, and neither is its completion, which gives way to new queries.
 
 use super::Session;
 use crate::config::{Limits, Metrics};
@@ -64,6 +64,8 @@ struct Entry {
     /// The calls that have started on this node.
     call_count: usize,
     has_revisions: bool,
+    /// Its latest call on this node belongs to its completion. See [`insitu_protocol::Urgency`].
+    is_completion: bool,
     last_activity: Instant,
 }
 
@@ -179,6 +181,7 @@ impl Sessions {
     }
 
     /// Of the entries that pass `is_load`, the number that `user` has, and the number that count against that user.
+    /// Long scans have the low priority, so they count only against the users who run one.
     fn count_load(
         &self,
         table: &Table,
@@ -186,7 +189,11 @@ impl Sessions {
         is_load: impl Fn(&Entry) -> bool,
     ) -> (usize, usize) {
         let mut counts_by_user: BTreeMap<&str, usize> = BTreeMap::new();
-        for entry in table.entries.values().filter(|entry| is_load(entry)) {
+        let entries =
+            (table.entries.values()).filter(|entry| !entry.is_completion && is_load(entry));
+        let has_long_scan =
+            (entries.clone()).any(|entry| entry.user == user && entry.work.is_long());
+        for entry in entries.filter(|entry| has_long_scan || !entry.work.is_long()) {
             *counts_by_user.entry(&entry.user).or_default() += 1;
         }
         let user_share = counts_by_user.remove(user).unwrap_or(0);
@@ -257,6 +264,7 @@ impl Sessions {
             activity_count: 0,
             call_count: 0,
             has_revisions: has_revisions(session.get_request()),
+            is_completion: false,
             last_activity: Instant::now(),
         };
         table.entries.insert(session.query.id, entry);
@@ -285,10 +293,9 @@ impl Sessions {
         }
     }
 
-    fn change_activity(&self, query_id: u64, change: isize) {
+    fn record_activity(&self, query_id: u64, update: impl FnOnce(&mut Entry)) {
         if let Some(entry) = self.table.lock().entries.get_mut(&query_id) {
-            entry.activity_count = entry.activity_count.saturating_add_signed(change);
-            entry.call_count += usize::from(change > 0);
+            update(entry);
             entry.last_activity = Instant::now();
         }
     }
@@ -339,8 +346,12 @@ impl Sessions {
 }
 
 impl Activity {
-    pub fn new(session: &Session) -> Activity {
-        session.sessions.change_activity(session.query.id, 1);
+    pub fn new(session: &Session, is_completion: bool) -> Activity {
+        session.sessions.record_activity(session.query.id, |entry| {
+            entry.activity_count += 1;
+            entry.call_count += 1;
+            entry.is_completion = is_completion;
+        });
         Activity {
             sessions: session.sessions.clone(),
             query_id: session.query.id,
@@ -350,7 +361,9 @@ impl Activity {
 
 impl Drop for Activity {
     fn drop(&mut self) {
-        self.sessions.change_activity(self.query_id, -1);
+        self.sessions.record_activity(self.query_id, |entry| {
+            entry.activity_count = entry.activity_count.saturating_sub(1);
+        });
     }
 }
 

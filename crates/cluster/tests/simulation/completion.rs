@@ -1,10 +1,12 @@
 //! A query is urgent until it covers the healthy nodes. Its completion then costs the other queries little.
 
 use crate::fleet::*;
-use crate::revisions::{list_incomplete_nodes, run_with_revisions, with_revisions};
+use crate::revisions::{list_incomplete_nodes, read_revisions, run_with_revisions, with_revisions};
 use futures::future::{join, join_all};
 use insitu_model::record::Status;
 use insitu_model::request::Request;
+use insitu_query::time::SECOND;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -98,4 +100,77 @@ fn congestion_adds_no_passes() {
     for answer in &simulate(flood_one_node(60))[..30] {
         assert_eq!(answer.summary.status, Status::Complete);
     }
+}
+
+/// 100 queries wait for the paused node 7. When it resumes, their last passes keep node 5 busy for seconds.
+#[test]
+fn completions_neither_shed_nor_delay_new_queries() {
+    simulate(async {
+        let (fleet, mut request) = (&Fleet::start(1, 12, 100).await, build_flagship());
+        request.options.stall_timeout = Some(30 * SECOND);
+        let run_query = async |index: usize, delay_ms: u64| {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let client = fleet.create_client(&format!("user-{}", index % 20), [index % 5]);
+            read_revisions(fleet, &request, client.run(request.clone())).await
+        };
+        *fleet.get_process(5).computing_since.lock() = Some(Instant::now());
+        fleet.set_fault(7, Fault::Pause, true);
+        let resume = async {
+            sleep(Duration::from_secs(22)).await;
+            fleet.slow_down_scans(5, Duration::from_secs(3));
+            fleet.set_fault(7, Fault::Pause, false);
+            sleep(Duration::from_secs(1)).await;
+            fleet.slow_down_scans(5, Duration::from_millis(2));
+        };
+        let (old, new, ()) = tokio::join!(
+            join_all((0..100).map(|index| run_query(index, 200 * index as u64))),
+            join_all((0..20).map(|index| run_query(index, 23_100 + 50 * index as u64))),
+            resume
+        );
+        for revisions in &new {
+            assert_eq!(revisions[0].list_losses(), []);
+            assert_eq!(revisions[0].summary.status, Status::Complete);
+            assert!(revisions[0].elapsed < Duration::from_millis(50));
+        }
+        for revisions in &old {
+            assert_eq!(revisions.last().unwrap().summary.status, Status::Complete);
+        }
+    });
+}
+
+#[test]
+fn long_scans_of_many_users_hold_up_only_those_users() {
+    simulate(async {
+        let fleet = &Fleet::start(1, 4, 20).await;
+        let request = &build_traces_request(FLAGSHIP);
+        let set_scanning = |is_scanning: bool| {
+            for node in 0..4 {
+                let process = fleet.get_process(node);
+                process.computing_since.lock().get_or_insert(Instant::now());
+                process.demotes_works.store(is_scanning, Relaxed);
+                fleet.slow_down_scans(
+                    node,
+                    Duration::from_millis(if is_scanning { 15_000 } else { 2 }),
+                );
+            }
+        };
+        let run_query = async |user: String| {
+            let client = fleet.create_client(&user, [0]);
+            read_answer(client.run(request.clone())).await.unwrap()
+        };
+        set_scanning(true);
+        let scans = join_all((0..70).map(async |index| {
+            sleep(Duration::from_millis(50 * index)).await;
+            run_query(format!("scanner-{index}")).await
+        }));
+        let run_new_queries = async {
+            sleep(Duration::from_secs(5)).await;
+            set_scanning(false);
+            join(run_query("bob".into()), run_query("scanner-0".into())).await
+        };
+        let (_, (other, scanner)) = join(scans, run_new_queries).await;
+        assert_eq!(other.summary.status, Status::Complete);
+        assert!(other.elapsed < Duration::from_millis(50));
+        assert_eq!(scanner.summary.status, Status::Refused);
+    });
 }

@@ -1,6 +1,7 @@
 //! One simulated process: its tasks can be paused or killed, and its disk can be slow or hang.
 
 use futures::future::BoxFuture;
+use insitu_model::store::Priority;
 use insitu_protocol::runtime::{JobKind, Runtime};
 use insitu_query::Micros;
 use insitu_query::time::SECOND;
@@ -55,6 +56,8 @@ pub struct Process {
     pub compute_latency: Mutex<Duration>,
     /// Whether the disk causes `store_latency`, and not the processor.
     pub has_slow_disk: AtomicBool,
+    /// While set, each work that starts a store call gets the low priority, like a long scan.
+    pub demotes_works: AtomicBool,
     pub host_load: Mutex<u32>,
     /// The process has used a whole core since then.
     pub computing_since: Mutex<Option<Instant>>,
@@ -73,6 +76,7 @@ impl Process {
             engine: Arc::default(),
             killed: CancellationToken::new(),
             has_slow_disk: AtomicBool::new(false),
+            demotes_works: AtomicBool::new(false),
             host_load: Mutex::default(),
             computing_since: Mutex::default(),
             store_latency: Mutex::new(Duration::from_millis(2)),
@@ -129,6 +133,11 @@ impl Runtime for Process {
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
         let (disk, mut latency) = (self.disk.clone(), *self.store_latency.lock());
         let has_slow_disk = self.has_slow_disk.load(Relaxed);
+        if let JobKind::Store(work) = &kind
+            && self.demotes_works.load(Relaxed)
+        {
+            work.demote(Priority::Low);
+        }
         let compute_latency = *self.compute_latency.lock();
         self.spawn(Box::pin(async move {
             if matches!(kind, JobKind::Compute) && !compute_latency.is_zero() {
