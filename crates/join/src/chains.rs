@@ -8,7 +8,7 @@ use crate::constraints::{PairTest, iterate_constraints};
 use insitu_query::pattern::Sequence;
 
 /// A match of more events stays possible.
-const MAX_CHAIN_EVENTS: usize = 512;
+pub(crate) const MAX_CHAIN_EVENTS: usize = 512;
 const MAX_TESTS: usize = 2_000_000;
 
 pub(crate) enum Chain {
@@ -100,12 +100,6 @@ fn is_monotonic(events: &[TraceEvent]) -> bool {
 }
 
 impl ChainSearch<'_> {
-    /// For two events whose groups are not adjacent.
-    fn may_precede(&self, first: &TraceEvent, second: &TraceEvent) -> bool {
-        (self.clocks.test_pair(PairTest::ORDER, first, second)).is_possible
-            || is_one_file(first, second) && second.time > first.time
-    }
-
     /// False if a later group has no event that the last chosen one may precede.
     fn may_be_extended(&mut self) -> bool {
         let slot = self.chosen.len() - 1;
@@ -114,7 +108,9 @@ impl ChainSearch<'_> {
         let has_successors = !self.is_monotonic
             || groups.all(|group| {
                 let mut events = self.events.iter().rev().inspect(|_| test_count += 1);
-                events.any(|second| second.has_step(group.step) && self.may_precede(first, second))
+                events.any(|second| {
+                    second.has_step(group.step) && may_precede(self.clocks, first, second)
+                })
             });
         self.remaining_tests = self.remaining_tests.saturating_sub(test_count);
         has_successors
@@ -164,30 +160,35 @@ impl ChainSearch<'_> {
         })
     }
 
-    /// The pairs of chosen events whose groups' distance passes `is_selected`.
-    fn list_pairs(
-        &self,
-        is_selected: fn(usize) -> bool,
-    ) -> impl Iterator<Item = (&TraceEvent, &TraceEvent)> {
-        let pairs =
-            (0..self.slots.len()).flat_map(|second| (0..second).map(move |first| (first, second)));
-        pairs
-            .filter(move |&(first, second)| is_selected(self.slots[second] - self.slots[first]))
-            .map(|(first, second)| {
-                (
-                    &self.events[self.chosen[first]],
-                    &self.events[self.chosen[second]],
-                )
-            })
-    }
-
     fn is_consistent(&self) -> bool {
-        // Where a file's order contradicts its timestamps, those say nothing about the other events.
-        let has_inversion = (self.list_pairs(|distance| distance == 1)).any(|(first, second)| {
-            is_one_file(first, second) && second.get_end() < first.get_start()
-        });
-        has_inversion
-            || (self.list_pairs(|distance| distance > 1))
-                .all(|(first, second)| self.may_precede(first, second))
+        let events = self.chosen.iter().map(|&index| &self.events[index]);
+        is_consistent(self.clocks, self.slots.iter().copied().zip(events))
     }
+}
+
+/// For two events whose operands of `then` are not adjacent.
+fn may_precede(clocks: &Clocks, first: &TraceEvent, second: &TraceEvent) -> bool {
+    (clocks.test_pair(PairTest::ORDER, first, second)).is_possible
+        || is_one_file(first, second) && second.time > first.time
+}
+
+/// Whether the operands of `then` that are not adjacent can be in order. Each of `chosen` has the index of its operand.
+pub(crate) fn is_consistent<'a>(
+    clocks: &Clocks,
+    chosen: impl Iterator<Item = (usize, &'a TraceEvent)> + Clone,
+) -> bool {
+    let list_pairs = |is_selected: fn(usize) -> bool| {
+        let chosen = chosen.clone();
+        chosen.clone().flat_map(move |(operand, first)| {
+            let later =
+                (chosen.clone()).filter(move |it| is_selected(it.0.saturating_sub(operand)));
+            later.map(move |(_, second)| (first, second))
+        })
+    };
+    // Where a file's order contradicts its timestamps, those say nothing about the other events.
+    let has_inversion = list_pairs(|distance| distance == 1)
+        .any(|(first, second)| is_one_file(first, second) && second.get_end() < first.get_start());
+    has_inversion
+        || list_pairs(|distance| distance > 1)
+            .all(|(first, second)| may_precede(clocks, first, second))
 }

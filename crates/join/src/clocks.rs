@@ -245,6 +245,21 @@ impl Clocks {
         }
     }
 
+    /// Whether `second` is at least `duration` later than `first`.
+    pub(crate) fn test_delay(
+        &self,
+        duration: Micros,
+        first: &TraceEvent,
+        second: &TraceEvent,
+    ) -> TestResult {
+        let Elapsed { worst, best } =
+            self.get_elapsed(&self.resolve_event(first), &self.resolve_event(second));
+        TestResult {
+            is_possible: best.1 >= duration,
+            is_certain: worst.0 > duration,
+        }
+    }
+
     /// The least and the greatest time from `first` to `second`, by the bound unless their clocks were measured beyond it.
     pub(crate) fn bound_elapsed_time(
         &self,

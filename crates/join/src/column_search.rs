@@ -51,7 +51,7 @@ impl ColumnSearch {
                             .or_insert(test);
                     }
                 }
-                sequence.groups.iter().all(|group| group.count == 1)
+                sequence.is_plain() && sequence.groups.iter().all(|group| group.count == 1)
             }
             Expression::And(left, right) => self.add_tests(left) && self.add_tests(right),
             Expression::AndNot(..) | Expression::Or(..) | Expression::MinDuration(_) => false,

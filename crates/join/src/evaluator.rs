@@ -3,6 +3,7 @@
 use crate::chains::{Chain, find_chain, is_chain};
 use crate::clocks::{Clocks, TraceEvent};
 use crate::copies::{CopyEvidence, list_repeating_streams, may_have_copies, remove_copies};
+use crate::general_search::GeneralSearch;
 use crate::large_search;
 use crate::small_search::{self, SmallSearch};
 use crate::steps::get_positive_steps;
@@ -153,6 +154,11 @@ impl Outcome {
         (*self != Outcome::Undecided, self.get_verdict())
     }
 
+    /// Among equals, `self`.
+    pub fn choose_weaker(self, other: Outcome) -> Outcome {
+        std::cmp::min_by_key(self, other, Outcome::get_rank)
+    }
+
     fn describe(self, events: &[TraceEvent], clocks: &Clocks) -> Option<String> {
         Some(match self {
             Outcome::Certain => return None,
@@ -247,6 +253,7 @@ pub(crate) struct Evaluator<'a> {
     /// Set while a negated expression is evaluated by `bound` alone.
     ignores_offsets: bool,
     small_search: SmallSearch,
+    general_search: GeneralSearch,
     /// The events of the last match.
     witness: Vec<u32>,
     /// Of the trace that is evaluated next.
@@ -271,6 +278,7 @@ impl<'a> Evaluator<'a> {
             },
             ignores_offsets: false,
             small_search: SmallSearch::default(),
+            general_search: GeneralSearch::default(),
             witness: Vec::new(),
             duration: TraceDuration::default(),
             has_unpaired_duration: false,
@@ -425,6 +433,10 @@ impl<'a> Evaluator<'a> {
             true => (&self.bound, self.bound.skew),
             false => (self.context.clocks, self.max_skew),
         };
+        if !sequence.is_plain() {
+            let search = &mut self.general_search;
+            return search.find_match(sequence, events, (clocks, max_skew), &mut self.witness);
+        }
         let start = self.witness.len();
         let outcome = match events.len() <= small_search::MAX_EVENTS {
             true => (self.small_search).find_match(sequence, events, clocks, &mut self.witness),
@@ -470,7 +482,7 @@ impl<'a> Evaluator<'a> {
             Expression::And(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;
                 let right = self.evaluate_expression(right, events, is_settled)?;
-                Some(std::cmp::min_by_key(left, right, Outcome::get_rank))
+                Some(left.choose_weaker(right))
             }
             Expression::AndNot(left, right) => {
                 let left = self.evaluate_expression(left, events, is_settled)?;
@@ -493,7 +505,7 @@ impl<'a> Evaluator<'a> {
                     Some(_) => Outcome::PossibleNegatedMatch,
                 };
                 self.witness.truncate(witness_length);
-                Some(std::cmp::min_by_key(left, absence, Outcome::get_rank))
+                Some(left.choose_weaker(absence))
             }
             Expression::Or(left, right) => {
                 let start = self.witness.len();

@@ -6,6 +6,7 @@
 //! 3. Each partition's owner passes the batches to [`join_batches`], which groups them by trace, evaluates
 //!    the pattern under clock skew, and returns counts and the newest matches. By a trace's size, that takes
 //!    `column_search`, `small_search` or `large_search`, which all test the pairs that `constraints` lists.
+//!    A sequence with `after` takes `general_search`.
 //! 4. [`find_match`] marks the events of one match in a fetched timeline, with the same evaluator.
 //!
 //! [`presence`] replaces most batches of a broad step that only has to exist.
@@ -22,6 +23,7 @@ mod column_search;
 mod constraints;
 mod copies;
 mod evaluator;
+mod general_search;
 mod id_filter;
 mod large_search;
 pub mod links;

@@ -7,7 +7,8 @@
 //! A release raises [`FEATURE_LEVEL`] if an earlier one would answer wrongly by ignoring something new. If users ask
 //! for that, [`get_required_level`] gets a case. If the planner chooses it, that checks `Manifest::get_feature_level`.
 
-use insitu_model::request::Request;
+use insitu_model::request::{Operation, Request};
+use insitu_query::syntax::parse_pattern;
 
 pub type FeatureLevel = u32;
 
@@ -21,6 +22,8 @@ pub const CURSOR_LEVEL: FeatureLevel = 3;
 pub const LATE_LINES_LEVEL: FeatureLevel = 3;
 /// From this level on, a node sends several partitions of its tuples in one reply.
 pub const BUNDLE_LEVEL: FeatureLevel = 3;
+/// From this level on, a node knows the patterns and the commands of docs/calls.md.
+pub const CALLS_LEVEL: FeatureLevel = 3;
 /// That of 0.3.0, the oldest release whose agents and clients take part in a query.
 pub const BASE_LEVEL: FeatureLevel = 2;
 
@@ -28,9 +31,20 @@ pub const BASE_LEVEL: FeatureLevel = 2;
 pub fn get_required_level(request: &Request) -> FeatureLevel {
     let level = match request.options.follow {
         Some(_) => CURSOR_LEVEL,
+        None if asks_about_calls(request) => CALLS_LEVEL,
         None => BASE_LEVEL,
     };
     request.options.min_feature_level.max(level)
+}
+
+fn asks_about_calls(request: &Request) -> bool {
+    let Operation::Traces { pattern, .. } = &request.operation else {
+        return false;
+    };
+    parse_pattern(pattern).is_ok_and(|pattern| {
+        let sequences = pattern.root.list_sequences();
+        sequences.iter().any(|sequence| !sequence.is_plain())
+    })
 }
 
 pub fn describe_outdated_agent(level: FeatureLevel, required_level: FeatureLevel) -> String {

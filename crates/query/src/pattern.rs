@@ -2,6 +2,8 @@
 
 use crate::Micros;
 use crate::filter::Filter;
+use crate::time::MINUTE;
+use std::ops::Range;
 
 /// Bit `i` stands for step `i`.
 pub type StepMask = u16;
@@ -60,7 +62,7 @@ impl Expression {
         }
     }
 
-    /// The longest time that the `within`s of one sequence allow between its events. 0 without any.
+    /// The longest time that the `within`s and `after`s of one sequence expect between its events. 0 without any.
     pub fn get_max_span(&self) -> Micros {
         match self {
             Expression::Sequence(sequence) => sequence.get_max_span(),
@@ -83,6 +85,19 @@ impl Expression {
         }
     }
 
+    /// Also those under `or` and `not`.
+    pub fn list_sequences(&self) -> Vec<&Sequence> {
+        match self {
+            Expression::Sequence(sequence) => vec![sequence],
+            Expression::And(left, right)
+            | Expression::AndNot(left, right)
+            | Expression::Or(left, right) => {
+                [left.list_sequences(), right.list_sequences()].concat()
+            }
+            Expression::MinDuration(_) => Vec::new(),
+        }
+    }
+
     /// Whether it tests the trace's duration anywhere.
     pub fn has_duration(&self) -> bool {
         match self {
@@ -95,22 +110,36 @@ impl Expression {
     }
 }
 
-/// A flattened chain of `times`, `then` and `within`. All its events are distinct, and every event of a
+/// A flattened chain of `times`, `then`, `within` and `after`. All its events are distinct, and every event of a
 /// group precedes every event of the next group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sequence {
     pub groups: Vec<Group>,
-    pub limits: Vec<Within>,
+    /// Of `within`: every event of the first group is at most the duration from every event of the last.
+    pub limits: Vec<Limit>,
+    /// Of `after`: some event of the first group is at least the duration before some event of the last.
+    pub lower_limits: Vec<Limit>,
 }
 
 impl Sequence {
+    /// Whether it has only `times`, `then` and `within`.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        self.lower_limits.is_empty()
+    }
+
+    /// The groups of the operand of `then` that has `group`.
+    pub fn get_operand(&self, group: usize) -> Range<usize> {
+        group..group + 1
+    }
+
     /// The longest time from the first event to the last. It is `Micros::MAX` unless one limit covers both.
     fn get_max_length(&self) -> Micros {
         if let [Group { count: 1, .. }] = self.groups[..] {
             return 0;
         }
         let is_outermost =
-            |limit: &&Within| limit.first_group == 0 && limit.last_group + 1 == self.groups.len();
+            |limit: &&Limit| limit.first_group == 0 && limit.last_group + 1 == self.groups.len();
         let durations = self
             .limits
             .iter()
@@ -119,17 +148,19 @@ impl Sequence {
         durations.min().unwrap_or(Micros::MAX)
     }
 
-    /// The sum of the limits that lie inside no limit on more groups.
+    /// The sum of the limits that lie inside no limit on more groups. An `after` without a `within` gets a minute more.
     fn get_max_span(&self) -> Micros {
-        let is_nested = |inner: &&Within| {
-            self.limits.iter().any(|outer| {
-                let groups = outer.first_group..=outer.last_group;
-                groups != (inner.first_group..=inner.last_group)
-                    && groups.contains(&inner.first_group)
-                    && groups.contains(&inner.last_group)
-            })
+        let is_unbounded = |lower: &&Limit| !self.limits.iter().any(|limit| limit.contains(lower));
+        let unbounded = self.lower_limits.iter().filter(is_unbounded);
+        let extended = unbounded.map(|lower| Limit {
+            duration: lower.duration.saturating_add(MINUTE),
+            ..*lower
+        });
+        let limits = Vec::from_iter(self.limits.iter().copied().chain(extended));
+        let is_nested = |inner: &&Limit| {
+            (limits.iter()).any(|outer| outer.contains(inner) && !inner.contains(outer))
         };
-        let outermost = self.limits.iter().filter(|limit| !is_nested(limit));
+        let outermost = limits.iter().filter(|limit| !is_nested(limit));
         outermost.fold(0, |span, limit| span.saturating_add(limit.duration))
     }
 }
@@ -141,10 +172,17 @@ pub struct Group {
     pub count: usize,
 }
 
-/// Every event of `first_group` is at most `duration` from every event of `last_group`, which may be the same.
+/// A bound on the time from `first_group` to `last_group`, which may be the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Within {
+pub struct Limit {
     pub first_group: usize,
     pub last_group: usize,
     pub duration: Micros,
+}
+
+impl Limit {
+    /// Whether it covers all groups of `other`.
+    pub fn contains(&self, other: &Limit) -> bool {
+        self.first_group <= other.first_group && other.last_group <= self.last_group
+    }
 }

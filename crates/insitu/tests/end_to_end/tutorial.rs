@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 
 /// What the tutorial's text relies on in the output of each command.
-const EXPECTED_OUTPUTS: [&str; 13] = [
+const EXPECTED_OUTPUTS: &[&str] = &[
     "index stock_by_depot not found",
     "retrying charge",
     "score\nprovider ",
@@ -22,6 +22,7 @@ const EXPECTED_OUTPUTS: [&str; 13] = [
     "\ninventory",
     "score\nversion  2.4.0",
     "dropped index",
+    "\n2.4.0 ",
     "nearest: payment",
 ];
 

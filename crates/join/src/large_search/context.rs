@@ -12,6 +12,10 @@ use std::ops::Range;
 const SEARCH_STEPS: usize = 4_000_000;
 const SEARCH_STEPS_PER_EVENT: usize = 200;
 
+pub(crate) fn get_step_limit(event_count: usize) -> usize {
+    SEARCH_STEPS + SEARCH_STEPS_PER_EVENT * event_count
+}
+
 /// Events are named by their index in `events`, which are in time order.
 pub(super) struct Search<'a> {
     pub sequence: &'a Sequence,
@@ -35,7 +39,7 @@ impl<'a> Search<'a> {
             clocks,
             required: Certainty::Possible,
             slack: TraceSlack::new(sequence, events, max_skew),
-            remaining_steps: SEARCH_STEPS + SEARCH_STEPS_PER_EVENT * events.len(),
+            remaining_steps: get_step_limit(events.len()),
         }
     }
 

@@ -13,6 +13,7 @@ use crate::clocks::{Clocks, TraceEvent};
 use crate::evaluator::Outcome;
 use bursts::{Preference, find_burst};
 use context::Search;
+pub(crate) use context::get_step_limit;
 use insitu_model::record::Certainty;
 use insitu_query::Micros;
 use insitu_query::pattern::Sequence;

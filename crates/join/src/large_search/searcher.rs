@@ -196,7 +196,7 @@ impl Searcher {
 
     /// Whether the chosen events restrict the rest of the search only through the options of `group`.
     fn is_independent_of_earlier_groups(&self, search: &Search<'_>, group: usize) -> bool {
-        let Sequence { groups, limits } = search.sequence;
+        let Sequence { groups, limits, .. } = search.sequence;
         let is_needed_later = |&event: &u32| {
             groups[group + 1..]
                 .iter()

@@ -76,7 +76,16 @@ fn has_match(
         .enumerate()
         .flat_map(|(index, group)| vec![index; group.count]);
     let Some(group) = slots.nth(chosen.len()) else {
-        return is_worst || is_consistent(events, clocks, chosen);
+        let list_events = |group| chosen.iter().filter(move |entry| entry.0 == group);
+        let is_long_enough = sequence.lower_limits.iter().all(|limit| {
+            list_events(limit.first_group).any(|&(_, first)| {
+                list_events(limit.last_group).any(|&(_, last)| {
+                    let (low, high) = get_elapsed(clocks, &events[first], &events[last], is_worst);
+                    first != last && if is_worst { low - 1 } else { high } >= limit.duration
+                })
+            })
+        });
+        return is_long_enough && (is_worst || is_consistent(events, clocks, chosen));
     };
     events.iter().enumerate().any(|(index, event)| {
         let passes_tests = |&(earlier_group, earlier_index): &(usize, usize)| {
@@ -164,17 +173,20 @@ fn remove_copies(
     distinct
 }
 
-fn generate_sequence(random: &mut StdRng, group_count: usize) -> String {
-    let text = if group_count == 1 {
+fn generate_sequence(random: &mut StdRng, group_count: usize, has_after: bool) -> String {
+    let mut text = if group_count == 1 {
         format!("{{a}} times {}", [1, 1, 2, 3].choose(random).unwrap())
     } else {
         let left_count = random.random_range(1..group_count);
         let (left, right) = (
-            generate_sequence(random, left_count),
-            generate_sequence(random, group_count - left_count),
+            generate_sequence(random, left_count, has_after),
+            generate_sequence(random, group_count - left_count, has_after),
         );
         format!("({left}) then ({right})")
     };
+    if has_after && !text.ends_with("times 1") && random.random_bool(0.7) {
+        text += &format!(" after {}ms", [0, 100, 500, 1000].choose(random).unwrap());
+    }
     match random.random_bool(0.4) {
         true => format!(
             "{text} within {}ms",
@@ -222,12 +234,17 @@ fn generate_events(random: &mut StdRng) -> Vec<TraceEvent> {
 
 #[test]
 fn sequences_equal_an_exhaustive_search() {
-    compare_with_exhaustive_search(|event| event);
+    compare_with_exhaustive_search(false, |event| event);
+}
+
+#[test]
+fn sequences_with_after_equal_an_exhaustive_search() {
+    compare_with_exhaustive_search(true, |event| event);
 }
 
 #[test]
 fn sequences_with_inherited_seconds_equal_an_exhaustive_search() {
-    compare_with_exhaustive_search(|event| TraceEvent {
+    compare_with_exhaustive_search(false, |event| TraceEvent {
         time: event.time * 4,
         resolution: match event.resolution {
             Resolution::Millisecond => Resolution::Second.widen(0, INHERITED_AGE),
@@ -239,7 +256,7 @@ fn sequences_with_inherited_seconds_equal_an_exhaustive_search() {
 
 #[test]
 fn sequences_with_write_times_and_inherited_fractions_equal_an_exhaustive_search() {
-    compare_with_exhaustive_search(|event| TraceEvent {
+    compare_with_exhaustive_search(false, |event| TraceEvent {
         time: event.time * 4,
         resolution: match event.resolution {
             Resolution::Millisecond => Resolution::Second.widen(WRITE_LEAD, 0),
@@ -250,13 +267,16 @@ fn sequences_with_write_times_and_inherited_fractions_equal_an_exhaustive_search
     });
 }
 
-fn compare_with_exhaustive_search(change_event: fn(TraceEvent) -> TraceEvent) {
+fn compare_with_exhaustive_search(has_after: bool, change_event: fn(TraceEvent) -> TraceEvent) {
     let mut verdict_counts = [0; 3];
     for seed in 0..30_000 {
         let random = &mut StdRng::seed_from_u64(seed);
         let group_count = random.random_range(1..4);
-        let text = generate_sequence(random, group_count);
-        let pattern = parse_pattern(&text).unwrap();
+        let text = generate_sequence(random, group_count, has_after);
+        let pattern = match parse_pattern(&text) {
+            Err(error) if has_after && error.message.contains("exceeds that of") => continue,
+            pattern => pattern.unwrap(),
+        };
         let Expression::Sequence(sequence) = &pattern.root else {
             panic!("{text} is not a sequence")
         };

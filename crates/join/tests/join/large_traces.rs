@@ -239,3 +239,24 @@ fn a_search_that_reaches_its_step_limit_reports_a_possible_match() {
         Some("too many combinations of events to test them all")
     );
 }
+
+#[test]
+fn after_is_decided_without_testing_every_pair() {
+    // The trace lasts 50 s, and has every second event in each step.
+    let events = create_events(100, 1, |index| 1 << (index % 2));
+    for (pattern, expected) in [
+        ("{a} then {b} after 49s", Some(Verdict::Certain)),
+        ("{a} then {b} after 51s", None),
+        ("{a} times 50 after 49s", Some(Verdict::Certain)),
+        ("{a} times 50 after 51s", None),
+        ("{a} then {b} after 2s within 3s", Some(Verdict::Certain)),
+        ("{a} then {b} after 0.15ms within 0.25ms", None),
+        (
+            "({a} times 3 within 1ms) then {b} after 9s",
+            Some(Verdict::Certain),
+        ),
+        ("({a} times 3 within 0.1ms) then {b} after 9s", None),
+    ] {
+        check_verdict(pattern, &events, expected);
+    }
+}

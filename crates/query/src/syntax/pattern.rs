@@ -1,9 +1,9 @@
-//! Patterns: steps joined by `times`, `then`, `within`, `and`, `and not` and `or`.
+//! Patterns: steps joined by `times`, `then`, `within`, `after`, `and`, `and not` and `or`.
 
 use super::cursor::{Cursor, Parsed};
 use super::duration::{is_at_duration, parse_duration_test};
 use super::{MAX_TIMES, SyntaxError, filter};
-use crate::pattern::{Expression, Group, MAX_STEPS, Pattern, Sequence, Step, Within};
+use crate::pattern::{Expression, Group, Limit, MAX_STEPS, Pattern, Sequence, Step};
 use crate::time::parse_duration;
 
 pub(super) fn parse_pattern(cursor: &mut Cursor<'_>) -> Parsed<Pattern> {
@@ -50,7 +50,7 @@ fn require_sequence(operand: Expression, position: usize) -> Parsed<Sequence> {
         Expression::Sequence(sequence) => Ok(sequence),
         _ => Err(SyntaxError::new(
             position,
-            "an operand of `then` or `within` cannot contain `and` or `or`: \
+            "an operand of `then`, `within` or `after` cannot contain `and` or `or`: \
              move that inside one step, as in {a or b}, or outside the sequence",
         )),
     }
@@ -59,7 +59,7 @@ fn require_sequence(operand: Expression, position: usize) -> Parsed<Sequence> {
 fn parse_chain(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
     let start = cursor.position;
     let first = parse_repetition(cursor, steps)?;
-    if !cursor.is_at(&["then", "within"]) {
+    if !cursor.is_at(&["then", "within", "after"]) {
         return Ok(first);
     }
     let mut chain = require_sequence(first, start)?;
@@ -67,44 +67,67 @@ fn parse_chain(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Express
         if cursor.accept("then") {
             let start = cursor.position;
             let next = require_sequence(parse_repetition(cursor, steps)?, start)?;
-            let shift = chain.groups.len();
-            chain.groups.extend(next.groups);
-            chain
-                .limits
-                .extend(next.limits.into_iter().map(|limit| Within {
-                    first_group: limit.first_group + shift,
-                    last_group: limit.last_group + shift,
-                    ..limit
-                }));
-        } else if cursor.accept("within") {
-            parse_within(cursor, &mut chain)?;
+            append_sequence(&mut chain, next);
+        } else if cursor.is_at(&["within", "after"]) {
+            parse_limit(cursor, &mut chain)?;
         } else {
             return Ok(Expression::Sequence(chain));
         }
     }
 }
 
-/// Keeps one limit per range of groups, and none on a single event, where it always holds.
-fn parse_within(cursor: &mut Cursor<'_>, chain: &mut Sequence) -> Parsed<()> {
+fn append_sequence(chain: &mut Sequence, next: Sequence) {
+    let shift = chain.groups.len();
+    let shift_limit = |limit: Limit| Limit {
+        first_group: limit.first_group + shift,
+        last_group: limit.last_group + shift,
+        ..limit
+    };
+    chain.groups.extend(next.groups);
+    (chain.limits).extend(next.limits.into_iter().map(shift_limit));
+    (chain.lower_limits).extend(next.lower_limits.into_iter().map(shift_limit));
+}
+
+/// Reads a `within` or an `after`. Keeps one of each per range of groups, and no `within` on a single event, where it
+/// always holds.
+fn parse_limit(cursor: &mut Cursor<'_>, chain: &mut Sequence) -> Parsed<()> {
+    let position = cursor.position;
+    let is_lower = !cursor.accept("within") && cursor.accept("after");
     let token = cursor.peek_token();
     let duration = parse_duration(token)
         .map_err(|_| cursor.fail_expecting("a duration such as 2s or 500ms"))?;
     cursor.advance(token.len());
-    let last_group = chain.groups.len() - 1;
-    match chain
-        .limits
-        .iter_mut()
-        .find(|limit| (limit.first_group, limit.last_group) == (0, last_group))
-    {
-        Some(limit) => limit.duration = limit.duration.min(duration),
-        None if last_group == 0 && chain.groups[0].count == 1 => {}
-        None => chain.limits.push(Within {
-            first_group: 0,
-            last_group,
-            duration,
-        }),
+    let limit = Limit {
+        first_group: 0,
+        last_group: chain.groups.len() - 1,
+        duration,
+    };
+    if limit.last_group == 0 && chain.groups[0].count == 1 {
+        let message = "`after` needs two events, as in {a} then {b} after 1s";
+        return match is_lower {
+            true => Err(SyntaxError::new(position, message)),
+            false => Ok(()),
+        };
     }
-    Ok(())
+    let limits = match is_lower {
+        true => &mut chain.lower_limits,
+        false => &mut chain.limits,
+    };
+    match limits.iter_mut().find(|known| known.contains(&limit)) {
+        Some(known) if is_lower => known.duration = known.duration.max(duration),
+        Some(known) => known.duration = known.duration.min(duration),
+        None => limits.push(limit),
+    }
+    let is_contradicted = |lower: &Limit| {
+        (chain.limits.iter()).any(|upper| upper.contains(lower) && upper.duration < lower.duration)
+    };
+    match chain.lower_limits.iter().any(is_contradicted) {
+        true => Err(SyntaxError::new(
+            position,
+            "no events can match, since the duration of `after` exceeds that of `within`",
+        )),
+        false => Ok(()),
+    }
 }
 
 fn parse_repetition(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
@@ -140,7 +163,10 @@ fn parse_repetition(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Ex
 fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
     if cursor.accept("(") {
         let expression = cursor.nest(|cursor| parse_disjunction(cursor, steps))?;
-        cursor.expect(")", "`then`, `within`, `times`, `and`, `or` or `)`")?;
+        cursor.expect(
+            ")",
+            "`then`, `within`, `after`, `times`, `and`, `or` or `)`",
+        )?;
         return Ok(expression);
     }
     if cursor.is_at(&["not"]) {
@@ -173,5 +199,6 @@ fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expre
     Ok(Expression::Sequence(Sequence {
         groups,
         limits: Vec::new(),
+        lower_limits: Vec::new(),
     }))
 }

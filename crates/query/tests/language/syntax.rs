@@ -107,9 +107,24 @@ fn errors_name_the_position_and_what_was_expected() {
     check_error(parse_pattern, "{a then ^{b}", "close the step");
     check_error(parse_pattern, "{a} times ^0", "a number");
     check_error(parse_pattern, "{a} then {b} within ^2", "a duration");
+    check_error(parse_pattern, "{a} ^after 1s", "two events");
+    check_error(parse_pattern, "{a} then {b} after ^{c}", "a duration");
+    check_error(parse_pattern, "{a} times 2 after 2s ^within 1s", "exceeds");
     check_error(parse_pattern, "{a} then ^({b} or {c})", "cannot contain");
     check_error(parse_pattern, "({a} then {b}) ^times 2", "single step");
     check_error(parse_pattern, "{a} or ^not {b}", "and not");
+}
+
+#[test]
+fn span_of_a_sequence_includes_its_after() {
+    for (text, expected_seconds) in [
+        ("{a} then {b} after 5m", 360),
+        ("{a} then {b} after 5m within 10m", 600),
+        ("({a} times 2 within 2s) then ({b} times 2 AFTER 1s)", 63),
+    ] {
+        let span = parse_pattern(text).unwrap().root.get_max_span();
+        assert_eq!(span, expected_seconds * 1_000_000, "{text}");
+    }
 }
 
 #[test]
@@ -146,7 +161,7 @@ fn input_past_a_limit_is_refused() {
 #[test]
 fn any_text_parses_or_fails_at_a_character_boundary() {
     let tokens: Vec<&str> =
-        "{|}|(|)|\"|\\|*|:|~|>=|!=| |\u{a0}|é|a|2|2s|not|and|or|then|times|within|level|trace_id|-|!|[|]|,|in|to|..|\u{301}"
+        "{|}|(|)|\"|\\|*|:|~|>=|!=| |\u{a0}|é|a|2|2s|not|and|or|then|times|within|after|level|trace_id|-|!|[|]|,|in|to|..|\u{301}"
             .split('|')
             .collect();
     let mut random = StdRng::seed_from_u64(2);

@@ -34,7 +34,7 @@ pub enum Expression {
 #[derive(Clone, Debug)]
 pub struct Sequence {
     pub groups: Vec<Group>,
-    pub limits: Vec<Within>,
+    pub limits: Vec<Limit>,
 }
 
 /// `{step} times count`.
@@ -45,7 +45,9 @@ pub struct Group {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Within {
+pub struct Limit {
+    /// It is an `after`, and not a `within`.
+    pub is_lower: bool,
     pub first_group: usize,
     pub last_group: usize,
     pub duration: Micros,
@@ -220,7 +222,7 @@ impl Sequence {
         let shift = self.groups.len();
         self.groups.extend(other.groups);
         self.limits
-            .extend(other.limits.into_iter().map(|limit| Within {
+            .extend(other.limits.into_iter().map(|limit| Limit {
                 first_group: limit.first_group + shift,
                 last_group: limit.last_group + shift,
                 ..limit
@@ -247,7 +249,8 @@ impl Search<'_> {
         let groups = self.sequence.groups.iter().enumerate();
         let mut slots = groups.flat_map(|(index, group)| std::iter::repeat_n(index, group.count));
         let Some(group) = slots.nth(chosen.len()) else {
-            return self.goal == Certainty::Certain || self.is_consistent(chosen);
+            return self.is_long_enough(chosen)
+                && (self.goal == Certainty::Certain || self.is_consistent(chosen));
         };
         // The events of one group are interchangeable, so only ascending choices are tried.
         let first_event = chosen
@@ -293,22 +296,42 @@ impl Search<'_> {
         has_inversion || is_ordered
     }
 
+    /// The exclusive bounds of the true time of `later` minus that of `earlier`.
+    fn bound_distance(&self, earlier: Choice, later: Choice) -> (Micros, Micros) {
+        let (first, second) = (&self.events[earlier.event], &self.events[later.event]);
+        let skew = self.clock_skew * i64::from(first.node != second.node);
+        (
+            second.time - (first.time + first.resolution) - skew,
+            (second.time + second.resolution) - first.time + skew,
+        )
+    }
+
+    /// Whether each `after` has a first and a last event that are far enough apart.
+    fn is_long_enough(&self, chosen: &[Choice]) -> bool {
+        let is_far = |limit: &Limit, first: Choice, last: Choice| {
+            let (lowest, highest) = self.bound_distance(first, last);
+            (first.group, last.group) == (limit.first_group, limit.last_group)
+                && first.event != last.event
+                && match self.goal {
+                    Certainty::Certain => lowest >= limit.duration,
+                    Certainty::Possible => highest > limit.duration,
+                }
+        };
+        (self.sequence.limits.iter().filter(|limit| limit.is_lower)).all(|limit| {
+            (chosen.iter()).any(|&first| chosen.iter().any(|&last| is_far(limit, first, last)))
+        })
+    }
+
     fn passes_tests(&self, earlier: Choice, later: Choice) -> bool {
         let (first, second) = (&self.events[earlier.event], &self.events[later.event]);
-        let skew = if first.node == second.node {
-            0
-        } else {
-            self.clock_skew
-        };
-        // The exclusive bounds of the second event's true time minus the first one's.
-        let lowest = second.time - (first.time + first.resolution) - skew;
-        let highest = (second.time + second.resolution) - first.time + skew;
+        let (lowest, highest) = self.bound_distance(earlier, later);
         let is_ordered = match self.goal {
             _ if first.stream == second.stream => first.position < second.position,
             Certainty::Certain => lowest >= 0,
             Certainty::Possible => highest > 0,
         };
-        let is_within = |limit: &Within| match self.goal {
+        let is_within = |limit: &Limit| match self.goal {
+            _ if limit.is_lower => true,
             _ if (limit.first_group, limit.last_group) != (earlier.group, later.group) => true,
             Certainty::Certain => -limit.duration <= lowest && highest <= limit.duration,
             Certainty::Possible => -limit.duration < highest && lowest < limit.duration,

@@ -3,7 +3,7 @@
 use super::filter::Filter;
 use super::filter::Test;
 use super::operands::{compile_comparison, compile_field, compile_word};
-use super::pattern::{Expression, Group, Pattern, Sequence, Step, Within};
+use super::pattern::{Expression, Group, Limit, Pattern, Sequence, Step};
 use super::text::Operand;
 use crate::time::parse_duration;
 use anyhow::{Context, Result, bail, ensure};
@@ -255,10 +255,12 @@ impl<'a> Parser<'a> {
                 let mut sequence = into_sequence(expression)?;
                 sequence.append(into_sequence(self.parse_pattern_term()?)?);
                 expression = Expression::Sequence(sequence);
-            } else if self.accept_keyword("within") {
+            } else if let keyword @ ("within" | "after") = &*self.peek_token("").to_lowercase() {
+                self.take_token("");
                 let mut sequence = into_sequence(expression)?;
                 let duration = parse_duration(self.take_token(""))?;
-                sequence.limits.push(Within {
+                sequence.limits.push(Limit {
+                    is_lower: keyword == "after",
                     first_group: 0,
                     last_group: sequence.groups.len() - 1,
                     duration,
