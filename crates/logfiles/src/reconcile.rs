@@ -337,6 +337,7 @@ fn create_stream(
         identity.generation.clone()
     };
     Stream {
+        default_service: Arc::default(),
         source_index: files.source_index,
         path: files.path.clone(),
         generations: observed

@@ -4,7 +4,7 @@ use crate::generation::Generation;
 use crate::service::derive_service;
 use insitu_streams::order::FileNaming;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 #[derive(Clone, Debug)]
 pub struct Stream {
@@ -16,12 +16,16 @@ pub struct Stream {
     /// the content sorts them, stably, by the time of their first event.
     pub generations: Vec<Arc<Generation>>,
     pub naming: FileNaming,
+    /// Shared by the listings that differ only in growth.
+    pub(crate) default_service: Arc<OnceLock<String>>,
 }
 
 impl Stream {
     /// The file's name without extension, rotation or pod suffix. In the kubelet's layouts, the pod's name
     /// without its suffix.
     pub fn get_default_service(&self) -> String {
-        derive_service(&self.path)
+        self.default_service
+            .get_or_init(|| derive_service(&self.path))
+            .clone()
     }
 }

@@ -7,10 +7,15 @@ use crate::runner::{Runner, SLICE_DURATION};
 use crate::scheduler::Queues;
 use crate::work::Priority;
 use parking_lot::Mutex;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -21,39 +26,83 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 const DISK_SAMPLE_COUNT: f64 = 50.0;
 const SLOW_DISK_SHARE: f64 = 0.6;
 
-pub(crate) struct Monitor(SyncSender<()>);
+/// Dropping it ends the thread.
+pub(crate) struct Monitor(Arc<Alarm>);
 
-impl Monitor {
-    /// The thread ends when the monitor is dropped.
-    pub fn start(queues: Arc<Queues>) -> io::Result<Monitor> {
-        let (sender, wakeups) = sync_channel(1);
-        let builder = std::thread::Builder::new().name("monitor".to_owned());
-        builder.spawn(move || run_monitor(&queues, &wakeups))?;
-        Ok(Monitor(sender))
-    }
+/// Wakes the thread once some runner has been active for [`SAMPLE_INTERVAL`]. Most jobs end before, and wake nothing.
+struct Alarm {
+    timer: OwnedFd,
+    /// The runners that are not in [`crate::start_wait`].
+    active_count: AtomicUsize,
+    is_stopped: AtomicBool,
+}
 
-    /// Call it after a runner has started, or has ended a wait.
-    pub fn wake_thread(&self) {
-        let _ = self.0.try_send(());
+impl Alarm {
+    /// Zero disarms the timer.
+    fn set_timer(&self, delay: Duration) {
+        let setting = Itimerspec {
+            it_interval: Timespec::default(),
+            it_value: delay.try_into().expect("the delay is short"),
+        };
+        let result = timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting);
+        result.expect("the timer and its setting are valid");
     }
 }
 
-fn run_monitor(queues: &Queues, wakeups: &Receiver<()>) {
-    while wakeups.recv().is_ok() {
+impl Monitor {
+    pub fn start(queues: Arc<Queues>) -> io::Result<Monitor> {
+        let alarm = Arc::new(Alarm {
+            timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
+            active_count: AtomicUsize::new(0),
+            is_stopped: AtomicBool::new(false),
+        });
+        let monitor = Monitor(alarm.clone());
+        let builder = std::thread::Builder::new().name("monitor".to_owned());
+        builder.spawn(move || run_monitor(&queues, &alarm))?;
+        Ok(monitor)
+    }
+
+    /// Call it after a runner has been added to its queue, or has ended a wait.
+    pub fn add_active_runner(&self) {
+        if self.0.active_count.fetch_add(1, SeqCst) == 0 {
+            self.0.set_timer(SAMPLE_INTERVAL);
+        }
+    }
+
+    /// Call it on a runner's thread, which has `priority`, when it ends or starts a wait.
+    pub fn remove_active_runner(&self, priority: Priority) {
+        // At a lower priority, the thread may wait long for a core between the two calls.
+        if self.0.active_count.fetch_sub(1, SeqCst) == 1 && priority == Priority::Normal {
+            self.0.set_timer(Duration::ZERO);
+            if self.0.active_count.load(SeqCst) > 0 {
+                self.0.set_timer(SAMPLE_INTERVAL);
+            }
+        }
+    }
+}
+
+impl Drop for Monitor {
+    fn drop(&mut self) {
+        self.0.is_stopped.store(true, SeqCst);
+        self.0.set_timer(SAMPLE_INTERVAL);
+    }
+}
+
+fn run_monitor(queues: &Queues, alarm: &Alarm) {
+    while !alarm.is_stopped.load(SeqCst) {
+        // After a signal, the sample is only early.
+        let _ = rustix::io::read(&alarm.timer, &mut [0; 8]);
         let mut runner_lists = Priority::ALL.map(|_| Vec::new());
-        let mut is_active = true;
         let mut disk_busy_share = 0.0;
-        while std::mem::take(&mut is_active) {
-            std::thread::sleep(SAMPLE_INTERVAL);
+        while alarm.active_count.load(SeqCst) > 0 {
             for (queue, runners) in queues.iter().zip(&mut runner_lists) {
-                match queue.try_lock_for(LOCK_TIMEOUT) {
-                    Some(queue) => *runners = queue.list_active_runners(),
-                    None => is_active = true,
+                if let Some(queue) = queue.try_lock_for(LOCK_TIMEOUT) {
+                    *runners = queue.list_active_runners();
                 }
-                is_active |= !runners.is_empty();
                 sample_runners(queue, runners);
             }
             sample_disk(queues, &mut disk_busy_share);
+            std::thread::sleep(SAMPLE_INTERVAL);
         }
     }
 }

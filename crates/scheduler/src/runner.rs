@@ -80,6 +80,7 @@ impl Runner {
             let _ = catch_unwind(AssertUnwindSafe(job));
             if let Some(context) = CONTEXT.take() {
                 context.charge_slice().remove_runner(&context.runner);
+                context.leave_monitor();
             }
         }));
     }
@@ -100,6 +101,11 @@ impl Context {
         let mut queue = self.scheduler.get_queue(self.priority).lock();
         queue.charge_work(&self.runner.work, cpu_time);
         queue
+    }
+
+    fn leave_monitor(&self) {
+        let priority = self.runner.work.get_priority().max(self.priority);
+        self.scheduler.get_monitor().remove_active_runner(priority);
     }
 
     fn wait_for_slice(&mut self) {
@@ -149,6 +155,8 @@ pub fn start_wait() -> WaitGuard {
         if context.runner.wait_count.fetch_add(1, Relaxed) == 0 {
             let mut queue = context.charge_slice();
             queue.set_status(&context.runner, Status::Blocked);
+            drop(queue);
+            context.leave_monitor();
         }
     });
     WaitGuard(PhantomData)
@@ -161,7 +169,7 @@ impl Drop for WaitGuard {
                 let mut queue = context.charge_slice();
                 queue.set_status(&context.runner, Status::Starting);
                 drop(queue);
-                context.scheduler.wake_monitor();
+                context.scheduler.get_monitor().add_active_runner();
             }
         });
     }

@@ -86,12 +86,12 @@ impl Scheduler {
     ) {
         let queue = self.get_queue(priority);
         queue.lock().add_runner(runner.clone(), Status::Starting);
+        self.get_monitor().add_active_runner();
         runner.start_job(self.clone(), priority, job);
-        self.wake_monitor();
     }
 
-    pub(crate) fn wake_monitor(&self) {
-        self.0.monitor.wake_thread();
+    pub(crate) fn get_monitor(&self) -> &Monitor {
+        &self.0.monitor
     }
 
     pub(crate) fn get_queue(&self, priority: Priority) -> &Mutex<Queue> {

@@ -117,7 +117,6 @@ fn fetch_lines(
     let max_bytes = operator.max_branch_bytes;
     let state = Mutex::new((FetchedLines::default(), LineWriter::new(leaf.node)));
     leaf.visit_trace_lines((&operator.traces, members), range, &|fingerprint, line| {
-        let bytes = LineWriter::encode_line(leaf.node, fingerprint, &line);
         let byte_count = measure_line(&line);
         let (output, writer) = &mut *state.lock();
         output.byte_count += byte_count;
@@ -126,7 +125,7 @@ fn fetch_lines(
             return ControlFlow::Break(());
         }
         output.add_extent(Window::at(line.key.time));
-        writer.add_encoded(&bytes);
+        writer.add_line(fingerprint, &line);
         ControlFlow::Continue(())
     });
     let (output, writer) = state.into_inner();

@@ -115,6 +115,10 @@ fn read_field(name: &[u8], value: &[u8]) -> Option<Micros> {
     if let Some((_, unit)) = (NAMES_WITH_UNIT.iter()).find(|row| row.0.as_bytes() == name) {
         return read_value(value, Some(*unit));
     }
+    let mut letters =
+        (name.iter().filter(|byte| byte.is_ascii_alphanumeric())).map(u8::to_ascii_lowercase);
+    let start = [letters.next()?, letters.next()?];
+    STEMS.iter().find(|stem| stem.as_bytes()[..2] == start)?;
     let mut buffer = [0; MAX_NAME_BYTES];
     let mut length = 0;
     for byte in name.iter().filter(|byte| byte.is_ascii_alphanumeric()) {

@@ -30,21 +30,10 @@ impl LineWriter {
         }
     }
 
-    /// What [`Self::add_encoded`] takes for a `line` of `node`. It needs no writer, so threads encode in parallel.
-    pub fn encode_line(node: NodeIndex, fingerprint: u64, line: &Line) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(measure_line(line) as usize);
-        append_value(&fingerprint.to_le_bytes(), &mut bytes);
-        append_value(&node, &mut bytes);
-        append_value(line, &mut bytes);
-        bytes
-    }
-
     pub fn add_line(&mut self, fingerprint: u64, line: &Line) {
-        self.add_encoded(&LineWriter::encode_line(self.node, fingerprint, line));
-    }
-
-    pub fn add_encoded(&mut self, bytes: &[u8]) {
-        self.text.extend_from_slice(bytes);
+        append_value(&fingerprint.to_le_bytes(), &mut self.text);
+        append_value(&self.node, &mut self.text);
+        append_value(line, &mut self.text);
         if self.text.len() >= MAX_TEXT_FRAME_BYTES {
             self.finish_frame();
         }

@@ -1,9 +1,9 @@
 //! An index in memory of the newest events of live files, which the indexer has not reached yet. The first query that
 //! parses them adds them, so that later rounds and queries parse only their candidates.
 
-use crate::content::Content;
+use crate::content::{Content, READ_BYTES};
 use fixedbitset::FixedBitSet;
-use insitu_formats::{Level, fingerprint_trace_id};
+use insitu_formats::{Event, Level, fingerprint_trace_id};
 use insitu_index::build::has_only_simple_escapes;
 use insitu_index::events::{FrameCursor, LocatedEvent, Locator, TimeRange};
 use insitu_logfiles::Generation;
@@ -39,7 +39,7 @@ pub struct TailRow {
     /// An index into its piece's `classes`.
     pub class: u8,
     pub kinds: IdKinds,
-    /// The raw bytes are ASCII, and spell letters, digits and simple punctuation as the values do.
+    /// See [`is_verbatim`].
     pub is_verbatim: bool,
 }
 
@@ -58,10 +58,32 @@ pub struct TailPiece {
     pub end: FrameCursor,
     /// The CRC-32 of its bytes.
     checksum: u32,
-    /// The listing in which the bytes last had `checksum`.
-    checked: Mutex<Weak<Generation>>,
+    /// The last read in which the bytes had `checksum`.
+    last_read: Mutex<TailRead>,
     created: Instant,
     searches: Mutex<Vec<Search>>,
+}
+
+/// A read of a tail's bytes.
+#[derive(Clone)]
+pub struct TailRead {
+    generation: Weak<Generation>,
+    start: Instant,
+}
+
+impl TailRead {
+    /// Call it before the first byte is read.
+    pub fn start(generation: &Arc<Generation>) -> TailRead {
+        TailRead {
+            generation: Arc::downgrade(generation),
+            start: Instant::now(),
+        }
+    }
+
+    /// Whether it has seen every write that precedes the listing of `generation`, which had ended at `listing_end`.
+    fn is_current(&self, generation: &Arc<Generation>, listing_end: Instant) -> bool {
+        self.start > listing_end || self.generation.as_ptr() == Arc::as_ptr(generation)
+    }
 }
 
 /// The rows of a piece in which a search has a hit.
@@ -79,6 +101,11 @@ struct Tail {
 
 /// By generation ID. No lock is held during a read.
 pub struct TailCache(Cache<u64, Arc<Tail>>);
+
+/// Whether the raw bytes of `event` are ASCII, and spell letters, digits and simple punctuation as the values do.
+pub fn is_verbatim(event: &Event<'_>) -> bool {
+    event.parts.len() == 1 && event.raw.is_ascii() && has_only_simple_escapes(event.raw)
+}
 
 impl TailRows {
     /// False if `located` has one class too many, and was not added.
@@ -107,9 +134,7 @@ impl TailRows {
             fingerprints: [event.trace_id, event.request_id].map(get_fingerprint),
             class: class as u8,
             kinds: IdKinds::from_event(event),
-            is_verbatim: event.parts.len() == 1
-                && event.raw.is_ascii()
-                && has_only_simple_escapes(event.raw),
+            is_verbatim: is_verbatim(event),
         });
         true
     }
@@ -121,32 +146,17 @@ impl TailPiece {
         start_offset: u64,
         end: FrameCursor,
         checksum: u32,
-        generation: &Arc<Generation>,
+        read: TailRead,
     ) -> TailPiece {
         TailPiece {
             events,
             start_offset,
             end,
             checksum,
-            checked: Mutex::new(Arc::downgrade(generation)),
+            last_read: Mutex::new(read),
             created: Instant::now(),
             searches: Mutex::default(),
         }
-    }
-
-    /// Whether `generation` has the bytes that were parsed. An edit in place looks like an append if the file also grows.
-    fn is_unchanged(&self, generation: &Arc<Generation>) -> bool {
-        let listing = Arc::downgrade(generation);
-        if self.checked.lock().ptr_eq(&listing) {
-            return true;
-        }
-        let range = self.start_offset..self.end.offset;
-        let checksum = generation.open_reader().compute_checksum(range, &|| ());
-        let is_unchanged = checksum == Ok(self.checksum);
-        if is_unchanged {
-            *self.checked.lock() = listing;
-        }
-        is_unchanged
     }
 
     /// The rows with a hit of `pattern`, from an earlier query or else from `find_hits`.
@@ -172,6 +182,38 @@ impl TailPiece {
     }
 }
 
+/// Whether `generation` has the bytes from which `pieces` were parsed. An edit in place looks like an append if the
+/// file also grows.
+fn are_unchanged(
+    mut pieces: &[&Arc<TailPiece>],
+    generation: &Arc<Generation>,
+    work: &Work,
+) -> bool {
+    let (mut reader, mut buffer) = (generation.open_reader(), Vec::new());
+    while let [first, ..] = pieces {
+        let is_near =
+            |piece: &&&Arc<TailPiece>| piece.end.offset - first.start_offset <= READ_BYTES as u64;
+        let batch;
+        (batch, pieces) = pieces.split_at(pieces.iter().take_while(is_near).count().max(1));
+        let start = (batch.iter()).fold(u64::MAX, |start, piece| start.min(piece.start_offset));
+        let length = (batch[batch.len() - 1].end.offset - start) as usize;
+        buffer.resize(buffer.len().max(length), 0);
+        let read = TailRead::start(generation);
+        if reader.read_at(start, &mut buffer[..length]) != Ok(length) {
+            return false;
+        }
+        for piece in batch {
+            let range = (piece.start_offset - start) as usize..(piece.end.offset - start) as usize;
+            if crc32fast::hash(&buffer[range]) != piece.checksum {
+                return false;
+            }
+            *piece.last_read.lock() = read.clone();
+        }
+        work.report_progress();
+    }
+    true
+}
+
 impl Default for TailCache {
     fn default() -> TailCache {
         TailCache(Cache::new(
@@ -188,8 +230,13 @@ impl TailCache {
     }
 
     /// Pieces that end inside `content`. The first contains the frame boundary `start`, and each other the end of the
-    /// previous one.
-    pub fn get_pieces(&self, content: &Content, start: u64, work: &Work) -> Vec<Arc<TailPiece>> {
+    /// previous one. The listing of `content` had ended at `listing_end`.
+    pub fn get_pieces(
+        &self,
+        (content, listing_end): (&Content, Instant),
+        start: u64,
+        work: &Work,
+    ) -> Vec<Arc<TailPiece>> {
         let generation = &content.generation;
         let tail = self.0.get(&generation.id);
         let Some(tail) = tail.filter(|tail| tail.format_digest == content.format.get_digest())
@@ -206,8 +253,13 @@ impl TailCache {
             position = if is_next { piece.end.offset } else { position };
             is_next
         });
-        let mut checked_pieces = pieces.iter().inspect(|_| work.report_progress());
-        if !checked_pieces.all(|piece| piece.is_unchanged(generation)) {
+        let is_unchecked =
+            |piece: &&Arc<TailPiece>| !piece.last_read.lock().is_current(generation, listing_end);
+        if !are_unchanged(
+            &Vec::from_iter(pieces.iter().filter(is_unchecked)),
+            generation,
+            work,
+        ) {
             self.0.remove(&generation.id);
             return Vec::new();
         }

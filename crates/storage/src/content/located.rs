@@ -54,6 +54,16 @@ impl LocatedReader {
         }
     }
 
+    /// Whether scattered events cost less if they are read together.
+    pub fn can_batch_reads(&self) -> bool {
+        self.reader.can_batch_reads()
+    }
+
+    /// Returns the permit for a long frame, before the reader is idle.
+    pub fn pause(&mut self) {
+        self.reader.shrink_buffer(&mut self.buffer, 0);
+    }
+
     /// Whether the generation is plain, and a write can still extend `frame`. That holds if no whole line but blank
     /// ones follows it, or if the parser needs more lines to end it.
     pub fn is_last_frame(&mut self, frame: Range<u64>) -> bool {

@@ -2,4 +2,5 @@
 
 pub mod lookup;
 pub mod pairs;
+mod steps;
 pub mod traces;

@@ -17,11 +17,14 @@ use parking_lot::Mutex;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 pub struct NodeSnapshot {
     pub shared: Arc<Shared>,
     pub work: Arc<Work>,
     pub time: Micros,
+    /// No earlier than the end of the listing.
+    pub listing_end: Instant,
     /// See [`Layout::read_error_count`].
     pub read_error_count: u64,
     pub listing: Arc<insitu_logfiles::Listing>,
@@ -51,6 +54,7 @@ impl NodeSnapshot {
             shared,
             work,
             time: layout.time,
+            listing_end: Instant::now(),
             read_error_count: layout.read_error_count,
             listing: layout.listing,
             files: layout.files,

@@ -1,6 +1,7 @@
 //! Finds the events that have given primary IDs.
 
 use super::lookup::{BlockGroup, IdLookup};
+use super::steps::StepMatcher;
 use crate::cache::tails::TailRow;
 use crate::content::located::LocatedReader;
 use crate::query::aggregates::causes::build_parsed_event;
@@ -12,7 +13,7 @@ use crate::query::select::selection::{Projection, Selection};
 use crate::snapshot::log_file::LogFile;
 use foldhash::HashSet;
 use insitu_index::block::{FingerprintSet, IdRows, TraceLookup};
-use insitu_index::events::LocatedEvent;
+use insitu_index::events::{LocatedEvent, Locator};
 use insitu_model::links::FoundEvent;
 use insitu_model::store::StepScan;
 use insitu_query::filter::Filter;
@@ -23,6 +24,10 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+/// The lines of several blocks share one check of their file, until they are this many.
+const BATCH_LINE_COUNT: usize = 128;
+const MAX_IDLE_READER_COUNT: usize = 8;
+
 struct EventSearch<'a> {
     snapshot: &'a NodeSnapshot,
     fields: &'a IdFields,
@@ -31,7 +36,9 @@ struct EventSearch<'a> {
     /// An event without any of these [`IdKinds`] need not be visited.
     kinds: u8,
     window: Window,
-    selection: Selection<'a>,
+    steps: StepMatcher<'a>,
+    /// Of plain files, by generation ID. Each has an open file and a trained parser.
+    idle_readers: Mutex<Vec<(u64, LocatedReader)>>,
     visit: &'a (dyn Fn(&FoundEvent<'_>) -> ControlFlow<()> + Sync),
     /// `visit` has broken.
     is_stopped: AtomicBool,
@@ -50,6 +57,7 @@ impl NodeSnapshot {
     ) {
         let fields = &self.get_fields().ids;
         let list_fingerprints = |ids: &[Id]| Vec::from_iter(ids.iter().map(|id| id.fingerprint));
+        let selection = Selection::from_steps(steps, fields, Projection::default());
         let create_search = |ids: &[Id]| EventSearch {
             snapshot: self,
             fields,
@@ -57,7 +65,8 @@ impl NodeSnapshot {
             fingerprints: FingerprintSet::new(&list_fingerprints(ids)),
             kinds,
             window,
-            selection: Selection::from_steps(steps, fields, Projection::default()),
+            steps: StepMatcher::new(&selection, self.shared.fingerprint_seed),
+            idle_readers: Mutex::default(),
             visit,
             is_stopped: AtomicBool::new(false),
         };
@@ -88,7 +97,7 @@ impl EventSearch<'_> {
         let file = group.file;
         let work = &self.snapshot.work;
         let mut lookup = TraceLookup::default();
-        let mut reader = LocatedReader::new(&file.content, work);
+        let (mut reader, mut unread) = (self.take_reader(file), Vec::new());
         for block in &group.blocks {
             self.check_stop()?;
             self.snapshot.report_progress()?;
@@ -111,10 +120,10 @@ impl EventSearch<'_> {
                         !file.is_hidden(locator.offset, locator.time)
                             && self.window.contains(locator.time)
                     });
-                    self.snapshot
-                        .read_events(file, &mut reader, &locators, |located| {
-                            self.test_event(file, &located, || true)
-                        });
+                    unread.append(&mut locators);
+                    if unread.len() >= BATCH_LINE_COUNT || !reader.can_batch_reads() {
+                        self.read_events(file, &mut reader, &mut unread);
+                    }
                 }
                 Err(error) => {
                     group.segment.mark_damaged(&error);
@@ -122,7 +131,32 @@ impl EventSearch<'_> {
                 }
             }
         }
-        ControlFlow::Continue(())
+        self.read_events(file, &mut reader, &mut unread);
+        if reader.can_batch_reads() {
+            reader.pause();
+            let mut readers = self.idle_readers.lock();
+            let _oldest = (readers.len() >= MAX_IDLE_READER_COUNT).then(|| readers.remove(0));
+            readers.push((file.get_generation_id(), reader));
+        }
+        self.check_stop()
+    }
+
+    fn take_reader(&self, file: &LogFile) -> LocatedReader {
+        let is_own = |(id, _): &mut (u64, _)| *id == file.get_generation_id();
+        let idle = self.idle_readers.lock().extract_if(.., is_own).next();
+        idle.map_or_else(
+            || LocatedReader::new(&file.content, &self.snapshot.work),
+            |(_, reader)| reader,
+        )
+    }
+
+    /// Visits the events of `locators` that have one of the IDs, and clears `locators`.
+    fn read_events(&self, file: &LogFile, reader: &mut LocatedReader, locators: &mut Vec<Locator>) {
+        self.snapshot
+            .read_events(file, reader, locators, |located| {
+                self.test_event(file, &located, || true)
+            });
+        locators.clear();
     }
 
     fn scan(&self, task: &ScanTask<'_>) -> ControlFlow<()> {
@@ -198,7 +232,7 @@ impl EventSearch<'_> {
                 create_line: &|| {
                     self.snapshot.add_event_notices(file, located);
                     let mut line = create_line(file, located);
-                    line.steps = self.selection.match_event(located, file.get_fields());
+                    line.steps = self.steps.match_event(located, file.get_fields());
                     line
                 },
             });

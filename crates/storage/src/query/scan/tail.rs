@@ -3,7 +3,7 @@
 use super::ScanTask;
 use super::tail_rows::list_step_candidates;
 use super::unindexed::MIN_SHARED_BYTES;
-use crate::cache::tails::{TailPiece, TailRow, TailRows};
+use crate::cache::tails::{TailPiece, TailRead, TailRow, TailRows};
 use crate::content::EventStream;
 use crate::content::located::LocatedReader;
 use crate::query::node_snapshot::NodeSnapshot;
@@ -51,8 +51,11 @@ impl NodeSnapshot {
             return self.scan(task, visit);
         }
         let file = task.file;
-        let mut pieces =
-            (self.shared.tail_cache).get_pieces(&file.content, task.start.offset, &self.work);
+        let mut pieces = (self.shared.tail_cache).get_pieces(
+            (&file.content, self.listing_end),
+            task.start.offset,
+            &self.work,
+        );
         self.record_pieces(task, &mut pieces)?;
         let mut reader = None;
         let mut rest = task.clone();
@@ -109,6 +112,7 @@ impl NodeSnapshot {
         if content.estimate_length(start_offset, None) < PIECE_BYTES.start {
             return ControlFlow::Continue(());
         }
+        let read = TailRead::start(&content.generation);
         let mut stream = EventStream::new(content, &self.work, start.clone(), None);
         let mut events = TailRows::default();
         stream.start_checksum();
@@ -133,7 +137,7 @@ impl NodeSnapshot {
                     piece_start,
                     end,
                     checksum,
-                    &content.generation,
+                    read.clone(),
                 );
                 let piece = Arc::new(piece);
                 (self.shared.tail_cache).add_piece(content, piece.clone(), task.start.offset);

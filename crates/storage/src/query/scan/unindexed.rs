@@ -130,6 +130,7 @@ impl NodeSnapshot {
             shared: self.shared.clone(),
             work: self.work.clone(),
             time: self.time,
+            listing_end: self.listing_end,
             read_error_count: self.read_error_count,
             listing: self.listing.clone(),
             segments: group_by_segment(&files).into(),

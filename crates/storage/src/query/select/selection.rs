@@ -16,7 +16,7 @@ use insitu_model::run_tuples::SharedTuples;
 use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
-use insitu_query::filter::{Filter, SourceFields, Target, list_paired_elements};
+use insitu_query::filter::{Filter, Predicate, SourceFields, Target, list_paired_elements};
 use insitu_query::ids::{IdFields, IdKinds, KEY_RANK};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -245,14 +245,23 @@ impl<'a> Selection<'a> {
     }
 
     pub fn match_event(&self, located: &LocatedEvent<'_, '_>, source: &SourceFields) -> StepMask {
-        self.steps
-            .iter()
-            .enumerate()
-            .fold(0, |mask, (index, (filter, window))| {
-                let is_match =
-                    window.contains(located.locator.time) && filter.matches(located.event, source);
-                mask | StepMask::from(is_match) << index
-            })
+        self.find_steps(located.locator.time, &mut |predicate| {
+            predicate.matches(located.event, source)
+        })
+    }
+
+    /// The steps of an event at `time`, whose predicates `passes` decides.
+    #[inline]
+    pub fn find_steps(
+        &self,
+        time: Micros,
+        passes: &mut impl FnMut(&Predicate) -> bool,
+    ) -> StepMask {
+        (self.steps.iter().enumerate()).fold(0, |mask, (index, (filter, window))| {
+            let is_match = window.contains(time)
+                && filter.evaluate(&mut |predicate| Some(passes(predicate))) == Some(true);
+            mask | StepMask::from(is_match) << index
+        })
     }
 }
 
