@@ -15,8 +15,9 @@ use insitu_trust::{
 use parking_lot::Mutex;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::io::AsyncWriteExt;
+use tokio::time::Instant;
 
 const EVICTION_INTERVAL: Duration = Duration::from_secs(30);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -118,6 +119,12 @@ impl PoolEntry {
                 (link.connection.multiplexer.lock()).fail(TransportError::Unreachable(cause));
             }
         }))
+    }
+
+    /// A peer's ping channel stays open, and keeps its connection for the next query.
+    fn has_channels(&self) -> bool {
+        let link = self.attempt.peek().and_then(|result| result.as_ref().ok());
+        link.is_some_and(|link| link.connection.multiplexer.lock().get_channel_count() > 0)
     }
 
     /// Whether the connection works or is still being made.
@@ -280,6 +287,8 @@ async fn evict_idle_connections(pool: Weak<Pool>) {
         } else {
             IDLE_TIMEOUT
         };
-        pool.retain(|_, entry| entry.is_alive() && entry.last_use.elapsed() < idle_timeout);
+        pool.retain(|_, entry| {
+            entry.is_alive() && (entry.has_channels() || entry.last_use.elapsed() < idle_timeout)
+        });
     }
 }

@@ -36,6 +36,21 @@ async fn concurrent_opens_share_one_connection_that_names_the_peer() {
 }
 
 #[tokio::test]
+async fn connection_with_an_open_channel_is_reused_after_hours() {
+    let mut server = Server::start();
+    let peer = server.create_peer();
+    let _first_pair = server.open_pair(&peer).await;
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(7_200)).await;
+    tokio::time::resume();
+    let _second_pair = server.open_pair(&peer).await;
+    assert_eq!(
+        peer.get_counters().open_connections.load(Ordering::Relaxed),
+        1
+    );
+}
+
+#[tokio::test]
 async fn first_open_after_a_restart_connects_again() {
     let mut server = Server::start();
     let peer = server.create_peer();
