@@ -4,6 +4,7 @@
 
 use super::cut::LateNodes;
 use super::health::NodeTable;
+use super::node_map::NodeMap;
 use super::plan::Plan;
 use super::usage::QueryUsage;
 use crate::fanout::{Tree, Updates};
@@ -175,7 +176,7 @@ impl Calls {
         &mut self,
         mode: CallMode,
         task: &Task,
-        targets: &mut BTreeMap<NodeIndex, Target>,
+        targets: &mut NodeMap<Target>,
     ) -> Vec<Block> {
         let mut blocks = Vec::new();
         for open in self.calls.values_mut() {
@@ -184,13 +185,13 @@ impl Calls {
             }
             open.is_used = true;
             for (block, _) in &open.blocks {
-                let is_valid = |node| {
+                let is_valid = |&node| {
                     targets
                         .get(node)
                         .is_some_and(|target| open.has_target(target))
                 };
                 if block.nodes.iter().all(is_valid) {
-                    block.nodes.iter().for_each(|node| _ = targets.remove(node));
+                    block.nodes.iter().for_each(|&node| targets.remove(node));
                     blocks.push(block.clone());
                 }
             }

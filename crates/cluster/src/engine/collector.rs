@@ -2,6 +2,7 @@
 
 use super::cut::{CutRule, RoundWait};
 use super::health::Health;
+use super::node_map::NodeMap;
 use super::pass::Pass;
 use super::rounds::RoundRequest;
 use crate::leaf::{Operator, Reply, ReplyMerger};
@@ -9,7 +10,6 @@ use crate::round_timing::RoundTimer;
 use insitu_model::coverage::Round;
 use insitu_protocol::timeouts::{MAX_POLL_PERIOD, PROBE_PERIOD, ROUND_TIMEOUT};
 use insitu_protocol::{Block, CallMode, NodeIndex, Target};
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -29,9 +29,9 @@ struct Collector<'r> {
     request: &'r RoundRequest,
     started: Instant,
     target_count: usize,
-    unanswered: BTreeMap<NodeIndex, Target>,
+    unanswered: NodeMap<Target>,
     /// The call that each node's reply is expected from.
-    expected: BTreeMap<NodeIndex, u32>,
+    expected: NodeMap<u32>,
     /// The query is due, and the round waits only for scans that are repeated.
     is_late: bool,
     last_probe: Instant,
@@ -59,7 +59,7 @@ impl Pass<'_> {
             started,
             target_count: targets.len(),
             unanswered: targets.into_iter().map(|it| (it.node, it)).collect(),
-            expected: BTreeMap::new(),
+            expected: NodeMap::default(),
             is_late: false,
             last_probe: started,
             last_responsive: started,
@@ -90,7 +90,7 @@ impl Pass<'_> {
                         break;
                     }
                     // These nodes had finished in time, and the query has discarded their replies.
-                    collector.expected.retain(|&node, _| self.calls.nodes.has_answered(node));
+                    collector.expected.retain(|node| self.calls.nodes.has_answered(node));
                     collector.is_late = true;
                 }
                 () = &mut late_end, if collector.is_late => break,
@@ -106,7 +106,7 @@ impl Pass<'_> {
         if self.aggregate_memory.is_exhausted() {
             merger.reply = Reply::default();
         }
-        let unanswered = Vec::from_iter(collector.unanswered.into_keys());
+        let unanswered = Vec::from_iter(collector.unanswered.values().map(|it| it.node));
         let describe_node = |&node: &NodeIndex| (node, self.calls.nodes.get_health(node));
         timer.record_waits(
             request.task.tag,
@@ -128,7 +128,7 @@ impl Pass<'_> {
         request: &RoundRequest,
         targets: impl Iterator<Item = &'t Target>,
         round_wait: RoundWait,
-        expected: &mut BTreeMap<NodeIndex, u32>,
+        expected: &mut NodeMap<u32>,
     ) {
         let mut new_targets = Vec::new();
         for target in targets {
@@ -144,7 +144,9 @@ impl Pass<'_> {
             let nodes = Vec::from_iter(new_targets.iter().map(|target| target.node));
             let task = request.task.clone();
             let number = (self.calls).start_call(request.round, request.mode, task, new_targets);
-            expected.extend(nodes.into_iter().map(|node| (node, number)));
+            for node in nodes {
+                expected.insert(node, number);
+            }
         }
     }
 
@@ -218,7 +220,7 @@ impl Collector<'_> {
         let mut is_valid = true;
         let mut nodes = Vec::new();
         for &node in &block.nodes {
-            match self.expected.get(&node) == Some(&number) {
+            match self.expected.get(node) == Some(&number) {
                 true => nodes.push(node),
                 false => is_valid = false,
             }
@@ -226,11 +228,11 @@ impl Collector<'_> {
         if !is_valid {
             // A relay has merged their replies to an earlier pass with one that is not valid in this pass.
             let round = self.get_round_wait(pass);
-            let targets = nodes.iter().map(|node| &self.unanswered[node]);
+            let targets = nodes.iter().filter_map(|&node| self.unanswered.get(node));
             pass.request_replies(self.request, targets, round, &mut self.expected);
             return None;
         }
-        for node in &nodes {
+        for &node in &nodes {
             self.expected.remove(node);
             self.unanswered.remove(node);
         }
@@ -240,7 +242,7 @@ impl Collector<'_> {
     fn request_missing_replies(&mut self, pass: &mut Pass<'_>) {
         let round = self.get_round_wait(pass);
         let targets = self.unanswered.values();
-        let targets = Vec::from_iter(targets.filter(|it| !self.expected.contains_key(&it.node)));
+        let targets = Vec::from_iter(targets.filter(|it| self.expected.get(it.node).is_none()));
         pass.request_replies(self.request, targets.into_iter(), round, &mut self.expected);
     }
 
@@ -266,14 +268,11 @@ impl Collector<'_> {
     }
 
     fn list_awaited(&self, pass: &Pass<'_>, round: RoundWait) -> impl Iterator<Item = NodeIndex> {
-        let is_awaited = move |&(&node, number): &(&NodeIndex, &u32)| {
+        let is_awaited = move |&(node, number): &(NodeIndex, &u32)| {
             (pass.calls.nodes.list_outstanding(node)).any(|other| other == *number)
                 && !pass.get_remaining_wait(node, round).is_zero()
         };
-        self.expected
-            .iter()
-            .filter(is_awaited)
-            .map(|entry| *entry.0)
+        self.expected.iter().filter(is_awaited).map(|entry| entry.0)
     }
 
     /// Probes the idle nodes if that is due. Returns the time of the next probe, or `None` if no awaited node is silent.

@@ -3,6 +3,7 @@
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::{RECOVERY_SILENCE, ROUND_TIMEOUT};
 use insitu_protocol::{Liveness, NodeIndex, Urgency};
+use smallvec::SmallVec;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -54,7 +55,7 @@ pub(super) struct NodeTable {
 struct NodeState {
     loss: Option<GapReason>,
     /// Oldest first.
-    outstanding: Vec<OutstandingCall>,
+    outstanding: SmallVec<[OutstandingCall; 1]>,
     /// It has answered or advanced since [`NodeTable::clear_progress`].
     has_progressed: bool,
     has_answered: bool,

@@ -14,6 +14,7 @@ mod cut;
 mod executor;
 mod health;
 mod manifest;
+mod node_map;
 mod output;
 mod owner_placement;
 mod owners;

@@ -2,6 +2,7 @@
 
 use super::cut::{CutRule, RoundWait};
 use super::health::Health;
+use super::node_map::NodeMap;
 use super::pass::Pass;
 use crate::fanout::Merger;
 use crate::leaf::{Operator, Reply, ReplyMerger, encode_task};
@@ -11,7 +12,6 @@ use insitu_protocol::{
     Block, CallMode, FileReport, NodeIndex, Target, Task, ToClient, Value, encode,
 };
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 
 /// What a round asks, apart from its targets.
 pub(super) struct RoundRequest {
@@ -186,7 +186,12 @@ impl Pass<'_> {
             .take_answered(request.mode, &request.task, &mut targets);
         self.calls.has_early_calls = true;
         let round_wait = RoundWait::default();
-        self.request_replies(&request, targets.values(), round_wait, &mut BTreeMap::new());
+        self.request_replies(
+            &request,
+            targets.values(),
+            round_wait,
+            &mut NodeMap::default(),
+        );
     }
 
     fn build_request<O: Operator>(&self, operator: &O, mode: CallMode) -> RoundRequest {

@@ -8,6 +8,8 @@ use insitu_protocol::NodeIndex;
 
 /// Up to this many nodes, each is connected to all others, and a caller needs no relay.
 pub(super) const MAX_FLAT_NODE_COUNT: u32 = 64;
+/// From this size of a group on, calling its members costs a coordinator far more than their permits do.
+const MIN_RELAYED_OWN_GROUP_SIZE: u32 = 8;
 const WIDTH_STEP: u32 = 8;
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +40,10 @@ impl Grid {
         } else {
             self.width
         }
+    }
+
+    pub fn has_large_groups(self) -> bool {
+        !self.is_fully_connected() && self.get_layer_count() >= MIN_RELAYED_OWN_GROUP_SIZE
     }
 
     pub fn get_group(self, node: NodeIndex) -> u32 {

@@ -151,6 +151,14 @@ impl Topology {
         (!is_direct).then_some(Subtree::Group(group))
     }
 
+    /// The group of `coordinator`, if another member should relay for it. That is outside the usual tree, so the first
+    /// call needs permits.
+    pub(super) fn find_own_subtree(&self, coordinator: NodeIndex) -> Option<Subtree> {
+        let cell = self.cells[coordinator as usize];
+        let grid = self.regions[cell.region].grid;
+        (grid.has_large_groups()).then(|| Subtree::Group(grid.get_group(cell.position)))
+    }
+
     /// The members of `subtree` that could relay for `caller`, starting with its peers.
     pub(super) fn list_relays(&self, caller: NodeIndex, subtree: Subtree) -> Vec<NodeIndex> {
         let cell = self.cells[caller as usize];
@@ -158,7 +166,8 @@ impl Topology {
             Subtree::Group(group) => {
                 let region = &self.regions[cell.region];
                 let positions = region.grid.list_relays(cell.position, group);
-                positions.map(|it| region.nodes[it as usize]).collect()
+                let nodes = positions.map(|it| region.nodes[it as usize]);
+                nodes.filter(|&node| node != caller).collect()
             }
             Subtree::Region(region) => {
                 let mut nodes = self.regions[region].nodes.clone();

@@ -34,6 +34,8 @@ pub(crate) struct Tree {
     /// Whether this node calls every target itself. By default that depends on regions and their sizes.
     is_flat: Option<bool>,
     is_root: bool,
+    /// See [`Topology::find_own_subtree`].
+    own_subtree: Option<Subtree>,
     idle_links: Mutex<BTreeMap<Route, Link>>,
     /// The nodes that get no further role in this query.
     ineligible_nodes: Mutex<BTreeSet<NodeIndex>>,
@@ -57,8 +59,12 @@ impl Tree {
     }
 
     fn new(host: Arc<dyn Host>, is_flat: Option<bool>, is_root: bool) -> Arc<Tree> {
+        let (topology, own_node) = (host.get_topology(), host.get_own_node());
+        let is_coordinator = is_root && own_node == host.get_coordinator();
         Arc::new(Tree {
-            topology: host.get_topology(),
+            own_subtree: (topology.find_own_subtree(own_node))
+                .filter(|_| is_coordinator && is_flat != Some(true)),
+            topology,
             host,
             is_flat,
             is_root,
@@ -124,7 +130,8 @@ impl Tree {
             }
             let subtree = self
                 .topology
-                .find_subtree(own_node, target.node, self.is_flat);
+                .find_subtree(own_node, target.node, self.is_flat)
+                .or(self.own_subtree.filter(|_| target.node != own_node));
             match subtree.filter(is_allowed) {
                 Some(subtree) if detoured_nodes.binary_search(&target.node).is_err() => {
                     subtrees.entry(subtree).or_default().push(target);

@@ -76,10 +76,11 @@ fn hide_nodes(fleet: &Fleet, nodes: &[usize], forwarder: usize, fault: LinkFault
     }
 }
 
-/// Pauses all nodes but the first layer, which has the relays, for the first 300 ms of a query.
+/// Pauses all nodes but the relays, which are the first layer and the next node, for the first 300 ms of a query.
 async fn run_with_late_leaves(fleet: &Fleet, grid_width: usize) -> Costs {
     let set_pauses = |is_active| {
-        (grid_width..fleet.nodes.len()).for_each(|it| fleet.set_fault(it, Fault::Pause, is_active));
+        (grid_width + 1..fleet.nodes.len())
+            .for_each(|it| fleet.set_fault(it, Fault::Pause, is_active));
     };
     set_pauses(true);
     let resume = async {

@@ -76,12 +76,18 @@ async fn run_seed(seed: u64) -> Vec<Summary> {
     } else {
         choose(&mut rng, &[4, 9, 14, 22])
     };
+    run_faults(seed, rng, node_count, 1).await
+}
+
+/// The indexes of the faulty nodes and of the coordinators are multiples of `stride`.
+async fn run_faults(seed: u64, mut rng: StdRng, node_count: usize, stride: usize) -> Vec<Summary> {
     let fleet = &Fleet::start(seed, node_count, 300).await;
     let max_latency_ms = choose(&mut rng, &[2, 5, 25]);
     fleet.switch.state.lock().latency_ms = 1..max_latency_ms;
     let time_span_ms = 20 * max_latency_ms;
     let faulty_count = rng.random_range(1..4);
-    let faulty_nodes = index::sample(&mut rng, node_count, faulty_count).into_vec();
+    let faulty_nodes = index::sample(&mut rng, node_count / stride, faulty_count).into_iter();
+    let faulty_nodes = Vec::from_iter(faulty_nodes.map(|index| index * stride));
     let mut schedule = Vec::new();
     let faults = faulty_nodes.iter().map(|&node| {
         let (fault, start_ms) = (choose(&mut rng, &FAULTS), rng.random_range(0..time_span_ms));
@@ -106,7 +112,7 @@ async fn run_seed(seed: u64) -> Vec<Summary> {
         let coordinator = if rng.random_bool(0.3) {
             faulty_nodes[0]
         } else {
-            rng.random_range(0..node_count)
+            rng.random_range(0..node_count / stride) * stride
         };
         let faulty_nodes = &faulty_nodes;
         async move {
@@ -161,6 +167,14 @@ impl Drop for PrintOnPanic<'_> {
 #[test]
 fn faults_cost_time_but_never_a_right_answer() {
     run_seeds(|seed| _ = simulate(run_seed(seed)));
+}
+
+/// With 8 layers of 16 nodes, a coordinator has a relay for its own group.
+#[test]
+fn faults_in_the_coordinators_group_cost_no_right_answer() {
+    run_seeds_of("0..8", |seed| {
+        simulate(run_faults(seed, StdRng::seed_from_u64(seed), 128, 16));
+    });
 }
 
 /// Runs each seed of `INSITU_SIMULATION_SEEDS`, on several threads.
