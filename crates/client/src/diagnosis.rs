@@ -42,6 +42,7 @@ pub struct SeenFields {
     groups: BTreeSet<usize>,
     has_value: bool,
     has_distinct_value: bool,
+    has_share: bool,
 }
 
 impl SeenFields {
@@ -49,6 +50,7 @@ impl SeenFields {
         if let Record::Row(row) = record {
             self.has_rows |= row.count > 0;
             self.has_distinct_value |= row.distinct.is_some_and(|distinct| distinct.count > 0);
+            self.has_share |= row.share_count > Some(0);
             self.has_value |= row.value.is_some();
             self.groups
                 .extend((0..row.group.len()).filter(|&index| row.group[index].is_some()));
@@ -152,12 +154,16 @@ pub async fn explain_result(
     let url_notice = diagnosis.check_url_parameter().await;
     summary.notices.extend(url_notice);
     let filters = list_filters(&request.operation, summary);
-    let unverified = filters
+    let share = (request.operation.get_aggregate()).and_then(|spec| spec.share.as_ref());
+    let share = share.and_then(|text| parse_filter(text).ok());
+    let unverified = (filters
         .iter()
-        .flat_map(|(filter, _, is_zero)| match is_zero {
-            true => list_written_predicates(filter),
-            false => list_optional_predicates(filter),
-        });
+        .map(|(filter, _, is_zero)| (filter, *is_zero)))
+    .chain(share.iter().map(|filter| (filter, !seen.has_share)))
+    .flat_map(|(filter, is_zero)| match is_zero {
+        true => list_written_predicates(filter),
+        false => list_optional_predicates(filter),
+    });
     let unverified: Vec<&Predicate> = unverified.collect();
     let empty_filters: Vec<_> = filters.iter().filter(|(_, _, is_zero)| *is_zero).collect();
     let diagnosis = Diagnosis {
@@ -227,6 +233,7 @@ impl Diagnosis<'_> {
             timeout: TIMEOUT,
             explain: false,
             revisions: false,
+            is_reversed: false,
             ..self.request.options.clone()
         };
         let result = self

@@ -3,7 +3,7 @@
 //! [`arguments`] turns flags, or the parameters of a URL, into a [`Query`]. [`run_query`] streams its records.
 //! Most queries are one request, which a [`Client`] sends to a coordinator. The others
 //! are composed here from several: following a
-//! search, finding the events near a trace, waiting for indexes, and explaining why nothing matched.
+//! search, comparing two periods, finding the events near a trace, waiting for indexes, and explaining why nothing matched.
 
 pub mod arguments;
 mod client;
@@ -12,6 +12,7 @@ mod follow;
 mod indexing;
 mod link_notices;
 mod nearby;
+mod previous_period;
 mod runner;
 mod shared_lines;
 
@@ -63,6 +64,8 @@ pub enum Extension {
     Follow,
     /// Adds the untraced events that match `filter` on a trace's nodes during its seconds.
     Nearby { filter: String },
+    /// Adds to each row of an aggregate its figures of this long before.
+    PreviousPeriod(Micros),
     /// Repeats a status request until every reachable node has indexed the logs that it had at the start.
     WaitIndexed { timeout: Option<Micros> },
     /// Leaves the nodes that need no attention out of a status.
@@ -123,6 +126,13 @@ pub async fn run_query(
             Some(Extension::Follow) => follow::follow_search(&runner, request).await?,
             Some(Extension::Nearby { filter }) => {
                 nearby::run_with_nearby(&runner, request, filter).await?
+            }
+            Some(Extension::PreviousPeriod(offset)) => {
+                let (records, summary) =
+                    previous_period::compare_periods(&runner, request, *offset).await?;
+                records.iter().for_each(|record| seen.add_record(record));
+                runner.send(records).await?;
+                summary
             }
             Some(Extension::WaitIndexed { timeout }) => {
                 indexing::wait_until_indexed(&runner, request, *timeout).await?

@@ -1,8 +1,7 @@
 //! Finds the untraced events that a trace's nodes logged during its seconds.
 
-use crate::runner::{Runner, Stop};
-use insitu_model::coverage::NodeStatus;
-use insitu_model::record::{Line, Record, Status, Summary, Trace};
+use crate::runner::{Runner, Stop, include_failures};
+use insitu_model::record::{Line, Record, Summary, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
 use insitu_query::syntax::quote_value;
@@ -94,24 +93,5 @@ fn build_search(trace: &Trace, request: &Request, filter: &str) -> Request {
         operation: Operation::Search { filter, context: 0 },
         window: Window { since, until }.widen(MARGIN, MARGIN),
         options: request.options.clone(),
-    }
-}
-
-/// Adds to `summary` what the search for nearby events could not cover.
-fn include_failures(summary: &mut Summary, nearby: Summary) {
-    summary.status = summary.status.max(nearby.status.min(Status::Truncated));
-    summary.reason = summary.reason.take().or(nearby.reason);
-    for failed in nearby.coverage.nodes {
-        if failed.status.is_failed()
-            && let Some(node) = summary
-                .coverage
-                .nodes
-                .iter_mut()
-                .find(|node| node.node == failed.node)
-            && node.status == NodeStatus::Complete
-        {
-            (node.status, node.reason) = (NodeStatus::Partial, failed.reason);
-            node.gaps.extend(failed.gaps);
-        }
     }
 }

@@ -2,8 +2,10 @@
 
 use crate::shared_lines::SharedLines;
 use crate::{Client, ClientError};
+use foldhash::HashMap;
 use futures::FutureExt;
-use insitu_model::record::{Progress, Record, Summary};
+use insitu_model::coverage::NodeStatus;
+use insitu_model::record::{Progress, Record, Status, Summary};
 use insitu_model::request::Request;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
@@ -51,6 +53,20 @@ impl Runner<'_> {
             records.extend(Some(record).filter(|record| !matches!(record, Record::Progress(_))));
         };
         self.fold_records(request, keep_record).await
+    }
+
+    /// Like [`Runner::collect`], but sends the progress reports to the output.
+    pub async fn run_to_end(&self, request: Request) -> Result<(Vec<Record>, Summary), Stop> {
+        let mut records = Vec::new();
+        let keep_record = |record| match record {
+            Record::Progress(_) => Some(record),
+            _ => {
+                records.push(record);
+                None
+            }
+        };
+        let summary = self.run(request, keep_record).await?;
+        Ok((records, summary))
     }
 
     /// The state after `add_record` has seen each record of `request`, and the final summary.
@@ -136,6 +152,24 @@ impl Runner<'_> {
             if let Some(end) = end {
                 return end.map_err(Stop::Failed);
             }
+        }
+    }
+}
+
+/// Adds to `summary` what a further request of its query could not cover.
+pub fn include_failures(summary: &mut Summary, further: Summary) {
+    summary.status = summary.status.max(further.status.min(Status::Truncated));
+    summary.reason = summary.reason.take().or(further.reason);
+    let nodes = further.coverage.nodes.into_iter();
+    let failed_nodes = nodes.filter(|node| node.status.is_failed());
+    let mut failed_nodes = HashMap::from_iter(failed_nodes.map(|node| (node.node.clone(), node)));
+    for node in &mut summary.coverage.nodes {
+        let Some(failed) = failed_nodes.remove(&node.node) else {
+            continue;
+        };
+        if !node.status.is_failed() {
+            (node.status, node.reason) = (NodeStatus::Partial, failed.reason);
+            node.gaps.extend(failed.gaps);
         }
     }
 }

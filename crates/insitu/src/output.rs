@@ -1,4 +1,4 @@
-//! Renders the records of a result as text, NDJSON or raw bytes.
+//! Renders the records of a result as text, NDJSON, CSV or raw bytes.
 //!
 //! A [`Renderer`] turns records into a [`Chunk`] of bytes, and the [`Console`] writes that: results to stdout,
 //! and progress and the footer to stderr. Whatever comes from a log or an agent passes through
@@ -29,6 +29,7 @@ enum Format {
     Text,
     Ndjson,
     Raw,
+    Csv,
 }
 
 #[derive(clap::Args)]
@@ -57,7 +58,7 @@ impl OutputArguments {
         match self.output {
             Format::Text => std::io::stdout().is_terminal(),
             Format::Ndjson => self.revisions,
-            Format::Raw => false,
+            Format::Raw | Format::Csv => false,
         }
     }
 

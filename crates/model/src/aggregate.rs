@@ -18,7 +18,8 @@ pub use distinct::{DistinctCount, DistinctSketch, MAX_EXACT_DISTINCT};
 pub use elements::{is_packed, pack_elements, pack_nested_elements};
 pub use omission::Contenders;
 pub use ranking::SortOrder;
-pub use rows::Row;
+pub(crate) use rows::escape_invalid_bytes;
+pub use rows::{Measures, Row, compute_fraction};
 pub use sketch::{PERCENTILE_ERROR, Sketch, ValueSummary};
 pub use values::ValueKinds;
 
@@ -60,6 +61,10 @@ pub struct AggregateSpec {
     pub selected_values: Vec<Box<[u8]>>,
     /// A node may leave out the groups that are much smaller than its `top`. See [`Aggregate::record_omission`].
     pub omits_small_groups: bool,
+    /// A filter. Each cell also counts its events that pass it.
+    pub share: Option<String>,
+    /// The distance to the earlier period that each row is compared with. Only the client uses it.
+    pub offset: Option<Micros>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -88,6 +93,8 @@ pub struct Cell {
     pub distinct: Option<Box<DistinctSketch>>,
     /// The part of [`Aggregate::count_error`] that does not apply to this cell.
     pub excluded_error: u64,
+    /// The events that pass [`AggregateSpec::share`].
+    pub share_count: u64,
 }
 
 impl Cell {
@@ -274,6 +281,7 @@ impl Aggregate {
         for (key, cell) in &other.cells {
             self.update_cell(key, cell.count, |merged| {
                 merged.excluded_error = merged.excluded_error.saturating_add(cell.excluded_error);
+                merged.share_count = merged.share_count.saturating_add(cell.share_count);
                 if let Some(sketch) = &cell.sketch {
                     merged.sketch.get_or_insert_default().merge(sketch);
                 }
@@ -287,6 +295,14 @@ impl Aggregate {
         self.first_time = self.first_time.into_iter().chain(other.first_time).min();
         self.count_error = self.count_error.saturating_add(other.count_error);
         self.enforce_size_limit();
+    }
+
+    /// Takes the counts of `subset`, which has the same groups of some of the events, as the cells' shares.
+    pub fn set_shares(&mut self, subset: &Aggregate) {
+        for (key, cell) in &mut self.cells {
+            cell.share_count = (subset.cells.get(key)).map_or(0, |part| part.count.min(cell.count));
+        }
+        self.count_error = self.count_error.max(subset.count_error);
     }
 
     #[inline]

@@ -25,7 +25,7 @@ pub enum Analysis {
     Patterns {
         /// Lists only the templates whose first event in the window is at or after this.
         new_since: Option<Micros>,
-        /// With `new_since`, also lists the templates that content outside the coverage may have before it.
+        /// With `new_since`, also lists the templates whose own logs do not show that they were absent before it.
         includes_possible: bool,
     },
     /// `insitu compare`.

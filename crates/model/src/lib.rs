@@ -11,6 +11,7 @@
 pub mod aggregate;
 pub mod causes;
 pub mod coverage;
+pub mod csv;
 pub mod display;
 pub mod facts;
 pub mod follow;

@@ -16,6 +16,7 @@ use insitu_query::ids::Id;
 use insitu_query::pattern::StepMask;
 use insitu_query::{Level, Micros, Resolution};
 use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
 
 /// A result is a sequence of revisions. Each is a stream of records that ends with a `Summary`, and replaces the
 /// revision before it. Without [`crate::request::Options::revisions`] there is only the final one.
@@ -69,6 +70,15 @@ pub struct LineKey {
     pub time: Micros,
     pub node: CompactString,
     pub id: EventId,
+}
+
+/// The order of two results, or of their keys: descending unless `is_reversed`.
+#[inline]
+pub fn compare_results<T: Ord>(left: T, right: T, is_reversed: bool) -> Ordering {
+    match is_reversed {
+        true => left.cmp(&right),
+        false => right.cmp(&left),
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

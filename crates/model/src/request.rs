@@ -99,6 +99,10 @@ pub struct Options {
     pub plan: PlanOverrides,
     /// For a search or a pattern query. `limit` then counts its rows.
     pub analysis: Option<Analysis>,
+    /// Returns the oldest results, oldest first.
+    pub is_reversed: bool,
+    /// An alert rule has sent the request. Agents record it apart from people's queries.
+    pub is_scheduled: bool,
 }
 
 impl Default for Options {
@@ -123,6 +127,8 @@ impl Default for Options {
             follow: None,
             plan: PlanOverrides::default(),
             analysis: None,
+            is_reversed: false,
+            is_scheduled: false,
         }
     }
 }

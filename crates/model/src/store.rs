@@ -487,8 +487,10 @@ pub struct LineSearch<'a> {
     pub filter: &'a Filter,
     pub window: Window,
     pub limit: usize,
-    /// Returns only keys less than this one, which continues an earlier page.
+    /// Returns only the keys that follow this one in the search's order, which continues an earlier page.
     pub before: Option<&'a LineKey>,
+    /// Finds the oldest keys instead of the newest.
+    pub is_reversed: bool,
     /// Without a count, the search ends as soon as the newest `limit` keys are known.
     pub needs_count: bool,
 }
@@ -497,7 +499,7 @@ pub struct LineSearch<'a> {
 pub struct FoundLines {
     /// All matches in the window, whatever `before` is. 0 without `needs_count`.
     pub count: u64,
-    /// In descending order.
+    /// In descending order, or ascending with [`LineSearch::is_reversed`].
     pub keys: Vec<LineKey>,
     /// For each key, an upper bound of the bytes of its event's text.
     pub sizes: Vec<u32>,

@@ -24,14 +24,18 @@ pub const LATE_LINES_LEVEL: FeatureLevel = 3;
 pub const BUNDLE_LEVEL: FeatureLevel = 3;
 /// From this level on, a node knows the patterns and the commands of docs/calls.md.
 pub const CALLS_LEVEL: FeatureLevel = 3;
+/// From this level on, a node counts shares and finds the oldest results.
+pub const SHARE_AND_REVERSE_LEVEL: FeatureLevel = 3;
 /// That of 0.3.0, the oldest release whose agents and clients take part in a query.
 pub const BASE_LEVEL: FeatureLevel = 2;
 
 /// The lowest level at which a node answers `request` rightly.
 pub fn get_required_level(request: &Request) -> FeatureLevel {
+    let has_share = (request.operation.get_aggregate()).is_some_and(|spec| spec.share.is_some());
     let level = match request.options.follow {
         Some(_) => CURSOR_LEVEL,
         None if asks_about_calls(request) => CALLS_LEVEL,
+        None if has_share || request.options.is_reversed => SHARE_AND_REVERSE_LEVEL,
         None => BASE_LEVEL,
     };
     request.options.min_feature_level.max(level)

@@ -14,6 +14,8 @@ use std::sync::Arc;
 
 /// A node reads all context lines of a match at once.
 const MAX_CONTEXT_LINES: u32 = 10_000;
+/// Up to this limit, a search's count round also finds all keys. Every node sends this many, so more are found in pages.
+pub const MAX_FIRST_KEYS: u64 = 1_000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StatementError {
@@ -30,6 +32,8 @@ pub struct Statement {
     pub fields: Arc<QueryFields>,
     /// Empty unless the query has a pattern.
     pub facts: FactSpec,
+    /// Selects the events that pass both the query's filter and `--share`.
+    pub share_filter: Option<Filter>,
     /// From `--nodes`.
     pub node_filter: Option<Filter>,
     /// The access groups that the user is limited to.
@@ -48,14 +52,28 @@ impl Statement {
         let fields =
             QueryFields::parse(&request.options.fields).map_err(StatementError::Options)?;
         let mut facts = FactSpec::default();
+        let mut share_filter = None;
         let body = match &request.operation {
             Operation::Search { context: count, .. } | Operation::Context { count, .. }
                 if *count > MAX_CONTEXT_LINES =>
             {
                 return Err(StatementError::Context(*count));
             }
+            Operation::Search { context: 1.., .. }
+                if request.options.is_reversed
+                    && (request.options.limit).is_none_or(|limit| limit > MAX_FIRST_KEYS) =>
+            {
+                return Err(StatementError::Options(format!(
+                    "--reverse with --context takes a --limit of at most {MAX_FIRST_KEYS}"
+                )));
+            }
             Operation::Search { filter, .. } | Operation::Stats { filter, .. } => {
                 let mut filter = parse_filter(filter)?;
+                let spec = request.operation.get_aggregate();
+                if let Some(share) = spec.and_then(|spec| spec.share.as_ref()) {
+                    let both = Filter::And(vec![filter.clone(), parse_filter(share)?]);
+                    fields.extracts.bind_filter(share_filter.insert(both));
+                }
                 fields.extracts.bind_filter(&mut filter);
                 Body::Filter(filter)
             }
@@ -75,6 +93,7 @@ impl Statement {
             body,
             fields: Arc::new(fields),
             facts,
+            share_filter,
             groups: None,
             node_filter: request
                 .options
@@ -101,10 +120,10 @@ impl Statement {
         }
     }
 
-    /// The filter, or that of each step.
+    /// The filter and that of the share, or that of each step.
     pub fn list_filters(&self) -> Vec<&Filter> {
         match &self.body {
-            Body::Filter(filter) => vec![filter],
+            Body::Filter(filter) => Vec::from_iter([filter].into_iter().chain(&self.share_filter)),
             Body::Pattern(pattern) => pattern.steps.iter().map(|step| &step.filter).collect(),
             Body::Plain => Vec::new(),
         }
@@ -198,7 +217,7 @@ pub fn describe_options(request: &Request) -> String {
         Operation::Search { context, .. } if context > 0 => Some(context.to_string()),
         _ => None,
     };
-    let flags: [(&str, Vec<String>); 9] = [
+    let flags: [(&str, Vec<String>); _] = [
         ("by", request.operation.get_group_names()),
         (
             "value",
@@ -207,6 +226,10 @@ pub fn describe_options(request: &Request) -> String {
         (
             "distinct",
             Vec::from_iter(aggregate.and_then(|spec| spec.distinct.clone())),
+        ),
+        (
+            "share",
+            Vec::from_iter(aggregate.and_then(|spec| spec.share.clone())),
         ),
         ("extract", fields.extracts.clone()),
         ("key", Vec::from_iter(fields.key.clone())),

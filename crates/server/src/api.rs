@@ -69,6 +69,17 @@ async fn stream_result<Arguments: BuildQuery>(
     let has_revisions = parameters
         .extract_if(.., |(name, _)| name == "revisions")
         .any(|(_, value)| value != "false");
+    let output = parameters
+        .extract_if(.., |(name, _)| name == "output")
+        .last();
+    let is_csv = match output.as_ref().map(|(_, format)| format.as_str()) {
+        None | Some("ndjson") => false,
+        Some("csv") => true,
+        Some(format) => {
+            let message = format!("invalid value {format:?} for output: expected ndjson or csv");
+            return Err(ApiError::bad_request(message));
+        }
+    };
     let zone = match parameters
         .extract_if(.., |(name, _)| name == "timezone")
         .last()
@@ -79,6 +90,9 @@ async fn stream_result<Arguments: BuildQuery>(
     let now = jiff::ZonedDateTime::now().with_time_zone(zone);
     let mut query =
         parse_parameters::<Arguments>(&parameters, &now).map_err(ApiError::bad_request)?;
+    if is_csv {
+        return crate::csv::send_table(&client, &query).await;
+    }
     query.request.options.revisions = has_revisions;
     let request = query.request.clone();
     let (sender, mut receiver) = mpsc::channel(1);

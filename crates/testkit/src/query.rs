@@ -68,6 +68,8 @@ pub struct Query {
     pub extract: Option<String>,
     /// Asks for every revision.
     pub revisions: bool,
+    /// Asks for the oldest results, oldest first.
+    pub is_reversed: bool,
     pub lookback: Micros,
     pub margin: Micros,
     /// `None` is `--limit all`. Aggregates ignore it.
@@ -92,6 +94,7 @@ impl Query {
             linking: Linking::default(),
             extract: None,
             revisions: false,
+            is_reversed: false,
             lookback: MINUTE,
             margin: HOUR,
             limit: Some(100),
@@ -227,6 +230,7 @@ impl Query {
                 .map(|regex| format!("--extract={regex}")),
         );
         arguments.extend(self.revisions.then(|| "--revisions".into()));
+        arguments.extend(self.is_reversed.then(|| "--reverse".into()));
         arguments.extend(self.extra_arguments.iter().cloned());
         arguments
     }

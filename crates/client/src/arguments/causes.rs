@@ -20,7 +20,7 @@ pub struct PatternsArguments {
     /// List only the templates that occur from TIME on, and not in the window before it. The default window starts an hour earlier
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     pub new_since: Option<String>,
-    /// Also list the templates that may be old, since a node is missing or their logs do not reach back
+    /// Also list the templates that may be old, since their logs do not reach back
     #[arg(long, requires = "new_since")]
     pub possible: bool,
     #[command(flatten)]

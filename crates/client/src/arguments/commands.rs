@@ -6,10 +6,10 @@ use super::{ArgumentError, BuildQuery, LinkArguments};
 use crate::{Extension, Query};
 use insitu_model::aggregate::{AggregateSpec, GroupBy, SortOrder};
 use insitu_model::facts::{FIRST_ERROR_PREFIX, FactSpec};
-use insitu_model::links::QueryFields;
 use insitu_model::ndjson::parse_line_id;
 use insitu_model::record::LineKey;
 use insitu_model::request::Operation;
+use insitu_protocol::statement::Statement;
 use insitu_query::Micros;
 use insitu_query::ids::KEY_RANK;
 use insitu_query::syntax::{parse_filter, parse_pattern};
@@ -58,8 +58,8 @@ fn build_stats_query(
         .map(|limit| limit.0.and_then(|count| u32::try_from(count).ok()));
     aggregate.top = limit.unwrap_or(aggregate.top);
     Ok(Query {
+        extension: aggregate.offset.map(Extension::PreviousPeriod),
         request: common.build_request(Operation::Stats { filter, aggregate }, now)?,
-        extension: None,
     })
 }
 
@@ -74,6 +74,9 @@ pub struct SearchArguments {
     /// Print matches oldest first, and keep printing new ones until Ctrl-C
     #[arg(long, short, conflicts_with_all = ["until", "context"])]
     pub follow: bool,
+    /// Return the oldest matches, oldest first
+    #[arg(long, conflicts_with = "follow")]
+    pub reverse: bool,
     /// Show these fields of each event as columns; repeat the flag or separate names with commas
     #[arg(long, value_name = "FIELD", value_delimiter = ',', value_parser = parse_field_name)]
     pub fields: Vec<String>,
@@ -89,7 +92,8 @@ impl BuildQuery for SearchArguments {
         };
         let mut request = self.common.build_request(operation, now)?;
         request.options.fields.columns.clone_from(&self.fields);
-        QueryFields::parse(&request.options.fields).map_err(ArgumentError::Invalid)?;
+        request.options.is_reversed = self.reverse;
+        Statement::parse(&request).map_err(|error| ArgumentError::Invalid(error.to_string()))?;
         Ok(Query {
             request,
             extension: self.follow.then_some(Extension::Follow),
@@ -224,7 +228,13 @@ pub struct StatsArguments {
     /// Also count the distinct values of this field: exactly up to 10,000, and then within 2%
     #[arg(long, value_name = "FIELD", value_parser = parse_field_name)]
     pub distinct: Option<String>,
-    /// Order the groups by count, or by the sum, max, p50, p90, p95 or p99 of --value
+    /// Also count each row's events that pass this filter, as in --share status:5xx
+    #[arg(long, value_name = "FILTER", allow_hyphen_values = true)]
+    pub share: Option<String>,
+    /// Also give each row's figures of this long before, as in --offset 1d
+    #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
+    pub offset: Option<Micros>,
+    /// Order the groups by count, by share, or by the sum, max, p50, p90, p95 or p99 of --value
     #[arg(long, value_name = "STATISTIC", default_value = "count", value_parser = parse_sort_order)]
     pub sort: SortOrder,
     /// Return only the first N groups [default: all]
@@ -237,29 +247,36 @@ pub struct StatsArguments {
 fn parse_sort_order(text: &str) -> Result<SortOrder, &'static str> {
     Ok(match text.to_ascii_lowercase().as_str() {
         "count" => SortOrder::Count,
+        "share" => SortOrder::Share,
         "sum" => SortOrder::Sum,
         "max" => SortOrder::Max,
         "p50" => SortOrder::P50,
         "p90" => SortOrder::P90,
         "p95" => SortOrder::P95,
         "p99" => SortOrder::P99,
-        _ => return Err("expected count, sum, max, p50, p90, p95 or p99"),
+        _ => return Err("expected count, share, sum, max, p50, p90, p95 or p99"),
     })
 }
 
 impl BuildQuery for StatsArguments {
     fn build_query(&self, now: &ZonedDateTime) -> Result<Query, ArgumentError> {
-        if self.sort != SortOrder::Count && self.value.is_none() {
-            return Err(ArgumentError::Invalid(
-                "--sort needs --value, the numeric field to sort by".to_owned(),
-            ));
+        let missing_flag = match self.sort {
+            SortOrder::Count => None,
+            SortOrder::Share => (self.share.is_none()).then_some("--share, the filter to sort by"),
+            _ => (self.value.is_none()).then_some("--value, the numeric field to sort by"),
+        };
+        if let Some(flag) = missing_flag {
+            return Err(ArgumentError::Invalid(format!("--sort needs {flag}")));
         }
+        let check_share = |text| check_filter(std::slice::from_ref(text));
         let by = build_group_by(&self.by)?;
         let aggregate = AggregateSpec {
             by,
             step: self.step,
             value: self.value.clone(),
             distinct: self.distinct.clone(),
+            share: self.share.as_ref().map(check_share).transpose()?,
+            offset: self.offset,
             sort: self.sort,
             top: self.top,
             ..AggregateSpec::default()

@@ -180,6 +180,8 @@ impl CommonArguments {
             follower_id: None,
             follow: None,
             analysis: None,
+            is_reversed: false,
+            is_scheduled: false,
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,
                 semi_join: self.plan_semi_join,

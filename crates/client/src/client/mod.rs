@@ -9,6 +9,7 @@ mod received_lines;
 mod records;
 mod returned_lines;
 mod returned_traces;
+mod reversed_lines;
 mod summary;
 mod timelines;
 mod versions;

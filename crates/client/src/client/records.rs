@@ -3,6 +3,7 @@
 use super::best_revision::BestRevision;
 use super::returned_lines::{PrecedingCounts, ReturnedLines};
 use super::returned_traces::{ResumeCheck, ReturnedTraces};
+use super::reversed_lines::{LineDigests, ReversedLines};
 use super::summary::{TimelineNotes, amend_summary};
 use insitu_model::coverage::GapReason;
 use insitu_model::record::{LineKey, Record, Status, Summary, Trace};
@@ -19,6 +20,7 @@ pub(super) struct ReturnedRecords {
     pub resume: Option<Resume>,
     returned_lines: ReturnedLines,
     returned_traces: ReturnedTraces,
+    reversed_lines: ReversedLines,
     notes: TimelineNotes,
     revision_count: u32,
     best_revision: BestRevision,
@@ -33,6 +35,7 @@ pub(super) struct BufferedRecords {
     pub file_lengths: Vec<(String, Vec<FileLength>)>,
     resume_check: ResumeCheck,
     preceding_counts: PrecedingCounts,
+    line_digests: LineDigests,
     has_records: bool,
     /// That of the earlier attempts' records, once this one `has_records`.
     first_cursor: Option<ResumeCursor>,
@@ -45,10 +48,16 @@ impl ReturnedRecords {
             resume: None,
             returned_lines: ReturnedLines::default(),
             returned_traces: ReturnedTraces::default(),
+            reversed_lines: ReversedLines::default(),
             notes: TimelineNotes::default(),
             revision_count: 0,
             best_revision: BestRevision::default(),
         }
+    }
+
+    /// Whether the user has a record that no later revision replaces.
+    pub fn has_lasting_record(&self) -> bool {
+        self.resume.is_some() || self.reversed_lines.count > 0
     }
 
     /// Notes those of the `matches` before the cursor that the user lacks.
@@ -90,6 +99,18 @@ impl ReturnedRecords {
         mut records: Vec<Record>,
         buffered: &mut BufferedRecords,
     ) -> Vec<Record> {
+        let reversed_context = match request.operation {
+            Operation::Search { context, .. } if request.options.is_reversed => Some(context),
+            _ => None,
+        };
+        if reversed_context == Some(0) && !has_revisions(request) {
+            let limit = request.options.limit.unwrap_or(u64::MAX);
+            return (self.reversed_lines).accept_records(
+                records,
+                limit,
+                &mut buffered.line_digests,
+            );
+        }
         if !std::mem::replace(&mut buffered.has_records, true) {
             buffered.first_cursor = self.resume.as_ref().map(|resume| resume.cursor.clone());
             match self.resume {
@@ -100,7 +121,8 @@ impl ReturnedRecords {
                 }
             }
         }
-        if !has_revisions(request) {
+        let is_streamed = !has_revisions(request) && reversed_context.is_none();
+        if is_streamed {
             if let Some(ResumeCursor::Line(cursor)) = &buffered.first_cursor
                 && (buffered.lost.gaps.iter()).any(|(_, gap)| gap.reason == GapReason::Gone)
             {
@@ -112,12 +134,17 @@ impl ReturnedRecords {
             Some(Record::Summary(_)) => {
                 records.splice(..0, std::mem::take(&mut buffered.records));
                 if let Some((Record::Summary(summary), others)) = records.split_last_mut() {
+                    if reversed_context.is_some() {
+                        others.sort_by_cached_key(|record| {
+                            record.as_line().map(|line| line.key.clone())
+                        });
+                    }
                     self.notes.add_traces(others);
                     self.finish_revision(request, summary, buffered);
                 }
                 self.best_revision.choose_revision(records)
             }
-            Some(Record::Line(_) | Record::Trace(_)) if !has_revisions(request) => {
+            Some(Record::Line(_) | Record::Trace(_)) if is_streamed => {
                 self.notes.add_traces(&records);
                 self.advance_cursor(request, &records, buffered);
                 records

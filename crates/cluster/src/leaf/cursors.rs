@@ -204,6 +204,7 @@ impl Leaf {
             let start = poll.start_limit.filter(|_| is_first)?;
             let limit = usize::try_from(start.limit).unwrap_or(usize::MAX);
             let mut keys = (self.get_snapshot().find_lines(&LineSearch {
+                is_reversed: false,
                 filter: self.statement.get_filter()?,
                 window: start.window.intersect(self.request.window),
                 limit,

@@ -2,7 +2,7 @@
 
 use super::count_lines::LineCounts;
 use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing, narrow_window};
-use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::aggregate::{Aggregate, AggregateSpec, SortOrder};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::request::Operation;
 use insitu_protocol::{Block, tag_struct};
@@ -71,12 +71,25 @@ fn aggregate_lines(
         .ok_or(GapReason::Failed)?;
     let spec = &AggregateSpec {
         hash_ranges: operator.hash_ranges.clone(),
-        omits_small_groups: operator.omits_small_groups,
+        // An omission lets the snapshot reuse its counts, which are those of one filter.
+        omits_small_groups: operator.omits_small_groups && spec.share.is_none(),
         selected_values: operator.selected_values.clone(),
         ..spec.clone()
     };
     let window = narrow_window(leaf.request.window, range);
-    let aggregate = leaf.get_snapshot().aggregate(filter, window, spec);
+    let snapshot = leaf.get_snapshot();
+    let mut aggregate = snapshot.aggregate(filter, window, spec);
+    if let Some(share_filter) = &leaf.statement.share_filter
+        && !aggregate.cells.is_empty()
+    {
+        let count_spec = AggregateSpec {
+            value: None,
+            distinct: None,
+            sort: SortOrder::Count,
+            ..spec.clone()
+        };
+        aggregate.set_shares(&snapshot.aggregate(share_filter, window, &count_spec));
+    }
     leaf.value_kinds.lock().merge(aggregate.value_kinds);
     let counts = LineCounts::new(leaf.node, aggregate.get_total());
     Ok(Groups { counts, aggregate }.into())

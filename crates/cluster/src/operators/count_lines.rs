@@ -1,6 +1,6 @@
 //! The first round of a line search: counts the matches, and finds the newest keys of all targets together.
 
-use super::find_lines::{CompactKey, find_keys};
+use super::find_lines::{CompactKey, find_keys, sort_keys};
 use crate::leaf::{Leaf, NodeCall, Operator, Reply, Slicing};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::LineKey;
@@ -8,7 +8,6 @@ use insitu_model::request::Operation;
 use insitu_protocol::{Block, NodeIndex, tag_struct};
 use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 #[derive(Clone)]
@@ -17,16 +16,19 @@ pub(crate) struct CountLines {
     pub limit: u32,
     /// Only keys less than this are returned. It does not affect the counts.
     pub before: Option<LineKey>,
+    /// Finds the oldest keys. It equals the request's option, which a merge cannot see.
+    pub is_reversed: bool,
 }
 tag_struct!(CountLines {
     1: limit,
-    2: before
+    2: before,
+    3: is_reversed
 });
 
 #[derive(Default)]
 pub(crate) struct CountedLines {
     pub counts: LineCounts,
-    /// In descending order.
+    /// In the order of the result.
     pub newest_keys: Vec<CompactKey>,
 }
 tag_struct!(CountedLines {
@@ -69,7 +71,7 @@ impl Operator for CountLines {
         reply.output.counts.merge(other.counts);
         let keys = &mut reply.output.newest_keys;
         keys.extend(other.newest_keys);
-        keys.sort_by_key(|key| Reverse(key.get_sort_key(nodes)));
+        sort_keys(keys, nodes, self.is_reversed);
         keys.truncate(self.limit as usize);
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::leaf::{Leaf, NodeCall, Operator, Reply, narrow_window};
 use insitu_model::coverage::{GapReason, Round};
-use insitu_model::record::{EventId, LineKey};
+use insitu_model::record::{EventId, LineKey, compare_results};
 use insitu_model::request::Operation;
 use insitu_model::store::LineSearch;
 use insitu_protocol::{Block, NodeIndex, tag_struct};
@@ -65,11 +65,22 @@ impl CompactKey {
     }
 }
 
+/// Puts `keys` in the order of a result.
+pub(crate) fn sort_keys(keys: &mut [CompactKey], nodes: &[Node], is_reversed: bool) {
+    keys.sort_by(|left, right| {
+        compare_results(
+            left.get_sort_key(nodes),
+            right.get_sort_key(nodes),
+            is_reversed,
+        )
+    });
+}
+
 impl Operator for FindLines {
     const TAG: u32 = 6;
     const ROUND: Round = Round::Fetch;
     type Argument = KeyPage;
-    /// Each node's keys, in descending order.
+    /// Each node's keys, in the order of the result.
     type Output = Vec<(NodeIndex, Vec<CompactKey>)>;
 
     fn is_allowed(&self, _: &KeyPage, operation: &Operation, _: &Inventory) -> bool {
@@ -89,7 +100,7 @@ impl Operator for FindLines {
     }
 }
 
-/// The number of matches in `range` if `needs_count`, and the newest `limit` keys that are less than `before`.
+/// The number of matches in `range` if `needs_count`, and the result's first `limit` keys that follow `before`.
 pub(super) fn find_keys(
     leaf: &Leaf,
     range: Window,
@@ -104,6 +115,7 @@ pub(super) fn find_keys(
         window: narrow_window(leaf.get_line_window(), range),
         limit: limit as usize,
         before,
+        is_reversed: leaf.request.options.is_reversed,
         needs_count,
     });
     let keys = found

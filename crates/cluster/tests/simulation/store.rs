@@ -327,8 +327,15 @@ impl Snapshot for StoreSnapshot {
         } else {
             0
         };
-        keys.retain(|key| search.before.is_none_or(|before| key < before));
-        keys.sort_by(|left, right| right.cmp(left));
+        let compare = |left: &LineKey, right: &LineKey| {
+            insitu_model::record::compare_results(left, right, search.is_reversed)
+        };
+        keys.retain(|key| {
+            search
+                .before
+                .is_none_or(|before| compare(before, key).is_lt())
+        });
+        keys.sort_by(compare);
         keys.truncate(search.limit);
         let lines = self.read_lines(&keys, 0);
         let sizes = lines

@@ -61,11 +61,14 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     let has_default_histogram = arguments.output.has_charts()
         && query.request.options.limit != Some(0)
         && query.add_default_histogram(now.timestamp().as_microsecond());
-    let mut renderer = Renderer::new(
-        &arguments.output,
-        query.request.clone(),
-        now.time_zone().clone(),
-    );
+    let zone = now.time_zone().clone();
+    let mut renderer = match Renderer::new(&arguments.output, query.request.clone(), zone) {
+        Ok(renderer) => renderer,
+        Err(error) => {
+            print_error(&error);
+            return Ok(ExitStatus::Usage);
+        }
+    };
     renderer.has_default_histogram = has_default_histogram;
     renderer.is_following = query.extension == Some(Extension::Follow);
     renderer.add_expiry_warning(credential_expiry);

@@ -52,7 +52,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
             &arguments.output,
             result.request.unwrap_or(unknown_request),
             TimeZone::system(),
-        );
+        )
+        .map_err(anyhow::Error::msg)?;
         renderer.add_query_heading();
         let mut chunk = renderer.render_batch(result.records)?;
         if renderer.get_exit_status().is_none() {

@@ -32,7 +32,7 @@ pub enum ResultKey {
 pub enum Change {
     NoLongerMatches,
     NoLongerCovered,
-    /// Newer results have filled the limit, so the final revision does not say whether it matches.
+    /// Other results have filled the limit, so the final revision does not say whether it matches.
     Displaced,
     NowCertain,
     NowPossible,
@@ -68,21 +68,28 @@ impl PrintedResults {
     }
 
     /// `records` and `summary` are the final revision.
-    pub fn find_changes(&mut self, records: Vec<Record>, summary: &Summary) -> Changes {
+    pub fn find_changes(
+        &mut self,
+        records: Vec<Record>,
+        summary: &Summary,
+        is_reversed: bool,
+    ) -> Changes {
         let mut changes = Changes::default();
-        let mut oldest_time = Micros::MAX;
+        // Lower for a result that comes later.
+        let rank_time = |time: Micros| if is_reversed { !time } else { time };
+        let mut last_rank = Micros::MAX;
         for record in records {
             match record {
                 Record::Line(line) => {
                     if !line.is_context {
-                        oldest_time = oldest_time.min(line.key.time);
+                        last_rank = last_rank.min(rank_time(line.key.time));
                     }
                     if self.lines.remove(&line.key).is_none() {
                         changes.new_records.push(Record::Line(line));
                     }
                 }
                 Record::Trace(trace) => {
-                    oldest_time = oldest_time.min(trace.match_time);
+                    last_rank = last_rank.min(rank_time(trace.match_time));
                     match self.traces.remove(&trace.trace_id) {
                         Some(printed) => printed.add_changes(trace, &mut changes),
                         None => changes.new_records.push(Record::Trace(trace)),
@@ -95,7 +102,7 @@ impl PrintedResults {
         }
         let is_limited = summary.returned < summary.count.total;
         let explain_removal = |time: Micros, is_covered: bool| match is_covered {
-            _ if is_limited && time <= oldest_time => Change::Displaced,
+            _ if is_limited && rank_time(time) <= last_rank => Change::Displaced,
             true => Change::NoLongerMatches,
             false => Change::NoLongerCovered,
         };

@@ -107,12 +107,10 @@ impl Axis {
     pub fn create_empty_row(self, range: Window, spec: &AggregateSpec) -> Row {
         Row {
             time: Some(range.since),
-            group: Vec::new(),
-            count: 0,
-            value: None,
+            share_count: spec.share.as_ref().map(|_| 0),
             distinct: spec.distinct.as_ref().map(|_| DistinctCount::ZERO),
-            is_partial: false,
             covered: Some(range.intersect(self.window)).filter(|covered| *covered != range),
+            ..Row::default()
         }
     }
 

@@ -141,6 +141,11 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
                     "showing {} of {total}",
                     format_quantity(summary.returned, noun)
                 )
+            } else if request.options.is_reversed {
+                format!(
+                    "showing the oldest {} of {total}",
+                    format_count(summary.returned)
+                )
             } else {
                 format!("showing {} of {total}", format_count(summary.returned))
             }

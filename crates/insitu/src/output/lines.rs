@@ -34,6 +34,7 @@ pub struct LineWriter {
     has_written_heading: bool,
     /// The logger's header, such as its thread and class, follows the fields.
     shows_headers: bool,
+    is_reversed: bool,
 }
 
 /// The node, preceded by the service unless the node is named after it.
@@ -85,6 +86,7 @@ impl LineWriter {
             ),
             has_written_heading: false,
             shows_headers,
+            is_reversed: request.options.is_reversed,
         }
     }
 
@@ -228,7 +230,7 @@ impl LineWriter {
         writeln!(output)
     }
 
-    /// Writes each run of adjacent events in file order under its path, the run with the newest event first.
+    /// Writes each run of adjacent events in file order under its path, in the result's order of their newest events.
     pub fn write_blocks(
         &mut self,
         output: &mut impl Write,
@@ -242,6 +244,9 @@ impl LineWriter {
         blocks.sort_by_cached_key(|block| {
             std::cmp::Reverse(block.iter().map(|line| &line.key).max())
         });
+        if self.is_reversed {
+            blocks.reverse();
+        }
         for block in blocks {
             let heading = format!(
                 "-- {} {}",

@@ -9,6 +9,7 @@ use super::style::{BOLD, Terminal, escape_json, escape_lines, escape_text};
 use super::{Chunk, Format, OutputArguments, chart, folding, footer, reports, rows};
 use crate::ExitStatus;
 use insitu_model::aggregate::Row;
+use insitu_model::csv::CsvTable;
 use insitu_model::ndjson;
 use insitu_model::record::{Line, NodeReport, Progress, Record, RunningQuery, Status, Summary};
 use insitu_model::request::{Operation, Request};
@@ -33,6 +34,7 @@ pub struct Renderer {
     terminal: Terminal,
     error_terminal: Terminal,
     line_writer: LineWriter,
+    csv_table: Option<CsvTable>,
     /// Lines that wait to be arranged in file order.
     context_lines: Vec<Line>,
     rows: Vec<Row>,
@@ -46,8 +48,15 @@ pub struct Renderer {
 }
 
 impl Renderer {
-    pub fn new(arguments: &OutputArguments, request: Request, zone: TimeZone) -> Renderer {
-        Renderer {
+    /// Fails if the format does not suit `request`.
+    pub fn new(
+        arguments: &OutputArguments,
+        request: Request,
+        zone: TimeZone,
+    ) -> Result<Renderer, &'static str> {
+        let is_csv = arguments.output == Format::Csv;
+        Ok(Renderer {
+            csv_table: is_csv.then(|| CsvTable::new(&request)).transpose()?,
             has_default_histogram: false,
             is_following: false,
             format: arguments.output,
@@ -67,7 +76,7 @@ impl Renderer {
             queries: Vec::new(),
             missing_nodes: Vec::new(),
             status: None,
-        }
+        })
     }
 
     /// `None` until the summary.
@@ -100,7 +109,14 @@ impl Renderer {
         }
     }
 
-    pub fn render_batch(&mut self, records: Vec<Record>) -> io::Result<Chunk> {
+    pub fn render_batch(&mut self, mut records: Vec<Record>) -> io::Result<Chunk> {
+        if let Some(table) = &mut self.csv_table {
+            table.write_records(&records, &mut self.chunk.stdout)?;
+            records.retain(|record| matches!(record, Record::Progress(_) | Record::Summary(_)));
+            if self.terminal.width.is_some() {
+                self.chunk.stdout = escape_lines(&self.chunk.stdout).into_owned().into_bytes();
+            }
+        }
         self.line_writer.fit_sources(&records);
         let mut revisions = self.revisions.take();
         let mut traces = Vec::new();
@@ -264,7 +280,7 @@ impl Renderer {
         let (terminal, request) = (&self.terminal, &self.request);
         let is_count_only = request.options.limit == Some(0) && !self.is_following;
         match (&request.operation, request.operation.get_aggregate()) {
-            _ if summary.status == Status::Refused => String::new(),
+            _ if summary.status == Status::Refused || self.format == Format::Csv => String::new(),
             (Operation::Status, _) => {
                 reports::format_nodes(terminal, &self.nodes, &summary.coverage)
             }

@@ -6,7 +6,9 @@ use super::chart::{
 };
 use super::style::{Terminal, escape_text, format_count, format_number, truncate_text};
 use super::table::{Align, Table};
-use insitu_model::aggregate::{AggregateSpec, GroupBy, Row, ValueSummary};
+use insitu_model::aggregate::{
+    AggregateSpec, GroupBy, Measures, Row, ValueSummary, compute_fraction,
+};
 use insitu_model::record::Summary;
 use insitu_model::request::{Operation, Request};
 use insitu_query::Micros;
@@ -15,6 +17,7 @@ use insitu_query::time::{SECOND, format_utc};
 const MAX_VALUE_WIDTH: usize = 100;
 /// Empty buckets get a row unless the table would be longer than this.
 const MAX_FILLED_ROWS: usize = 2_000;
+const PREVIOUS_LEGEND: &str = "? before `previous`: a node is missing from the earlier period, or a log does not reach back to it";
 const VALUE_COLUMNS: [&str; 7] = ["min", "p50", "p90", "p95", "p99", "max", "sum"];
 
 fn list_values(value: &ValueSummary) -> [f64; VALUE_COLUMNS.len()] {
@@ -46,16 +49,22 @@ pub fn format_rows(
         .step
         .and_then(|step| Axis::new(step, rows, summary, 200));
     let mut text = match axis {
-        Some(axis) if !names.is_empty() && spec.value.is_none() && spec.distinct.is_none() => {
+        Some(axis) if !names.is_empty() && has_only_counts(spec) && spec.distinct.is_none() => {
             format_sparklines(terminal, &names, rows, axis)
         }
-        Some(axis) if names.is_empty() && axis.bucket_count <= MAX_FILLED_ROWS => format_table(
-            terminal,
-            &names,
-            &fill_buckets(rows, axis, spec),
-            spec.step,
-            None,
-        ),
+        Some(axis)
+            if names.is_empty()
+                && spec.offset.is_none()
+                && axis.bucket_count <= MAX_FILLED_ROWS =>
+        {
+            format_table(
+                terminal,
+                &names,
+                &fill_buckets(rows, axis, spec),
+                spec.step,
+                None,
+            )
+        }
         _ => format_table(
             terminal,
             &names,
@@ -68,6 +77,9 @@ pub fn format_rows(
         .iter()
         .any(|row| row.is_partial)
         .then(|| PARTIAL_LEGEND.to_owned());
+    let previous_legend = (rows.iter().flat_map(|row| &row.previous))
+        .any(|previous| previous.is_partial)
+        .then(|| PREVIOUS_LEGEND.to_owned());
     let has_values = rows.iter().any(|row| row.value.is_some());
     let missing_value = spec
         .value
@@ -78,7 +90,7 @@ pub fn format_rows(
     let is_pattern = matches!(request.operation, Operation::Traces { .. });
     let first_seen = describe_first_seen(terminal, summary).filter(|_| is_pattern);
     text.extend(
-        [legend, warning, first_seen]
+        [legend, previous_legend, warning, first_seen]
             .into_iter()
             .flatten()
             .map(|line| line + "\n"),
@@ -94,7 +106,31 @@ pub fn format_cut_rows(terminal: &Terminal, request: &Request, rows: &[Row]) -> 
 
 /// Whether each row shows its share of the total count.
 pub(super) fn has_shares(spec: &AggregateSpec) -> bool {
-    spec.step.is_none() && spec.value.is_none() && spec.by != GroupBy::Nothing
+    spec.step.is_none() && has_only_counts(spec) && spec.by != GroupBy::Nothing
+}
+
+fn has_only_counts(spec: &AggregateSpec) -> bool {
+    spec.value.is_none() && spec.share.is_none() && spec.offset.is_none()
+}
+
+/// Keeps a fraction that is not 0 from being shown as 0.
+fn format_share(measures: &Measures) -> String {
+    let fraction = (measures.share_count).and_then(|part| compute_fraction(part, measures.count));
+    match fraction.map(|fraction| 100.0 * fraction) {
+        Some(percent) if percent > 0.0 && percent < 0.01 => "<0.01%".to_owned(),
+        Some(percent) => format!("{percent:.2}%"),
+        None => "-".to_owned(),
+    }
+}
+
+/// The count of `previous`, and the change from it to `count`.
+fn format_change(count: u64, previous: &Measures) -> [String; 2] {
+    let mark = if previous.is_partial { "? " } else { "" };
+    let change = match compute_fraction(count, previous.count) {
+        Some(ratio) => format!("{:+.0}%", 100.0 * (ratio - 1.0)),
+        None => "-".to_owned(),
+    };
+    [format!("{mark}{}", format_count(previous.count)), change]
 }
 
 fn list_headings(request: &Request) -> Vec<String> {
@@ -119,6 +155,10 @@ fn format_table(
     total: Option<u64>,
 ) -> String {
     let has_values = rows.iter().any(|row| row.value.is_some());
+    let has_share = rows.iter().any(|row| row.share_count.is_some());
+    let previous_rows = || rows.iter().flat_map(|row| &row.previous);
+    let has_previous = previous_rows().next().is_some();
+    let has_previous_values = previous_rows().any(|previous| previous.value.is_some());
     let mut columns: Vec<_> = names
         .iter()
         .map(|name| (name.as_str(), Align::Left))
@@ -127,7 +167,21 @@ fn format_table(
     columns.push(("count", Align::Right));
     columns.extend(total.map(|_| ("share", Align::Right)));
     let has_distinct = rows.iter().any(|row| row.distinct.is_some());
-    columns.extend(has_distinct.then_some(("distinct", Align::Right)));
+    let optional_columns = [
+        ("previous", has_previous),
+        ("change", has_previous),
+        ("matching", has_share),
+        ("share", has_share),
+        ("previous share", has_share && has_previous),
+        ("distinct", has_distinct),
+        ("previous distinct", has_distinct && has_previous),
+        ("previous p50", has_previous_values),
+        ("previous p99", has_previous_values),
+    ];
+    let shown_columns = optional_columns
+        .into_iter()
+        .filter(|(_, is_shown)| *is_shown);
+    columns.extend(shown_columns.map(|(name, _)| (name, Align::Right)));
     let count_values = |row: &Row| row.value.as_ref().map_or(0, |value| value.count);
     let has_value_counts = has_values && rows.iter().any(|row| count_values(row) != row.count);
     columns.extend(has_value_counts.then_some(("with value", Align::Right)));
@@ -160,10 +214,29 @@ fn format_table(
         cells.extend(
             total.map(|total| format!("{:.1}%", 100.0 * row.count as f64 / total.max(1) as f64)),
         );
-        cells.extend(row.distinct.map(|distinct| {
+        let previous = row.previous.as_deref();
+        cells.extend(
+            previous
+                .into_iter()
+                .flat_map(|previous| format_change(row.count, previous)),
+        );
+        if let Some(share_count) = row.share_count {
+            cells.extend([format_count(share_count), format_share(&row.get_measures())]);
+            cells.extend(previous.map(format_share));
+        }
+        let distinct_counts = [
+            row.distinct,
+            previous.and_then(|previous| previous.distinct),
+        ];
+        cells.extend(distinct_counts.into_iter().flatten().map(|distinct| {
             let mark = if distinct.is_exact { "" } else { "≈" };
             format!("{mark}{}", format_count(distinct.count))
         }));
+        if has_previous_values {
+            let value = previous.and_then(|previous| previous.value);
+            let percentiles = value.map(|value| [value.p50, value.p99].map(format_number));
+            cells.extend(percentiles.unwrap_or_default());
+        }
         cells.extend(has_value_counts.then(|| format_count(count_values(row))));
         if has_values {
             cells.extend(row.value.iter().flat_map(list_values).map(format_number));
@@ -218,7 +291,8 @@ fn format_sparklines(terminal: &Terminal, names: &[String], rows: &[Row], axis: 
     table.format(terminal) + &format_clipped_legend(axis.has_clipped_bucket())
 }
 
-/// Tab-separated values without a header: the group, the time, the count, the distinct count, and the statistics of a value.
+/// Tab-separated values without a header: the group, the time, the count, the share's count, the earlier period's two
+/// counts, the distinct count, and the statistics of a value.
 pub fn format_tsv(rows: &[Row]) -> String {
     let format_row = |row: &Row| {
         let mut cells: Vec<String> = row
@@ -227,7 +301,14 @@ pub fn format_tsv(rows: &[Row]) -> String {
             .map(|value| escape_text(value.as_deref().unwrap_or("")).into())
             .collect();
         cells.extend(row.time.map(|time| format_utc(time).to_string()));
-        cells.push(row.count.to_string());
+        let previous = row.previous.as_deref();
+        let counts = [
+            Some(row.count),
+            row.share_count,
+            previous.map(|previous| previous.count),
+            previous.and_then(|previous| previous.share_count),
+        ];
+        cells.extend(counts.iter().flatten().map(u64::to_string));
         cells.extend(row.distinct.map(|distinct| distinct.count.to_string()));
         cells.extend(
             row.value

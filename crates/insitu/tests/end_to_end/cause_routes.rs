@@ -24,9 +24,17 @@ pub struct Server {
 
 impl Server {
     pub fn start(client: &Client) -> Server {
+        Server::start_with(client, &[])
+    }
+
+    pub fn start_with(client: &Client, arguments: &[&str]) -> Server {
         let mut command =
             client.build_command(&["serve", "--listen=127.0.0.1:0", "--token", TOKEN]);
-        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut process = command
+            .args(arguments)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
         let mut line = String::new();
         (BufReader::new(process.stdout.take().unwrap()).read_line(&mut line)).unwrap();
         let address = line.split('/').nth(2).unwrap().to_owned();
@@ -43,7 +51,12 @@ impl Server {
         self.fetch_path(&format!("/api/v1/{command}?since=all&{parameters}"))
     }
 
-    pub fn fetch_path(&self, path: &str) -> (u16, impl Iterator<Item = Value> + use<>) {
+    /// The whole response, with its status line and headers.
+    pub fn fetch_text(&self, path: &str) -> String {
+        std::io::read_to_string(self.open_response(path)).unwrap()
+    }
+
+    fn open_response(&self, path: &str) -> TcpStream {
         let mut stream = TcpStream::connect(&self.address).unwrap();
         stream.set_read_timeout(Some(READ_TIMEOUT)).unwrap();
         // The body of an HTTP/1.0 response has no chunks.
@@ -51,7 +64,13 @@ impl Server {
             "GET {path} HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"
         );
         stream.write_all(request.as_bytes()).unwrap();
-        let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
+        stream
+    }
+
+    pub fn fetch_path(&self, path: &str) -> (u16, impl Iterator<Item = Value> + use<>) {
+        let mut lines = BufReader::new(self.open_response(path))
+            .lines()
+            .map(Result::unwrap);
         let status = lines
             .next()
             .unwrap()
@@ -235,7 +254,10 @@ fn a_slow_node_is_pending_and_then_included() {
     );
     assert_templates(&last.0, &fixture.reference, &query);
     for (rows, _) in read_revisions("patterns", &format_new_since()) {
-        assert!(rows.is_empty(), "the failures of c are old: {rows:?}");
+        assert!(
+            rows.iter().all(|row| row["possibly_old"] == true),
+            "the failures of c are old: {rows:?}"
+        );
     }
     for query in FAILURES {
         let [early, last] = read_revisions("compare", &format!("query={query}"));

@@ -153,7 +153,7 @@ fn free_text_at_the_end_of_a_message_is_one_template() {
 }
 
 #[test]
-fn a_missing_node_or_a_short_log_makes_no_template_new() {
+fn a_missing_node_or_a_short_log_makes_no_template_certainly_new() {
     let _machine = share_machine();
     let logs = tempfile::tempdir().unwrap();
     let mut cluster = start_deploy_cluster(logs.path());
@@ -168,7 +168,8 @@ fn a_missing_node_or_a_short_log_makes_no_template_new() {
 
     cluster.kill_agent("a").unwrap();
     let (rows, summary) = run_command(&cluster.client, &["patterns", &new_since]);
-    assert_eq!(rows, [] as [Value; 0]);
+    assert!((rows.iter()).any(|row| row["template"] == "pool exhausted after <*> ms"));
+    assert!(rows.iter().all(|row| row["possibly_old"] == true));
     assert_eq!(summary["status"], "partial");
     assert!(
         summary["notices"]

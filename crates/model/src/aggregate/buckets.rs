@@ -60,6 +60,25 @@ impl AggregateSpec {
         }
     }
 
+    /// Moves the bounds of all buckets back by `distance`.
+    pub fn shift_buckets(&mut self, distance: Micros) {
+        let Some(step) = self.step.filter(|step| *step > 0) else {
+            return;
+        };
+        // `convert_to_utc` needs an upper bound on the offsets, so they only decrease.
+        let change = -(-distance).rem_euclid(step);
+        if self.utc_offsets.is_empty() && change != 0 {
+            self.utc_offsets.push(UtcOffset {
+                since: Micros::MIN,
+                offset: 0,
+            });
+        }
+        for entry in &mut self.utc_offsets {
+            entry.since = entry.since.saturating_sub(distance);
+            entry.offset += change;
+        }
+    }
+
     /// The start of the bucket that holds `time`, or `None` without a positive `step`.
     #[inline]
     pub fn get_bucket(&self, time: Micros) -> Option<Micros> {

@@ -1,7 +1,7 @@
 //! The order of groups, and the selections of groups that let an aggregate past its size limit be computed in parts.
 
 use super::sketch::{Sketch, ValueSummary};
-use super::{Aggregate, AggregateSpec, Cell};
+use super::{Aggregate, AggregateSpec, Cell, compute_fraction};
 use insitu_query::Micros;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,6 +18,8 @@ pub enum SortOrder {
     P90,
     P95,
     P99,
+    /// The fraction of the events that pass [`AggregateSpec::share`].
+    Share,
 }
 
 impl SortOrder {
@@ -25,6 +27,12 @@ impl SortOrder {
     pub(super) fn compute_rank<'a>(self, cells: impl Iterator<Item = &'a Cell>) -> f64 {
         let get_rank: fn(ValueSummary) -> f64 = match self {
             SortOrder::Count => return 0.0,
+            SortOrder::Share => {
+                let counts = cells.map(|cell| (cell.share_count, cell.count));
+                let (part, total) =
+                    counts.fold((0, 0), |sum, cell| (sum.0 + cell.0, sum.1 + cell.1));
+                return compute_fraction(part, total).unwrap_or(f64::NEG_INFINITY);
+            }
             SortOrder::Sum => |summary| summary.sum,
             SortOrder::Max => |summary| summary.max,
             SortOrder::P50 => |summary| summary.p50,

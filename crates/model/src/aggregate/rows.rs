@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// The limit on the rows of empty buckets that are partial, and on those of the other empty buckets.
 const MAX_EMPTY_ROWS: usize = 20_000;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Row {
     /// The start of the bucket, with a `step`.
     pub time: Option<Micros>,
@@ -24,12 +24,53 @@ pub struct Row {
     pub is_partial: bool,
     /// The part of the bucket that lies in the window, unless that is all of it. It is empty after the end of the coverage.
     pub covered: Option<Window>,
+    /// Set with [`AggregateSpec::share`].
+    pub share_count: Option<u64>,
+    /// Those of the row's group and bucket, [`AggregateSpec::offset`] earlier. They are also partial before a log's start.
+    pub previous: Option<Box<Measures>>,
+}
+
+/// What a [`Row`] has of one period.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measures {
+    pub count: u64,
+    pub value: Option<ValueSummary>,
+    pub distinct: Option<DistinctCount>,
+    pub share_count: Option<u64>,
+    pub is_partial: bool,
+}
+
+/// `None` if `total` is 0.
+pub fn compute_fraction(part: u64, total: u64) -> Option<f64> {
+    (total > 0).then(|| part as f64 / total as f64)
 }
 
 impl Row {
+    pub fn get_measures(&self) -> Measures {
+        Measures {
+            count: self.count,
+            value: self.value,
+            distinct: self.distinct,
+            share_count: self.share_count,
+            is_partial: self.is_partial,
+        }
+    }
+
+    /// The value of [`Row::covered`] for `bucket`, in a result that covers `window`.
+    pub fn find_covered_part(bucket: Window, window: Window) -> Option<Window> {
+        if window.until > Micros::MIN && bucket.since >= window.until {
+            return Some(Window {
+                until: bucket.since,
+                ..bucket
+            });
+        }
+        Some(bucket.intersect(window))
+            .filter(|covered| *covered != bucket && covered.since < covered.until)
+    }
+
     /// Whether the row only fills a series. Text output draws its own axis.
     pub fn is_empty_bucket(&self) -> bool {
-        self.time.is_some() && self.count == 0 && !self.is_partial
+        self.time.is_some() && self.count == 0 && !self.is_partial && self.previous.is_none()
     }
 }
 
@@ -51,7 +92,7 @@ pub(super) fn split_values(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>
     })
 }
 
-fn escape_invalid_bytes(value: &[u8]) -> String {
+pub(crate) fn escape_invalid_bytes(value: &[u8]) -> String {
     (value.utf8_chunks()).fold(String::new(), |text, chunk| {
         text + chunk.valid() + &chunk.invalid().escape_ascii().to_string()
     })
@@ -168,16 +209,6 @@ impl Aggregate {
                 false => name,
             }
         };
-        let find_covered_part = |bucket: Window| {
-            if window.until > Micros::MIN && bucket.since >= window.until {
-                return Some(Window {
-                    until: bucket.since,
-                    ..bucket
-                });
-            }
-            Some(bucket.intersect(window))
-                .filter(|covered| *covered != bucket && covered.since < covered.until)
-        };
         let empty_cell = Cell::default();
         let mut rows = Vec::with_capacity(groups.iter().map(|group| group.cells.len()).sum());
         for Group { key, mut cells, .. } in groups {
@@ -200,7 +231,9 @@ impl Aggregate {
                         Some(sketch) => sketch.count_values(),
                         None => DistinctCount::ZERO,
                     }),
-                    covered: range.and_then(find_covered_part),
+                    covered: range.and_then(|range| Row::find_covered_part(range, window)),
+                    share_count: spec.share.as_ref().map(|_| cell.share_count),
+                    previous: None,
                     is_partial: gaps
                         .iter()
                         .any(|gap| gap.overlaps(range.unwrap_or(Window::ALL))),

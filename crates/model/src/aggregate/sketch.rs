@@ -24,7 +24,7 @@ pub struct Sketch {
     pub max: f64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ValueSummary {
     /// The number of events that have a numeric value.
     pub count: u64,

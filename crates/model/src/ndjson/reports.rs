@@ -1,7 +1,9 @@
 //! The JSON form of aggregate rows, node reports and running queries.
 
 use super::JsonTime;
-use crate::aggregate::{AggregateSpec, DistinctCount, GroupBy, Row, ValueSummary};
+use crate::aggregate::{
+    AggregateSpec, DistinctCount, GroupBy, Measures, Row, ValueSummary, compute_fraction,
+};
 use crate::coverage::GapReason;
 use crate::record::{NodeHealth, NodeReport, RunningQuery};
 use crate::request::{Operation, Options, Request};
@@ -17,7 +19,20 @@ pub(super) struct JsonRow {
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<JsonTime>,
     group: BTreeMap<String, Option<String>>,
+    #[serde(flatten)]
+    measures: JsonMeasures,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    covered: Option<JsonCovered>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    previous: Option<JsonMeasures>,
+}
+
+/// What a row has of each period.
+#[derive(Serialize, Deserialize)]
+struct JsonMeasures {
     count: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    share: Option<JsonShare>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<ValueSummary>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -25,8 +40,43 @@ pub(super) struct JsonRow {
     #[serde(skip_serializing_if = "Option::is_none")]
     distinct_exact: Option<bool>,
     partial: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    covered: Option<JsonCovered>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct JsonShare {
+    count: u64,
+    fraction: Option<f64>,
+}
+
+impl From<Measures> for JsonMeasures {
+    fn from(measures: Measures) -> JsonMeasures {
+        JsonMeasures {
+            count: measures.count,
+            share: measures.share_count.map(|count| JsonShare {
+                count,
+                fraction: compute_fraction(count, measures.count),
+            }),
+            value: measures.value,
+            distinct: measures.distinct.map(|distinct| distinct.count),
+            distinct_exact: measures.distinct.map(|distinct| distinct.is_exact),
+            partial: measures.is_partial,
+        }
+    }
+}
+
+impl From<JsonMeasures> for Measures {
+    fn from(measures: JsonMeasures) -> Measures {
+        Measures {
+            count: measures.count,
+            value: measures.value,
+            distinct: measures.distinct.map(|count| DistinctCount {
+                count,
+                is_exact: measures.distinct_exact != Some(false),
+            }),
+            share_count: measures.share.map(|share| share.count),
+            is_partial: measures.partial,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +87,7 @@ struct JsonCovered {
 
 impl JsonRow {
     pub fn new(row: Row, request: &Request) -> JsonRow {
+        let measures = row.get_measures().into();
         let group = request
             .operation
             .get_group_names()
@@ -46,11 +97,8 @@ impl JsonRow {
         JsonRow {
             time: row.time.map(JsonTime),
             group,
-            count: row.count,
-            value: row.value,
-            distinct: row.distinct.map(|distinct| distinct.count),
-            distinct_exact: row.distinct.map(|distinct| distinct.is_exact),
-            partial: row.is_partial,
+            measures,
+            previous: row.previous.map(|previous| (*previous).into()),
             covered: row.covered.map(|window| JsonCovered {
                 from: JsonTime(window.since),
                 to: JsonTime(window.until),
@@ -81,16 +129,16 @@ impl JsonRow {
             .map(|name| self.group.get(name).cloned().flatten())
             .collect();
         let time = self.time.map(|time| time.0);
+        let measures = Measures::from(self.measures);
         Row {
             time,
             group,
-            count: self.count,
-            value: self.value,
-            distinct: self.distinct.map(|count| DistinctCount {
-                count,
-                is_exact: self.distinct_exact != Some(false),
-            }),
-            is_partial: self.partial,
+            count: measures.count,
+            value: measures.value,
+            distinct: measures.distinct,
+            share_count: measures.share_count,
+            is_partial: measures.is_partial,
+            previous: self.previous.map(|previous| Box::new(previous.into())),
             covered: self.covered.map(|range| Window {
                 since: range.from.0,
                 until: range.to.0,

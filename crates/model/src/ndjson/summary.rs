@@ -270,6 +270,12 @@ struct JsonQuery {
     sort: Option<SortOrder>,
     #[serde(skip_serializing_if = "Option::is_none")]
     distinct: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    share: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    offset: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    reverse: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     fields: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -333,6 +339,9 @@ impl JsonQuery {
             top: spec.top,
             sort: Some(spec.sort).filter(|sort| *sort != SortOrder::Count),
             distinct: spec.distinct,
+            share: spec.share,
+            offset: spec.offset.map(format_duration),
+            reverse: options.is_reversed,
             fields: options.fields.columns.clone(),
             context: (context > 0).then_some(context),
             lookback: is_pattern.then(|| format_duration(options.lookback)),
@@ -359,6 +368,8 @@ impl JsonQuery {
             top: self.top,
             sort: self.sort.unwrap_or_default(),
             distinct: self.distinct,
+            share: self.share,
+            offset: self.offset.and_then(|offset| parse_duration(&offset).ok()),
             ..AggregateSpec::default()
         };
         let (text, context) = (self.text, self.context.unwrap_or(0));
@@ -411,6 +422,7 @@ impl JsonQuery {
             window,
             options: Options {
                 limit: self.limit,
+                is_reversed: self.reverse,
                 fields: FieldOptions {
                     columns: self.fields,
                     ..FieldOptions::default()

@@ -99,6 +99,8 @@ fn build_result(window: Window) -> (Request, Vec<Record>) {
         }),
         Record::Trace(trace),
         Record::Row(Row {
+            share_count: None,
+            previous: None,
             time: Some(0),
             group: vec![None],
             count: 1,

@@ -53,6 +53,8 @@ tag_struct!(Options {
     16: lists_files,
     18: follower_id,
     20: analysis,
+    30: is_reversed,
+    31: is_scheduled,
     40: follow,
 });
 tag_struct!(FollowPoll {
@@ -105,7 +107,9 @@ tag_struct!(AggregateSpec {
     7: distinct,
     8: hash_ranges,
     9: omits_small_groups,
-    10: selected_values
+    10: selected_values,
+    20: share;
+    offset
 });
 tag_enum!(SortOrder {
     1: Count,
@@ -114,7 +118,8 @@ tag_enum!(SortOrder {
     4: P50,
     5: P90,
     6: P95,
-    7: P99
+    7: P99,
+    20: Share
 });
 tag_struct!(DistinctSketch {
     1: hashes,
@@ -133,7 +138,8 @@ tag_struct!(Cell {
     1: count,
     2: sketch,
     3: distinct,
-    4: excluded_error
+    4: excluded_error,
+    5: share_count
 });
 tag_struct!(Aggregate {
     1: cells,
@@ -160,7 +166,9 @@ tag_struct!(Row {
     4: value,
     5: is_partial,
     6: covered,
-    7: distinct
+    7: distinct,
+    20: share_count;
+    previous
 });
 tag_struct!(Sketch {
     1: bins,

@@ -144,7 +144,7 @@ impl NodeSnapshot {
             })
             .collect();
         let cached = CachedSelection::new(self, &predicates, sink);
-        let ControlFlow::Continue(segments) = cached.replay_segments(segments) else {
+        let ControlFlow::Continue(mut segments) = cached.replay_segments(segments) else {
             return;
         };
         let mut scan_tasks = self.list_scan_tasks(window);
@@ -152,6 +152,10 @@ impl NodeSnapshot {
             scan_tasks.retain(|task| {
                 (self.find_times(task)).is_none_or(|times| selection.may_have_marks(times))
             });
+        }
+        if selection.projection.is_reversed {
+            segments.sort_by_key(|used| used.window.since);
+            scan_tasks.reverse();
         }
         let _running = RunningSelection::start();
         let mut unplanned_segments = segments.as_slice();
@@ -202,10 +206,13 @@ impl NodeSnapshot {
         selection: &Selection<'_>,
         sink: &dyn Sink,
     ) -> ControlFlow<()> {
-        let groups: Vec<_> = plans
+        let mut groups: Vec<_> = plans
             .iter()
             .flat_map(|plan| plan.0.groups.iter().map(move |group| (plan, group)))
             .collect();
+        if selection.projection.is_reversed {
+            groups.sort_by_key(|(_, group)| group.window.since);
+        }
         let run_group =
             |((plan, recorder), group): &(&(SegmentPlan<'_>, &Recorder<'_>), &TaskGroup)| {
                 self.select_from_blocks(plan, group, *recorder)

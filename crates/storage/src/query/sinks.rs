@@ -7,12 +7,12 @@ use crate::query::lines::last_search::FoundEvent;
 use crate::query::select::selection::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
 use crate::snapshot::log_file::LogFile;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
+use insitu_model::record::compare_results;
 use insitu_model::run_tuples::{RunTuples, SharedTuples};
 use insitu_model::store::{LineSearch, MAX_RUN_TUPLES, StepCounts, TupleRun, Work};
 use insitu_query::Micros;
 use insitu_query::time::Window;
 use parking_lot::Mutex;
-use std::cmp::Reverse;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
@@ -234,14 +234,14 @@ fn visit_runs(
     ControlFlow::Continue(())
 }
 
-/// Counts matches and keeps the newest.
+/// Counts matches and keeps the newest, or the oldest of a reversed search.
 pub struct NewestSink<'a> {
     search: &'a LineSearch<'a>,
     node: &'a str,
     count: AtomicU64,
     /// In no order, and up to a quarter more than the limit.
     newest: Mutex<Vec<FoundEvent>>,
-    /// No older event can be among the newest.
+    /// No event whose [`Self::rank_time`] is lower can be among those.
     min_time: AtomicI64,
 }
 
@@ -261,10 +261,25 @@ impl<'a> NewestSink<'a> {
         }
     }
 
-    /// The count, and the newest events in descending order.
+    /// Higher for a time that comes earlier in the result.
+    #[inline]
+    fn rank_time(&self, time: Micros) -> Micros {
+        if self.search.is_reversed { !time } else { time }
+    }
+
+    #[inline]
+    fn compare_events(&self, left: &FoundEvent, right: &FoundEvent) -> std::cmp::Ordering {
+        compare_results(
+            left.get_sort_key(),
+            right.get_sort_key(),
+            self.search.is_reversed,
+        )
+    }
+
+    /// The count, and the kept events in the order of the result.
     pub fn into_events(self) -> (u64, Vec<FoundEvent>) {
-        let mut newest = self.newest.into_inner();
-        newest.sort_unstable_by_key(|event| Reverse(event.get_sort_key()));
+        let mut newest = std::mem::take(&mut *self.newest.lock());
+        newest.sort_unstable_by(|left, right| self.compare_events(left, right));
         newest.truncate(self.search.limit);
         (
             if self.search.needs_count {
@@ -287,7 +302,7 @@ impl Sink for NewestSink<'_> {
             .locators
             .drain(..)
             .rev()
-            .filter(|locator| locator.time >= min_time)
+            .filter(|locator| self.rank_time(locator.time) >= min_time)
         {
             let event = FoundEvent {
                 generation: file.content.generation.id,
@@ -295,18 +310,19 @@ impl Sink for NewestSink<'_> {
             };
             let (time, id) = event.get_sort_key();
             if before.is_none_or(|before| {
-                (time, self.node, id) < (before.time, before.node.as_str(), before.id)
+                let before = (before.time, before.node.as_str(), before.id);
+                compare_results(before, (time, self.node, id), self.search.is_reversed).is_lt()
             }) {
                 newest.push(event);
             }
         }
         if limit > 0 && newest.len() >= limit.saturating_add(limit / 4) {
             let time = newest
-                .select_nth_unstable_by_key(limit - 1, |event| Reverse(event.get_sort_key()))
+                .select_nth_unstable_by(limit - 1, |left, right| self.compare_events(left, right))
                 .1
                 .locator
                 .time;
-            self.min_time.store(time, Ordering::Relaxed);
+            self.min_time.store(self.rank_time(time), Ordering::Relaxed);
             newest.truncate(limit);
         }
         ControlFlow::Continue(())
@@ -317,10 +333,15 @@ impl Sink for NewestSink<'_> {
     }
 
     fn get_demand(&self, window: Window) -> Demand {
-        let is_on_page = self
-            .search
-            .before
-            .is_none_or(|before| window.since <= before.time);
+        let window = match self.search.is_reversed {
+            true => Window {
+                since: (!window.until).saturating_add(1),
+                until: (!window.since).saturating_add(1),
+            },
+            false => window,
+        };
+        let is_on_page =
+            (self.search.before).is_none_or(|before| window.since <= self.rank_time(before.time));
         if is_on_page && window.until > self.min_time.load(Ordering::Relaxed) {
             Demand::Matches
         } else if self.search.needs_count {

@@ -190,6 +190,7 @@ pub fn compress_gzip(content: &[u8]) -> Vec<u8> {
 pub fn search_lines(snapshot: &dyn Snapshot, filter: &str, window: Window) -> (u64, Vec<Line>) {
     let filter = parse_filter(filter).unwrap();
     let found = snapshot.find_lines(&LineSearch {
+        is_reversed: false,
         filter: &filter,
         window,
         limit: 1 << 20,

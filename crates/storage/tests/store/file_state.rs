@@ -14,6 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 fn list_keys(store: &Store) -> Vec<LineKey> {
     let search = LineSearch {
+        is_reversed: false,
         filter: &Filter::And(Vec::new()),
         window: Window::ALL,
         limit: 10,

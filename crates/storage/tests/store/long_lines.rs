@@ -28,6 +28,7 @@ fn page_is_cut_by_bytes_before_any_line_is_read() {
     let work = Arc::new(Work::default());
     let snapshot = store.open_snapshot(work.clone());
     let found = snapshot.find_lines(&LineSearch {
+        is_reversed: false,
         filter: &parse_filter("upload").unwrap(),
         window: Window::ALL,
         limit: 100,
@@ -64,6 +65,7 @@ fn page_of_many_interleaved_files_scans_each_a_few_times() {
     let work = Arc::new(Work::default());
     let snapshot = store.open_snapshot(work.clone());
     let found = snapshot.find_lines(&LineSearch {
+        is_reversed: false,
         filter: &parse_filter("upload").unwrap(),
         window: Window::ALL,
         limit: 1_000,

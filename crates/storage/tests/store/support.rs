@@ -124,6 +124,7 @@ pub fn find_lines(
 ) -> (u64, Vec<LineKey>) {
     let filter = parse_filter(filter).unwrap();
     let found = snapshot.find_lines(&LineSearch {
+        is_reversed: false,
         filter: &filter,
         window,
         limit,
@@ -280,6 +281,7 @@ pub fn query_snapshot(snapshot: Arc<dyn Snapshot>, query: &Query) -> Answer {
     );
     lines.extend(lines_in_context);
     let search = LineSearch {
+        is_reversed: false,
         filter,
         window: *window,
         limit: 5,

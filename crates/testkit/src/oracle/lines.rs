@@ -3,6 +3,7 @@
 use super::claims::Inclusion;
 use super::{Case, KnownEvent, require, violation};
 use crate::answer::Status;
+use crate::time::Micros;
 use anyhow::Result;
 use std::collections::HashSet;
 use std::sync::OnceLock;
@@ -39,9 +40,9 @@ impl Case<'_> {
         );
         for pair in lines.windows(2) {
             require!(
-                (pair[0].time, &pair[0].id) >= (pair[1].time, &pair[1].id),
+                !self.precedes((pair[1].time, &pair[1].id), (pair[0].time, &pair[0].id)),
                 Order,
-                "not in descending order: {pair:?}"
+                "not in the result's order: {pair:?}"
             );
         }
         if let Some(event) = absent_event.get() {
@@ -59,7 +60,20 @@ impl Case<'_> {
     fn is_due(&self, event: &KnownEvent) -> bool {
         let last = self.answer.lines.last();
         !self.is_cut_off()
-            || last
-                .is_some_and(|last| (event.occurrence.time, &event.line_id) > (last.time, &last.id))
+            || last.is_some_and(|last| {
+                self.precedes(
+                    (event.occurrence.time, &event.line_id),
+                    (last.time, &last.id),
+                )
+            })
+    }
+
+    fn precedes(&self, left: (Micros, &str), right: (Micros, &str)) -> bool {
+        match self.query.is_reversed {
+            // The reference may not know a line's ID.
+            true if left.1.is_empty() => left.0 < right.0,
+            true => left < right,
+            false => left > right,
+        }
     }
 }

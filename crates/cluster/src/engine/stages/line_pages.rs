@@ -64,8 +64,8 @@ impl<'a> LinePager<'a> {
         is_finished
     }
 
-    /// Reads and emits the lines of `keys`, which are in descending order, up to the limit. Returns whether it did so
-    /// in time.
+    /// Reads and emits the lines of `keys` up to the limit, and returns whether it did so in time. The keys descend,
+    /// except in a reversed search without context.
     pub async fn emit_lines(&mut self, pass: &mut Pass<'_>, mut keys: &[CompactKey]) -> bool {
         while !keys.is_empty() && self.get_remaining_count(pass) > 0 {
             let page = self.choose_page(pass, keys);
@@ -134,6 +134,13 @@ impl<'a> LinePager<'a> {
 
     /// Returns the number of leading keys of `page` that are done. That is 0 if deferred lines have filled the page.
     async fn emit_page(&mut self, pass: &mut Pass<'_>, mut page: &[CompactKey]) -> usize {
+        if pass.request.options.is_reversed && self.merger.context == 0 {
+            let keys = Vec::from_iter(page.iter().rev().copied());
+            let mut lines = read_all_lines(pass, keys, false).await;
+            lines.sort_by(|left, right| left.key.cmp(&right.key));
+            pass.emit(lines.into_iter().map(Record::Line)).await;
+            return page.len();
+        }
         let nodes = pass.session.get_nodes();
         let deferred = (self.merger).take_deferred_lines(page.last(), get_page_bytes(pass));
         let mut min_key = page[page.len() - 1];

@@ -4,17 +4,15 @@ use super::line_pages::LinePager;
 use crate::engine::pass::Pass;
 use crate::engine::plan::NodeScope;
 use crate::operators::count_lines::{CountLines, LineCounts};
-use crate::operators::find_lines::{CompactKey, FindLines, KeyPage};
+use crate::operators::find_lines::{CompactKey, FindLines, KeyPage, sort_keys};
 use crate::resources::find_node;
-use insitu_model::record::LineKey;
+use insitu_model::record::{LineKey, compare_results};
+use insitu_protocol::statement::MAX_FIRST_KEYS;
 use insitu_protocol::{NodeIndex, ResumeCursor, ToClient};
 use insitu_query::Micros;
 use insitu_trust::Node;
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-/// Up to this limit, the count round also finds all keys. Every node sends this many, so more are found in pages.
-const MAX_FIRST_KEYS: u64 = 1_000;
 const EXPORT_FIRST_KEYS: u64 = 100;
 /// The keys that an export buffers, shared between the nodes in proportion to their matches.
 const BUFFERED_KEYS: u64 = 1 << 17;
@@ -22,7 +20,7 @@ const MIN_KEYS_PER_NODE: u64 = 64;
 
 /// One node's keys that are found but not yet read.
 struct KeyBuffer {
-    /// In descending order.
+    /// In the order of the result.
     keys: Vec<CompactKey>,
     /// The last key found, or `None` once the node has no more.
     last_key: Option<CompactKey>,
@@ -35,11 +33,13 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
         count @ ..=MAX_FIRST_KEYS => count,
         _ => EXPORT_FIRST_KEYS,
     };
+    let is_reversed = pass.request.options.is_reversed;
     let operator = CountLines {
         limit: limit as u32,
         before: cursor.clone(),
+        is_reversed,
     };
-    let first = pass.scan(operator).await.output;
+    let mut first = pass.scan(operator).await.output;
     accept_line_counts(pass, &first.counts);
     let lengths = pass.manifest.take_file_lengths();
     if let Some(cursor) = &cursor {
@@ -54,9 +54,17 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
         }
         _ => true,
     };
+    // Context is merged newest first. The first round has found all keys, and the client reverses the lines.
+    let is_reversed_by_client = is_reversed && context > 0;
+    if is_reversed_by_client {
+        first.newest_keys.reverse();
+    }
     is_running = is_running && pager.emit_lines(pass, &first.newest_keys).await;
     // Older lines also replace those that could not be read, as when their node was lost.
-    if pass.get_remaining_count() > 0 && first.newest_keys.len() as u64 == limit {
+    if pass.get_remaining_count() > 0
+        && first.newest_keys.len() as u64 == limit
+        && !is_reversed_by_client
+    {
         let (last_key, count) = (
             first.newest_keys.last().copied(),
             pass.get_remaining_count(),
@@ -68,11 +76,16 @@ pub(super) async fn search_lines(pass: &mut Pass<'_>, context: u32) {
             && pass.may_start_page()
         {
             refill_key_buffers(pass, &mut buffers).await;
-            let keys = take_ordered_keys(&mut buffers, pass.session.get_nodes());
+            let keys = take_ordered_keys(&mut buffers, pass.session.get_nodes(), is_reversed);
             is_running = pager.emit_lines(pass, &keys).await;
         }
     }
     pager.emit_deferred_lines(pass).await;
+    if is_reversed_by_client && pass.get_remaining_count() > 0 && pass.summary.count.total > limit {
+        pass.truncate(
+            "some of the oldest matches could not be read, and no later ones replace them",
+        );
+    }
     if cursor.is_some() {
         set_resumed_total(pass);
     }
@@ -109,7 +122,7 @@ async fn find_preceding_keys(
     let returned = resume.as_ref().and_then(|it| it.returned_matches.as_ref());
     let oldest = returned.map_or(cursor, |returned| &returned.oldest);
     refill_key_buffers(pass, buffers).await;
-    let mut keys = take_ordered_keys(buffers, nodes);
+    let mut keys = take_ordered_keys(buffers, nodes, false);
     let preceding_count = keys.partition_point(|key| key.expand(nodes) >= *oldest);
     if preceding_count < keys.len() {
         keys.truncate(preceding_count);
@@ -245,23 +258,26 @@ async fn refill_key_buffers(pass: &mut Pass<'_>, buffers: &mut BTreeMap<NodeInde
     }
 }
 
-/// Removes the keys that no node can still have a newer one than, in descending order.
+/// Removes the keys that no node can still have a predecessor of, in the order of the result.
 fn take_ordered_keys(
     buffers: &mut BTreeMap<NodeIndex, KeyBuffer>,
     nodes: &[Node],
+    is_reversed: bool,
 ) -> Vec<CompactKey> {
-    let min_key = buffers
+    let bound = buffers
         .values()
         .filter_map(|buffer| Some(buffer.last_key?.get_sort_key(nodes)))
-        .max();
+        .min_by(|left, right| compare_results(left, right, is_reversed));
     let mut keys = Vec::new();
     for buffer in buffers.values_mut() {
-        let ready_count = buffer
-            .keys
-            .partition_point(|key| Some(key.get_sort_key(nodes)) >= min_key);
+        let ready_count = buffer.keys.partition_point(|key| {
+            bound.is_none_or(|bound| {
+                compare_results(key.get_sort_key(nodes), bound, is_reversed).is_le()
+            })
+        });
         keys.extend(buffer.keys.drain(..ready_count));
     }
     buffers.retain(|_, buffer| buffer.last_key.is_some() || !buffer.keys.is_empty());
-    keys.sort_by_key(|key| Reverse(key.get_sort_key(nodes)));
+    sort_keys(&mut keys, nodes, is_reversed);
     keys
 }

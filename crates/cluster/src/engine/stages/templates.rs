@@ -55,10 +55,14 @@ pub(super) async fn list_templates(
         until,
         ..pass.request.window
     });
-    let doubt = before.and_then(|before| find_common_doubt(&coverage, before));
-    let is_possibly_old = |stats: &TemplateStats| {
+    let describe_node =
+        |node: &NodeCoverage| format!("the earlier logs of {} are not covered", node.node);
+    let doubt = before.and_then(|before| find_failed_node(&coverage, before).map(describe_node));
+    let deletion =
+        before.and_then(|before| find_deleted_stream(&coverage, before).map(describe_node));
+    let lacks_evidence = |stats: &TemplateStats| {
         before.is_some_and(|before| {
-            doubt.is_some()
+            deletion.is_some()
                 || !stats.is_absence_shown(before)
                 || stats.count <= MIN_ERROR_RATIO * count_error
         })
@@ -67,10 +71,16 @@ pub(super) async fn list_templates(
         ranked.retain(|(_, stats)| stats.first_seen >= before.until);
         let doubtful_count = ranked
             .iter()
-            .filter(|(_, stats)| is_possibly_old(stats))
+            .filter(|(_, stats)| lacks_evidence(stats))
             .count();
+        ranked.retain(|(_, stats)| includes_possible || !lacks_evidence(stats));
+        if let Some(cause) = doubt.as_ref().filter(|_| !ranked.is_empty()) {
+            (pass.summary.notices).push(format!(
+                "{cause}, so the listed templates may be old, and are marked"
+            ));
+        }
         if doubtful_count > 0 {
-            let cause = doubt.as_deref().unwrap_or(match count_error {
+            let cause = deletion.as_deref().unwrap_or(match count_error {
                 0 => "their logs do not reach back far enough",
                 _ => "rare templates were dropped",
             });
@@ -82,8 +92,8 @@ pub(super) async fn list_templates(
                 "{cause}, so {doubtful_count} of the templates that are first seen after --new-since may be old, and are {treatment}"
             ));
         }
-        ranked.retain(|(_, stats)| includes_possible || !is_possibly_old(stats));
     }
+    let are_all_possibly_old = doubt.is_some() || (before.is_some() && count_error > 0);
 
     ranked.truncate(usize::try_from(pass.get_remaining_count()).unwrap_or(usize::MAX));
     for page in ranked.chunks(ROWS_PER_PAGE) {
@@ -98,28 +108,30 @@ pub(super) async fn list_templates(
                 services: stats.services.clone(),
                 series: stats.histogram.build_series(extent),
                 example: examples.remove(&stats.newest),
-                is_possibly_old: is_possibly_old(stats) || (before.is_some() && count_error > 0),
+                is_possibly_old: are_all_possibly_old || lacks_evidence(stats),
             }))
         };
         pass.emit(Vec::from_iter(page.iter().map(build_row))).await;
     }
 }
 
-/// Why any template may have occurred in `before` without being counted.
-fn find_common_doubt(coverage: &Coverage, before: Window) -> Option<String> {
-    let incomplete = coverage.list_failed_nodes().into_iter().find(|node| {
+/// A node that may have had any template in `before`, since it has a gap there.
+fn find_failed_node(coverage: &Coverage, before: Window) -> Option<&NodeCoverage> {
+    coverage.list_failed_nodes().into_iter().find(|node| {
         (node.gaps.iter())
             .any(|gap| gap.reason != GapReason::BeforeOldestLog && gap.window.overlaps(before))
-    });
-    let has_deleted_stream = |node: &&NodeCoverage| {
+    })
+}
+
+/// A node that has lost a whole stream of `before`, whose successor's routine templates would all look new.
+fn find_deleted_stream(coverage: &Coverage, before: Window) -> Option<&NodeCoverage> {
+    coverage.nodes.iter().find(|node| {
         // The oldest end of a stream that remains is like any other start of a log.
         let is_remaining =
             |path: &Option<String>| path.is_some() && node.gaps.iter().any(|gap| gap.path == *path);
         (node.deleted.iter())
             .any(|content| content.window.overlaps(before) && !is_remaining(&content.path))
-    };
-    let node = incomplete.or_else(|| coverage.nodes.iter().find(has_deleted_stream));
-    node.map(|node| format!("the earlier logs of {} are not covered", node.node))
+    })
 }
 
 async fn read_examples(

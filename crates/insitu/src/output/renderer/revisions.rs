@@ -107,7 +107,10 @@ impl Renderer {
         summary: &Summary,
     ) -> io::Result<()> {
         let records = std::mem::take(&mut state.later_records);
-        let changes = state.printed.find_changes(records, summary);
+        let changes =
+            state
+                .printed
+                .find_changes(records, summary, self.request.options.is_reversed);
         if !changes.new_records.is_empty() {
             self.write_heading("new results:")?;
             for record in changes.new_records {
@@ -161,9 +164,10 @@ impl Renderer {
         let count = format_quantity(results.len(), "result");
         let label = match results[0].0 {
             Change::Displaced => {
-                return self.write_heading(&format!(
-                    "newer results have displaced the oldest {count} above"
-                ));
+                return self.write_heading(&match self.request.options.is_reversed {
+                    true => format!("older results have displaced the newest {count} above"),
+                    false => format!("newer results have displaced the oldest {count} above"),
+                });
             }
             Change::NowCertain => {
                 return self
@@ -245,19 +249,16 @@ impl Renderer {
 
 /// Whether only the mark of a gap differs.
 fn is_row_equal(left: &Row, right: &Row) -> bool {
-    (
-        left.time,
-        &left.group,
-        left.count,
-        &left.value,
-        left.distinct,
-    ) == (
-        right.time,
-        &right.group,
-        right.count,
-        &right.value,
-        right.distinct,
-    )
+    let get_figures = |row: &Row| {
+        (
+            row.time,
+            row.count,
+            row.value,
+            row.distinct,
+            row.share_count,
+        )
+    };
+    left.group == right.group && get_figures(left) == get_figures(right)
 }
 
 fn are_rows_equal(left: &[Row], right: &[Row]) -> bool {

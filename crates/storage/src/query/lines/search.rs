@@ -14,7 +14,11 @@ const MAX_STORED_EVENTS: usize = 20_000;
 impl NodeSnapshot {
     pub fn search_lines(&self, search: &LineSearch<'_>) -> FoundLines {
         let sink = NewestSink::new(search, &self.shared.node);
-        let selection = Selection::from_filter(search.filter, search.window, Projection::default());
+        let projection = Projection {
+            is_reversed: search.is_reversed,
+            ..Projection::default()
+        };
+        let selection = Selection::from_filter(search.filter, search.window, projection);
         self.select_matches(
             &Selection {
                 needs_locators: true,

@@ -59,6 +59,8 @@ pub struct Projection<'a> {
     pub facts: Option<&'a FactSpec>,
     /// A tuple that it rejects need not be read from the log for its values.
     pub is_needed: Option<&'a (dyn Fn(&Tuple) -> bool + Sync)>,
+    /// The sink keeps the oldest matches, so the oldest content is read first.
+    pub is_reversed: bool,
     /// Only the tuples of the stored sample are needed. The sink's demand must be [`Demand::Matches`].
     pub is_sampled: bool,
 }
