@@ -22,6 +22,8 @@ pub const CURSOR_LEVEL: FeatureLevel = 3;
 pub const LATE_LINES_LEVEL: FeatureLevel = 3;
 /// From this level on, a node sends several partitions of its tuples in one reply.
 pub const BUNDLE_LEVEL: FeatureLevel = 3;
+/// From this level on, an agent answers a [`crate::Hello::Lease`].
+pub const LEASE_LEVEL: FeatureLevel = 3;
 /// From this level on, a node knows the patterns and the commands of docs/calls.md.
 pub const CALLS_LEVEL: FeatureLevel = 3;
 /// From this level on, a node counts shares and finds the oldest results.

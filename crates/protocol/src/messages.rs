@@ -38,6 +38,8 @@ pub enum Hello {
     },
     /// A [`crate::registry::RegistryRequest`].
     Registry(Bytes),
+    /// [`ToCallee::Poll`] and [`ToCaller::Heartbeat`] follow in turn, and stand for those of all the sender's calls.
+    Lease,
 }
 tag_enum!(Hello {
     1: Query {
@@ -53,6 +55,7 @@ tag_enum!(Hello {
         2: nodes
     },
     5: Registry(value),
+    20: Lease,
 });
 
 /// What a client has waited for before it turned to this coordinator.
@@ -445,11 +448,14 @@ pub struct Pong {
     /// The average of the sender's [`crate::runtime::Runtime::get_host_load`] at its last pongs.
     pub host_load: u32,
     pub uptime: Option<Uptime>,
+    /// The sender answers a [`Hello::Lease`].
+    pub accepts_leases: bool,
 }
 tag_struct!(Pong {
     1: time,
     2: services,
     3: gossip,
     4: host_load,
-    5: uptime
+    5: uptime,
+    20: accepts_leases
 });

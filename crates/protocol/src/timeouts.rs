@@ -14,7 +14,16 @@ const fn from_millis(count: u64) -> Duration {
 pub const MIN_POLL_PERIOD: Duration = from_millis(10);
 pub const MAX_POLL_PERIOD: Duration = from_millis(100);
 /// A node that calls no other is polled less often in a call that takes many seconds, since it may have a hundred.
-pub const MAX_LEAF_POLL_PERIOD: Duration = Duration::from_secs(1);
+/// This adds to its stall timeout.
+pub const MAX_LEAF_POLL_PERIOD: Duration = from_millis(200);
+/// From this age on, a call relies on the lease on its callee.
+pub const MIN_LEASED_CALL_AGE: Duration = from_millis(300);
+/// The time between two polls of a lease.
+pub const LEASE_PERIOD: Duration = from_millis(150);
+/// A call under a lease still polls this often, since its channel may be on another connection.
+pub const MAX_LEASED_POLL_PERIOD: Duration = Duration::from_secs(4);
+/// How often a call looks at the silence of a node that has stalled.
+pub const STALLED_TICK_PERIOD: Duration = Duration::from_secs(1);
 /// Without a poll for this long, an agent may itself be cut off, and finds no node stalled.
 pub const CONTACT_TIMEOUT: Duration = from_millis(250);
 /// A longer ping measures a pause, not the network.

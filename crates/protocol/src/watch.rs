@@ -1,12 +1,17 @@
 //! Polls a peer that owes an answer, and measures its silence.
 
-use crate::timeouts::{MAX_POLL_PERIOD, MIN_POLL_PERIOD};
+use crate::timeouts::{
+    MAX_LEASED_POLL_PERIOD, MAX_POLL_PERIOD, MIN_LEASED_CALL_AGE, MIN_POLL_PERIOD,
+    STALLED_TICK_PERIOD,
+};
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 pub enum Signal<T> {
     /// The time since the start or since the oldest unanswered poll.
@@ -52,10 +57,24 @@ impl Ticker {
     }
 }
 
+/// True while a poll that several calls share is answered in time.
+pub type Lease = tokio::sync::watch::Receiver<bool>;
+
+/// Lets a long wait sleep. The default never does.
+#[derive(Default)]
+pub struct Pacing {
+    /// Called once, when the call is [`MIN_LEASED_CALL_AGE`] old.
+    pub take_lease: Option<Box<dyn FnOnce() -> Option<Lease> + Send>>,
+    /// Set while the silence has exceeded its last timeout.
+    pub is_stalled: Arc<AtomicBool>,
+}
+
 struct Watch<T> {
     messages: BoxStream<'static, Option<T>>,
     poll_due: Arc<Notify>,
     max_poll_period: Duration,
+    pacing: Pacing,
+    lease: Option<Lease>,
     ticker: Ticker,
     started: Instant,
     /// `None` between an answer and the next poll.
@@ -69,11 +88,14 @@ pub fn watch<T: Send + 'static>(
     messages: BoxStream<'static, Option<T>>,
     poll_due: Arc<Notify>,
     max_poll_period: Duration,
+    pacing: Pacing,
 ) -> BoxStream<'static, Signal<T>> {
     let watch = Watch {
         messages,
         poll_due,
         max_poll_period,
+        pacing,
+        lease: None,
         ticker: Ticker::new(MIN_POLL_PERIOD),
         started: Instant::now(),
         silence: Some(Duration::ZERO),
@@ -87,17 +109,28 @@ pub fn watch<T: Send + 'static>(
 
 impl<T> Watch<T> {
     async fn receive_signal(&mut self) -> Option<Signal<T>> {
+        if self.silence.is_some() && self.pacing.is_stalled.load(Relaxed) {
+            self.ticker.period = STALLED_TICK_PERIOD;
+        }
+        let lease = (self.lease.as_mut()).filter(|lease| self.silence.is_none() && *lease.borrow());
+        let is_leased = lease.is_some();
+        let wait_for_lapse = lease.map(|lease| async {
+            let lapse = lease.wait_for(|is_held| !is_held);
+            timeout(MAX_LEASED_POLL_PERIOD, lapse).await.ok();
+        });
         let elapsed = tokio::select! {
             biased;
             message = self.messages.next() => {
-                if self.silence.take().is_some() {
-                    self.ticker = Ticker::new(MIN_POLL_PERIOD);
-                    self.ticker.adapt_to_age(self.started.elapsed(), self.max_poll_period);
-                }
-                self.is_polled = false;
+                self.accept_answer();
                 return Some(message?.map_or(Signal::Heartbeat, Signal::Message));
             }
-            elapsed = self.ticker.tick() => elapsed,
+            Some(()) = OptionFuture::from(wait_for_lapse) => {
+                // The lease has vouched for the peer so far, and the next tick polls at once.
+                self.silence = Some(Duration::ZERO);
+                self.ticker = Ticker::new(Duration::ZERO);
+                return Some(Signal::Heartbeat);
+            }
+            elapsed = self.ticker.tick(), if !is_leased => elapsed,
         };
         if !std::mem::replace(&mut self.is_polled, true) {
             self.poll_due.notify_one();
@@ -108,5 +141,19 @@ impl<T> Watch<T> {
         self.silence = Some(silence);
         self.ticker.adapt_to_silence(silence);
         Some(Signal::Silence(silence))
+    }
+
+    fn accept_answer(&mut self) {
+        self.is_polled = false;
+        if self.silence.take().is_some() {
+            let age = self.started.elapsed();
+            self.ticker = Ticker::new(MIN_POLL_PERIOD);
+            self.ticker.adapt_to_age(age, self.max_poll_period);
+            if let Some(take_lease) =
+                (self.pacing.take_lease).take_if(|_| age >= MIN_LEASED_CALL_AGE)
+            {
+                self.lease = take_lease();
+            }
+        }
     }
 }

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use insitu_model::record::{LineKey, Progress, Record};
 use insitu_protocol::timelines::TimelinePage;
 use insitu_protocol::timeouts::MAX_POLL_PERIOD;
-use insitu_protocol::watch::{Signal, watch};
+use insitu_protocol::watch::{Pacing, Signal, watch};
 use insitu_protocol::{
     FileLength, FileOwner, Frame, FromClient, Hello, Losses, ToClient, Wire, WireError,
 };
@@ -92,7 +92,12 @@ pub(super) fn start_attempt(
             });
             let connected = stream::iter([Signal::Message(Event::Connected)]);
             connected
-                .chain(watch(events.boxed(), poll_due, MAX_POLL_PERIOD))
+                .chain(watch(
+                    events.boxed(),
+                    poll_due,
+                    MAX_POLL_PERIOD,
+                    Pacing::default(),
+                ))
                 .boxed()
         }
         Signal::Message(Err(error)) => {
@@ -105,6 +110,7 @@ pub(super) fn start_attempt(
         stream::once(connect).boxed(),
         Arc::default(),
         MAX_POLL_PERIOD,
+        Pacing::default(),
     )
     .flat_map(continue_attempt)
     .boxed()

@@ -257,7 +257,7 @@ impl Calls {
             self.session.sessions.throttle_user(&self.session.user);
         }
         for &node in &update.slow {
-            self.nodes.mark_slow(node);
+            self.nodes.mark_slow(node, number);
             self.tree.add_ineligible_node(node);
         }
         for &node in &update.advanced {

@@ -11,7 +11,7 @@ use insitu_protocol::timeouts::{
 };
 use std::time::Duration;
 
-/// Until a query has this many revisions, the late reply of a healthy node starts a pass at once.
+/// Until a query has this many revisions with most nodes, the late reply of a healthy node starts a pass at once.
 const MAX_IMMEDIATE_REVISIONS: u32 = 4;
 /// While more than one node in this many still works, the query is slow, and the first to finish starts no pass at once.
 const NODES_PER_WORKING_NODE: usize = 10;
@@ -64,6 +64,8 @@ pub(super) struct LateNodes {
 /// The revision that a query waits after.
 pub(super) struct LastRevision {
     pub number: u32,
+    /// The revisions so far that had a range of most nodes.
+    pub substantial_count: u32,
     /// The query's age at its end.
     pub time: Duration,
     pub node_count: usize,
@@ -92,7 +94,7 @@ impl LateNodes {
     ///
     /// The delays grow geometrically, so that revisions are few however many nodes are late.
     pub fn plan_next_pass(self, last: &mut LastRevision, elapsed: Duration) -> Option<Duration> {
-        let is_immediate = last.number < MAX_IMMEDIATE_REVISIONS
+        let is_immediate = last.substantial_count < MAX_IMMEDIATE_REVISIONS
             && self.working_count <= last.node_count / NODES_PER_WORKING_NODE;
         let factor = match self.finished_health {
             _ if !self.has_pending_node => 1.0,
@@ -202,6 +204,7 @@ mod tests {
         late_nodes.add_node(health, false, true);
         let mut last = LastRevision {
             number: 1,
+            substantial_count: 1,
             time: Duration::from_secs(10),
             node_count: 100,
             was_mostly_empty: false,

@@ -68,6 +68,7 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
     } else {
         CutRule::Complete
     };
+    let mut substantial_count = 0;
     for revision in 1.. {
         calls.keeps_blocks = rule != CutRule::Complete;
         let mut pass = Pass::new(context, calls, rule);
@@ -93,8 +94,10 @@ async fn run_passes(context: &Context<'_>, calls: &mut Calls) {
         pending_nodes.retain(|&node| !is_narrowed || calls.nodes.is_pending(node));
         calls.finish_pass(pending_nodes);
         calls.skips_slow_previews = has_full_page && !is_narrowed;
+        substantial_count += u32::from(!was_mostly_empty);
         let last = LastRevision {
             number: revision,
+            substantial_count,
             time: context.started.elapsed(),
             node_count: plan.scopes.len(),
             was_mostly_empty,

@@ -77,6 +77,8 @@ struct OutstandingCall {
     /// When `liveness` last stopped being responsive.
     silent_since: Instant,
     has_frontier: bool,
+    /// The node has said in this call that it is slow, and will not say so again.
+    is_slow: bool,
 }
 
 impl NodeTable {
@@ -108,6 +110,7 @@ impl NodeTable {
             liveness: Liveness::Responsive,
             silent_since: due,
             has_frontier: false,
+            is_slow: false,
         });
     }
 
@@ -126,8 +129,12 @@ impl NodeTable {
         }
     }
 
-    pub fn mark_slow(&mut self, node: NodeIndex) {
-        let was_slow = std::mem::replace(&mut self.nodes[node as usize].is_slow, true);
+    pub fn mark_slow(&mut self, node: NodeIndex, call_number: u32) {
+        let state = &mut self.nodes[node as usize];
+        if let Some(call) = state.find_call(call_number) {
+            call.is_slow = true;
+        }
+        let was_slow = std::mem::replace(&mut state.is_slow, true);
         self.slow_count += usize::from(!was_slow);
     }
 
@@ -151,13 +158,14 @@ impl NodeTable {
     ) -> Option<()> {
         let state = &mut self.nodes[node as usize];
         let is_prompt = state.find_call(call_number)?.due.elapsed() < ROUND_TIMEOUT;
+        (state.outstanding).retain(|call| call.call_number != call_number);
+        let has_slow_call = state.outstanding.iter().any(|call| call.is_slow);
         // One slow read of a healthy node must not leave it to the passes that wait for all slow nodes.
-        if is_prompt && state.is_slow && state.retry_count < MAX_RETRIES {
+        if is_prompt && state.is_slow && !has_slow_call && state.retry_count < MAX_RETRIES {
             state.retry_count += 1;
             state.is_slow = false;
             self.slow_count -= 1;
         }
-        (state.outstanding).retain(|call| call.call_number != call_number);
         state.has_progressed |= !is_preview;
         state.has_answered |= is_reusable;
         Some(())
@@ -261,9 +269,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn prompt_reply_leaves_a_node_slow_beside_its_other_slow_call() {
+        let mut nodes = NodeTable::new(8, false);
+        for call_number in [1, 2] {
+            nodes.add_call(
+                7,
+                call_number,
+                false,
+                Instant::now() + Duration::from_secs(600),
+            );
+            nodes.mark_slow(7, call_number);
+        }
+        for (call_number, expected) in [(1, Health::Slow), (2, Health::Healthy)] {
+            nodes.finish_call(7, call_number, false, true);
+            assert_eq!(nodes.get_health(7), expected);
+        }
+    }
+
+    #[test]
     fn query_is_urgent_until_one_revision_covers_all_healthy_nodes() {
         let mut nodes = NodeTable::new(8, false);
-        nodes.mark_slow(7);
+        nodes.mark_slow(7, 0);
         for (pending_nodes, expected) in [
             (vec![1, 7], Urgency::Urgent),
             (vec![2, 7], Urgency::Urgent),

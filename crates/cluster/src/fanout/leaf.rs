@@ -15,9 +15,10 @@ use insitu_protocol::runtime::{to_duration, to_micros};
 use insitu_protocol::timeouts::{
     MAX_HEDGE_DELAY, MAX_LEAF_POLL_PERIOD, REFUSAL_TIMEOUT, ROUTE_HEDGE_DELAY,
 };
-use insitu_protocol::watch::{Signal, watch};
+use insitu_protocol::watch::{Pacing, Signal, watch};
 use insitu_protocol::{Call, Liveness, NodeIndex, RouteFailure, Update};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -34,6 +35,8 @@ struct Leaf {
     signals: Signals,
     round_trip: Duration,
     detector: Detector,
+    /// See [`Pacing::is_stalled`].
+    is_stalled: Arc<AtomicBool>,
     disk_liveness: Liveness,
     /// `None` until the first report, if a relay has reported on the node before.
     reported_liveness: Option<Liveness>,
@@ -64,13 +67,15 @@ pub(super) fn call_leaf(
         return stream::iter([Update::from_lost([node], GapReason::Unreachable)]).boxed();
     }
     let round_trip = tree.estimate_round_trip(node);
+    let is_stalled = Arc::default();
     let mut leaf = Leaf {
         tree: tree.clone(),
         contact: contact.clone(),
         call,
         node,
         route: None,
-        signals: create_silence(),
+        signals: create_silence(&is_stalled),
+        is_stalled,
         round_trip,
         detector: Detector::new(tree.host.get_stall_timeout(), round_trip),
         disk_liveness: Liveness::Responsive,
@@ -111,11 +116,15 @@ pub(super) fn call_leaf(
     .boxed()
 }
 
-fn create_silence() -> Signals {
+fn create_silence(is_stalled: &Arc<AtomicBool>) -> Signals {
     watch(
         stream::pending().boxed(),
         Arc::default(),
         MAX_LEAF_POLL_PERIOD,
+        Pacing {
+            take_lease: None,
+            is_stalled: is_stalled.clone(),
+        },
     )
 }
 
@@ -239,7 +248,7 @@ impl Leaf {
     fn abandon_route(&mut self) {
         self.tree.host.get_routes().remove_detour(self.node);
         self.route = None;
-        self.signals = create_silence();
+        self.signals = create_silence(&self.is_stalled);
         self.earlier_silence = self.detector.get_silence();
         self.start_search();
     }
@@ -272,21 +281,33 @@ impl Leaf {
 
     fn use_route(&mut self, Detour { route, round_trip }: Detour) {
         self.route = Some(route);
-        self.signals = call_route(&self.tree, route, self.call.clone(), MAX_LEAF_POLL_PERIOD);
+        self.signals = call_route(
+            &self.tree,
+            route,
+            self.call.clone(),
+            MAX_LEAF_POLL_PERIOD,
+            self.is_stalled.clone(),
+        );
+        self.is_stalled.store(false, Relaxed);
         self.round_trip = round_trip * self.call.count_round_trips();
         self.detector = Detector::new(self.tree.host.get_stall_timeout(), self.round_trip);
         self.disk_liveness = Liveness::Responsive;
     }
 
-    /// The silence after which other routes are tried. It grows with the work that another route may have to repeat.
+    /// The silence after which other routes are tried. It grows with the work that another route may have to repeat, up
+    /// to the third of the stall timeout that a root accepts of its relay's silence.
     fn get_hedge_delay(&self) -> Duration {
-        let delay = (self.active_time / 4).clamp(ROUTE_HEDGE_DELAY, MAX_HEDGE_DELAY);
-        delay.min(self.tree.host.get_stall_timeout() / 2) + self.round_trip
+        let stall_timeout = self.tree.host.get_stall_timeout();
+        let delay = (self.active_time / 4).min(stall_timeout / 3);
+        (delay.clamp(ROUTE_HEDGE_DELAY, MAX_HEDGE_DELAY)).min(stall_timeout / 2) + self.round_trip
     }
 
     /// Returns the node's liveness if it differs from the reported one.
     fn update_liveness(&mut self, observation: Observation) -> Option<Liveness> {
-        self.detector.observe(observation);
+        if let Some(liveness) = self.detector.observe(observation) {
+            self.is_stalled
+                .store(liveness == Liveness::Stalled, Relaxed);
+        }
         let liveness = self.detector.get_liveness().max(self.disk_liveness);
         (self.reported_liveness.replace(liveness) != Some(liveness)).then_some(liveness)
     }

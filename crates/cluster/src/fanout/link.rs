@@ -1,15 +1,16 @@
 //! The calling end of a channel to another agent's session.
 
 use super::{Host, Route, Tree};
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::MIN_POLL_PERIOD;
-use insitu_protocol::watch::{Signal, watch};
+use insitu_protocol::watch::{Pacing, Signal, watch};
 use insitu_protocol::{
     Call, Frame, FrameHeader, NodeIndex, ToCallee, ToCaller, Update, Wire, WireError,
 };
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -61,7 +62,17 @@ pub(super) fn call_route(
     route: Route,
     call: Call,
     max_poll_period: Duration,
+    is_stalled: Arc<AtomicBool>,
 ) -> Signals {
+    let mut pacing = Pacing {
+        take_lease: None,
+        is_stalled,
+    };
+    // An owner without polls gives up its memory.
+    if route.forwarder.is_none() && !call.is_for_owner() {
+        let host = tree.host.clone();
+        pacing.take_lease = Some(Box::new(move || host.take_lease(route.node)));
+    }
     let poll_due = Arc::new(Notify::new());
     let exchange = Exchange {
         tree: tree.clone(),
@@ -88,7 +99,7 @@ pub(super) fn call_route(
         }
         Some((message, Some(exchange)))
     });
-    watch(messages.boxed(), poll_due, max_poll_period)
+    watch(messages.boxed(), poll_due, max_poll_period, pacing)
 }
 
 impl Exchange {
@@ -262,6 +273,12 @@ async fn receive_part(
 }
 
 impl Link {
+    /// For an idle link, on which only the end of its channel can arrive.
+    pub fn is_open(&mut self) -> bool {
+        let receive = tokio::task::unconstrained(self.get_wire().reader.receive_frame());
+        receive.now_or_never().is_none()
+    }
+
     fn get_wire(&mut self) -> &mut Wire {
         self.wire.as_mut().expect("only `drop` takes the wire")
     }

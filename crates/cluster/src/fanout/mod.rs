@@ -40,6 +40,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use insitu_model::coverage::GapReason;
+use insitu_protocol::watch::Lease;
 use insitu_protocol::{Call, Delegation, NodeIndex, Update, Wire};
 use insitu_trust::Node;
 use std::sync::Arc;
@@ -87,6 +88,9 @@ pub(crate) trait Host: Send + Sync {
 
     /// Opens a channel to the query's session at the end of `route`, and sends `call` on it.
     fn open_link(&self, route: Route, call: Call) -> BoxFuture<'_, Result<Wire, GapReason>>;
+
+    /// This node's lease on `callee`, or `None` if that grants none.
+    fn take_lease(&self, callee: NodeIndex) -> Option<Lease>;
 
     /// Takes a channel that is no longer needed. If the query has ended, `callee` is told so.
     fn close_link(&self, callee: NodeIndex, wire: Wire);

@@ -132,7 +132,7 @@ impl HedgedRole {
         };
         self.remote_attempt_count += 1;
         let round_trip = tree.estimate_round_trip(route.node) * call.count_round_trips();
-        let signals = call_route(tree, route, call, MAX_POLL_PERIOD);
+        let signals = call_route(tree, route, call, MAX_POLL_PERIOD, Arc::default());
         self.race
             .start_attempt(Some(route), hedge_delay + round_trip, signals);
     }

@@ -1,6 +1,7 @@
 //! Splits a call's targets into branches: this node, leaves that it calls itself, and subtrees behind relays.
 
 use super::grid::MAX_FLAT_NODE_COUNT;
+use super::keepalive::{KEEPALIVE_CALL_NUMBER, answer_for_linked_nodes};
 use super::leaf::call_leaf;
 use super::link::Link;
 use super::role::{Role, call_role};
@@ -150,6 +151,9 @@ impl Tree {
                 true => self.reroute_returned_targets(updates, call, contact),
                 false => updates,
             });
+        }
+        if call.number == KEEPALIVE_CALL_NUMBER {
+            branches.push(stream::iter(answer_for_linked_nodes(self, &mut leaves)).boxed());
         }
         branches.push(self.call_directly(call.with_targets(leaves), contact));
         // A node that has nothing to show in a preview is reported as lost, but keeps its session.
@@ -382,6 +386,15 @@ impl Tree {
             && !self.host.get_peers().is_saturated(node)
             && !self.has_detour(node)
             && !self.ineligible_nodes.lock().contains(&node)
+    }
+
+    /// Whether `route` has an idle link that is open. One that has ended is removed.
+    pub(super) fn has_open_link(&self, route: Route) -> bool {
+        let is_open = (self.idle_links.lock().get_mut(&route)).is_some_and(Link::is_open);
+        if !is_open {
+            drop(self.take_idle_link(route));
+        }
+        is_open
     }
 
     pub(super) fn take_idle_link(&self, route: Route) -> Option<Link> {

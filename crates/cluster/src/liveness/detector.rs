@@ -5,6 +5,7 @@ use insitu_protocol::timeouts::{
     CONTACT_TIMEOUT, MIN_POLL_PERIOD, SILENCE_TIMEOUT, SUSPECT_TIMEOUT,
 };
 use parking_lot::Mutex;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -75,20 +76,33 @@ impl Detector {
 }
 
 /// When an agent last had a call or a poll from its caller.
-pub(crate) struct Contact(Mutex<Instant>);
+pub(crate) struct Contact {
+    time: Mutex<Instant>,
+    /// See [`super::Leases::get_contact`].
+    lease: Option<Arc<Contact>>,
+}
 
 impl Contact {
     pub fn new() -> Contact {
-        Contact(Mutex::new(Instant::now()))
+        Contact::with_lease(None)
+    }
+
+    /// The polls of `lease` count too.
+    pub fn with_lease(lease: Option<Arc<Contact>>) -> Contact {
+        Contact {
+            time: Mutex::new(Instant::now()),
+            lease,
+        }
     }
 
     pub fn renew(&self) {
-        *self.0.lock() = Instant::now();
+        *self.time.lock() = Instant::now();
     }
 
     /// See [`Observation::is_confirmed`].
     pub fn is_confirmed(&self) -> bool {
-        self.0.lock().elapsed() <= CONTACT_TIMEOUT
+        self.time.lock().elapsed() <= CONTACT_TIMEOUT
+            || (self.lease.as_ref()).is_some_and(|lease| lease.is_confirmed())
     }
 }
 

@@ -8,7 +8,7 @@ use crate::config::Metrics;
 use insitu_protocol::timeouts::{
     MAX_ROUND_TRIP, MAX_STALL_CREDIT, MIN_POLL_PERIOD, SLOW_LINK_DELAY,
 };
-use insitu_protocol::{End, NodeIndex};
+use insitu_protocol::{End, NodeIndex, Pong};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -46,8 +46,10 @@ struct PeerState {
     silence: Duration,
     /// Of the latest pings.
     round_trips: VecDeque<Duration>,
-    /// See [`insitu_protocol::Pong::host_load`].
+    /// See [`Pong::host_load`].
     host_load: u32,
+    /// See [`Pong::accepts_leases`].
+    accepts_leases: bool,
     /// Makes the peer's ping task ping now.
     wakeup: Arc<Notify>,
 }
@@ -123,9 +125,10 @@ impl Peers {
     }
 
     /// A `round_trip` that is much longer than the estimate is checked by another ping at once.
-    pub fn add_pong(&self, node: NodeIndex, round_trip: Duration, host_load: u32) {
+    pub fn add_pong(&self, node: NodeIndex, round_trip: Duration, pong: &Pong) {
         if let Some(state) = self.states.lock().get_mut(&node) {
-            state.host_load = host_load;
+            state.host_load = pong.host_load;
+            state.accepts_leases = pong.accepts_leases;
             let sample = round_trip.min(MAX_ROUND_TRIP);
             state.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
             state.round_trips.push_front(sample);
@@ -191,6 +194,11 @@ impl Peers {
             (states.iter()).filter(|(node, state)| state.silence.is_zero() && is_compared(**node));
         let (passing, failing): (Vec<_>, Vec<_>) = compared.partition(|(_, state)| test(state));
         passing.len() > failing.len()
+    }
+
+    /// False unless `node` is a peer whose last pong has said so.
+    pub fn accepts_leases(&self, node: NodeIndex) -> bool {
+        (self.states.lock().get(&node)).is_some_and(|state| state.accepts_leases)
     }
 
     /// Has the round trip to `node` measured now, if it is a peer.

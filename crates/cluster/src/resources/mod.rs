@@ -22,7 +22,7 @@ pub(crate) mod used_queries;
 
 use crate::config::AgentConfig;
 use crate::fanout::{Routes, Topology};
-use crate::liveness::Peers;
+use crate::liveness::{Leases, Peers};
 use crate::membership::Membership;
 use admission::Admission;
 use clock_history::{ClockHistory, build_peer_key};
@@ -56,6 +56,7 @@ pub(crate) struct Resources {
     pub verifier: Arc<dyn Verifier>,
     pub network: Arc<dyn Network>,
     pub peers: Peers,
+    pub leases: Leases,
     pub routes: Routes,
     /// The one that was used last, with its inventory.
     topology: Mutex<Option<(Arc<Inventory>, Arc<Topology>)>>,
@@ -105,6 +106,7 @@ impl Resources {
         );
         Resources {
             peers: Peers::new(metrics.clone()),
+            leases: Leases::default(),
             routes: Routes::default(),
             topology: Mutex::default(),
             uptimes: uptimes::Uptimes::new(membership.instance_id),

@@ -27,11 +27,16 @@ impl SlowCalls {
 
     pub fn is_slowness_expected(&self, operator_tag: u32) -> bool {
         let samples_by_tag = self.0.lock();
-        let times = samples_by_tag
-            .get(&operator_tag)
-            .into_iter()
-            .flatten()
-            .flatten();
-        times.filter(|time| time.elapsed() < SAMPLE_EXPIRY).count() >= MIN_SLOW_COUNT
+        count_slow_samples(samples_by_tag.get(&operator_tag)) >= MIN_SLOW_COUNT
     }
+
+    /// Whether as many calls of any operators were slow. A long call then probably waits behind another query's read.
+    pub fn has_slow_calls(&self) -> bool {
+        count_slow_samples(self.0.lock().values()) >= MIN_SLOW_COUNT
+    }
+}
+
+fn count_slow_samples<'a>(lists: impl IntoIterator<Item = &'a VecDeque<Option<Instant>>>) -> usize {
+    let times = lists.into_iter().flatten().flatten();
+    times.filter(|time| time.elapsed() < SAMPLE_EXPIRY).count()
 }

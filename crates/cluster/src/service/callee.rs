@@ -179,13 +179,14 @@ async fn serve_session(
     wire: Wire,
 ) {
     let session = attachment.session.clone();
+    let lease_contact = (!open.is_forwarded).then(|| session.resources.leases.get_contact(caller));
     let mut callee = Callee {
         session: &session,
         caller,
         is_forwarded: open.is_forwarded,
         may_make_first_call,
         wire,
-        contact: Arc::new(Contact::new()),
+        contact: Arc::new(Contact::with_lease(lease_contact)),
         relay_tree: None,
         has_replied: false,
         is_owner: false,

@@ -11,7 +11,8 @@ use futures::{FutureExt, StreamExt};
 use insitu_memory::Purpose;
 use insitu_model::coverage::GapReason;
 use insitu_protocol::timeouts::IDLE_TRANSFER_TIMEOUT;
-use insitu_protocol::{Call, Delegation, Hello, NodeIndex, Open, ToCallee, Wire};
+use insitu_protocol::watch::Lease;
+use insitu_protocol::{Call, Delegation, Hello, LEASE_LEVEL, NodeIndex, Open, ToCallee, Wire};
 use insitu_trust::Node;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -84,6 +85,29 @@ impl Host for Session {
             Ok(wire)
         };
         send_open.boxed()
+    }
+
+    fn take_lease(&self, callee: NodeIndex) -> Option<Lease> {
+        let resources = &self.resources;
+        if resources.config.feature_level < LEASE_LEVEL || !resources.peers.accepts_leases(callee) {
+            return None;
+        }
+        let (lease, new_state) = resources.leases.subscribe(callee);
+        if let Some(state) = new_state {
+            let resources = resources.clone();
+            self.resources.spawn(async move {
+                let open_wire = || async {
+                    let inventory = resources.verifier.get_inventory();
+                    resources.open_wire(&inventory, callee).await.ok()
+                };
+                let round_trip = resources.peers.get_round_trip(callee);
+                (resources
+                    .leases
+                    .keep_lease(callee, state, round_trip, open_wire))
+                .await;
+            });
+        }
+        Some(lease)
     }
 
     fn close_link(&self, callee: NodeIndex, mut wire: Wire) {

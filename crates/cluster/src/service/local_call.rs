@@ -213,6 +213,8 @@ impl RunningCall {
         let work = &self.session.leaf.work;
         self.is_slowness_expected
             || self.has_slow_store()
+            || (self.started.elapsed() >= SLOW_DISK_WAIT
+                && self.session.resources.slow_calls.has_slow_calls())
             || (work.get_priority() == Priority::Low
                 && self.session.resources.peers.is_own_host_saturated())
     }
@@ -242,7 +244,7 @@ impl RunningCall {
         match observation.silence.is_zero() {
             true => self
                 .ticker
-                .adapt_to_age(self.started.elapsed() / 4, MAX_LEAF_POLL_PERIOD),
+                .adapt_to_age(self.started.elapsed(), MAX_LEAF_POLL_PERIOD),
             false => self.ticker.adapt_to_silence(observation.silence),
         }
         let liveness = self.detector.observe(observation)?;

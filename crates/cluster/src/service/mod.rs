@@ -1,4 +1,4 @@
-//! Accepts channels, and dispatches each to the coordinator, a callee, the pings or a route check.
+//! Accepts channels, and dispatches each to the coordinator, a callee, the pings, a lease or a route check.
 
 mod agent;
 mod callee;
@@ -146,6 +146,7 @@ async fn serve_channel(agent: Agent, Incoming { peer, channel }: Incoming) {
             resources.record_refusal(pool, "a join token can only add a node")
         }
         (Peer::Node(name), Ok(Hello::Pings)) => pings::answer_pings(resources, name, wire).await,
+        (Peer::Node(name), Ok(Hello::Lease)) => resources.leases.answer_polls(name, wire).await,
         (Peer::Node(_), Ok(Hello::RouteCheck { forward_to, nodes })) => {
             route_checks::answer_route_check(resources, forward_to, nodes, wire).await;
         }

@@ -9,7 +9,7 @@ use futures::future::{join, join_all, join3};
 use insitu_model::coverage::GapReason;
 use insitu_protocol::runtime::{JobKind, run_blocking, run_until, run_with};
 use insitu_protocol::watch::Ticker;
-use insitu_protocol::{Hello, NodeIndex, Ping, Pong, Wire};
+use insitu_protocol::{Hello, LEASE_LEVEL, NodeIndex, Ping, Pong, Wire};
 use insitu_query::Micros;
 use insitu_trust::{Inventory, Node, is_roster_serial};
 use std::sync::Arc;
@@ -458,10 +458,10 @@ async fn exchange_ping<'a>(
         resources.uptimes.add_sample(name, uptime);
     }
     resources.routes.record_answer(peer);
-    resources.services.set_services(peer, pong.services);
     resources
         .peers
-        .add_pong(peer, sent_instant.elapsed(), pong.host_load);
+        .add_pong(peer, sent_instant.elapsed(), &pong);
+    resources.services.set_services(peer, pong.services);
     resources
         .clock_history
         .lock()
@@ -492,6 +492,7 @@ pub(super) async fn answer_pings(resources: &Resources, peer: &str, mut wire: Wi
                 time,
                 services,
                 gossip,
+                accepts_leases: resources.config.feature_level >= LEASE_LEVEL,
                 uptime: Some(resources.uptimes.get_uptime()),
                 host_load: resources
                     .peers

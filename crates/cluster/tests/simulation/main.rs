@@ -36,3 +36,4 @@ mod shuffle;
 mod stalls;
 mod store;
 mod upgrades;
+mod waiting;

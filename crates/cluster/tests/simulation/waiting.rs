@@ -1,0 +1,69 @@
+//! A query that waits for a slow node costs few messages, and still notices a stall in time.
+
+use crate::checker::check_answer;
+use crate::fleet::*;
+use crate::revisions::{list_incomplete_nodes, read_revisions, with_revisions};
+use futures::future::{join, join_all};
+use insitu_model::record::Status;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// With coordinator 0, this node is behind a relay.
+const FAR_NODE: usize = 30;
+
+/// The messages between agents in 8 s, in which `query_count` queries of one coordinator wait for three nodes.
+async fn count_messages(query_count: u64) -> u64 {
+    let fleet = &Fleet::start(1, 70, 50).await;
+    let request = &with_revisions(build_traces_request(FLAGSHIP));
+    for node in [FAR_NODE, 41, 52] {
+        fleet.slow_down_disk(node, Duration::from_secs(15));
+    }
+    let queries = join_all((0..query_count).map(async |index| {
+        sleep(Duration::from_millis(50 * index)).await;
+        let response = fleet.create_client("alice", [0]).run(request.clone());
+        let last = read_revisions(fleet, request, response).await.pop();
+        assert_eq!(last.unwrap().summary.status, Status::Complete);
+    }));
+    let measure = async {
+        sleep(Duration::from_secs(5)).await;
+        let earlier_count = fleet.switch.state.lock().message_count;
+        sleep(Duration::from_secs(8)).await;
+        for node in [FAR_NODE, 41, 52] {
+            fleet.slow_down_disk(node, Duration::from_millis(2));
+        }
+        fleet.switch.state.lock().message_count - earlier_count
+    };
+    join(queries, measure).await.1
+}
+
+#[test]
+fn further_waiting_query_costs_under_ten_messages_a_second() {
+    let counts = [1, 11].map(|query_count| simulate(count_messages(query_count)));
+    assert!(counts[1] - counts[0] < 10 * 8 * 10, "{counts:?}");
+}
+
+#[test]
+fn node_that_stalls_in_a_long_call_delays_the_final_answer_by_at_most_a_second() {
+    let faults = [Fault::Pause, Fault::HungDisk, Fault::CutOutbound];
+    for (index, fault) in faults.into_iter().cycle().take(12).enumerate() {
+        simulate(async {
+            let node_count = if index % 2 == 0 { 70 } else { 32 };
+            let fleet = Fleet::start(1, node_count, 50).await;
+            let request = build_traces_request(FLAGSHIP);
+            let stall_time = Duration::from_millis(30_000 + 37 * index as u64);
+            fleet.slow_down_scans(FAR_NODE, Duration::from_secs(50));
+            let stall = async {
+                sleep(stall_time).await;
+                fleet.set_fault(FAR_NODE, fault, true);
+            };
+            let (answer, ()) = join(fleet.run_query(0, &request), stall).await;
+            check_answer(&fleet, &request, &answer);
+            assert_eq!(list_incomplete_nodes(&answer), [FAR_NODE]);
+            let delay = answer.elapsed - stall_time;
+            assert!(
+                delay <= Duration::from_secs(1),
+                "{fault:?} among {node_count} nodes: {delay:?}"
+            );
+        });
+    }
+}
