@@ -5,6 +5,7 @@ pub mod crash;
 pub mod envelope;
 pub mod frame;
 pub mod interleaved;
+pub mod journal;
 pub mod line;
 pub mod message_lines;
 pub mod prefixed;

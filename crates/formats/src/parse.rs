@@ -8,7 +8,7 @@ use crate::format::{Syntax, find_canonical_role};
 use crate::framing::line::remove_carriage_returns;
 use crate::framing::{crash, repeated_header, time_prefix};
 use crate::scan::find_any;
-use crate::structured::{journal, json, logfmt, ltsv, otlp, quoted_object};
+use crate::structured::{journal, journal_json, json, logfmt, ltsv, otlp, quoted_object};
 use crate::tables::conventions::{LINE_NAMES, SHIPPER_LINE_NAMES, SHIPPER_MARKERS};
 use crate::tables::equals_any;
 use crate::tables::records::POSTGRES_LEVEL_NAME;
@@ -32,13 +32,16 @@ pub fn add_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8
 }
 
 #[inline(always)]
-fn add_logged_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
+pub fn add_logged_fields<'a>(record: &mut Record<'a>, format: &'a Format, text: &'a [u8]) {
     let (syntax, file) = (&format.syntax, &format.context.layout);
     record.has_service_in_message = file.has_service_in_message && !format.has_configured_service;
     record.has_configured_service =
         format.has_configured_service || format.names_role(Role::Service);
     record.is_undated = file.is_undated;
     record.has_id_in_message = file.profile.has_message_slot();
+    if journal_json::find_entry_time(text).is_some() {
+        return journal_json::add_entries(record, format, text);
+    }
     if matches!(syntax, Syntax::Auto) && add_json(record, text).is_some() {
         return;
     }

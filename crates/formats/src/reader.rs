@@ -11,7 +11,7 @@ use crate::framing::line::{Line, decode_text, trim_line};
 use crate::framing::{message_lines, stack_trace};
 use crate::skeleton::{Effort, SkeletonCache};
 use crate::structured::delimited::Columns;
-use crate::structured::{json, otlp};
+use crate::structured::{journal_json, json, otlp};
 use crate::time::clock::{Clock, ReadState};
 use crate::time::layout::TimeLayout;
 use crate::time::syslog_time::compare_syslog_time;
@@ -531,9 +531,11 @@ impl Format {
         let previous_frame: &[u8] = match previous_frame {
             Some(frame) if frame.ends_with(b"\n") => frame,
             Some(_) => return 0,
-            // Any container record could be the rest of a split line.
-            None if Line::find(head, 0, true)
-                .is_some_and(|line| Envelope::parse(trim_line(line.bytes)).is_some()) =>
+            // Any container record or journal entry could be the rest of a split line.
+            None if Line::find(head, 0, true).is_some_and(|line| {
+                Envelope::parse(trim_line(line.bytes)).is_some()
+                    || journal_json::find_entry_time(line.bytes).is_some()
+            }) =>
             {
                 b""
             }

@@ -3,6 +3,7 @@
 pub mod delimited;
 pub mod delimiters;
 pub mod journal;
+pub mod journal_json;
 pub mod json;
 pub mod json_scanner;
 pub mod logfmt;

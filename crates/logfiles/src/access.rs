@@ -244,6 +244,7 @@ impl Listing {
         self.problems.extend(hidden_problems);
         self.streams.retain(|stream| !stream.generations.is_empty());
         self.skipped.retain(|file| is_allowed(&file.access));
+        self.losses.retain(|loss| is_allowed(&loss.access));
         let files = self.streams.iter().flat_map(|it| &it.generations);
         let ids = LazyCell::new(|| HashSet::from_iter(files.map(|file| file.id)));
         self.repetitions.retain(|it| match it.original {

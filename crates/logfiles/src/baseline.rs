@@ -50,6 +50,8 @@ struct UnwatchedFile {
 enum FileContent {
     /// An empty file, or one that is no log of its own.
     Unlisted(Stamp),
+    /// The same for a binary log, whose stamp proves nothing.
+    UnlistedBinary(Arc<Fingerprint>),
     /// With the indexes of its stream and its generation in the listing.
     Listed(Identity, (usize, usize)),
 }
@@ -93,7 +95,10 @@ impl Baseline {
                     let mut files = stream_state.fingerprints.values();
                     let file = files.find(|file| file.stamp.inode == member.inode)?;
                     screen_file(member, stream.get_name(), file).ok()?;
-                    FileContent::Unlisted(file.is_settled.then_some(file.stamp)?)
+                    match file.binary_log {
+                        Some(_) => FileContent::UnlistedBinary(file.clone()),
+                        None => FileContent::Unlisted(file.is_settled.then_some(file.stamp)?),
+                    }
                 };
                 unwatched_files.push(UnwatchedFile {
                     stream: stream.clone(),
@@ -135,6 +140,12 @@ impl Baseline {
             let (identity, (stream_index, index)) = match &mut file.content {
                 FileContent::Unlisted(known) if *known == stamp => continue,
                 FileContent::Unlisted(_) => return None,
+                FileContent::UnlistedBinary(known) => {
+                    let current =
+                        refresh_fingerprint(member, stamp, Some(known), sources, &context.cache);
+                    Arc::ptr_eq(&current.ok()?, known).then_some(())?;
+                    continue;
+                }
                 FileContent::Listed(identity, position) => (identity, *position),
             };
             let known = &identity.fingerprint;
@@ -154,6 +165,9 @@ impl Baseline {
             let listed = &mut Arc::make_mut(&mut listing).streams[stream_index].generations[index];
             *listed = create_generation(identity, member, listed.access.clone(), context);
             identity.generation = Some(listed.clone());
+            if listed.is_binary {
+                Arc::make_mut(&mut listing).update_losses();
+            }
         }
         (next.change_count, next.time) = (change_count, Some(crate::observe::read_clock()));
         (state.discovery.is_current(&context.guard)).then_some((next, listing))

@@ -6,7 +6,7 @@
 
 mod spare;
 
-use crate::decode::{CheckpointFile, Compression};
+use crate::decode::CheckpointFile;
 use crate::error::CatalogError;
 use crate::fingerprint::Fingerprint;
 use foldhash::HashSet;
@@ -155,17 +155,18 @@ impl Cache {
     }
 
     pub fn get_checkpoint_file(&self, fingerprint: &Fingerprint) -> Option<CheckpointFile> {
-        let directory = self.directory.as_ref().filter(|_| {
-            fingerprint
-                .compression
-                .is_some_and(Compression::allows_checkpoints)
-        })?;
+        (fingerprint.compression).filter(|it| it.allows_checkpoints())?;
         let key = fingerprint.get_archive_key();
         Some(CheckpointFile {
-            path: directory.join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")),
+            path: self.get_checkpoint_path(key)?,
             key,
             quota: self.quota.clone(),
         })
+    }
+
+    /// Where the checkpoints of the file with `key` are stored, if they can be.
+    pub fn get_checkpoint_path(&self, key: u64) -> Option<PathBuf> {
+        Some((self.directory.as_ref()?).join(format!("{key:016x}.{CHECKPOINT_EXTENSION}")))
     }
 
     /// Deletes all other checkpoint files, and returns the size of what the cache still holds.

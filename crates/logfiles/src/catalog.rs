@@ -1,6 +1,7 @@
 //! Keeps the state between listings, and lets one thread list at a time.
 
 use crate::baseline::{Baseline, Counts, Watches};
+use crate::binary::Loss;
 use crate::cache::Cache;
 use crate::comparison::Comparer;
 use crate::config::{CatalogConfig, CatalogSource};
@@ -45,6 +46,8 @@ pub struct Listing {
     /// Files and directories that could not be listed or identified.
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
+    /// The events that listed binary logs are known to lack.
+    pub losses: Vec<Loss>,
     /// The content that counts although it may be a copy.
     pub repetitions: Vec<Repetition>,
     /// Of all access groups, so no result may name them.
@@ -277,7 +280,10 @@ impl Catalog {
             .flat_map(|stream| stream.fingerprints.values().map(Arc::as_ref))
             .chain(listed);
         let kept_paths = fingerprints
-            .filter_map(|file| Some(self.0.cache.get_checkpoint_file(file)?.path))
+            .filter_map(|file| match &file.binary_log {
+                Some(log) => log.save_table(&self.0.cache),
+                None => Some(self.0.cache.get_checkpoint_file(file)?.path),
+            })
             .collect();
         self.0.cache.retain_checkpoints(&kept_paths)
     }
@@ -487,6 +493,7 @@ impl Turn {
             catalog.cache.mark_dirty();
         }
         report_unchecked_holes(&mut listing);
+        listing.update_losses();
         static NEXT_FILE_SET_ID: AtomicU64 = AtomicU64::new(1);
         listing.file_set_id = NEXT_FILE_SET_ID.fetch_add(1, SeqCst);
         let baseline = (state.is_settled && listing.problems.is_empty())

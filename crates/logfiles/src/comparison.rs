@@ -45,7 +45,9 @@ impl<'a> Comparer<'a> {
 
     /// Makes the observation outdated if `file` has changed since.
     pub fn check_stamp(&self, file: ObservedFile<'_>) {
-        if Stamp::read(&file.member.real_path).ok() != Some(file.fingerprint.stamp) {
+        if file.fingerprint.binary_log.is_some() {
+            self.check_presence(file);
+        } else if Stamp::read(&file.member.real_path).ok() != Some(file.fingerprint.stamp) {
             self.is_outdated.set(true);
         }
     }
@@ -55,7 +57,7 @@ impl<'a> Comparer<'a> {
         let observed = file.fingerprint.stamp;
         let is_present = |stamp: Stamp| {
             (stamp.inode, stamp.born) == (observed.inode, observed.born)
-                && stamp.size >= observed.size
+                && (stamp.size >= observed.size || file.fingerprint.binary_log.is_some())
         };
         if !Stamp::read(&file.member.real_path).is_ok_and(is_present) {
             self.is_outdated.set(true);

@@ -45,6 +45,8 @@ pub struct IdentityOptions {
     pub overwrites: bool,
     /// The source states `group = "default"`.
     pub has_default_group: bool,
+    /// Its directories include the systemd journals at any depth, which otherwise takes a path that names them.
+    pub reads_all_journals: bool,
 }
 
 /// What a file is that starts with all the content of another.

@@ -1,5 +1,6 @@
 //! Reads one file for as long as it holds the content of a fingerprint.
 
+use crate::binary::open_text;
 use crate::cache::Cache;
 use crate::decode::{Archive, Decompressor, get_hashed_range};
 use crate::error::ReadError;
@@ -30,6 +31,10 @@ impl FileCursor {
         fingerprint: &Arc<Fingerprint>,
         cache: &Arc<Cache>,
     ) -> Result<FileCursor, ReadError> {
+        let file = match &fingerprint.binary_log {
+            Some(log) => open_text(log, file),
+            None => file,
+        };
         let stamp = file.get_stamp()?;
         if !stamp.is_regular_file || stamp.size < fingerprint.get_used_size() {
             return Err(ReadError::Gone);

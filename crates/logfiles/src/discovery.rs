@@ -14,6 +14,7 @@ mod walk;
 pub(crate) use closed_directories::report_closed_olddirs;
 
 use crate::access::{Access, PathGroups};
+use crate::binary::BinaryFormat;
 use crate::error::{Problem, SkippedFile};
 use crate::identity::Identity;
 use crate::mounts::MountGuard;
@@ -61,6 +62,8 @@ pub(crate) struct Member {
     pub is_archived: bool,
     /// Only `*` selects the file, and its extension is usually not a log's. Its first line decides.
     pub is_tentative: bool,
+    /// What the file is by its name, if its source reads that format.
+    pub binary_format: Option<BinaryFormat>,
     /// Makes two discoveries differ if another file has taken the name.
     pub inode: u64,
     pub groups: PathGroups,
@@ -185,6 +188,7 @@ impl Discovery {
             rank: NameRank::Renamed,
             is_archived: false,
             is_tentative: false,
+            binary_format: None,
             inode: identity.fingerprint.stamp.inode,
             groups: PathGroups::default(),
             parent_stream: None,

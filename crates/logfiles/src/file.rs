@@ -10,6 +10,7 @@ mod proxy;
 
 pub(crate) use nul_runs::skipped_holes::{has_data_before, report_unchecked_holes};
 
+use crate::binary::TextFile;
 use crate::mark::ContentMark;
 use crate::mounts::RemoteMount;
 use crate::stamp::{Stamp, get_birth_time};
@@ -39,6 +40,8 @@ pub(crate) struct LogFile {
     /// Dropped before `proxy`, so that the proxy's thread closes the file.
     open_file: Arc<OpenFile>,
     proxy: Option<Proxy>,
+    /// Replaces the file's own stamp and bytes.
+    text: Option<Box<dyn TextFile>>,
 }
 
 impl LogFile {
@@ -58,10 +61,26 @@ impl LogFile {
                 open_file
             }
         };
-        Ok(Arc::new(LogFile { open_file, proxy }))
+        Ok(Arc::new(LogFile {
+            open_file,
+            proxy,
+            text: None,
+        }))
+    }
+
+    /// A file that has the stamp and the bytes of `text`, which reads this one.
+    pub fn wrap_text(&self, text: Box<dyn TextFile>) -> Arc<LogFile> {
+        Arc::new(LogFile {
+            open_file: self.open_file.clone(),
+            proxy: None,
+            text: Some(text),
+        })
     }
 
     pub fn get_stamp(&self) -> io::Result<Stamp> {
+        if let Some(text) = &self.text {
+            return Ok(text.get_stamp());
+        }
         let Some(proxy) = &self.proxy else {
             return self.open_file.get_stamp();
         };
@@ -94,6 +113,9 @@ impl LogFile {
 
     /// Fills `buffer`, and returns less only at the end of the file.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        if let Some(text) = &self.text {
+            return text.read_at(offset, buffer);
+        }
         let Some(proxy) = &self.proxy else {
             return self.open_file.read_at(offset, buffer);
         };

@@ -1,5 +1,6 @@
 //! Identifies the content of one file from a few short reads.
 
+use crate::binary::BinaryLog;
 use crate::decode::{
     Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH,
     MAX_SMALL_CONTENT_LENGTH,
@@ -64,6 +65,9 @@ pub(crate) struct Fingerprint {
     /// `touch` may have set the modification time, not a write.
     #[serde(skip)]
     pub is_touched: bool,
+    /// If it is set, all other fields describe its text.
+    #[serde(skip)]
+    pub binary_log: Option<Arc<dyn BinaryLog>>,
 }
 
 impl Fingerprint {
@@ -146,6 +150,7 @@ impl Fingerprint {
             trailer_length: read_trailer_length(file, stamp.size, compression)?,
             padding_scan_time,
             is_touched,
+            binary_log: None,
         };
         if fingerprint.has_anchors(file)? {
             Ok(fingerprint)
@@ -178,6 +183,7 @@ impl Fingerprint {
     pub fn remove_head(&self) -> Fingerprint {
         Fingerprint {
             head: Arc::default(),
+            binary_log: None,
             marks: Arc::default(),
             ..self.clone()
         }

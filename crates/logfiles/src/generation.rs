@@ -30,6 +30,8 @@ pub struct Generation {
     /// The size of the file.
     pub file_size: u64,
     pub is_compressed: bool,
+    /// The content is the text of a binary log, such as systemd's journal. `modified` and `file_size` are those of that text.
+    pub is_binary: bool,
     /// The offset after a leading hole of NUL bytes, usually 0.
     pub start: u64,
     /// When the content was written, as far as the catalog has seen it grow.

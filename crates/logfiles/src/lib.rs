@@ -20,10 +20,12 @@
 //!
 //! A `cursor` reads one file, through `decode` if it is compressed, and checks after each read that the file
 //! still has its fingerprint. If not, the [`ContentReader`] lists again and continues where the content went.
+//! All of this sees a `binary` log, such as systemd's journal, as a plain file with its text.
 //! `cache` keeps fingerprints, IDs and gzip checkpoints across restarts.
 
 mod access;
 mod baseline;
+mod binary;
 mod cache;
 mod catalog;
 mod comparison;
@@ -57,6 +59,7 @@ mod stream;
 mod volumes;
 
 pub use access::Access;
+pub use binary::Loss;
 pub use catalog::{Catalog, Listing};
 pub use config::{CatalogConfig, CatalogSource, IdentityOptions, Repeats};
 pub use discovery::MAX_FILE_COUNT;

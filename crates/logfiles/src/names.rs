@@ -1,5 +1,6 @@
 //! What a file name says: whether it can be a log, its stream, and its likely rank in that stream.
 
+use crate::binary::parse_journal_rotation;
 use regex::bytes::Regex;
 use std::cmp::Reverse;
 use std::ffi::{OsStr, OsString};
@@ -51,6 +52,9 @@ static SUFFIX_RULES: LazyLock<[Regex; 11]> = LazyLock::new(|| {
 /// `name`, then `name` without one more rotation or compression suffix each time. The last is the stream's.
 pub(crate) fn list_base_names(name: &OsStr) -> Vec<OsString> {
     let strip_suffix = |name: &OsString| {
+        if let Some((stream_name, _)) = parse_journal_rotation(name) {
+            return Some(stream_name);
+        }
         let captures = SUFFIX_RULES
             .iter()
             .find_map(|rule| rule.captures(name.as_bytes()))?;
@@ -241,6 +245,9 @@ pub(crate) fn describe_unreadable_log(name: &OsStr) -> Option<&'static str> {
     static ARCHIVE: LazyLock<Regex> =
         LazyLock::new(|| compile_regex(&format!(r"\.(?i:tgz|tar(?:{COMPRESSION_EXTENSION})?)$")));
     match name.as_bytes() {
+        name if name.ends_with(b".journal") || name.ends_with(b".journal~") => Some(
+            "it is a systemd journal; add a source with `journal = true` or with its directory, or use a glob such as `**/*.log` to leave it out",
+        ),
         name if BINARY_LOG.is_match(name) => {
             Some("it is a binary journal; export it as text or JSON")
         }
@@ -265,6 +272,9 @@ impl NameRank {
         static DATED: LazyLock<Regex> = LazyLock::new(|| compile_regex(DATE));
         if name == stream_name {
             return NameRank::Live;
+        }
+        if let Some((_, time)) = parse_journal_rotation(name) {
+            return NameRank::Dated(vec![time]);
         }
         let has_final_suffix = name.as_bytes().starts_with(stream_name.as_bytes());
         let stem = Path::new(stream_name)

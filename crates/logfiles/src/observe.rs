@@ -245,6 +245,12 @@ pub(crate) fn refresh_fingerprint(
     sources: &[SourceRules],
     cache: &Cache,
 ) -> Result<Arc<Fingerprint>, ReadError> {
+    if let Some(format) = member.binary_format
+        && let Some(fingerprint) =
+            format.read_fingerprint(&member.real_path, stamp, known, cache)?
+    {
+        return Ok(fingerprint);
+    }
     let known = known.filter(|known| !has_data_before(stamp.get_file_id(), known.start));
     if let Some(known) = known.filter(|known| known.is_settled && known.stamp == stamp) {
         // The state file has no birth times.
@@ -385,7 +391,7 @@ impl StreamObservation {
             let stamp = Stamp::read(&member.real_path).ok();
             let identity = stamp.and_then(|stamp| previous?.identities.get(&stamp.get_file_id()));
             if let Some((stamp, identity)) = stamp.zip(identity)
-                && stamp.size >= identity.fingerprint.stamp.size
+                && (stamp.size >= identity.fingerprint.stamp.size || member.binary_format.is_some())
                 && !identity.fingerprint.stamp.is_recreated_as(&stamp)
             {
                 self.unreadable_files

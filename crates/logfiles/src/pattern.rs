@@ -1,6 +1,7 @@
 //! Sources as patterns over path components.
 
 use crate::access::GroupSet;
+use crate::binary::JournalScope;
 use crate::config::CatalogConfig;
 use crate::error::GlobError;
 use crate::names;
@@ -30,6 +31,7 @@ pub(crate) struct Pattern {
     pub file: Component,
     /// The real path of a directory whose files this pattern does not select.
     pub excluded_directory: Option<PathBuf>,
+    pub journal_scope: JournalScope,
 }
 
 pub(crate) enum Component {
@@ -134,6 +136,7 @@ impl Pattern {
                         directories,
                         file: Component::Any,
                         excluded_directory: None,
+                        journal_scope: JournalScope::All,
                     });
                 }
                 SourcePaths::Globs(globs) => {
@@ -153,9 +156,11 @@ impl Pattern {
             }
         }
         for pattern in &mut patterns {
-            pattern.has_default_group = config.sources[pattern.source_index]
-                .identity
-                .has_default_group;
+            let options = config.sources[pattern.source_index].identity;
+            pattern.has_default_group = options.has_default_group;
+            if !options.reads_all_journals {
+                pattern.journal_scope = JournalScope::for_pattern(pattern);
+            }
         }
         if let Some(directory) = &config.private_directory {
             let real_path = directory
@@ -190,11 +195,12 @@ impl Pattern {
             directories,
             file: file.unwrap_or(Component::Any),
             excluded_directory: None,
+            journal_scope: JournalScope::All,
         })
     }
 
     /// The path up to the first wildcard.
-    fn get_literal_prefix(&self) -> PathBuf {
+    pub fn get_literal_prefix(&self) -> PathBuf {
         let mut prefix = self.root.clone();
         for component in self.directories.iter().chain([&self.file]) {
             let Component::Literal(name) = component else {

@@ -400,6 +400,7 @@ pub(crate) fn create_generation(
         length: fingerprint.get_length(),
         file_size: fingerprint.stamp.size,
         is_compressed: fingerprint.compression.is_some(),
+        is_binary: fingerprint.binary_log.is_some(),
         start: fingerprint.start,
         write_history: identity.write_history.clone(),
         access,

@@ -29,8 +29,11 @@ pub(crate) fn screen_file(
 ) -> Result<FileKind, ReadError> {
     let head = &*fingerprint.head;
     if head.is_empty() {
+        let loss = (fingerprint.binary_log.as_ref()).and_then(|log| log.list_losses().pop());
         let damage = fingerprint.get_damage().map(ReadError::Damaged);
-        return damage.map_or(Ok(FileKind::Other), Err);
+        return damage
+            .or(loss.map(|loss| loss.1))
+            .map_or(Ok(FileKind::Other), Err);
     }
     // Brotli has no header.
     let is_brotli = member.get_name().as_encoded_bytes().ends_with(b".br")
@@ -113,7 +116,9 @@ fn detect_unsupported_format(fingerprint: &Fingerprint) -> Option<&'static str> 
     let tar_magic = head.get(TAR_MAGIC_OFFSET..).unwrap_or_default();
     match head {
         [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => Some("the UTF-16 encoding"),
-        _ if head.starts_with(b"LPKSHHRH") => Some("the binary format of systemd's journal"),
+        _ if head.starts_with(&insitu_journal::SIGNATURE) => {
+            Some("systemd's journal in a file that no source names as `*.journal`")
+        }
         _ if head.starts_with(b"ElfFile\0") => Some("the Windows event log format"),
         _ if tar_magic.starts_with(b"ustar\0") || tar_magic.starts_with(b"ustar  \0") => {
             Some("the tar format")

@@ -219,7 +219,21 @@ fn describe_event(event: &Event<'_>, line: &Line) -> EventText {
                 (b"stream", b"stdout" | b"stderr") | (b"time", _)
             );
         let is_own_host = HOST_FIELDS.contains(&field.name) && value == line.key.node.as_bytes();
-        if is_from_envelope || is_own_host {
+        // Each entry of the journal has some twenty of these.
+        let is_from_journald = event.format == LineFormat::Journal
+            && matches!(
+                field.name,
+                [b'_', ..]
+                    | b"PRIORITY"
+                    | b"SYSLOG_FACILITY"
+                    | b"SYSLOG_IDENTIFIER"
+                    | b"SYSLOG_PID"
+                    | b"SYSLOG_TIMESTAMP"
+                    | b"SYSLOG_RAW"
+                    | b"MESSAGE"
+            )
+            && !matches!(field.name, b"_SYSTEMD_UNIT" | b"_PID");
+        if is_from_envelope || is_own_host || is_from_journald {
             continue;
         }
         let quote = if value.is_empty() || value.contains(&b' ') {

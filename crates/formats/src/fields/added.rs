@@ -137,7 +137,7 @@ impl<'a> Record<'a> {
         }
     }
 
-    fn add_alias(&mut self, alias: &'a str, logged: &str) {
+    pub fn add_alias(&mut self, alias: &'a str, logged: &str) {
         let logged_count = self.fields.len();
         let name_id = self.names.look_up(alias.as_bytes()).meaning.name_id;
         for index in 0..logged_count {

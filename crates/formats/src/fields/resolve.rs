@@ -227,6 +227,25 @@ impl<'a> Record<'a> {
         true
     }
 
+    /// Makes the field at `index` supply the time as a protocol's, unless it is invalid or the source names another field.
+    pub fn take_protocol_time(&mut self, index: usize) -> bool {
+        let rank = Rank::new(Origin::Protocol, priority::USUAL);
+        let is_taken = self.get_rank(Role::Time) < rank
+            && (self
+                .canonical
+                .decode_usual(self.fields[index].value, Role::Time))
+            .is_some();
+        if is_taken {
+            if self.has(Role::Time) {
+                self.release_role(Role::Time);
+            }
+            self.fields[index].role = Role::Time;
+            self.suppliers.field_indexes[Role::Time as usize] = index as u32;
+            self.suppliers.ranks[Role::Time as usize] = rank;
+        }
+        is_taken
+    }
+
     /// Leaves the record without a value for `role`.
     pub(super) fn remove_role(&mut self, role: Role) {
         if self.has(role) {

@@ -35,6 +35,22 @@ impl<'a> Envelope<'a> {
         }
     }
 
+    /// The output of a service in an entry of the journal, which has its own fields.
+    pub fn from_journal_entry(
+        content: Scalar<'a>,
+        is_partial: bool,
+        time: &'a [u8],
+    ) -> Envelope<'a> {
+        Envelope {
+            content,
+            is_partial,
+            format: EnvelopeFormat::Cri,
+            stream: b"stdout",
+            time,
+            extended_record: None,
+        }
+    }
+
     /// 0 for stdout and 1 for stderr.
     pub fn get_stream_index(&self) -> usize {
         usize::from(self.stream == b"stderr")

@@ -3,12 +3,14 @@
 use crate::framing::continuation::{Classifier, Membership, MultilineState, is_obvious_boundary};
 use crate::framing::envelope::Envelope;
 use crate::framing::interleaved::{Interleaving, MAX_GAP_LINES, Run};
+use crate::framing::journal::Entries;
 use crate::framing::line::{Ending, Line, trim_line};
 use crate::framing::repeated_header;
 pub use crate::framing::streams::Piece;
 use crate::framing::streams::Streams;
 use crate::limits::MAX_FRAME_BYTES;
 use crate::scan::skip_while;
+use crate::structured::journal_json::find_entry_time;
 use std::ops::Range;
 
 pub struct Frame {
@@ -31,6 +33,7 @@ pub struct Framer<'a> {
     pub pieces: Vec<Piece<'a>>,
     /// The lines of the last frame if it has several events whose plain lines interleave, and otherwise empty.
     pub runs: Vec<Run>,
+    entries: Entries<'a>,
 }
 
 impl<'a> Framer<'a> {
@@ -43,6 +46,7 @@ impl<'a> Framer<'a> {
             envelope: None,
             pieces: Vec::new(),
             runs: Vec::new(),
+            entries: Entries::default(),
         }
     }
 
@@ -61,6 +65,12 @@ impl<'a> Framer<'a> {
                 },
                 classifier,
             ),
+            None if find_entry_time(head.bytes).is_some() => {
+                let input = (self.bytes, self.is_end);
+                let frame = (self.entries).find_frame(head, input, &mut self.runs, classifier);
+                self.lookahead = self.entries.get_next_line();
+                frame
+            }
             None => {
                 let mut multiline = None;
                 let mut previous = head.bytes;

@@ -22,14 +22,14 @@ pub struct Piece<'a> {
 
 /// The last event of one stream in the frame.
 #[derive(Clone)]
-struct OpenEvent<'a> {
-    first: Piece<'a>,
-    last: Envelope<'a>,
-    multiline: Option<MultilineState>,
+pub(super) struct OpenEvent<'a> {
+    pub first: Piece<'a>,
+    pub last: Envelope<'a>,
+    pub multiline: Option<MultilineState>,
     /// The end of a line that is known to be a member, and with it the stream's lines before it.
     known_end: usize,
     /// Its last lines are members only if a later one is.
-    is_tentative: bool,
+    pub is_tentative: bool,
 }
 
 /// The events of one frame.
@@ -181,7 +181,7 @@ impl<'a> Streams<'a> {
 
 impl<'a> OpenEvent<'a> {
     #[inline]
-    fn new(first: Piece<'a>) -> OpenEvent<'a> {
+    pub fn new(first: Piece<'a>) -> OpenEvent<'a> {
         OpenEvent {
             first,
             last: first.envelope,
@@ -193,7 +193,7 @@ impl<'a> OpenEvent<'a> {
 
     /// Makes `next` the last piece, unless it is unrelated.
     #[inline]
-    fn add_piece(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> Membership {
+    pub fn add_piece(&mut self, next: &Envelope<'a>, classifier: &mut Classifier) -> Membership {
         let head = self.first.envelope.content;
         let membership = if self.last.is_partial {
             // Docker gives all pieces of a line one time. Otherwise the rest of the line may have been lost.

@@ -8,6 +8,7 @@ use crate::fields::name_table::NameTable;
 use crate::fields::rank::priority;
 use crate::fields::record::Record;
 use crate::scan::is_word_byte;
+use crate::structured::journal_json::find_entry_time;
 use crate::text::header::Header;
 use crate::time::clock::Clock;
 use crate::time::layout::TimeLayout;
@@ -194,6 +195,7 @@ pub fn review_time(
     let fields: &[Field<'_>] = match record.fields.is_empty() {
         // The time of an access log has its column, and a container runtime's is that of the write.
         _ if record.format == LineFormat::Access || record.envelope.is_some() => &[],
+        _ if record.format == LineFormat::Journal && find_entry_time(text).is_some() => &[],
         true => record.skeleton_fields,
         false => &record.fields,
     };

@@ -9,6 +9,7 @@ mod framing;
 mod headers;
 mod id_profiles;
 mod invariants;
+mod journal;
 mod layouts;
 mod level_numbers;
 mod limits;

@@ -333,4 +333,5 @@ pub fn has_only_simple_escapes(raw: &[u8]) -> bool {
         (!is_simple(index)).then_some(())
     })
     .is_none()
+        && !insitu_formats::may_have_byte_array(raw)
 }

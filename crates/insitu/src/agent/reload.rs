@@ -18,10 +18,11 @@ use tokio::signal::unix::Signal;
 use tokio::sync::{Notify, watch};
 
 /// The keys that the store is opened with. A key stands for all keys of its table too.
-const STORE_KEYS: [&str; 5] = [
+const STORE_KEYS: [&str; 6] = [
     "source",
     "labels",
     "log_directory",
+    "log_directory_has_journals",
     "index",
     "limits.scan_threads",
 ];

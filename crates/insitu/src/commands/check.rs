@@ -16,6 +16,19 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
+/// The files to which Debian's and Red Hat's rsyslog copy the journal's messages.
+const RSYSLOG_FILE_NAMES: [&str; 9] = [
+    "syslog",
+    "messages",
+    "auth.log",
+    "secure",
+    "kern.log",
+    "daemon.log",
+    "user.log",
+    "cron.log",
+    "cron",
+];
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("sources").required(true))]
 pub struct Arguments {
@@ -67,6 +80,8 @@ struct SourceListing {
     listing: Listing,
     /// Each stream that another source reads instead, with that source's number.
     shadowed_streams: Vec<(PathBuf, usize)>,
+    /// The streams that have rsyslog's copy of the journal that this one reads.
+    journal_copies: Vec<PathBuf>,
     /// Lets the readers of `listing` follow a rotation.
     _catalog: Rc<Catalog>,
 }
@@ -131,11 +146,25 @@ fn list_competing_sources(
             stream.generations.retain(|it| it.source_index == index);
             !stream.generations.is_empty()
         });
+        let mut files = listing.streams.iter().flat_map(|it| &it.generations);
+        let has_journal = files.any(|file| file.is_binary);
+        let is_copy = |stream: &&Stream| {
+            has_journal
+                && RSYSLOG_FILE_NAMES
+                    .iter()
+                    .any(|it| stream.path.ends_with(it))
+        };
+        let journal_copies = streams
+            .iter()
+            .filter(is_copy)
+            .map(|it| it.path.clone())
+            .collect();
         listings.push((
             source,
             SourceListing {
                 listing,
                 shadowed_streams,
+                journal_copies,
                 _catalog: catalog.clone(),
             },
         ));
@@ -185,6 +214,7 @@ fn examine_source(
         streams,
         problems,
         skipped,
+        losses,
         ..
     } = listing.listing;
     let samples = streams
@@ -194,7 +224,9 @@ fn examine_source(
         samples: samples.collect(),
         problems,
         skipped,
+        losses,
         files_in_doubt,
+        journal_copies: listing.journal_copies,
         shadowed_streams: listing.shadowed_streams,
         config,
         source,

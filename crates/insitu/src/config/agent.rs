@@ -32,6 +32,8 @@ pub struct AgentFile {
     pub state_directory: PathBuf,
     /// Where relative globs start, and what is read if no source has `paths`.
     pub log_directory: Option<PathBuf>,
+    /// Without a `[[source]]`, the systemd journals below `log_directory` are read too. `insitu local` sets it.
+    pub log_directory_has_journals: bool,
     /// For the diagnostics on stderr.
     pub log_level: LogLevel,
     pub clock_skew: Duration,
@@ -77,6 +79,7 @@ impl Default for AgentFile {
             inventory: crate::deployment::INVENTORY_FILE_NAME.into(),
             state_directory: "/var/lib/insitu".into(),
             log_directory: None,
+            log_directory_has_journals: false,
             log_level: LogLevel(tracing::Level::INFO.into()),
             clock_skew: Duration(DEFAULT_CLOCK_SKEW),
             simulated_clock_offset: None,
@@ -173,10 +176,12 @@ impl AgentFile {
 
     /// The sources with absolute paths. Without a `[[source]]`, every log file below `log_directory` is one.
     pub fn resolve_sources(&self, log_directory: &Path) -> anyhow::Result<Vec<SourceConfig>> {
-        let default_source = self.source.is_empty().then(SourceTable::default);
-        self.source
-            .iter()
-            .chain(&default_source)
+        if self.source.is_empty() {
+            let mut source = SourceTable::default().resolve(log_directory)?;
+            source.identity.reads_all_journals = self.log_directory_has_journals;
+            return Ok(vec![source]);
+        }
+        (self.source.iter())
             .map(|source| source.resolve(log_directory))
             .collect()
     }
@@ -207,10 +212,11 @@ impl AgentFile {
 /// The sources that `insitu local` gives the node whose logs are in `log_directory`.
 pub fn read_node_sources(log_directory: &Path) -> anyhow::Result<Vec<SourceConfig>> {
     let path = log_directory.join(NODE_SETTINGS_FILE_NAME);
-    let file = if path.try_exists()? {
+    let mut file = if path.try_exists()? {
         ConfigText::read(&path)?.parse()?
     } else {
         AgentFile::default()
     };
+    file.log_directory_has_journals = true;
     file.resolve_sources(&std::path::absolute(log_directory)?)
 }

@@ -9,10 +9,18 @@ use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::path::Path;
 
+/// The files of `journal = true`. Their directories start with a machine ID, unlike that of `systemd-journal-remote`.
+const JOURNAL_GLOBS: [&str; 2] = [
+    "/var/log/journal/[0-9a-f]*/*.journal",
+    "/run/log/journal/[0-9a-f]*/*.journal",
+];
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SourceKeys {
     paths: Option<Vec<String>>,
+    #[serde(default)]
+    journal: bool,
     service: Option<String>,
     path_pattern: Option<String>,
     format: Option<String>,
@@ -51,6 +59,7 @@ impl TryFrom<SourceKeys> for SourceTable {
     fn try_from(keys: SourceKeys) -> Result<SourceTable, String> {
         let SourceKeys {
             paths,
+            journal,
             service,
             path_pattern,
             format,
@@ -65,6 +74,15 @@ impl TryFrom<SourceKeys> for SourceTable {
             repeats,
             overwrites,
         } = keys;
+        if journal && paths.is_some() {
+            return Err("invalid paths: a source with `journal = true` has none, so give them a [[source]] of their own".into());
+        }
+        if journal && (pattern.is_some() || format.as_ref().is_some_and(|it| it != "auto")) {
+            return Err(
+                "`format` and `pattern` do not apply with `journal = true`; use `extract`".into(),
+            );
+        }
+        let paths = paths.or_else(|| journal.then(|| JOURNAL_GLOBS.map(String::from).into()));
         if paths
             .as_ref()
             .is_some_and(|paths| paths.is_empty() || paths.iter().any(String::is_empty))
@@ -110,6 +128,7 @@ impl TryFrom<SourceKeys> for SourceTable {
             identity: IdentityOptions {
                 repeats,
                 overwrites,
+                reads_all_journals: false,
                 has_default_group: group.as_ref().is_some_and(|name| name.0 == "default"),
             },
             group: group.map(|name| name.0).filter(|name| name != "default"),

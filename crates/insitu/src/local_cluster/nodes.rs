@@ -110,6 +110,8 @@ pub fn build_node_settings(
         .map(|&core| core as i64)
         .collect();
     let mut table = toml::toml! {
+        log_directory_has_journals = true
+
         [index]
         backfill_per_second = 0
         min_free_space = "128 MiB"

@@ -14,18 +14,18 @@ use tempfile::NamedTempFile;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-struct Follower {
+pub struct Follower {
     child: KillOnDrop,
     stdout: NamedTempFile,
     stderr: NamedTempFile,
 }
 
 impl Follower {
-    fn start(cluster: &LocalCluster, arguments: &[&str]) -> Follower {
+    pub fn start(cluster: &LocalCluster, arguments: &[&str]) -> Follower {
         Follower::start_with_format(cluster, "raw", arguments)
     }
 
-    fn start_with_format(cluster: &LocalCluster, format: &str, arguments: &[&str]) -> Follower {
+    pub fn start_with_format(cluster: &LocalCluster, format: &str, arguments: &[&str]) -> Follower {
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
         let arguments = [&["search", "--follow", "--output", format], arguments].concat();
         let mut command = cluster.client.build_command(&arguments);
@@ -45,7 +45,7 @@ impl Follower {
     }
 
     /// Interrupts the follower, and returns its output.
-    fn read_final_output(mut self) -> String {
+    pub fn read_final_output(mut self) -> String {
         self.send_signal(rustix::process::Signal::INT);
         self.child.0.wait().unwrap();
         fs::read_to_string(self.stdout.path()).unwrap()
@@ -58,7 +58,7 @@ impl Follower {
 
     /// Returns the output once it has `text`.
     #[track_caller]
-    fn wait_for_text(&self, text: &str) -> String {
+    pub fn wait_for_text(&self, text: &str) -> String {
         wait_for_file_text(self.stdout.path(), text)
     }
 

@@ -21,6 +21,7 @@ mod host;
 mod index_faults;
 mod isolation;
 mod join_limits;
+mod journal;
 mod language;
 mod last_lines;
 mod late_nodes;

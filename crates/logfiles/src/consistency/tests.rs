@@ -21,6 +21,7 @@ fn create_member(path: PathBuf, rank: NameRank, inode: u64) -> Member {
         rank,
         is_archived: false,
         is_tentative: false,
+        binary_format: None,
         inode,
         groups: Default::default(),
         parent_stream: None,

@@ -8,6 +8,7 @@ use super::failures::Failures;
 use super::unmatched::RotationFilter;
 use super::{Discovery, MAX_FILE_COUNT, Member, StreamFiles, read_dependency};
 use crate::access::{Access, GroupSet};
+use crate::binary::JournalScope;
 use crate::error::{Problem, ReadError, SkippedFile};
 use crate::links::LinkChain;
 use crate::mounts::MountGuard;
@@ -38,6 +39,7 @@ pub(super) struct Selector<'a> {
     /// The pattern has no wildcard in its last two components.
     names_stream: bool,
     excluded_directory: Option<&'a Path>,
+    journal_scope: &'a JournalScope,
     /// The symlinks that have led to the directory.
     pub links: Option<&'a LinkChain>,
 }
@@ -94,6 +96,9 @@ impl VisitedDirectory {
             rank: NameRank::new(entry.get_name(), stream_name),
             is_archived: false,
             is_tentative: false,
+            binary_format: selector
+                .journal_scope
+                .find_format(&self.path, entry.get_name()),
             inode: entry.inode,
             groups: Default::default(),
             parent_stream: None,
@@ -168,6 +173,7 @@ impl<'a> Walk<'a> {
             file: &pattern.file,
             groups: &pattern.groups,
             excluded_directory: pattern.excluded_directory.as_deref(),
+            journal_scope: &pattern.journal_scope,
             names_stream: matches!(
                 (pattern.directories.last(), &pattern.file),
                 (None | Some(Component::Literal(_)), Component::Literal(_))
@@ -278,8 +284,10 @@ impl<'a> Walk<'a> {
                 .name_without_extension
                 .as_deref()
                 .filter(|name| selector.file.is_literal(name));
-            let stream_name =
-                named_stream.or_else(|| selector.file.select_stream(&entry.base_names));
+            let is_journal = || (selector.journal_scope.find_format(&visited.path, name)).is_some();
+            let stream_name = (named_stream
+                .or_else(|| selector.file.select_stream(&entry.base_names)))
+            .or_else(|| (is_any && is_journal()).then(|| entry.get_stream_name()));
             let path = || visited.path.join(name);
             let is_matched = || !is_any && selector.file.matches(name);
             match stream_name {

@@ -63,6 +63,8 @@ impl Version {
     fn new(generation: &Generation) -> Version {
         match generation.is_compressed {
             true => Version::Compressed(generation.modified, generation.file_size),
+            // Its decoder checks each value against a hash, and its text is never edited.
+            false if generation.is_binary => Version::Plain(0),
             false => Version::Plain(generation.get_change_time()),
         }
     }

@@ -3,7 +3,7 @@
 use super::sample::StreamSample;
 use crate::output::style::{escape_text, format_bytes, format_quantity, format_variant};
 use insitu_formats::LineFormat;
-use insitu_logfiles::{Problem, SkippedFile, SourcePaths};
+use insitu_logfiles::{Loss, Problem, SkippedFile, SourcePaths};
 use insitu_storage::{Source, SourceConfig};
 use std::fmt::{self, Display, Formatter};
 use std::os::unix::ffi::OsStrExt;
@@ -18,6 +18,9 @@ pub struct SourceReport {
     /// Files and directories that could not be listed.
     pub problems: Vec<Problem>,
     pub skipped: Vec<SkippedFile>,
+    pub losses: Vec<Loss>,
+    /// The streams that have rsyslog's copy of the journal that this source reads.
+    pub journal_copies: Vec<PathBuf>,
     /// Each with the access groups that it needs.
     pub files_in_doubt: Vec<(PathBuf, Vec<String>)>,
     /// Each stream that another source reads instead, with that source's number.
@@ -193,6 +196,22 @@ impl Display for SourceReport {
         for SkippedFile { path, cause, .. } in &self.skipped {
             let path = escape_path(path);
             writeln!(output, "  warning: {path} is not read, because {cause}")?;
+        }
+        for losses in self.losses.chunk_by(|left, right| left.path == right.path) {
+            let (path, error) = (escape_path(&losses[0].path), losses[0].error.to_string());
+            let gaps = format_quantity(losses.len() as u64, "gap");
+            writeln!(
+                output,
+                "  warning: {path} has {gaps}; {}",
+                escape_text(&error)
+            )?;
+        }
+        for path in &self.journal_copies {
+            let path = escape_path(path);
+            writeln!(
+                output,
+                "  warning: {path} is read too, and rsyslog copies the journal to it, so its messages count twice; read only one of the two"
+            )?;
         }
         for (path, groups) in &self.files_in_doubt {
             let (path, groups) = (escape_path(path), groups.join(", "));

@@ -34,6 +34,22 @@ pub struct Findings {
     pub unchecked_starts: BTreeSet<(u64, u64, Micros)>,
 }
 
+fn create_gap(path: Option<String>, window: Window, error: &ReadError) -> Gap {
+    let reason = match error {
+        ReadError::Unreadable(_) => GapReason::Unreadable,
+        ReadError::Damaged(_) => GapReason::Damaged,
+        ReadError::Gone => GapReason::Gone,
+        ReadError::Ambiguous(_) => GapReason::Ambiguous,
+    };
+    Gap {
+        window,
+        reason,
+        path,
+        round: None,
+        detail: Some(error.to_string()),
+    }
+}
+
 impl Findings {
     pub fn new(listing: &Listing) -> Findings {
         let mut findings = Findings::default();
@@ -51,6 +67,12 @@ impl Findings {
                 &problem.error,
             );
         }
+        // Losses of one file can be days apart, so they stay separate gaps.
+        findings.gaps.extend(listing.losses.iter().map(|loss| {
+            let (since, until) = (loss.times.start, loss.times.end);
+            let path = loss.path.to_string_lossy().into_owned();
+            create_gap(Some(path), Window { since, until }, &loss.error)
+        }));
         findings
     }
 
@@ -85,19 +107,7 @@ impl Findings {
 
     /// The gaps with one [key](Gap::get_key) become one, which spans all their windows.
     pub fn add_gap(&mut self, path: Option<String>, window: Window, error: &ReadError) {
-        let reason = match error {
-            ReadError::Unreadable(_) => GapReason::Unreadable,
-            ReadError::Damaged(_) => GapReason::Damaged,
-            ReadError::Gone => GapReason::Gone,
-            ReadError::Ambiguous(_) => GapReason::Ambiguous,
-        };
-        let gap = Gap {
-            window,
-            reason,
-            path,
-            round: None,
-            detail: Some(error.to_string()),
-        };
+        let gap = create_gap(path, window, error);
         let key = gap.get_key();
         let is_same_kind = |known: &&mut Gap| known.path == gap.path && known.get_key() == key;
         match self.gaps.iter_mut().find(is_same_kind) {

@@ -1,0 +1,380 @@
+//! systemd's journal as a source, with a real journald and `journalctl` as the reference.
+
+use crate::follow::Follower;
+use crate::support::{BINARY, LONG_STALL_TIMEOUT, share_machine, start_cluster};
+use insitu_testkit::{
+    Answer, Client, JournalEntry, Journald, LocalCluster, parse_journal_entries, run_journalctl,
+    wait_until,
+};
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const TRACE_ID: &str = "4bf92f3577b34da6a3ce929d0e0e4736";
+const STACK_TRACE: &str = "ERROR charge failed\njava.lang.IllegalStateException: declined\n\tat shop.Pay.run(Pay.java:7)\n\tat shop.Main.main(Main.java:3)\n";
+
+/// The journald of the node `alpha` in `logs`.
+fn start_journald(logs: &Path, settings: &str) -> Option<Journald> {
+    Journald::start(&logs.join("alpha"), settings, &[]).unwrap()
+}
+
+fn search(client: &Client, filter: &str) -> Answer {
+    let arguments = ["search", filter, "--since=1h", "--limit=1000000"];
+    client.run_ndjson(&arguments).unwrap()
+}
+
+fn list_entries(answer: &Answer) -> Vec<JournalEntry> {
+    let texts = answer.lines.iter().map(|line| line.text.as_ref().unwrap());
+    (texts.flat_map(|text| parse_journal_entries(text).unwrap())).collect()
+}
+
+/// The reason and the detail of each gap that makes a node partial.
+fn list_gaps(client: &Client, window: &str) -> Vec<(String, String)> {
+    let output = client
+        .run(&["search", "*", window, "--limit=0", "--output=ndjson"])
+        .unwrap();
+    let summary = str::from_utf8(&output.stdout)
+        .unwrap()
+        .lines()
+        .last()
+        .unwrap();
+    let summary: Value = serde_json::from_str(summary).unwrap();
+    let gaps = summary["coverage"]["nodes"][0]["gaps"].as_array();
+    let gaps = (gaps.into_iter().flatten())
+        .filter(|gap| gap["reason"] != "before_oldest_log" && gap["complete"] != true);
+    let get_text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
+    let gaps = Vec::from_iter(gaps.map(|gap| (get_text(&gap["reason"]), get_text(&gap["detail"]))));
+    assert_eq!(output.exit_code == 0, gaps.is_empty(), "{summary}");
+    gaps
+}
+
+/// Asserts that a search returns each entry of `journald` once, with the values of journalctl. Returns the events' IDs.
+#[track_caller]
+fn assert_all_entries(client: &Client, directory: &Path) -> BTreeSet<String> {
+    let answer = search(client, "*");
+    assert_eq!(answer.exit_code, 0, "{:?}", answer.summary);
+    let [mut actual, mut expected] = [list_entries(&answer), run_journalctl(directory).unwrap()];
+    for entries in [&mut actual, &mut expected] {
+        entries.sort_by_cached_key(|entry| entry["__CURSOR"].to_string());
+    }
+    assert_eq!(actual.len(), expected.len());
+    (actual.iter().zip(&expected)).for_each(|(actual, expected)| assert_eq!(actual, expected));
+    answer.lines.into_iter().map(|line| line.id).collect()
+}
+
+fn list_archives(journald: &Journald) -> Vec<PathBuf> {
+    let paths = fs::read_dir(journald.get_directory())
+        .unwrap()
+        .map(|it| it.unwrap().path());
+    let paths = BTreeSet::from_iter(paths.filter(|path| !path.ends_with("system.journal")));
+    paths.into_iter().collect()
+}
+
+#[test]
+fn each_entry_is_returned_once_while_journald_writes_rotates_and_crashes() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let Some(journald) = start_journald(logs.path(), "") else {
+        return;
+    };
+    let mut cluster = start_cluster(logs.path());
+    let follower = Follower::start(&cluster, &["NUMBER:*", "--since=1h", "--limit=1000000"]);
+    let (synced_count, is_done) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let write_batches = || {
+        let mut output = journald.open_output("payment").unwrap();
+        for batch in (0..40).take_while(|&batch| batch < 8 || !is_done.load(SeqCst)) {
+            for number in 200 * batch..200 * (batch + 1) {
+                let message = format!("order {number} {}", "is \"long\"\n".repeat(number % 70));
+                let bytes = (number as u16).to_le_bytes();
+                let number = number.to_string();
+                let fields = [
+                    ("NUMBER", number.as_bytes()),
+                    ("MESSAGE", message.as_bytes()),
+                    ("BYTES", &bytes),
+                ];
+                journald.send_entry(&fields).unwrap();
+                std::thread::sleep(Duration::from_micros(200));
+            }
+            output.write_all(STACK_TRACE.as_bytes()).unwrap();
+            journald.run_action("--sync").unwrap();
+            synced_count.store(200 * (batch + 1), SeqCst);
+            if batch % 2 == 1 {
+                journald.run_action("--rotate").unwrap();
+            }
+        }
+    };
+    let mut earlier_ids = BTreeSet::new();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(write_batches);
+        for query_count in (1..).take_while(|_| !writer.is_finished()) {
+            let min_count = synced_count.load(SeqCst);
+            let answer = search(&cluster.client, "NUMBER:*");
+            assert_eq!(answer.exit_code, 0, "{:?}", answer.summary);
+            let entries = list_entries(&answer);
+            let parse_number =
+                |entry: &JournalEntry| entry["NUMBER"].as_str().unwrap().parse().unwrap();
+            let numbers = BTreeSet::<usize>::from_iter(entries.iter().map(parse_number));
+            assert_eq!(numbers.len(), entries.len());
+            assert_eq!(numbers.range(..min_count).count(), min_count);
+            earlier_ids.extend(answer.lines.into_iter().map(|line| line.id));
+            is_done.store(query_count >= 10, SeqCst);
+        }
+    });
+    let (directory, count) = (journald.get_directory(), synced_count.load(SeqCst));
+    assert!(assert_all_entries(&cluster.client, &directory).is_superset(&earlier_ids));
+    assert_eq!(
+        search(&cluster.client, "level:error declined").lines.len(),
+        count / 200
+    );
+
+    journald.send_entry(&[("NUMBER", b"crash")]).unwrap();
+    follower.wait_for_text(r#""NUMBER":"crash""#);
+    drop(journald);
+    let journald = start_journald(logs.path(), "").unwrap();
+    journald.send_entry(&[("NUMBER", b"restart")]).unwrap();
+    follower.wait_for_text(r#""NUMBER":"restart""#);
+    let output = follower.read_final_output();
+    assert_eq!(
+        (
+            output.lines().count(),
+            BTreeSet::from_iter(output.lines()).len()
+        ),
+        (count + 2, count + 2)
+    );
+    assert!(
+        list_archives(&journald)
+            .iter()
+            .any(|path| path.extension().unwrap() == "journal~")
+    );
+
+    cluster.client.wait_until_indexed().unwrap();
+    let ids = assert_all_entries(&cluster.client, &directory);
+    cluster.kill_agent("alpha").unwrap();
+    cluster.restart_agent("alpha").unwrap();
+    cluster.wait_until_complete().unwrap();
+    assert!(
+        assert_all_entries(&cluster.client, &directory) == ids && ids.is_superset(&earlier_ids)
+    );
+}
+
+#[test]
+fn a_trace_has_the_events_of_a_journal_and_of_a_plain_file() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let Some(journald) = start_journald(logs.path(), "") else {
+        return;
+    };
+    let mut output = journald.open_output("payment").unwrap();
+    writeln!(
+        output,
+        r#"{{"level":"warn","msg":"retrying","trace_id":"{TRACE_ID}"}}"#
+    )
+    .unwrap();
+    writeln!(
+        output,
+        "\x1b[33mWARN\x1b[0m retrying in color trace_id={TRACE_ID}"
+    )
+    .unwrap();
+    output
+        .write_all(
+            STACK_TRACE
+                .replace("failed", &format!("failed trace_id={TRACE_ID}"))
+                .as_bytes(),
+        )
+        .unwrap();
+    journald.run_action("--sync").unwrap();
+    fs::create_dir(logs.path().join("beta")).unwrap();
+    let time = jiff::Timestamp::now() + Duration::from_secs(1);
+    let line = format!("{time:.3} ERROR checkout failed trace_id={TRACE_ID}\n");
+    fs::write(logs.path().join("beta/checkout.log"), line).unwrap();
+    let cluster = start_cluster(logs.path());
+    let until = format!("--until={}", time + Duration::from_secs(60));
+    for _ in ["scanned or indexed", "indexed"] {
+        let pattern =
+            "({service:payment level:warn retrying} times 2) then {service:checkout level:error}";
+        let answer = cluster
+            .client
+            .run_ndjson(&["traces", pattern, "--since=1h", &until])
+            .unwrap();
+        let events = answer.traces[0].events.iter();
+        let line_counts =
+            Vec::from_iter(events.map(|it| it.text.as_ref().unwrap().lines().count()));
+        assert_eq!((answer.exit_code, &line_counts[..]), (0, &[1, 1, 4, 1][..]));
+        for (filter, count) in [
+            ("unit:shop.service service:payment", 3),
+            ("color", 1),
+            ("olo", 0),
+            ("*olo*", 1),
+            (r#"message~"in col""#, 1),
+            (r#""retrying in color""#, 1),
+            ("IllegalStateException Main.java", 1),
+        ] {
+            assert_eq!(
+                search(&cluster.client, filter).lines.len(),
+                count,
+                "{filter}"
+            );
+        }
+        cluster.client.wait_until_indexed().unwrap();
+    }
+}
+
+#[test]
+fn damage_and_an_unknown_format_are_gaps() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let Some(journald) = start_journald(logs.path(), "") else {
+        return;
+    };
+    for message in ["first", "second", "third"] {
+        journald
+            .send_entry(&[("MESSAGE", message.as_bytes()), ("KIND", b"test")])
+            .unwrap();
+    }
+    journald.run_action("--sync").unwrap();
+    journald.run_action("--rotate").unwrap();
+    journald.run_action("--sync").unwrap();
+    let path = list_archives(&journald).pop().unwrap();
+    wait_until("the file is archived", TIMEOUT, || {
+        Ok(fs::read(&path)?[16] == 2)
+    })
+    .unwrap();
+    let cluster = start_cluster(logs.path());
+    cluster.client.wait_until_indexed().unwrap();
+    let (bytes, file) = (
+        fs::read(&path).unwrap(),
+        fs::File::options().write(true).open(&path).unwrap(),
+    );
+    let message_offset = bytes.windows(7).position(|it| it == b"=second").unwrap() + 1;
+    for (offset, byte, reason, detail, count) in [
+        (message_offset, b'S', "damaged", "hash", 2),
+        (12, 0xff, "unreadable", "incompatible_flags", 0),
+        (0, 0, "damaged", "header", 0),
+    ] {
+        assert_eq!(search(&cluster.client, "KIND:test").lines.len(), 3);
+        file.write_all_at(&[byte], offset as u64).unwrap();
+        let gaps = list_gaps(&cluster.client, "--since=1h");
+        assert!(
+            gaps.iter()
+                .any(|gap| gap.0 == reason && gap.1.contains(detail)),
+            "{gaps:?}"
+        );
+        assert_eq!(search(&cluster.client, "KIND:test").lines.len(), count);
+        file.write_all_at(&[bytes[offset]], offset as u64).unwrap();
+    }
+}
+
+#[test]
+fn rate_limiting_is_a_gap_in_its_time_only() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let Some(journald) = start_journald(
+        logs.path(),
+        "RateLimitIntervalSec=500ms\nRateLimitBurst=2\n",
+    ) else {
+        return;
+    };
+    let cluster = start_cluster(logs.path());
+    let mut output = journald.open_output("payment").unwrap();
+    wait_until("a query has a gap", TIMEOUT, || {
+        output.write_all("flood\n".repeat(100).as_bytes())?;
+        journald.run_action("--sync")?;
+        let mut gaps = list_gaps(&cluster.client, "--since=1h").into_iter();
+        Ok(gaps.any(|gap| gap.0 == "unreadable" && gap.1.contains("messages from shop.service")))
+    })
+    .unwrap();
+    assert_eq!(
+        list_gaps(
+            &cluster.client,
+            &format!("--since={}", jiff::Timestamp::now())
+        ),
+        []
+    );
+}
+
+#[test]
+fn only_a_source_that_names_the_journal_reads_it() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let Some(journald) = start_journald(logs.path(), "") else {
+        return;
+    };
+    journald.send_entry(&[("MESSAGE", b"marker")]).unwrap();
+    journald.run_action("--sync").unwrap();
+    let line = format!("{:.3} host shop[7]: marker\n", jiff::Timestamp::now());
+    fs::write(logs.path().join("alpha/syslog"), line).unwrap();
+    let binary = journald.wrap_binary(BINARY).unwrap();
+    let config = logs.path().join("alpha/insitu.toml");
+    for (sources, count, exit_code, warns) in [
+        ("paths = ['/var/log']", 1, 3, false),
+        ("paths = ['/var/log/journal']", 1, 0, false),
+        (
+            "paths = ['/var/log']\n[[source]]\njournal = true",
+            2,
+            0,
+            true,
+        ),
+        ("journal = true", 1, 0, false),
+    ] {
+        fs::write(&config, format!("[[source]]\n{sources}\n")).unwrap();
+        let mut cluster = LocalCluster::start(&binary, logs.path()).unwrap();
+        cluster.client = Client {
+            binary: BINARY.into(),
+            stall_timeout: Some(LONG_STALL_TIMEOUT),
+            ..cluster.client.clone()
+        };
+        let answer = search(&cluster.client, "marker");
+        assert_eq!(
+            (answer.lines.len(), answer.exit_code),
+            (count, exit_code),
+            "{sources}"
+        );
+        let checker = Client::new(&binary, PathBuf::new());
+        let report = checker
+            .run(&["check", "--config", config.to_str().unwrap()])
+            .unwrap();
+        let report = String::from_utf8(report.stdout).unwrap();
+        assert_eq!(report.contains("rsyslog"), warns, "{report}");
+    }
+}
+
+#[test]
+fn a_runtime_journal_is_read_and_its_unfinished_flush_is_ambiguous() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let Some(journald) = start_journald(logs.path(), "") else {
+        return;
+    };
+    fs::write(
+        logs.path().join("alpha/insitu.toml"),
+        "[[source]]\njournal = true\n",
+    )
+    .unwrap();
+    let mut cluster =
+        LocalCluster::start(journald.wrap_binary(BINARY).unwrap(), logs.path()).unwrap();
+    cluster.client.stall_timeout = Some(LONG_STALL_TIMEOUT);
+    journald.run_action("--relinquish-var").unwrap();
+    journald.send_entry(&[("MESSAGE", b"volatile")]).unwrap();
+    journald.run_action("--sync").unwrap();
+    let path = journald.get_runtime_directory().join("system.journal");
+    let runtime_file = fs::read(&path).unwrap();
+    for _ in ["in /run", "in /var"] {
+        let answer = search(&cluster.client, "volatile");
+        assert_eq!(
+            (answer.lines.len(), answer.exit_code),
+            (1, 0),
+            "{:?}",
+            answer.summary
+        );
+        journald.run_action("--flush").unwrap();
+    }
+    fs::create_dir(journald.get_runtime_directory()).unwrap();
+    fs::write(path, runtime_file).unwrap();
+    assert_eq!(list_gaps(&cluster.client, "--since=1h")[0].0, "ambiguous");
+}

@@ -1,0 +1,4 @@
+mod damage;
+mod journald;
+mod samples;
+mod support;
