@@ -286,7 +286,8 @@ fn is_shipped(record: &mut Record<'_>, message: &[u8]) -> bool {
 /// canonical field.
 #[inline]
 fn add_message_pairs(record: &mut Record<'_>) {
-    if let Some(message) = record.canonical.message.filter(|text| text.contains(&b'=')) {
+    let has_equals = |text: &&[u8]| find_any(text, 0, [b'=']) < text.len();
+    if let Some(message) = record.canonical.message.filter(has_equals) {
         let outer_count = record.fields.len();
         record.with_origin(Origin::Client, |record| {
             pairs::add_pairs_and_ids(record, message, FreeText::ALL)

@@ -37,8 +37,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A block ends after the read that brings it to this size, which is just under four reads.
 const BLOCK_BYTES: u64 = 900 << 10;
-/// The blocks of a backfill's segment, with a margin.
-const USUAL_BLOCK_COUNT: usize = 36;
+/// The blocks of a backfill's longest segment, with a margin.
+const MAX_RESERVED_BLOCK_COUNT: usize = 108;
 
 type ReadResult<T> = std::result::Result<T, ReadError>;
 
@@ -230,8 +230,8 @@ impl SegmentBuilder<'_> {
             .extend(Some(block).filter(|block| block.row_count > 0));
         if self.blocks.len() == 1 && stream.get_stage() == Stage::Reading {
             let max_block_count = self.limits.max_memory_bytes / self.collector.get_memory_size();
-            self.collector
-                .reserve(max_block_count.min(USUAL_BLOCK_COUNT));
+            let usual_count = self.limits.max_log_bytes.div_ceil(BLOCK_BYTES) as usize;
+            (self.collector).reserve(max_block_count.min(usual_count).min(MAX_RESERVED_BLOCK_COUNT));
         }
         Ok(())
     }
@@ -256,7 +256,7 @@ impl SegmentBuilder<'_> {
             self.collector.value_ids.len(),
         );
         self.collector.count_values();
-        let shapes = Shapes::assign(&self.collector, &budget);
+        let mut shapes = Shapes::assign(&self.collector, &budget);
         let is_full = self.collector.get_memory_size() >= self.limits.max_memory_bytes;
         let profile = &self.collector.profile;
         if self.collector.outline.is_none()
@@ -264,6 +264,7 @@ impl SegmentBuilder<'_> {
         {
             self.profiles.set_profile(self.stream_id, next);
         }
+        (shapes.plans.iter_mut()).for_each(|plan| plan.collect_variables(&self.collector));
         let mut mappings: Vec<Option<&Mapping>> = vec![None; self.collector.values.len()];
         for (&id, mapping) in shapes
             .plans

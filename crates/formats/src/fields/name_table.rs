@@ -12,8 +12,9 @@ use foldhash::HashMap;
 use std::ops::Range;
 use wide::u8x32;
 
-/// The table is cleared at this size, which only logs with IDs in their keys reach.
+/// At this size, the table evicts all but its first [`KEPT_NAME_COUNT`] names. Those keep their `name_id`.
 const MAX_NAME_COUNT: usize = 1024;
+const KEPT_NAME_COUNT: usize = 512;
 /// The longest literal, which is the width of one compare.
 const BLOCK_BYTES: usize = 32;
 /// How many successors a name keeps, since a service alternates between a few kinds of line.
@@ -130,7 +131,7 @@ impl NameTable {
         }
         if self.known.len() == MAX_NAME_COUNT {
             // A prediction holds its own meaning, so the old ones stay correct when IDs are reused.
-            self.known.clear();
+            (self.known).retain(|_, (_, id)| usize::from(id.0) < KEPT_NAME_COUNT + 2);
         }
         let id = self.known.len() + 2;
         // Consumers store a `name_id`, so only the first name at each index has one.

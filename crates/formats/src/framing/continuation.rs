@@ -85,8 +85,10 @@ pub fn is_obvious_boundary(file: &FileLayout, head: &[u8], line: &[u8]) -> bool 
                 .is_some_and(|key| head.starts_with(&line[..=key.len()]));
         }
         [b'0'..=b'9' | b'A'..=b'Z' | b'[' | b'<', ..] => {
-            let has_date =
-                |start: &[u8; 10]| start.iter().filter(|byte| byte.is_ascii_digit()).count() >= 3;
+            let has_date = |start: &[u8; 10]| {
+                start[..3].iter().all(u8::is_ascii_digit)
+                    || start.iter().filter(|byte| byte.is_ascii_digit()).count() >= 3
+            };
             let follows_client =
                 || line[0].is_ascii_digit() && head.first().is_some_and(u8::is_ascii_digit);
             line.first_chunk()

@@ -142,7 +142,7 @@ fn create_docker_envelope<'a>(
     let text = complete.unwrap_or(log);
     let content = Scalar {
         text,
-        has_escape: memchr::memchr(b'\\', text).is_some(),
+        has_escape: find_any(text, 0, [b'\\']) < text.len(),
     };
     let (format, is_partial) = (EnvelopeFormat::Docker, complete.is_none());
     is_stream(stream).then_some(Envelope {

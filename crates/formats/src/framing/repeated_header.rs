@@ -1,7 +1,7 @@
 //! Stack traces of Java, Node, .NET and PHP whose every line repeats the logger's header, with a new timestamp.
 
 use crate::framing::stack_trace::has_exception_name;
-use crate::scan::{find_sequence, is_blank, skip_alphanumeric, skip_while};
+use crate::scan::{find_sequence, is_blank, mask_any, search_each, skip_alphanumeric, skip_while};
 use crate::structured::logfmt;
 use crate::tables::layouts::CONTROL_ESCAPES;
 use crate::tables::records::{
@@ -44,13 +44,14 @@ pub fn has_marker(line: &[u8]) -> bool {
 pub fn has_exception_after_header(line: &[u8]) -> bool {
     const MAX_HEADER_BYTES: usize = 128;
     let header = &line[..line.len().min(MAX_HEADER_BYTES)];
+    let find_exception = |index: usize| match &line[index + 1..] {
+        [b' ', text @ ..] | [b':', b' ', text @ ..] => {
+            has_exception_name(text.trim_ascii_end()).then_some(())
+        }
+        _ => None,
+    };
     !matches!(line, [b'{' | b'a'..=b'z', ..])
-        && memchr::memchr2_iter(b')', b']', header).any(|index| match &line[index + 1..] {
-            [b' ', text @ ..] | [b':', b' ', text @ ..] => {
-                has_exception_name(text.trim_ascii_end())
-            }
-            _ => false,
-        })
+        && search_each(header, 0, |block| mask_any(block, *b")]"), find_exception).is_some()
 }
 
 /// Whether the message of `line` is a stack frame, which has a header of its own.

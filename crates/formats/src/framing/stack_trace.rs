@@ -1,7 +1,7 @@
 //! Recognises the lines of stack traces.
 
 use crate::Level;
-use crate::scan::{is_blank, skip_while};
+use crate::scan::{is_blank, skip_alphanumeric, skip_while};
 use crate::tables::records::{
     CAUSE_PREFIX, CHAIN_LINES, EXCEPTION_DETAILS, EXCEPTION_SUFFIXES, FAILURE_STEMS,
     FRAME_PREFIXES, GROUP_MARGIN, OUTERMOST_FUNCTIONS, TRACE_LINES, TRACE_STARTS, TRACEBACK,
@@ -11,9 +11,7 @@ use crate::tables::{ends_with_any, equals_any, starts_with_any};
 
 /// The identifier or dotted name that `line` starts with, if a colon or the end of the line follows it.
 fn find_type_name(line: &[u8]) -> Option<&[u8]> {
-    let end = skip_while(line, 0, |byte| {
-        byte.is_ascii_alphanumeric() || b"._$".contains(&byte)
-    });
+    let end = skip_alphanumeric(line, 0, *b"._$");
     let is_name = line.first()?.is_ascii_alphabetic()
         && matches!(line[end..], [] | [b':', ..] | [b' ', b'(' | b'[', ..]);
     is_name.then(|| &line[..end])

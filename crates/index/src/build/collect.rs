@@ -1,5 +1,6 @@
 //! The first pass of a build: turns each event into a row and a list of value IDs.
 
+mod escapes;
 mod fields;
 mod further_ids;
 mod layout;
@@ -17,12 +18,12 @@ use super::variables::MAX_TOKENIZED_EVENT_BYTES;
 use crate::decimal::Decimal;
 use crate::dictionary::{Attributes, FieldKey, Kind};
 use crate::events::LocatedEvent;
+pub use escapes::has_only_simple_escapes;
 pub use fields::Field;
 use fields::MAX_OCCURRENCE;
 use foldhash::fast::FixedState;
 use further_ids::FurtherIds;
 use hashbrown::HashTable;
-use insitu_formats::scan::{mask_any, search_each};
 use insitu_formats::{Event, Role, fingerprint_trace_id};
 use insitu_query::filter::has_closed_values;
 use insitu_query::ids::IdKinds;
@@ -229,16 +230,17 @@ impl Collector {
         } else {
             values.all(is_in_raw)
         };
+        let shows_words = is_borrowed || has_only_simple_escapes(event.raw);
         let (has_time_field, pattern) = if let Some(fields) = self.outline {
-            self.add_outline_values(
+            let pattern = self.add_outline_values(
                 fields,
                 event,
-                is_borrowed,
+                shows_words,
                 located.buffer,
                 &mut context.scratch,
             );
             let is_time = |field: &insitu_formats::Field<'_>| field.role == Role::Time;
-            (event.fields.iter().any(is_time), NO_PATTERN)
+            (event.fields.iter().any(is_time), pattern)
         } else if let Some(plan) = event
             .skeleton
             .and_then(|skeleton| context.plans.find(skeleton))
@@ -279,7 +281,7 @@ impl Collector {
             (Attributes::IS_UNDECIDED, event.is_undecided()),
             (
                 Attributes::IS_VERBATIM,
-                event.parts.len() == 1 && (is_borrowed || has_only_simple_escapes(event.raw)),
+                event.parts.len() == 1 && shows_words,
             ),
             (
                 Attributes::IS_BORROWED,
@@ -309,29 +311,4 @@ impl Collector {
             values_end: self.value_ids.len() as u32,
         });
     }
-}
-
-/// Whether `raw` is one line in which no escape, colour code or Unicode space can hide a letter, digit or space.
-pub fn has_only_simple_escapes(raw: &[u8]) -> bool {
-    let is_simple = |index: usize| match &raw[index..] {
-        [b'\\', b'"' | b'\\' | b'/' | b'n' | b't' | b'r', ..] => true,
-        [b'#', rest @ ..] => !rest.starts_with(b"033["),
-        text @ [0x80..=0xff, ..] => {
-            let mut chunks = text[..text.len().min(3)].utf8_chunks();
-            !chunks
-                .next()
-                .is_some_and(|chunk| chunk.valid().starts_with(char::is_whitespace))
-        }
-        _ => false,
-    };
-    // Most escapes are of quotes.
-    let match_block = |block| {
-        mask_any(block, [0x1b, b'\n', b'#', 0xc2, 0xe1, 0xe2, 0xe3])
-            | mask_any(block, [b'\\']) & !(mask_any(block, [b'"']) >> 1)
-    };
-    search_each(raw, 0, match_block, |index| {
-        (!is_simple(index)).then_some(())
-    })
-    .is_none()
-        && !insitu_formats::may_have_byte_array(raw)
 }

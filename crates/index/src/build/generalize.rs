@@ -342,8 +342,16 @@ impl FieldPlan {
     pub fn list_frequent_words(&self, collector: &Collector, min_count: u32) -> HashSet<u32> {
         let get_value = |&id: &u32| &collector.values[id as usize];
         let values = Vec::from_iter(self.value_ids.iter().map(get_value));
-        let mut words = FieldWords::new(&values);
-        words.count_rows(&values);
+        let recounted;
+        let words = match self.words.as_ref().filter(|words| words.is_counted) {
+            Some(words) => words,
+            None => {
+                let mut words = FieldWords::new(&values);
+                words.count_rows(&values);
+                recounted = words;
+                &recounted
+            }
+        };
         let mut keys = HashSet::default();
         for (index, value) in values.iter().enumerate() {
             let is_frequent = |word: &&Word| word.count >= min_count.max(1);

@@ -7,6 +7,7 @@ use crate::dictionary::FieldKey;
 use foldhash::{HashMap, HashSet};
 use lru::LruCache;
 use parking_lot::Mutex;
+use std::hint::select_unpredictable;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -36,12 +37,10 @@ impl Vocabulary {
         let Some(slot) = self.candidates.get_mut(key as usize % CANDIDATE_SLOT_COUNT) else {
             return false;
         };
-        *slot = match *slot {
-            (known_key, count) if known_key == key => (key, count + 1),
-            (known_key, count @ 2..) => (known_key, count - 1),
-            _ => (key, 1),
-        };
-        let is_frequent = slot.1 >= self.min_count && slot.0 == key;
+        let (known_key, count) = *slot;
+        let other = select_unpredictable(count >= 2, (known_key, count.wrapping_sub(1)), (key, 1));
+        *slot = select_unpredictable(known_key == key, (key, count + 1), other);
+        let is_frequent = select_unpredictable(slot.0 == key, slot.1, 0) >= self.min_count.max(1);
         if is_frequent && self.constants.len() < MAX_CONSTANT_COUNT {
             *slot = (0, 0);
             return self.constants.insert(key);

@@ -101,10 +101,6 @@ impl Shapes {
             }
         }
         shapes
-            .plans
-            .iter_mut()
-            .for_each(|plan| plan.collect_variables(collector));
-        shapes
     }
 
     fn number_templates(&mut self, collector: &Collector) {

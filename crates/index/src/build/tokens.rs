@@ -157,13 +157,11 @@ impl Tokens {
     pub fn add(&mut self, token: Token) {
         (self.added_count, self.last_added) = (self.added_count + 1, token);
         let token = Token(token.0 | (self.block as u64) << CLASS_BITS);
-        if std::mem::replace(
-            &mut self.recent[token.get_key() as usize % RECENT_COUNT],
-            token,
-        ) != token
-        {
-            self.tokens.push(token);
-        }
+        let slot = &mut self.recent[token.get_key() as usize % RECENT_COUNT];
+        let is_repeat = std::mem::replace(slot, token) == token;
+        // A branch on `is_repeat` would be unpredictable, and would wait for the cache miss of `slot`.
+        self.tokens.push(token);
+        (self.tokens).truncate(self.tokens.len() - usize::from(is_repeat));
     }
 
     pub fn reserve(&mut self, factor: usize) {

@@ -20,6 +20,8 @@ pub struct Field {
     pub exact_count: u32,
     /// The number of rows with the field, unless it is opaque.
     pub(super) row_count: u32,
+    /// The misses in the cache of effects that no hit has paid for, plus the values to skip before the next lookup.
+    pub(super) cache_loss: u32,
     pub(super) template_bytes: usize,
     /// Some value with digits did not become a [`Kind::Exact`] value.
     pub has_overflowed: bool,
@@ -70,7 +72,8 @@ impl Collector {
     /// The field for the first occurrence of `name` in an event.
     fn find_first_field(&mut self, name: &[u8], targets: u8, is_opaque: bool) -> usize {
         let is_match = |field: &Field| {
-            field.key.targets == targets && field.is_opaque == is_opaque && *field.key.name == *name
+            let has_name = field.key.name.iter().eq(name);
+            field.key.targets == targets && field.is_opaque == is_opaque && has_name
         };
         let hash = hash_text(name, targets);
         match self
@@ -116,6 +119,7 @@ impl Collector {
             is_opaque,
             exact_count: 0,
             row_count: 0,
+            cache_loss: 0,
             template_bytes: 0,
             has_overflowed: profile.is_some_and(|profile| profile.has_overflowed),
             has_short_templates: profile.is_some_and(|profile| profile.has_short_templates),

@@ -1,6 +1,6 @@
 //! Collects an *outline*: each event's position, time, level, service and IDs, and nothing about its other values.
 
-use super::{Collector, OutlineFields};
+use super::{Collector, OutlineFields, Pattern};
 use crate::build::padded::Padded;
 use crate::build::row::ANONYMOUS_FIELD;
 use crate::dictionary::FieldKey;
@@ -17,6 +17,8 @@ impl Collector {
             };
             self.create_field(key, false)
         });
+        // By the presence of a service and of a message. Only the first value of a row can vary.
+        self.patterns = vec![Pattern::default(); 4];
         self.outline = Some(OutlineFields { message, service });
         self.add_unknown_words(message, |words| words.extend(WordSet::ANY));
     }
@@ -29,16 +31,17 @@ impl Collector {
         }
     }
 
-    /// `is_borrowed` says that each value of `event` is a part of its bytes, which are in `buffer`.
+    /// Returns the row's pattern. `shows_words` says that no escape hides a letter in the bytes of `event`, which are in
+    /// `buffer`.
     #[inline]
     pub(super) fn add_outline_values(
         &mut self,
         fields: OutlineFields,
         event: &Event<'_>,
-        is_borrowed: bool,
+        shows_words: bool,
         buffer: &[u8],
         scratch: &mut Vec<u8>,
-    ) {
+    ) -> u32 {
         if let Some(service) = event.service {
             let id = self.add_value(fields.service, Padded::new(service, buffer, scratch), event);
             self.value_ids.push(id);
@@ -47,11 +50,12 @@ impl Collector {
             self.value_ids.push(self.fields[fields.message].text_id);
         }
         self.value_ids.push(self.fields[ANONYMOUS_FIELD].text_id);
-        if !is_borrowed || !event.raw.is_ascii() {
+        if !shows_words || !event.raw.is_ascii() {
             for field in event.fields.iter().filter(|field| !field.value.is_ascii()) {
                 let alphabet = get_alphabet(field.value);
                 self.add_unknown_words(fields.message, |words| words.insert(field.value, alphabet));
             }
         }
+        2 * u32::from(event.service.is_some()) + u32::from(!event.message.is_empty())
     }
 }

@@ -29,6 +29,11 @@ const MAX_TEMPLATE_BYTES: usize = 1 << 10;
 pub const SHORT_TEMPLATE_BYTES: usize = 96;
 /// After templates of this size, a field whose values hardly repeat gets short templates.
 const SAMPLE_BYTES: usize = 128 << 10;
+/// A hit in the cache of effects pays for this many misses. Past `MAX_CACHE_LOSS`, only one in `CACHE_SAMPLE_PERIOD`
+/// values of a field is looked up, so that unique values do not evict the others from the processor's cache.
+const MISSES_PER_HIT: u32 = 1;
+const MAX_CACHE_LOSS: u32 = 256;
+const CACHE_SAMPLE_PERIOD: u32 = 32;
 
 impl Field {
     /// Whether filters can name the field, and a column of choices would serve them.
@@ -153,12 +158,21 @@ impl Collector {
     /// Adds `text` to the field `index` of the current row, and returns its value ID.
     #[inline(always)]
     pub(super) fn add_value(&mut self, index: usize, text: Padded<'_>, event: &Event<'_>) -> u32 {
-        self.fields[index].row_count += 1;
-        let Some(effect) =
-            ShortKey::new(text, index as u32).and_then(|key| self.effect_cache.get(key))
-        else {
-            return self.add_uncached_value(index, text, event);
+        let field = &mut self.fields[index];
+        field.row_count += 1;
+        if field.cache_loss > MAX_CACHE_LOSS {
+            field.cache_loss -= 1;
+            return self.add_uncached_value(index, text, None, event);
+        }
+        let key = ShortKey::new(text, index as u32);
+        let Some(effect) = key.and_then(|key| self.effect_cache.get(key)) else {
+            field.cache_loss += match field.cache_loss {
+                MAX_CACHE_LOSS => CACHE_SAMPLE_PERIOD,
+                _ => 1,
+            };
+            return self.add_uncached_value(index, text, key.as_ref(), event);
         };
+        field.cache_loss = field.cache_loss.saturating_sub(MISSES_PER_HIT);
         if effect.has_number {
             self.numbers.push(effect.number);
         }
@@ -186,7 +200,13 @@ impl Collector {
     }
 
     #[inline(never)]
-    fn add_uncached_value(&mut self, index: usize, padded: Padded<'_>, event: &Event<'_>) -> u32 {
+    fn add_uncached_value(
+        &mut self,
+        index: usize,
+        padded: Padded<'_>,
+        cache_key: Option<&ShortKey>,
+        event: &Event<'_>,
+    ) -> u32 {
         let (field, text) = (&self.fields[index], padded.get_text());
         let (number_count, token_count) = (self.numbers.len(), self.tokens.added_count);
         let value_id = if field.key.occurrence == MAX_OCCURRENCE || field.has_only_words {
@@ -214,7 +234,7 @@ impl Collector {
             self.add_addresses(index, value_id, text, event);
         }
         // What becomes of a word as long as an ID depends on the event.
-        if let Some(key) = ShortKey::new(padded, index as u32)
+        if let Some(&key) = cache_key
             // A vocabulary has to count each variable word.
             && self.tokens.added_count
                 <= token_count + usize::from(self.fields[index].vocabulary.is_none())

@@ -30,7 +30,7 @@ pub struct FieldWords {
     words: Vec<Word>,
     /// By value, and then the end: where its words start.
     starts: Vec<u32>,
-    is_counted: bool,
+    pub is_counted: bool,
 }
 
 impl FieldWords {
