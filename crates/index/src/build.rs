@@ -37,7 +37,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A block ends after the read that brings it to this size, which is just under four reads.
 const BLOCK_BYTES: u64 = 900 << 10;
-/// The blocks of a backfill's longest segment, with a margin.
+/// The blocks of a backfill's longest segment.
 const MAX_RESERVED_BLOCK_COUNT: usize = 108;
 
 type ReadResult<T> = std::result::Result<T, ReadError>;
@@ -231,7 +231,11 @@ impl SegmentBuilder<'_> {
         if self.blocks.len() == 1 && stream.get_stage() == Stage::Reading {
             let max_block_count = self.limits.max_memory_bytes / self.collector.get_memory_size();
             let usual_count = self.limits.max_log_bytes.div_ceil(BLOCK_BYTES) as usize;
-            (self.collector).reserve(max_block_count.min(usual_count).min(MAX_RESERVED_BLOCK_COUNT));
+            let block_count = max_block_count
+                .min(usual_count)
+                .min(MAX_RESERVED_BLOCK_COUNT);
+            // The margin saves a doubling just before the end.
+            self.collector.reserve(block_count + block_count / 8);
         }
         Ok(())
     }

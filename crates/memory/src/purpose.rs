@@ -29,6 +29,8 @@ pub enum Purpose {
     Merge,
     /// The IDs and links that a node keeps to link its tuples.
     Links,
+    /// The indexer's builds and merges.
+    IndexBuild,
     /// What a running query keeps for a later round or revision, and could compute or request again.
     Retained,
 }
@@ -59,7 +61,7 @@ impl Share {
 
 impl Purpose {
     /// In the order in which waiters get released memory: first those that others wait for.
-    pub const ALL: [Purpose; 14] = [
+    pub const ALL: [Purpose; 15] = [
         Purpose::Decoder,
         Purpose::LongFrame,
         Purpose::ScanAggregate,
@@ -73,6 +75,7 @@ impl Purpose {
         Purpose::Join,
         Purpose::Merge,
         Purpose::Links,
+        Purpose::IndexBuild,
         Purpose::Retained,
     ];
 
@@ -91,6 +94,7 @@ impl Purpose {
             Purpose::Join => (5, 60, None),
             Purpose::Merge => (0, 30, None),
             Purpose::Links => (0, 60, None),
+            Purpose::IndexBuild => (0, 60, None),
             Purpose::Retained => (0, 30, None),
         };
         Share {

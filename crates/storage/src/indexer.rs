@@ -1,16 +1,20 @@
 //! The background thread that keeps the index in step with the files on disk.
 //!
-//! Each pass lists the files, deletes the segments that match none, and then does one bounded piece of work:
-//! a merge, or one segment per thread. Queries scan what it has not covered. If that is much, they
+//! Each pass lists the files, deletes the segments that match none, and then builds and merges segments on
+//! several threads for a bounded time. Queries scan what it has not covered. If that is much, they
 //! demand it through `control`, and wait.
 
+mod builders;
 mod compaction;
 pub mod control;
 mod disk;
 mod job;
 mod jobs;
+mod pass;
 mod purge;
+mod rate_limit;
 pub mod recheck;
+mod slices;
 mod threads;
 mod upgrade;
 
@@ -21,14 +25,16 @@ use crate::shared::Shared;
 use crate::snapshot::layout::Layout;
 use crate::snapshot::log_file::group_by_segment;
 use crate::snapshot::stream::boundaries::record_boundaries;
-use compaction::Compaction;
+use builders::Builders;
+use compaction::{Compaction, Phase};
 use control::Demand;
 use disk::{Disk, WriteError};
 use foldhash::{HashMap, HashSet};
 use insitu_index::SegmentUse;
 use insitu_model::store::StoreStatus;
-use jobs::{Jobs, MIN_TAIL_BYTES};
+use jobs::Jobs;
 use parking_lot::Mutex;
+use pass::{Pass, Task};
 use purge::Purger;
 use recheck::Rechecker;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -38,8 +44,10 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use upgrade::{Upgrader, is_outline};
 
-/// A build holds up to about 30 MB, and an agent may use 256 MB.
-const MAX_THREAD_COUNT: usize = 6;
+/// The memory pool allows fewer, unless its limit has been raised.
+const MAX_THREAD_COUNT: usize = 16;
+/// A pass starts builds for as long as the interval between idle passes, but at most for this long.
+const MAX_PASS_DURATION: Duration = Duration::from_secs(5);
 /// The time between passes that find only the tails of live files or nothing.
 const INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INTERVAL: Duration = Duration::from_secs(30);
@@ -64,10 +72,10 @@ impl IndexerHandle {
         control: Arc<Control>,
         config: IndexConfig,
     ) -> Result<IndexerHandle, OpenError> {
-        let scheduler = shared.pool.scheduler.clone();
         let indexer = Indexer {
             control: control.clone(),
-            jobs: Jobs::new(&config, scheduler.get_slot_count().min(MAX_THREAD_COUNT)),
+            jobs: Jobs::new(&config),
+            builders: Builders::new(control.clone(), shared.fingerprint_seed),
             upgrader: Upgrader::default(),
             purger: Purger::default(),
             rechecker: Rechecker::open(&config.directory),
@@ -76,7 +84,6 @@ impl IndexerHandle {
             unused_since: HashMap::default(),
             write_error: None,
             is_backfilling: true,
-            has_compacted: false,
         };
         (indexer.rechecker).publish_versions(&indexer.shared.checked_files);
         let end = threads::start_threads(indexer)
@@ -127,6 +134,7 @@ struct Indexer {
     control: Arc<Control>,
     disk: Disk,
     jobs: Jobs,
+    builders: Builders,
     upgrader: Upgrader,
     purger: Purger,
     rechecker: Rechecker,
@@ -135,8 +143,6 @@ struct Indexer {
     write_error: Option<(Instant, String)>,
     /// Old content has been indexed since the segments were last merged as far as possible.
     is_backfilling: bool,
-    /// The last pass was a compaction, so the tails of live files come before another.
-    has_compacted: bool,
 }
 
 impl Indexer {
@@ -178,12 +184,18 @@ impl Indexer {
         }
         self.delete_unused_segments(&layout, &uses);
         self.jobs.update(&layout, &self.disk, demands);
+        let is_served = |demand: &&Arc<Demand>| !self.jobs.can_serve(demand);
+        (demands.iter().filter(is_served))
+            .for_each(|it| it.is_closed.store(true, Ordering::Relaxed));
+        self.control.report_indexed_bytes(0);
         let delay = match self
             .write_error
             .take_if(|(time, _)| time.elapsed() >= WRITE_RETRY_DELAY)
         {
             None if self.write_error.is_some() => interval,
-            previous_error => self.try_next_job(&layout, uses, interval, previous_error.is_some()),
+            previous_error => {
+                self.try_tasks(&layout, uses, demands, interval, previous_error.is_some())
+            }
         };
         let mut report = self.control.report.lock();
         (report.skipped, report.notices) = self.jobs.get_skipped();
@@ -200,10 +212,11 @@ impl Indexer {
     }
 
     /// Pauses indexing if a write fails. `is_retry` says that it was paused. Returns the time until the next pass.
-    fn try_next_job(
+    fn try_tasks(
         &mut self,
         layout: &Layout,
         uses: Vec<SegmentUse>,
+        demands: &[Arc<Demand>],
         interval: Duration,
         is_retry: bool,
     ) -> Duration {
@@ -214,7 +227,7 @@ impl Indexer {
             }
             self.rechecker.save_state();
             record_boundaries(&layout.files, &self.shared.scan_cache, &self.control.work);
-            self.run_next_job(layout, uses, interval)
+            self.run_tasks(layout, uses, demands, interval)
         };
         run_job().unwrap_or_else(|error: WriteError| {
             if !is_retry {
@@ -226,10 +239,11 @@ impl Indexer {
         })
     }
 
-    fn run_next_job(
+    fn run_tasks(
         &mut self,
         layout: &Layout,
         uses: Vec<SegmentUse>,
+        demands: &[Arc<Demand>],
         interval: Duration,
     ) -> Result<Duration, WriteError> {
         let (outlines, uses): (Vec<_>, Vec<_>) = uses.into_iter().partition(is_outline);
@@ -237,63 +251,44 @@ impl Indexer {
         let has_backlog = self.jobs.has_backlog() || !outlines.is_empty();
         self.is_backfilling |= has_backlog;
         let phase = match (has_backlog, self.is_backfilling) {
-            (true, _) => compaction::Phase::Backfill,
-            (false, true) => compaction::Phase::AfterBackfill,
-            (false, false) => compaction::Phase::Live,
+            (true, _) => Phase::Backfill,
+            (false, true) => Phase::AfterBackfill,
+            (false, false) => Phase::Live,
         };
+        let is_urgent = self.jobs.has_demand() || self.jobs.has_burst();
+        let is_unlimited = self.is_backfilling && self.jobs.rate_limit.bytes_per_second.is_none();
+        let scheduler = self.shared.pool.scheduler.clone();
+        let max_thread_count = match is_urgent || is_unlimited {
+            true => scheduler.get_slot_count().min(MAX_THREAD_COUNT),
+            false => 1,
+        };
+        let thread_count =
+            (self.builders).divide_memory(max_thread_count, self.jobs.starts_with_outline());
+        let compactions = self.choose_compactions(layout, &uses, phase, thread_count);
+        let has_compactions = !compactions.is_empty();
+        self.is_backfilling &= has_backlog || has_compactions || self.jobs.has_demand();
         // Counting this as lag makes `status --wait-indexed` return only when queries are at full speed.
-        let outline_bytes: u64 = outlines
-            .iter()
-            .copied()
-            .map(compaction::get_log_bytes)
-            .sum();
-        self.control.report.lock().pending_bytes = u64::from(self.is_backfilling) + outline_bytes;
-        let is_tail_due =
-            std::mem::take(&mut self.has_compacted) && self.jobs.get_live_bytes() >= MIN_TAIL_BYTES;
-        let quota = self.disk.get_merge_quota();
-        let choose_purge = || {
-            // The output also gets its entries of a shared trace directory.
-            let used =
-                self.purger
-                    .choose_segment(layout, &uses, get_unused_timeout(layout), quota / 4)?;
-            Some(Compaction::Merge(vec![used]))
+        let outline_sizes = outlines.iter().copied().map(compaction::get_log_bytes);
+        self.control.report.lock().pending_bytes =
+            u64::from(self.is_backfilling) + outline_sizes.sum::<u64>();
+
+        let (tasks, required_count) = self.list_tasks(compactions, outlines, thread_count);
+        let pass = Pass {
+            control: &self.control,
+            layout,
+            jobs: &self.jobs,
+            builders: &self.builders,
+            upgrader: &self.upgrader,
+            disk: &self.disk,
+            demands,
+            start_time: Instant::now(),
+            duration: interval.min(MAX_PASS_DURATION),
+            compaction_count: 0.into(),
+            outcome: Mutex::default(),
         };
-        if !self.jobs.has_demand()
-            && !is_tail_due
-            && let Some(compaction) =
-                compaction::choose_compaction(layout, &uses, phase, quota).or_else(choose_purge)
-        {
-            self.has_compacted = true;
-            self.compact(layout, compaction)?;
-            return Ok(Duration::ZERO);
-        }
-        if !has_backlog && !is_tail_due && !self.jobs.has_demand() {
-            self.is_backfilling = false;
-            self.control.report.lock().pending_bytes = 0;
-        }
-        let work = &self.control.work;
-        let takes_backlog = self.jobs.takes_backlog();
-        let mut delay = (self.jobs).run(
-            &self.shared,
-            work,
-            &mut self.disk,
-            takes_backlog && outlines.is_empty(),
-        )?;
-        if !outlines.is_empty() {
-            if takes_backlog && !self.jobs.has_burst() {
-                let log_bytes = (self.upgrader).run_step(
-                    &self.shared,
-                    layout,
-                    &outlines,
-                    &self.jobs,
-                    work,
-                    &mut self.disk,
-                )?;
-                self.jobs.consume_rate_limit(log_bytes);
-            }
-            delay = delay.min(self.jobs.get_backlog_delay());
-        }
-        Ok(if is_tail_due {
+        let outcome = pass.run_tasks(&tasks, &scheduler, thread_count, required_count);
+        let delay = self.jobs.apply_outcome(outcome)?;
+        Ok(if has_compactions {
             Duration::ZERO
         } else if has_backlog {
             delay.min(INTERVAL)
@@ -304,39 +299,65 @@ impl Indexer {
         })
     }
 
-    fn compact(&mut self, layout: &Layout, compaction: Compaction<'_>) -> Result<(), WriteError> {
-        let (result, inputs) = match compaction {
-            Compaction::Merge(inputs) => (self.merge(layout, &inputs), inputs),
-            Compaction::MergePartition(inputs, severe_share) => {
-                (self.disk.merge_segments(&inputs, severe_share), inputs)
-            }
-            Compaction::Split(inputs, outputs) => {
-                (self.disk.split_segments(&inputs, &outputs), inputs)
-            }
-            Compaction::ShareTraceDirectory(members) => {
-                (self.disk.share_trace_directory(&members), members)
-            }
-            Compaction::DropTraceDirectory(used) => {
-                (self.disk.drop_trace_directory(&used.segment), vec![used])
-            }
-        };
-        // The next pass deletes a damaged input.
-        if inputs.iter().any(|used| used.segment.is_damaged()) {
-            Ok(())
-        } else {
-            result
+    fn choose_compactions<'a>(
+        &mut self,
+        layout: &Layout,
+        uses: &'a [SegmentUse],
+        phase: Phase,
+        thread_count: usize,
+    ) -> Vec<Compaction<'a>> {
+        // A merge could join an extent that a query waits for with one that ends past its snapshot.
+        if self.jobs.has_demand() {
+            return Vec::new();
         }
+        let quota = self.disk.get_merge_quota();
+        let compactions = compaction::choose_compactions(layout, uses, phase, quota, thread_count);
+        if !compactions.is_empty() {
+            return compactions;
+        }
+        // The output also gets its entries of a shared trace directory.
+        let used =
+            (self.purger).choose_segment(layout, uses, get_unused_timeout(layout), quota / 4);
+        Vec::from_iter(used.map(|used| Compaction::Merge(vec![used])))
     }
 
-    fn merge(&mut self, layout: &Layout, inputs: &[&SegmentUse]) -> Result<(), WriteError> {
-        let replaced_ids: Vec<u64> = inputs.iter().map(|used| used.segment.id).collect();
-        if let Some(bytes) =
-            compaction::rebuild(&self.shared, layout, inputs, &self.jobs, &self.control.work)
-            && bytes.len() as u64 <= self.disk.get_merge_quota()
-        {
-            return self.disk.add_segment(&bytes, &replaced_ids);
+    /// The tasks of a pass in their order of urgency, and how many of them must run.
+    fn list_tasks<'a>(
+        &mut self,
+        compactions: Vec<Compaction<'a>>,
+        outlines: Vec<&'a SegmentUse>,
+        thread_count: usize,
+    ) -> (Vec<Task<'a>>, usize) {
+        let takes_backlog = self.jobs.takes_backlog();
+        let mut slices = self.jobs.create_slices(
+            takes_backlog && outlines.is_empty(),
+            thread_count,
+            &self.control.work,
+        );
+        let backlog = slices.split_off(slices.partition_point(|it| !it.jobs[0].is_rate_limited()));
+        let required_count = match compactions.len() {
+            0 => slices.len().clamp(1, thread_count),
+            count => slices.len() + count,
+        };
+        let mut tasks = Vec::from_iter(slices.into_iter().map(Task::Build));
+        tasks.extend(compactions.into_iter().map(Task::Compact));
+        if takes_backlog {
+            tasks.extend(
+                self.jobs
+                    .unseekable
+                    .drain(..)
+                    .rev()
+                    .map(Task::BuildCheckpoints),
+            );
+            tasks.extend(
+                outlines
+                    .into_iter()
+                    .filter(|_| !self.jobs.has_burst())
+                    .map(Task::Upgrade),
+            );
+            tasks.extend(backlog.into_iter().map(Task::Build));
         }
-        self.disk.merge_segments(inputs, 0.0)
+        (tasks, required_count)
     }
 
     fn delete_unused_segments(&mut self, layout: &Layout, uses: &[SegmentUse]) {

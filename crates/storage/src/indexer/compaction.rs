@@ -1,20 +1,17 @@
 //! Chooses the segments and trace directories to merge, so that a query visits few of them and each byte is
 //! rewritten few times.
 
+mod execution;
 mod partitions;
 
-use super::job::get_stream_id;
-use super::jobs::Jobs;
-use crate::content::EventStream;
-use crate::shared::Shared;
+pub use execution::run_compaction;
+
 use crate::snapshot::layout::Layout;
+use foldhash::HashSet;
 use insitu_index::SegmentUse;
-use insitu_index::build::Stop;
 use insitu_index::trace_directory::group_by_directory;
-use insitu_model::store::Work;
 use insitu_query::time::Window;
 use partitions::{Partition, Partitions};
-use std::sync::Arc;
 
 /// About an hour of a busy node. It bounds the memory of a merge and of a query's plan.
 const MAX_LOG_BYTES: u64 = 2200 << 20;
@@ -38,8 +35,6 @@ const MAX_SHARED_LOG_BYTES: u64 = 48 << 30;
 const MAX_SHARED_DIRECTORY_BYTES: u64 = 512 << 20;
 /// The newest shared directory is written again for every three full segments.
 const DIRECTORY_FAN_IN: usize = 4;
-/// Up to this size, the logs are parsed again, which gives full blocks and better templates.
-const MAX_REBUILD_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -72,15 +67,78 @@ pub enum Compaction<'a> {
     DropTraceDirectory(&'a SegmentUse),
 }
 
-/// `uses` is newest first, and the output may take about `quota` bytes.
-pub fn choose_compaction<'a>(
+impl<'a> Compaction<'a> {
+    pub fn get_inputs(&self) -> &[&'a SegmentUse] {
+        match self {
+            Compaction::Merge(inputs)
+            | Compaction::MergePartition(inputs, _)
+            | Compaction::Split(inputs, _)
+            | Compaction::ShareTraceDirectory(inputs) => inputs,
+            Compaction::DropTraceDirectory(used) => std::slice::from_ref(used),
+        }
+    }
+}
+
+/// Whether no compaction of the pass has a segment as its input.
+type IsFree<'a> = &'a dyn Fn(&&SegmentUse) -> bool;
+
+/// Up to `max_count` compactions with different inputs. `uses` is newest first, and all outputs may take about `quota` bytes.
+pub fn choose_compactions<'a>(
     layout: &Layout,
     uses: &'a [SegmentUse],
     phase: Phase,
     quota: u64,
-) -> Option<Compaction<'a>> {
+    max_count: usize,
+) -> Vec<Compaction<'a>> {
     let partitions = Partitions::new(layout, uses);
+    let has_redundant_directory = |used: &&SegmentUse| {
+        used.get_trace_directory().is_shared()
+            && used.segment.header.traces.has_pages()
+            && used.segment.reader.length <= quota
+    };
+    // A stage starts only when the earlier ones have nothing to do.
+    let stages: [&dyn Fn(IsFree<'_>) -> _; 3] = [
+        &|is_free| choose_merge(uses, is_free, &partitions, phase, quota),
+        &|is_free| {
+            let used = uses.iter().filter(is_free).find(has_redundant_directory);
+            used.map(Compaction::DropTraceDirectory)
+        },
+        &|is_free| {
+            choose_directory_members(uses, is_free, &partitions, phase, quota)
+                .map(Compaction::ShareTraceDirectory)
+        },
+    ];
+    let (mut chosen, mut busy_ids, mut input_bytes) = (Vec::new(), HashSet::default(), 0);
+    for choose_next in stages {
+        while chosen.len() < max_count
+            && let Some(next) = choose_next(&|used| !busy_ids.contains(&used.segment.id))
+        {
+            let segments = next.get_inputs().iter().map(|used| &used.segment);
+            input_bytes += segments.clone().map(|it| it.reader.length).sum::<u64>();
+            if !chosen.is_empty() && input_bytes > get_max_input_bytes(quota) {
+                break;
+            }
+            busy_ids.extend(segments.map(|segment| segment.id));
+            chosen.push(next);
+        }
+        if !chosen.is_empty() {
+            break;
+        }
+    }
+    chosen
+}
+
+fn choose_merge<'a>(
+    uses: &'a [SegmentUse],
+    is_free: IsFree<'_>,
+    partitions: &Partitions,
+    phase: Phase,
+    quota: u64,
+) -> Option<Compaction<'a>> {
     let mut groups = partitions.group_segments(uses);
+    groups
+        .values_mut()
+        .for_each(|members| members.retain(is_free));
     let recent = groups.remove(&Partition::Recent).unwrap_or_default();
     let choose_past_compaction = || {
         let is_unsplit = |partition: &Partition| matches!(partition, Partition::Unsplit { .. });
@@ -97,25 +155,12 @@ pub fn choose_compaction<'a>(
             }
         })
     };
-    let has_redundant_directory = |used: &&SegmentUse| {
-        used.get_trace_directory().is_shared()
-            && used.segment.header.traces.has_pages()
-            && used.segment.reader.length <= quota
-    };
-    find_mostly_unused(uses, quota)
+    (uses.iter().filter(is_free))
+        .find(|used| is_mostly_unused(used, quota))
         .map(|used| vec![used])
         .or_else(|| choose_merge_inputs(&recent, phase, quota))
         .map(Compaction::Merge)
         .or_else(choose_past_compaction)
-        .or_else(|| {
-            uses.iter()
-                .find(has_redundant_directory)
-                .map(Compaction::DropTraceDirectory)
-        })
-        .or_else(|| {
-            choose_directory_members(uses, &partitions, phase, quota)
-                .map(Compaction::ShareTraceDirectory)
-        })
 }
 
 /// An output can be a little larger than its inputs, whose IDs are narrower.
@@ -123,20 +168,12 @@ fn get_max_input_bytes(quota: u64) -> u64 {
     quota - quota / 4
 }
 
-fn find_mostly_unused(uses: &[SegmentUse], quota: u64) -> Option<&SegmentUse> {
-    let is_mostly_unused = |used: &&SegmentUse| {
-        let total_bytes: u64 = used
-            .segment
-            .header
-            .extents
-            .iter()
-            .map(|extent| extent.chunk.get_length())
-            .sum();
-        total_bytes >= TIER_LIMITS[0]
-            && get_log_bytes(used) <= total_bytes / 2
-            && used.segment.reader.length <= quota
-    };
-    uses.iter().find(is_mostly_unused)
+fn is_mostly_unused(used: &SegmentUse, quota: u64) -> bool {
+    let extents = used.segment.header.extents.iter();
+    let total_bytes: u64 = extents.map(|extent| extent.chunk.get_length()).sum();
+    total_bytes >= TIER_LIMITS[0]
+        && get_log_bytes(used) <= total_bytes / 2
+        && used.segment.reader.length <= quota
 }
 
 /// `members` are the segments of one [`Partition::Unsplit`], oldest first.
@@ -252,6 +289,7 @@ fn find_run<T>(
 /// Full segments of about the same age, with all other members of the directories that they share already.
 fn choose_directory_members<'a>(
     uses: &'a [SegmentUse],
+    is_free: IsFree<'_>,
     partitions: &Partitions,
     phase: Phase,
     quota: u64,
@@ -268,9 +306,10 @@ fn choose_directory_members<'a>(
                 && get_tier(used) > 0
             || count_fitting(&[used, used], quota) < 2 && !partitions.needs_split(used)
     };
-    let groups = group_by_directory(uses.iter().rev().filter(is_candidate), |used| {
-        used.get_trace_directory()
-    });
+    let groups = group_by_directory(
+        uses.iter().rev().filter(is_free).filter(is_candidate),
+        |used| used.get_trace_directory(),
+    );
     let count_fitting = |groups: &[Vec<&SegmentUse>]| {
         let (mut log_bytes, mut directory_bytes) = (0, 0);
         let fits = |members: &&Vec<&SegmentUse>| {
@@ -316,56 +355,6 @@ fn count_fitting(uses: &[&SegmentUse], quota: u64) -> usize {
             })
     };
     uses.iter().take_while(fits).count()
-}
-
-/// Builds one segment for the content of `inputs` from the logs, or returns `None` if that does not pay or
-/// fails.
-pub fn rebuild(
-    shared: &Shared,
-    layout: &Layout,
-    inputs: &[&SegmentUse],
-    jobs: &Jobs,
-    work: &Arc<Work>,
-) -> Option<Vec<u8>> {
-    let mut extents: Vec<_> = inputs.iter().flat_map(|used| &used.extents).collect();
-    if inputs.iter().map(|used| get_log_bytes(used)).sum::<u64>() > MAX_REBUILD_BYTES
-        || extents
-            .iter()
-            .any(|(file_index, _)| layout.files[*file_index].content.generation.is_compressed)
-    {
-        return None;
-    }
-    extents.sort_by_key(|(file_index, extent)| (*file_index, extent.chunk.start.offset));
-    let (largest_index, _) = extents
-        .iter()
-        .max_by_key(|(_, extent)| extent.chunk.get_length())?;
-    let stream_id = get_stream_id(&layout.files[*largest_index]);
-    let mut builder = jobs.create_builder(shared, stream_id, u64::MAX);
-    for run in extents.chunk_by(|left, right| {
-        left.0 == right.0 && left.1.chunk.end.offset == right.1.chunk.start.offset
-    }) {
-        let (file, first, last) = (
-            &layout.files[run[0].0],
-            &run[0].1.chunk,
-            &run[run.len() - 1].1.chunk,
-        );
-        let stop = if last.is_last_frame {
-            Stop::AfterLastFrame
-        } else {
-            Stop::AtBoundary
-        };
-        let mut stream = EventStream::new(
-            &file.content,
-            work,
-            first.start.clone(),
-            Some(last.end.offset),
-        );
-        builder
-            .add_stream(&mut stream, file.head, stop)
-            .ok()
-            .filter(|&is_complete| is_complete)?;
-    }
-    builder.finish().ok()
 }
 
 #[cfg(test)]

@@ -48,7 +48,7 @@ pub struct Demand {
     /// The indexer has done what it can.
     pub is_closed: AtomicBool,
     work: Arc<Work>,
-    /// The query wakes once [`State::read_bytes`] has reached this, or the demand is closed.
+    /// The query wakes once [`State::indexed_bytes`] has reached this, or the demand is closed.
     wake_bytes: AtomicU64,
     /// Used with the lock of [`State`].
     woken: Condvar,
@@ -58,8 +58,10 @@ pub struct Demand {
 struct State {
     is_woken: bool,
     demands: Vec<Arc<Demand>>,
-    /// The log bytes that the indexer had read at the end of its last pass.
-    read_bytes: u64,
+    /// The log bytes of all segments that the indexer has built.
+    indexed_bytes: u64,
+    /// A demand has arrived since the start of the current pass.
+    has_new_demand: bool,
     /// The current pass serves no demand.
     is_background_pass: bool,
     last_wait_end: Option<Instant>,
@@ -79,7 +81,7 @@ pub struct Control {
 
 impl Demand {
     fn is_due(&self, state: &State) -> bool {
-        self.is_closed.load(Relaxed) || state.read_bytes >= self.wake_bytes.load(Relaxed)
+        self.is_closed.load(Relaxed) || state.indexed_bytes >= self.wake_bytes.load(Relaxed)
     }
 }
 
@@ -102,7 +104,7 @@ impl Control {
 
     pub fn wake_indexer(&self) {
         self.state.lock().is_woken = true;
-        self.woken.notify_one();
+        self.woken.notify_all();
     }
 
     pub fn has_recent_waiters(&self) -> bool {
@@ -117,20 +119,41 @@ impl Control {
         state
             .demands
             .retain(|demand| !demand.is_closed.load(Relaxed));
+        state.has_new_demand = false;
         state.is_background_pass = state.demands.is_empty();
         self.is_interrupted.store(false, Relaxed);
         state.demands.clone()
     }
 
-    /// Wakes the queries whose content may be complete, and waits for `delay`. A wakeup shortens that to an eighth,
-    /// and an open demand ends it.
-    pub fn wait_for_next_pass(&self, delay: Duration) {
-        let _wait = start_wait();
+    pub fn has_new_demand(&self) -> bool {
+        self.state.lock().has_new_demand
+    }
+
+    /// Counts `log_bytes` that queries can now find in the index, and wakes those whose content may be complete.
+    pub fn report_indexed_bytes(&self, log_bytes: u64) {
         let mut state = self.state.lock();
-        state.read_bytes = self.work.log_bytes_read.load(Relaxed);
+        state.indexed_bytes += log_bytes;
         for demand in state.demands.iter().filter(|demand| demand.is_due(&state)) {
             demand.woken.notify_one();
         }
+    }
+
+    /// Waits for `delay`. Returns false as soon as a new demand has arrived or the indexer is cancelled.
+    pub fn sleep_until_demand(&self, delay: Duration) -> bool {
+        let _wait = start_wait();
+        let is_idle =
+            |state: &mut State| !state.has_new_demand && !self.work.is_cancelled.load(Relaxed);
+        let mut state = self.state.lock();
+        self.woken.wait_while_for(&mut state, is_idle, delay);
+        is_idle(&mut state)
+    }
+
+    /// Wakes the queries whose demands are closed, and waits for `delay`. A wakeup shortens that to an eighth,
+    /// and an open demand ends it.
+    pub fn wait_for_next_pass(&self, delay: Duration) {
+        self.report_indexed_bytes(0);
+        let _wait = start_wait();
+        let mut state = self.state.lock();
         let is_idle = |state: &mut State| {
             let mut demands = state.demands.iter();
             !self.work.is_cancelled.load(Relaxed)
@@ -160,23 +183,26 @@ impl Control {
             wake_bytes: AtomicU64::new(u64::MAX),
             woken: Condvar::new(),
         });
-        let mut read_bytes = {
+        let mut indexed_bytes = {
             let mut state = self.state.lock();
             state.demands.push(demand.clone());
+            state.has_new_demand = true;
             self.is_interrupted.store(state.is_background_pass, Relaxed);
-            state.read_bytes
+            state.indexed_bytes
         };
-        self.woken.notify_one();
+        self.woken.notify_all();
         work.mark_unindexed();
         loop {
             let step_bytes = (missing_bytes / 2).clamp(1, MAX_UNCHECKED_BYTES);
-            demand.wake_bytes.store(read_bytes + step_bytes, Relaxed);
-            let Some(next_read_bytes) = self.wait_until_due(&demand) else {
+            demand.wake_bytes.store(indexed_bytes + step_bytes, Relaxed);
+            let Some(next_indexed_bytes) = self.wait_until_due(&demand) else {
                 break;
             };
             let is_closed = demand.is_closed.load(Relaxed);
             match count_missing_bytes().filter(|_| !is_closed) {
-                Some(byte_count) => (read_bytes, missing_bytes) = (next_read_bytes, byte_count),
+                Some(byte_count) => {
+                    (indexed_bytes, missing_bytes) = (next_indexed_bytes, byte_count)
+                }
                 None => break,
             }
         }
@@ -184,7 +210,7 @@ impl Control {
         self.state.lock().last_wait_end = Some(Instant::now());
     }
 
-    /// Returns [`State::read_bytes`]. `None` if the demand's query is cancelled or the indexer is blocked or stopped.
+    /// Returns [`State::indexed_bytes`]. `None` if the demand's query is cancelled or the indexer is blocked or stopped.
     fn wait_until_due(&self, demand: &Demand) -> Option<u64> {
         let _wait = start_wait();
         let mut progress = self.work.progress.load(Relaxed);
@@ -213,7 +239,7 @@ impl Control {
             // The first query that still sleeps becomes the reporter.
             let _ = state.demands.iter().any(|other| other.woken.notify_one());
         }
-        (!is_abandoned).then_some(state.read_bytes)
+        (!is_abandoned).then_some(state.indexed_bytes)
     }
 }
 
@@ -231,7 +257,7 @@ mod tests {
             scope.spawn(|| {
                 control.wait_for_content(HashMap::default(), &Arc::default(), PASS_COUNT, || {
                     check_count += 1;
-                    let missing_bytes = PASS_COUNT - control.state.lock().read_bytes;
+                    let missing_bytes = PASS_COUNT - control.state.lock().indexed_bytes;
                     (missing_bytes > 0).then_some(missing_bytes)
                 })
             });
@@ -242,7 +268,7 @@ mod tests {
                 assert_eq!(control.list_demands().len(), 1);
                 assert!(!control.is_interrupted.load(Relaxed));
                 std::thread::sleep(Duration::from_millis(1));
-                control.work.log_bytes_read.fetch_add(1, Relaxed);
+                control.report_indexed_bytes(1);
                 control.wait_for_next_pass(Duration::ZERO);
             }
         });

@@ -9,10 +9,12 @@ use insitu_index::directory_merge::write_shared_directory;
 use insitu_index::merge::merge_segments;
 use insitu_index::segment::Segment;
 use insitu_logfiles::Listing;
+use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 const SEGMENT_EXTENSION: &str = "segment";
@@ -49,7 +51,11 @@ pub enum WriteError {
 pub struct Disk {
     shared: Arc<Shared>,
     config: IndexConfig,
-    next_id: u64,
+    next_id: AtomicU64,
+    /// Held from the check of the budget until the new segments count toward it.
+    budget_lock: Mutex<()>,
+    /// Held while the set of segments is read, changed and published.
+    publication_lock: Mutex<()>,
     /// The size of the catalog's files, which count toward the budget.
     pub cache_bytes: u64,
     /// What they may add before the next pass.
@@ -122,7 +128,9 @@ impl Disk {
         Disk {
             shared,
             config,
-            next_id,
+            next_id: next_id.into(),
+            budget_lock: Mutex::default(),
+            publication_lock: Mutex::default(),
             cache_bytes: 0,
             cache_quota: 0,
             yielded_segments: Vec::new(),
@@ -168,7 +176,7 @@ impl Disk {
     /// Writes a small file, which finds a read-only or full disk without the cost of building a segment.
     pub fn check_writable(&self) -> Result<(), WriteError> {
         let path = self
-            .get_segment_path(self.next_id)
+            .get_segment_path(self.next_id.load(Relaxed))
             .with_extension(TEMPORARY_EXTENSION);
         let result = fs::write(&path, [0]);
         let _ = fs::remove_file(&path);
@@ -215,7 +223,7 @@ impl Disk {
     }
 
     /// Deletes the oldest segment if all its events are before `time`, and returns it.
-    fn evict_segment(&mut self, time: Micros) -> Option<Arc<Segment>> {
+    fn evict_segment(&self, time: Micros) -> Option<Arc<Segment>> {
         let segments = self.shared.index.get_segments();
         let oldest = segments
             .segments
@@ -227,10 +235,26 @@ impl Disk {
             .cloned()
     }
 
-    /// Evicts segments that are older than `time` until `size` bytes fit, and returns whether they do.
-    pub fn evict_segments(&mut self, size: u64, time: Micros) -> bool {
-        while self.get_build_quota() < size && self.evict_segment(time).is_some() {}
-        self.get_build_quota() >= size
+    /// Evicts segments that are older than `time` until `segments` fit the budget, and adds them. The last one replaces the
+    /// segment `replaced_id`. Returns false, and adds none, if they do not fit.
+    pub fn add_within_budget(
+        &self,
+        segments: &[&[u8]],
+        time: Micros,
+        replaced_id: Option<u64>,
+    ) -> Result<bool, WriteError> {
+        let _guard = self.budget_lock.lock();
+        let size = segments.iter().map(|bytes| bytes.len() as u64).sum();
+        while self.get_build_quota() < size {
+            if self.evict_segment(time).is_none() {
+                return Ok(false);
+            }
+        }
+        for (index, bytes) in segments.iter().enumerate() {
+            let replaced_id = replaced_id.filter(|_| index + 1 == segments.len());
+            self.add_segment(bytes, replaced_id.as_slice())?;
+        }
+        Ok(true)
     }
 
     /// Needed when the budget was lowered or the catalog's files have grown.
@@ -273,7 +297,7 @@ impl Disk {
         }
     }
 
-    pub fn add_segment(&mut self, bytes: &[u8], replaced_ids: &[u64]) -> Result<(), WriteError> {
+    pub fn add_segment(&self, bytes: &[u8], replaced_ids: &[u64]) -> Result<(), WriteError> {
         let id = self.allocate_id();
         self.write_segment(id, bytes.len() as u64, replaced_ids, |file| {
             Ok(file.write_all(bytes)?)
@@ -282,7 +306,7 @@ impl Disk {
 
     /// See [`merge_segments`] for `severe_share`.
     pub fn merge_segments(
-        &mut self,
+        &self,
         inputs: &[&SegmentUse],
         severe_share: f64,
     ) -> Result<(), WriteError> {
@@ -304,7 +328,7 @@ impl Disk {
     /// Replaces `inputs` with one segment for each of `outputs`. Until all are written, an output's extents hide those of
     /// the inputs.
     pub fn split_segments(
-        &mut self,
+        &self,
         inputs: &[&SegmentUse],
         outputs: &[Vec<SegmentUse>],
     ) -> Result<(), WriteError> {
@@ -322,7 +346,7 @@ impl Disk {
     }
 
     /// Replaces the shared directories of `members`, which has all their members that are in use.
-    pub fn share_trace_directory(&mut self, members: &[&SegmentUse]) -> Result<(), WriteError> {
+    pub fn share_trace_directory(&self, members: &[&SegmentUse]) -> Result<(), WriteError> {
         let mut directories: Vec<_> = members
             .iter()
             .map(|used| used.get_trace_directory())
@@ -355,9 +379,8 @@ impl Disk {
         })
     }
 
-    fn allocate_id(&mut self) -> u64 {
-        self.next_id += 1;
-        self.next_id - 1
+    fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Relaxed)
     }
 
     /// `write` writes about `size` bytes.
@@ -393,6 +416,7 @@ impl Disk {
         if removed_ids.is_empty() && added.is_none() {
             return;
         }
+        let guard = self.publication_lock.lock();
         let segments = self.shared.index.get_segments();
         let (removed, mut kept): (Vec<_>, Vec<_>) = segments
             .segments
@@ -402,6 +426,7 @@ impl Disk {
         let added_id = added.as_ref().map(|segment| segment.id);
         kept.extend(added.map(Arc::new));
         self.shared.index.publish(kept);
+        drop(guard);
         removed
             .iter()
             .filter(|segment| Some(segment.id) != added_id)

@@ -49,6 +49,11 @@ impl Job {
         self.time < self.outline_until && !self.content.generation.needs_decoder_memory()
     }
 
+    /// Only jobs of one class share a segment.
+    pub fn get_class(&self) -> [bool; 3] {
+        [self.is_live, self.is_demanded, self.is_outline()]
+    }
+
     pub fn is_rate_limited(&self) -> bool {
         !self.is_live && !self.is_demanded
     }
@@ -95,7 +100,10 @@ impl Job {
 
     /// Leaves out the bytes before `start`.
     pub fn advance_to(&mut self, start: FrameCursor) {
-        self.length -= start.offset - self.start.offset;
+        self.length = match self.content.generation.is_compressed {
+            true => self.content.estimate_length(start.offset, self.end),
+            false => self.length.saturating_sub(start.offset - self.start.offset),
+        };
         self.time = start
             .state
             .get_time()

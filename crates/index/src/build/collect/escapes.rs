@@ -73,7 +73,8 @@ mod tests {
         for length in 0..100 {
             let line = vec![b'a'; length];
             assert_eq!(has_only_usual_bytes(&line), length > CHUNK_BYTES);
-            for (index, insertion) in (0..=length).flat_map(|it| insertions.map(|text| (it, text))) {
+            for (index, insertion) in (0..=length).flat_map(|it| insertions.map(|text| (it, text)))
+            {
                 let raw = [&line[..index], insertion, &line[index..]].concat();
                 assert!(!has_only_simple_escapes(&raw), "{}", raw.escape_ascii());
             }
