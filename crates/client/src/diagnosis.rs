@@ -503,7 +503,7 @@ fn report_unknown_values(
 
 /// The nearest of `known` as the end of a sentence. A name that contains `name` is near, as `ts-order-service`
 /// is to `order`.
-fn suggest_names(name: &str, known: &[String]) -> String {
+pub(crate) fn suggest_names(name: &str, known: &[String]) -> String {
     let name = name.trim_matches('*').to_lowercase();
     let score_name = |candidate: &String| {
         let candidate = candidate.to_lowercase();

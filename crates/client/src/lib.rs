@@ -14,9 +14,12 @@ mod link_notices;
 mod nearby;
 mod previous_period;
 mod runner;
+pub mod saved_queries;
+mod saved_scope;
 mod shared_lines;
 
 pub use client::{Client, ClientError, ClientInventory, Response};
+pub use saved_scope::SavedScope;
 pub use tokio_util::sync::CancellationToken;
 
 use insitu_model::aggregate::AggregateSpec;
@@ -104,6 +107,14 @@ pub async fn run_query(
     let mut request = query.request.clone();
     request.options.revisions &= query.extension.is_none();
     add_default_links(client, &mut request);
+    if let Some(scope) = client.get_saved_scope() {
+        if query.extension == Some(Extension::Follow) {
+            return Err(ClientError::Failed(
+                "a saved result cannot be followed".into(),
+            ));
+        }
+        scope.fill_window(&mut request.window);
+    }
     let request = &request;
     let run = async {
         let mut seen = diagnosis::SeenFields::default();

@@ -45,4 +45,4 @@ pub use config::{AgentConfig, Limits, Metrics};
 pub use fuzzing::decode_every_message;
 pub use membership::AgentStatus;
 pub use round_timing::RoundDurations;
-pub use service::{UNCONFIRMED_INVENTORY_MESSAGE, run_agent, run_agent_on};
+pub use service::{UNCONFIRMED_INVENTORY_MESSAGE, run_agent, run_agent_on, run_embedded_agent};

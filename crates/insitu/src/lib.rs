@@ -22,6 +22,7 @@ mod negations;
 mod output;
 mod registrars;
 mod registry_client;
+mod saved_cluster;
 
 use clap::{CommandFactory, Parser};
 

@@ -20,6 +20,7 @@ mod timeline;
 mod trace_list;
 
 pub use console::{Chunk, Console, finish_output, print_error};
+pub use footer::describe_query;
 pub use renderer::Renderer;
 
 use std::io::IsTerminal;

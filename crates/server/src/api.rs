@@ -10,15 +10,17 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::{StreamExt, stream};
 use insitu_client::arguments::{
-    BuildQuery, CancelArguments, CompareArguments, ContextArguments, FieldsArguments,
-    PatternsArguments, QueriesArguments, SearchArguments, StatsArguments, StatusArguments,
-    TraceArguments, TracesArguments, ValuesArguments, parse_parameters,
+    ArgumentError, BuildQuery, CancelArguments, CompareArguments, ContextArguments,
+    FieldsArguments, PatternsArguments, QueriesArguments, SearchArguments, StatsArguments,
+    StatusArguments, TraceArguments, TracesArguments, ValuesArguments, parse_parameters,
 };
 use insitu_client::{CancellationToken, Client, run_query};
 use insitu_model::display::EventParser;
 use insitu_model::ndjson::write_record;
 use insitu_model::record::Record;
 use insitu_model::request::Request;
+use insitu_query::time::format_utc;
+use jiff::ZonedDateTime;
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use std::io;
@@ -26,6 +28,8 @@ use tokio::sync::mpsc;
 
 /// Above the longest event, even after its invalid bytes have been replaced.
 const MAX_EVENT_BYTES: usize = 32 << 20;
+
+pub(crate) type Parameters = Result<Query<Vec<(String, String)>>, QueryRejection>;
 
 pub(crate) fn create_router() -> Router<Client> {
     Router::new()
@@ -40,6 +44,7 @@ pub(crate) fn create_router() -> Router<Client> {
         .route("/api/v1/context", get(stream_result::<ContextArguments>))
         .route("/api/v1/status", get(stream_result::<StatusArguments>))
         .route("/api/v1/queries", get(stream_result::<QueriesArguments>))
+        .route("/api/v1/source", get(describe_source))
         .route("/api/v1/cancel", post(stream_result::<CancelArguments>))
         .route(
             "/api/v1/decode",
@@ -57,12 +62,35 @@ async fn decode_event(text: Bytes) -> Json<Value> {
     )
 }
 
-/// A slow reader slows the query down, and one that disconnects cancels it, since the body owns the receiver.
+/// Says whether the queries read a saved result, and of which window.
+async fn describe_source(State(client): State<Client>) -> Json<Value> {
+    let saved = client.get_saved_scope().map(|scope| {
+        let [since, until] = [scope.window.since.max(0), scope.window.until].map(format_utc);
+        json!({ "since": since.to_string(), "until": until.to_string() })
+    });
+    Json(json!({ "saved": saved }))
+}
+
 async fn stream_result<Arguments: BuildQuery>(
     State(client): State<Client>,
-    parameters: Result<Query<Vec<(String, String)>>, QueryRejection>,
+    parameters: Parameters,
 ) -> Result<Response, ApiError> {
-    let Query(mut parameters) = parameters?;
+    stream_query(client, parameters?.0, parse_parameters::<Arguments>).await
+}
+
+/// A slow reader slows the query down, and one that disconnects cancels it, since the body owns the receiver.
+/// `build_query` gets the `parameters` that are flags of the query's command.
+pub(crate) async fn stream_query(
+    client: Client,
+    mut parameters: Vec<(String, String)>,
+    build_query: impl FnOnce(
+        &[(String, String)],
+        &ZonedDateTime,
+    ) -> Result<insitu_client::Query, ArgumentError>,
+) -> Result<Response, ApiError> {
+    if client.get_saved_scope().is_some() && parameters.iter().all(|(name, _)| name != "since") {
+        parameters.push(("since".into(), "all".into()));
+    }
     let is_readable = parameters
         .extract_if(.., |(name, _)| name == "readable")
         .any(|(_, value)| value != "false");
@@ -87,9 +115,8 @@ async fn stream_result<Arguments: BuildQuery>(
         Some((_, name)) => TimeZone::get(&name).map_err(ApiError::bad_request)?,
         None => TimeZone::system(),
     };
-    let now = jiff::ZonedDateTime::now().with_time_zone(zone);
-    let mut query =
-        parse_parameters::<Arguments>(&parameters, &now).map_err(ApiError::bad_request)?;
+    let now = ZonedDateTime::now().with_time_zone(zone);
+    let mut query = build_query(&parameters, &now).map_err(ApiError::bad_request)?;
     if is_csv {
         return crate::csv::send_table(&client, &query).await;
     }

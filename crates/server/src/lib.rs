@@ -2,22 +2,31 @@
 //!
 //! A request passes `guard`, becomes a cluster request in `api` or `jaeger`, and its records stream back.
 //! The page in `ui/` is a client of `api` like any other. docs/http-api.md has the endpoints.
+//! `rules` holds the saved queries, and `alerts` evaluates those that have an alert.
 
+mod alerts;
 mod api;
 mod assets;
 mod csv;
 mod error;
 mod guard;
 mod jaeger;
+mod rules;
+mod rules_api;
+
+pub use alerts::{Alertmanager, AlertmanagerError};
+pub use rules::RulesFile;
 
 use axum::middleware::from_fn_with_state;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use insitu_client::Client;
-use std::io;
+use parking_lot::Mutex;
+use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
+use tokio_util::task::AbortOnDropHandle;
 
 const MIN_TOKEN_LENGTH: usize = 16;
 
@@ -29,6 +38,10 @@ pub struct ServerConfig {
     pub tls: Option<(PathBuf, PathBuf)>,
     /// The names that the `Host` header may have, besides `localhost` and IP addresses.
     pub host_names: Vec<String>,
+    pub rules: Option<RulesFile>,
+    pub alertmanagers: Vec<Alertmanager>,
+    /// The URL under which people reach the page, for the links of alerts. `None` is the server's own.
+    pub external_url: Option<String>,
 }
 
 impl Default for ServerConfig {
@@ -39,6 +52,9 @@ impl Default for ServerConfig {
             token: None,
             tls: None,
             host_names: Vec::new(),
+            rules: None,
+            alertmanagers: Vec::new(),
+            external_url: None,
         }
     }
 }
@@ -62,6 +78,9 @@ pub struct Server {
     address: SocketAddr,
     tls: Option<RustlsConfig>,
     access: Arc<guard::Access>,
+    rules: Option<RulesFile>,
+    alertmanagers: Vec<Alertmanager>,
+    external_url: Option<String>,
 }
 
 impl Server {
@@ -97,6 +116,9 @@ impl Server {
             listener,
             address,
             tls,
+            rules: config.rules,
+            alertmanagers: config.alertmanagers,
+            external_url: config.external_url,
             access: Arc::new(guard::Access {
                 token,
                 host_names: config.host_names,
@@ -107,23 +129,32 @@ impl Server {
 
     /// The page's URL. The token is in its fragment, which a browser sends to no server.
     pub fn get_url(&self) -> String {
-        let guard::Access {
-            token,
-            host_names,
-            scheme,
-        } = &*self.access;
-        let named = host_names
-            .first()
-            .map(|name| format!("{name}:{}", self.address.port()));
-        format!(
-            "{scheme}://{}/#token={token}",
-            named.unwrap_or_else(|| self.address.to_string())
-        )
+        format!("{}/#token={}", self.format_origin(), self.access.token)
+    }
+
+    fn format_origin(&self) -> String {
+        let name = self.access.host_names.first();
+        let named = name.map(|name| format!("{name}:{}", self.address.port()));
+        let authority = named.unwrap_or_else(|| self.address.to_string());
+        format!("{}://{authority}", self.access.scheme)
     }
 
     pub async fn run(self, client: Client) -> io::Result<()> {
+        let base_url = (self.external_url.clone()).unwrap_or_else(|| self.format_origin());
+        let context = Arc::new(alerts::AlertContext {
+            client: client.clone(),
+            alertmanagers: self.alertmanagers.into_iter().map(Arc::new).collect(),
+            base_url: base_url.trim_end_matches('/').to_owned(),
+        });
+        let rules = Arc::new(Mutex::new(rules::Rules::default()));
+        let _watcher = self.rules.map(|file| {
+            (rules.lock()).replace_queries(file.queries.clone(), &context);
+            let watch = rules::watch_file(file, rules.clone(), context.clone());
+            AbortOnDropHandle::new(tokio::spawn(watch))
+        });
         let service = (api::create_router()
             .merge(jaeger::create_router())
+            .merge(rules_api::create_router(rules, context))
             .with_state(client))
         .route_layer(from_fn_with_state(self.access.clone(), guard::check_token))
         .merge(assets::create_router())
@@ -143,4 +174,9 @@ impl Server {
             None => server.acceptor(NoDelayAcceptor).serve(service).await,
         }
     }
+}
+
+/// Unlike `eprintln!`, it does not end its task if stderr is closed.
+fn print_warning(message: std::fmt::Arguments<'_>) {
+    writeln!(io::stderr(), "warning: {message}").ok();
 }

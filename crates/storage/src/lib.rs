@@ -10,6 +10,8 @@
 //!   parts without an index. If those are long, it waits for the indexer instead.
 //! - `cache` keeps the times and frame boundaries of scanned parts, and indexes the newest events in memory.
 //!
+//! `saved` is a separate store, of the events in a saved result.
+//!
 //! Invariant: the index changes the cost of an answer and never the answer. Whatever is absent, stale, corrupt
 //! or left out of it is read from the log. A preview may skip archives, which its report lists as `assumed`.
 
@@ -19,6 +21,7 @@ mod content;
 mod indexer;
 mod pool;
 mod query;
+mod saved;
 mod shared;
 mod snapshot;
 mod source;
@@ -27,5 +30,6 @@ mod store;
 pub use config::{AgentDirectories, IndexConfig, OpenError, SourceConfig, StoreConfig};
 pub use insitu_logfiles::SourcePaths;
 pub use insitu_scheduler::{Scheduler, start_wait};
+pub use saved::{SavedNode, SavedStore};
 pub use source::Source;
 pub use store::{Store, open_store};

@@ -10,7 +10,7 @@ pub mod node_snapshot;
 mod plan;
 mod report;
 mod scan;
-mod select;
+pub mod select;
 mod sinks;
 
 use crate::query::node_snapshot::NodeSnapshot;
@@ -328,10 +328,8 @@ impl LinkSnapshot for NodeSnapshot {
     ) {
         let extracts = &self.get_fields().extracts;
         let projection = Projection {
-            targets: Vec::from_iter(spec.field.iter().map(|name| extracts.find_target(name))),
-            facts: Some(spec).filter(|spec| spec.is_encoded()),
             is_needed: Some(is_needed),
-            ..Projection::default()
+            ..Projection::from_facts(spec, extracts)
         };
         let finder = DuplicateFinder::new(self);
         let emit = &|run: &TupleRun| {

@@ -16,6 +16,7 @@ mod versions;
 
 pub use inventory::ClientInventory;
 
+use crate::SavedScope;
 use candidates::Preferences;
 use failover::Failover;
 use insitu_model::record::Record;
@@ -26,7 +27,7 @@ use insitu_protocol::runtime::{Runtime, SystemRuntime};
 use insitu_transport::Network;
 use insitu_trust::{Inventory, Signer};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -45,6 +46,7 @@ struct ClientState {
     /// The usual time that a coordinator takes to answer a poll.
     response_time: Mutex<Duration>,
     inventory: Option<PinnedInventory>,
+    saved_scope: OnceLock<Arc<SavedScope>>,
 }
 
 /// The inventory that `ClientState::coordinators` come from.
@@ -116,6 +118,7 @@ impl Client {
             preferences,
             response_time: Mutex::default(),
             inventory: None,
+            saved_scope: OnceLock::new(),
         }))))
     }
 
@@ -124,6 +127,17 @@ impl Client {
     pub fn with_inventory(self, store: Arc<dyn ClientInventory>) -> Client {
         let state = self.0.lock().pin_inventory(store);
         Client(Arc::new(Mutex::new(state)))
+    }
+
+    /// For a client whose agents hold the events of saved results.
+    #[must_use]
+    pub fn with_saved_scope(self, scope: SavedScope) -> Client {
+        self.0.lock().saved_scope.get_or_init(|| Arc::new(scope));
+        self
+    }
+
+    pub fn get_saved_scope(&self) -> Option<Arc<SavedScope>> {
+        self.0.lock().saved_scope.get().cloned()
     }
 
     /// Makes this client and its clones start their further queries as `other` does.
@@ -216,6 +230,7 @@ impl ClientState {
             coordinators,
             preferences,
             response_time: Mutex::new(*self.response_time.lock()),
+            saved_scope: self.saved_scope.clone(),
             inventory: Some(PinnedInventory {
                 store,
                 version: InventoryVersion::new(&content),
@@ -235,6 +250,9 @@ impl Response {
                 {
                     inventory::add_unlisted_nodes(summary, &pinned.content);
                     summary.notices.extend(pinned.store.list_notices());
+                }
+                if let Some(scope) = self.client.saved_scope.get() {
+                    scope.amend_record(&mut record);
                 }
                 return Ok(Some(record));
             }

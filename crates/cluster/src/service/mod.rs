@@ -3,6 +3,7 @@
 mod agent;
 mod callee;
 mod coordinator;
+mod embedded;
 mod host;
 mod incomplete_nodes;
 mod inventory_exchange;
@@ -10,6 +11,7 @@ mod local_call;
 mod pings;
 mod route_checks;
 
+pub use embedded::run_embedded_agent;
 pub use pings::UNCONFIRMED_INVENTORY_MESSAGE;
 
 use crate::config::AgentConfig;

@@ -174,17 +174,26 @@ impl Session {
 
     fn write_audit_event(&self) {
         let window = self.get_request().window;
-        tracing::info!(
-            target: "audit",
-            user = self.user,
-            query_id = format_args!("{:016x}", self.query.id),
-            text = insitu_protocol::statement::describe_request(self.get_request()),
-            options = Some(insitu_protocol::statement::describe_options(self.get_request())).filter(|text| !text.is_empty()),
-            since = window.since,
-            until = window.until,
-            is_coordinator = self.interrupt.is_some(),
-            "query"
-        );
+        // The target of an event must be a constant.
+        macro_rules! write_event {
+            ($target:literal) => {
+                tracing::info!(
+                    target: $target,
+                    user = self.user,
+                    query_id = format_args!("{:016x}", self.query.id),
+                    text = insitu_protocol::statement::describe_request(self.get_request()),
+                    options = Some(insitu_protocol::statement::describe_options(self.get_request())).filter(|text| !text.is_empty()),
+                    since = window.since,
+                    until = window.until,
+                    is_coordinator = self.interrupt.is_some(),
+                    "query"
+                )
+            };
+        }
+        match self.get_request().options.is_scheduled {
+            true => write_event!("audit::rules"),
+            false => write_event!("audit"),
+        }
     }
 
     /// Records the query as served, which must precede this node's first reply.

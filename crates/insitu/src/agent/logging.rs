@@ -1,7 +1,7 @@
 //! The agent's own logs, all as JSON lines: diagnostics on stderr, and the audit log in the state directory.
 //!
-//! One thread writes them from a bounded queue, so a slow disk or a full pipe never blocks a query. Refusals have
-//! their own audit file, so that many of them cannot rotate the record of accepted queries away.
+//! One thread writes them from a bounded queue, so a slow disk or a full pipe never blocks a query. Refusals and
+//! the queries of alert rules have their own audit files, so that many of them cannot rotate people's queries away.
 
 use insitu_storage::{SourceConfig, SourcePaths};
 use std::fs::File;
@@ -20,10 +20,10 @@ use tracing_subscriber::fmt::format::FmtSpan;
 use tracing_subscriber::prelude::*;
 
 const AUDIT_TARGET: &str = "audit";
+const RULES_TARGET: &str = "audit::rules";
 const QUERIES_FILE: &str = "audit/queries.ndjson";
 const REFUSALS_FILE: &str = "audit/refusals.ndjson";
-/// Those two, and the predecessor of each.
-const AUDIT_FILE_COUNT: u64 = 4;
+const RULES_FILE: &str = "audit/rules.ndjson";
 const QUEUE_LENGTH: usize = 4096;
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -40,6 +40,7 @@ enum Destination {
     Stderr,
     Queries,
     Refusals,
+    Rules,
 }
 
 enum Entry {
@@ -64,12 +65,15 @@ impl Logger {
         level: LevelFilter,
     ) -> anyhow::Result<Logger> {
         let max_audit_bytes = Arc::new(AtomicU64::new(max_audit_bytes));
-        let open_file = |name| RotatingFile {
+        let open_file = |name, size_divisor| RotatingFile {
+            size_divisor,
             path: state_directory.join(name),
             max_audit_bytes: max_audit_bytes.clone(),
         };
-        let queries = open_file(QUERIES_FILE);
-        let refusals = open_file(REFUSALS_FILE);
+        // Each file also has a predecessor.
+        let queries = open_file(QUERIES_FILE, 4);
+        let refusals = open_file(REFUSALS_FILE, 8);
+        let rules = open_file(RULES_FILE, 8);
         let write_result = queries.append_line(&[]);
         let (queue, entries) = sync_channel(QUEUE_LENGTH);
         let logger = Logger {
@@ -80,7 +84,7 @@ impl Logger {
         let counters = logger.counters.clone();
         std::thread::Builder::new()
             .name("log".into())
-            .spawn(move || write_entries(entries, queries, refusals, &counters))?;
+            .spawn(move || write_entries(entries, [queries, refusals, rules], &counters))?;
         let filter = Targets::new()
             .with_default(level)
             .with_target(AUDIT_TARGET, Level::INFO);
@@ -132,6 +136,7 @@ impl<'a> MakeWriter<'a> for Logger {
     fn make_writer_for(&'a self, metadata: &Metadata<'_>) -> LineWriter<'a> {
         let destination = match (metadata.target(), *metadata.level()) {
             (AUDIT_TARGET, Level::INFO) => Destination::Queries,
+            (RULES_TARGET, _) => Destination::Rules,
             (AUDIT_TARGET, _) => {
                 self.counters.refusals.fetch_add(1, Ordering::Relaxed);
                 Destination::Refusals
@@ -168,8 +173,7 @@ impl Write for LineWriter<'_> {
 
 fn write_entries(
     entries: Receiver<Entry>,
-    queries: RotatingFile,
-    refusals: RotatingFile,
+    [queries, refusals, rules]: [RotatingFile; 3],
     counters: &LogCounters,
 ) {
     let write_stderr = |line: &[u8]| io::stderr().write_all(line);
@@ -180,6 +184,7 @@ fn write_entries(
             Entry::Line(Destination::Stderr, line) => write_stderr(&line),
             Entry::Line(Destination::Queries, line) => write_audit(&queries, &line),
             Entry::Line(Destination::Refusals, line) => write_audit(&refusals, &line),
+            Entry::Line(Destination::Rules, line) => write_audit(&rules, &line),
             Entry::Flush(sender) => {
                 drop(sender);
                 Ok(())
@@ -194,14 +199,16 @@ fn write_entries(
 /// A file that is renamed to `PATH.1` when it is full.
 struct RotatingFile {
     path: PathBuf,
-    /// Of the [`AUDIT_FILE_COUNT`] files together.
+    /// Of all audit files together.
     max_audit_bytes: Arc<AtomicU64>,
+    /// The file is full at `max_audit_bytes` divided by this.
+    size_divisor: u64,
 }
 
 impl RotatingFile {
     /// Opens the file for each line, so that an operator can move or delete it at any time.
     fn append_line(&self, line: &[u8]) -> io::Result<()> {
-        let max_bytes = self.max_audit_bytes.load(Ordering::Relaxed) / AUDIT_FILE_COUNT;
+        let max_bytes = self.max_audit_bytes.load(Ordering::Relaxed) / self.size_divisor;
         match self.path.metadata() {
             Ok(metadata) if metadata.len() + line.len() as u64 > max_bytes => {
                 std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
@@ -256,7 +263,8 @@ mod tests {
         let path = directory.path().join(QUERIES_FILE);
         let file = RotatingFile {
             path: path.clone(),
-            max_audit_bytes: Arc::new((10 * AUDIT_FILE_COUNT).into()),
+            max_audit_bytes: Arc::new(40.into()),
+            size_divisor: 4,
         };
         for number in 100..105 {
             file.append_line(format!("{number}\n").as_bytes()).unwrap();

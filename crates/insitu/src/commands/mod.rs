@@ -12,6 +12,7 @@ mod node;
 mod operator;
 mod pool;
 mod query;
+mod run;
 mod serve;
 mod show;
 mod user;
@@ -45,6 +46,8 @@ pub enum Command {
     Queries(query::Arguments<arguments::QueriesArguments>),
     /// Cancel a running query
     Cancel(query::Arguments<arguments::CancelArguments>),
+    /// Run a saved query of a rules file
+    Run(run::Arguments),
     /// Render a result that was saved with --output ndjson
     Show(show::Arguments),
     /// Serve the web UI and the HTTP APIs
@@ -86,6 +89,7 @@ impl Command {
             Command::Status(arguments) => block_on(query::run(arguments)),
             Command::Queries(arguments) => block_on(query::run(arguments)),
             Command::Cancel(arguments) => block_on(query::run(arguments)),
+            Command::Run(arguments) => block_on(run::run(arguments)),
             Command::Show(arguments) => show::run(arguments),
             Command::Serve(arguments) => serve::run(arguments),
             Command::Completions(arguments) => completions::run(arguments),

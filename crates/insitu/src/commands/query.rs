@@ -1,11 +1,13 @@
 //! What all query commands share: build the query, run it, and print its records.
 
-use crate::ExitStatus;
 use crate::config::ClientSetup;
 use crate::output::{Chunk, Console, OutputArguments, Renderer, finish_output, print_error};
+use crate::{ExitStatus, saved_cluster};
+use clap::builder::ArgPredicate;
 use insitu_client::arguments::BuildQuery;
-use insitu_client::{CancellationToken, Extension, run_query};
+use insitu_client::{CancellationToken, Client, Extension, Query, run_query};
 use insitu_model::record::Record;
+use insitu_query::Micros;
 use jiff::ZonedDateTime;
 use std::io;
 use std::path::PathBuf;
@@ -18,51 +20,81 @@ const QUEUED_CHUNK_COUNT: usize = 4;
 const INTERRUPTED_EXIT_CODE: i32 = 130;
 
 #[derive(clap::Args)]
+#[command(mut_args(|flag| match flag.get_id() == "since" {
+    true => flag.default_value_if("from", ArgPredicate::IsPresent, "all"),
+    false => flag,
+}))]
 pub struct Arguments<T: BuildQuery> {
     #[command(flatten)]
     query: T,
     #[command(flatten)]
     output: OutputArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection options")]
+pub struct ConnectionArguments {
     /// Client config [default: $INSITU_CONFIG, then ~/.config/insitu/client.toml]
-    #[arg(long, value_name = "FILE", help_heading = "Connection options")]
+    #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Use this agent, at HOST:PORT if given [default: any agent in the client config, with failover]
-    #[arg(
-        long,
-        value_name = "NODE[=HOST:PORT]",
-        help_heading = "Connection options"
-    )]
+    #[arg(long, value_name = "NODE[=HOST:PORT]")]
     coordinator: Option<String>,
+    /// Query the events of a result that was saved with --output ndjson, without a cluster. The default window is the file's
+    #[arg(long, value_name = "FILE", conflicts_with = "coordinator")]
+    pub from: Option<PathBuf>,
+}
+
+impl ConnectionArguments {
+    /// Also returns the expiry of the user's credential, if the client has one.
+    async fn create_client(self) -> anyhow::Result<(Client, Option<Micros>)> {
+        if let Some(path) = &self.from {
+            return Ok((saved_cluster::start_cluster(path)?, None));
+        }
+        let mut setup = ClientSetup::load(self.config.as_deref())?;
+        if let Some(coordinator) = self.coordinator
+            && setup.select_coordinator(coordinator.clone()).is_err()
+        {
+            // The node may have joined a pool since this client's last query.
+            setup.refresh_roster().await;
+            setup.select_coordinator(coordinator)?;
+        }
+        let expiry = setup.credential.identity.expiry;
+        Ok((setup.create_client()?, Some(expiry)))
+    }
 }
 
 pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitStatus> {
     let now = ZonedDateTime::now();
-    let mut query = match arguments.query.build_query(&now) {
-        Ok(query) => query,
+    match arguments.query.build_query(&now) {
+        Ok(query) => run_and_print(query, &now, &arguments.output, arguments.connection).await,
         Err(error) => {
             print_error(&error);
-            return Ok(ExitStatus::Usage);
+            Ok(ExitStatus::Usage)
         }
-    };
-    let mut setup = ClientSetup::load(arguments.config.as_deref())?;
-    if let Some(coordinator) = arguments.coordinator
-        && setup.select_coordinator(coordinator.clone()).is_err()
-    {
-        // The node may have joined a pool since this client's last query.
-        setup.refresh_roster().await;
-        setup.select_coordinator(coordinator)?;
     }
-    let credential_expiry = setup.credential.identity.expiry;
-    let client = setup.create_client()?;
+}
 
+pub async fn run_and_print(
+    mut query: Query,
+    now: &ZonedDateTime,
+    output: &OutputArguments,
+    connection: ConnectionArguments,
+) -> anyhow::Result<ExitStatus> {
+    let (client, credential_expiry) = connection.create_client().await?;
+    if let Some(scope) = client.get_saved_scope() {
+        scope.fill_window(&mut query.request.window);
+    }
     let options = &mut query.request.options;
     options.revisions =
-        arguments.output.has_revisions() && query.extension.is_none() && options.limit.is_some();
-    let has_default_histogram = arguments.output.has_charts()
+        output.has_revisions() && query.extension.is_none() && options.limit.is_some();
+    let has_default_histogram = output.has_charts()
         && query.request.options.limit != Some(0)
         && query.add_default_histogram(now.timestamp().as_microsecond());
     let zone = now.time_zone().clone();
-    let mut renderer = match Renderer::new(&arguments.output, query.request.clone(), zone) {
+    let mut renderer = match Renderer::new(output, query.request.clone(), zone) {
         Ok(renderer) => renderer,
         Err(error) => {
             print_error(&error);
@@ -71,7 +103,9 @@ pub async fn run<T: BuildQuery>(arguments: Arguments<T>) -> anyhow::Result<ExitS
     };
     renderer.has_default_histogram = has_default_histogram;
     renderer.is_following = query.extension == Some(Extension::Follow);
-    renderer.add_expiry_warning(credential_expiry);
+    if let Some(expiry) = credential_expiry {
+        renderer.add_expiry_warning(expiry);
+    }
 
     let interrupt = CancellationToken::new();
     tokio::spawn(handle_interrupts(

@@ -1,9 +1,9 @@
 //! `insitu serve`: the web UI and the HTTP APIs.
 
 use crate::config::ClientSetup;
-use crate::{ExitStatus, host};
+use crate::{ExitStatus, host, saved_cluster};
 use insitu_client::Client;
-use insitu_server::{Server, ServerConfig};
+use insitu_server::{Alertmanager, RulesFile, Server, ServerConfig};
 use insitu_trust::Credential;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -37,24 +37,63 @@ pub struct Arguments {
     /// A DNS name under which callers reach this server. localhost and IP addresses are always accepted
     #[arg(long, value_name = "NAME")]
     host_name: Vec<String>,
+
+    /// The file of saved queries and alerts. It is loaded again when it changes
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+
+    /// Send the alerts of --rules to this Alertmanager. Repeat the flag for each member of its cluster
+    #[arg(
+        long,
+        value_name = "URL",
+        requires = "rules",
+        conflicts_with = "from",
+        value_delimiter = ','
+    )]
+    #[arg(env = "INSITU_ALERTMANAGER", hide_env_values = true)]
+    alertmanager: Vec<String>,
+
+    /// The URL under which people reach this server, for the links of alerts [default: its own]
+    #[arg(long, value_name = "URL")]
+    external_url: Option<axum::http::Uri>,
+
+    /// Serve the events of a result that was saved with --output ndjson, without a cluster
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
 }
 
 #[tokio::main(worker_threads = 4)]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let stop_signal = host::watch_stop_signals()?;
-    let setup = ClientSetup::load(arguments.config.as_deref())?;
-    let credential = setup.credential.clone();
-    let client = setup.create_client()?;
-    tokio::spawn(reload_credential(
-        client.clone(),
-        credential,
-        arguments.config,
-    ));
+    let rules = arguments.rules.as_deref().map(RulesFile::load);
+    let rules = rules.transpose().map_err(anyhow::Error::msg)?;
+    let alertmanagers = arguments
+        .alertmanager
+        .iter()
+        .map(|url| Alertmanager::new(url));
+    let alertmanagers = alertmanagers.collect::<Result<_, _>>()?;
+    let client = match &arguments.from {
+        Some(path) => saved_cluster::start_cluster(path)?,
+        None => {
+            let setup = ClientSetup::load(arguments.config.as_deref())?;
+            let credential = setup.credential.clone();
+            let client = setup.create_client()?;
+            tokio::spawn(reload_credential(
+                client.clone(),
+                credential,
+                arguments.config,
+            ));
+            client
+        }
+    };
     let server = Server::bind(ServerConfig {
         listen: arguments.listen,
         token: arguments.token,
         tls: arguments.tls_certificate.zip(arguments.tls_key),
         host_names: arguments.host_name,
+        rules,
+        alertmanagers,
+        external_url: arguments.external_url.map(|url| url.to_string()),
     })
     .await?;
     writeln!(std::io::stdout(), "ready: {}", server.get_url())?;

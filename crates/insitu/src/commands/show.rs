@@ -2,14 +2,11 @@
 
 use crate::ExitStatus;
 use crate::output::{Console, OutputArguments, Renderer, finish_output};
+use crate::saved_cluster::read_results;
 use anyhow::Context;
-use insitu_model::ndjson::ResultReader;
-use insitu_model::record::Record;
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::time::Window;
 use jiff::tz::TimeZone;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -22,23 +19,9 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitStatus> {
     let describe_file = || format!("cannot read {}", arguments.file.display());
-    let input: Box<dyn BufRead> = if arguments.file.as_os_str() == "-" {
-        Box::new(io::stdin().lock())
-    } else {
-        Box::new(BufReader::new(
-            File::open(&arguments.file).with_context(describe_file)?,
-        ))
-    };
-    let mut reader = ResultReader::new(input);
     let mut exit_status = None;
-    let mut results = std::iter::from_fn(|| reader.read_result().transpose()).peekable();
-    while let Some(result) = results.next() {
+    for result in read_results(&arguments.file).with_context(describe_file)? {
         let result = result.with_context(describe_file)?;
-        let is_provisional =
-            matches!(result.records.last(), Some(Record::Summary(summary)) if !summary.is_final);
-        if is_provisional && results.peek().is_some() {
-            continue;
-        }
         let operation = Operation::Search {
             filter: String::new(),
             context: 0,

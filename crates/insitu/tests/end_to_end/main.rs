@@ -1,6 +1,7 @@
 //! Tests that drive the `insitu` binary and real agent processes. docs/testing.md describes them.
 
 mod added_fields;
+mod alerts;
 mod broad;
 mod cause_routes;
 mod causes;
@@ -41,6 +42,7 @@ mod resumption;
 mod reversed_search;
 mod sample_facts;
 mod samples;
+mod saved_results;
 mod scale;
 mod scheduling;
 mod stalls;

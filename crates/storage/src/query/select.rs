@@ -28,7 +28,6 @@ use insitu_query::ids::{IdKinds, KEY_RANK, RankMask};
 use insitu_query::time::Window;
 use std::borrow::Cow;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The number of segments whose postings are in memory at a time.
@@ -305,13 +304,8 @@ impl NodeSnapshot {
             if !selection.projection.is_empty() {
                 self.report_ambiguous_values(&selection.projection, file, located, values);
             }
-            if let (Some(spec), Some(ids)) = (selection.projection.facts, selection.ids) {
-                let value = spec.field.as_ref().and_then(|_| values.pop()?);
-                let is_of_request = ids.get_request_ranks() >> rank & 1 == 1;
-                values.push(
-                    spec.encode_facts((event, file.get_fields()), value.as_deref(), is_of_request)
-                        .map(Arc::from),
-                );
+            if let Some(ids) = selection.ids {
+                (selection.projection).encode_facts((event, file.get_fields()), ids, rank, values);
             }
         };
         let seed = self.shared.fingerprint_seed;

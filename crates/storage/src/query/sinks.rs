@@ -4,7 +4,7 @@ use super::aggregates::permit::{AggregateSize, LargeAggregatePermit};
 use super::aggregates::value_counts::ValueCounts;
 use crate::pool::{Cost, TASK_COST};
 use crate::query::lines::last_search::FoundEvent;
-use crate::query::select::selection::{Batch, Demand, NAME_SEPARATOR, Projection, Sink};
+use crate::query::select::selection::{Batch, Demand, Projection, Sink, split_field_names};
 use crate::snapshot::log_file::LogFile;
 use insitu_model::aggregate::{Aggregate, AggregateSpec};
 use insitu_model::record::compare_results;
@@ -420,10 +420,7 @@ impl Sink for AggregateSink<'_> {
             let value = self.spec.value.as_ref().and_then(|_| values.next()?);
             let count = batch.weights.get(index).copied().unwrap_or(1);
             if self.projection.has_field_names() {
-                for name in values
-                    .flatten()
-                    .flat_map(|names| names.split(|&byte| byte == NAME_SEPARATOR))
-                {
+                for name in values.flatten().flat_map(split_field_names) {
                     aggregate.add_logged(self.spec, tuple.time, &[Some(name)], count, value);
                 }
             } else {

@@ -17,7 +17,7 @@ use insitu_model::store::{StepScan, Tuple};
 use insitu_query::Micros;
 use insitu_query::extract::Extracts;
 use insitu_query::filter::{Filter, Predicate, SourceFields, Target, list_paired_elements};
-use insitu_query::ids::{IdFields, IdKinds, KEY_RANK};
+use insitu_query::ids::{IdFields, IdKinds, KEY_RANK, Rank};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
@@ -290,6 +290,31 @@ impl<'a> Projection<'a> {
         }
     }
 
+    /// The group of each tuple, as `spec` describes it.
+    pub fn from_facts(spec: &'a FactSpec, extracts: &Extracts) -> Projection<'a> {
+        Projection {
+            targets: Vec::from_iter(spec.field.iter().map(|name| extracts.find_target(name))),
+            facts: Some(spec).filter(|spec| spec.is_encoded()),
+            ..Projection::default()
+        }
+    }
+
+    /// With `facts`, replaces what [`Self::add_values`] has added for the event's ID of `rank` by its facts.
+    #[inline]
+    pub fn encode_facts(
+        &self,
+        event: (&Event<'_>, &SourceFields),
+        ids: &IdFields,
+        rank: Rank,
+        values: &mut Vec<Value>,
+    ) {
+        if let Some(spec) = self.facts {
+            let value = spec.field.as_ref().and_then(|_| values.pop()?);
+            let is_of_request = ids.get_request_ranks() >> rank & 1 == 1;
+            values.push((spec.encode_facts(event, value.as_deref(), is_of_request)).map(Arc::from));
+        }
+    }
+
     /// If so, the last value has the names of the event's fields, joined by [`NAME_SEPARATOR`].
     pub fn has_field_names(&self) -> bool {
         self.aggregate
@@ -334,6 +359,11 @@ impl<'a> Projection<'a> {
             values.push(join_field_names(names, source, has_value));
         }
     }
+}
+
+/// The inverse of [`join_field_names`].
+pub fn split_field_names(names: &[u8]) -> impl Iterator<Item = &[u8]> {
+    names.split(|&byte| byte == NAME_SEPARATOR)
 }
 
 /// The names under which a filter finds a value in an event that has the fields `own_names`.

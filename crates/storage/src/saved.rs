@@ -1,0 +1,97 @@
+//! A store of one node's events in a saved result, for `--from`. It has no index: each call parses the events of its window.
+
+mod events;
+mod snapshot;
+
+use insitu_model::coverage::{DeletedContent, Gap};
+use insitu_model::record::Line;
+use insitu_model::store::{LogStore, Snapshot, StoreStatus, Work};
+use insitu_query::filter::SourceFields;
+use snapshot::SavedSnapshot;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// What saved results have of one node.
+#[derive(Default)]
+pub struct SavedNode {
+    /// In any order, and with repetitions.
+    pub lines: Vec<Line>,
+    pub gaps: Vec<Gap>,
+    pub deleted: Vec<DeletedContent>,
+}
+
+#[derive(Clone)]
+pub struct SavedStore(Arc<SavedLogs>);
+
+struct SavedLogs {
+    /// Its lines are distinct, and in the order of their IDs.
+    node: SavedNode,
+    /// By [`Line::stream`]. Each generation is a stream, since a result does not say which are rotations of one log.
+    sources: Vec<SourceFields>,
+    fingerprint_seed: u64,
+}
+
+impl SavedStore {
+    pub fn new(mut node: SavedNode, fingerprint_seed: u64) -> SavedStore {
+        node.lines.sort_by_key(|line| line.key.id);
+        node.lines.dedup_by_key(|line| line.key.id);
+        let is_same_file =
+            |left: &Line, right: &Line| left.key.id.generation == right.key.id.generation;
+        let mut sources = Vec::new();
+        for (stream, lines) in (0..).zip(node.lines.chunk_by_mut(is_same_file)) {
+            let path = lines[0].content.get_path();
+            let labels = insitu_formats::find_path_fields(path).into_iter();
+            sources.push(SourceFields {
+                node: lines[0].key.node.to_string(),
+                path: path.to_owned(),
+                service: lines[0].content.get_service().to_owned(),
+                labels: labels
+                    .map(|(name, value)| (name.to_owned(), value))
+                    .collect(),
+            });
+            let mut position = 0;
+            for line in lines {
+                (line.stream, line.position) = (stream, position);
+                position += line.content.get_size_bytes() as u64;
+            }
+        }
+        SavedStore(Arc::new(SavedLogs {
+            node,
+            sources,
+            fingerprint_seed,
+        }))
+    }
+}
+
+impl LogStore for SavedStore {
+    fn open_snapshot(&self, work: Arc<Work>) -> Arc<dyn Snapshot> {
+        Arc::new(SavedSnapshot::new(self.0.clone(), work))
+    }
+
+    fn get_status(&self) -> StoreStatus {
+        let lines = &self.0.node.lines;
+        let list_times = || lines.iter().map(|line| line.key.time);
+        StoreStatus {
+            // A node without files would be reported as misconfigured.
+            file_count: self.0.sources.len().max(1) as u64,
+            log_bytes: (lines.iter())
+                .map(|line| line.content.get_text().len() as u64)
+                .sum(),
+            oldest_time: list_times().min(),
+            newest_time: list_times().max(),
+            services: self.list_services().into_iter().collect(),
+            ..StoreStatus::default()
+        }
+    }
+
+    /// Whoever has the file can read all of it.
+    fn limit_to_groups(&self, _groups: &[String]) -> Arc<dyn LogStore> {
+        Arc::new(self.clone())
+    }
+
+    fn list_services(&self) -> BTreeSet<String> {
+        (self.0.sources.iter())
+            .map(|source| source.service.clone())
+            .collect()
+    }
+}

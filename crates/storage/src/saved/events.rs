@@ -1,0 +1,120 @@
+//! Makes a saved line an event again. Its fields come from its text, and its time, level, service and IDs from its record.
+
+use insitu_formats::{
+    Event, EventReader, Field, Format, FormatConfig, LineFormat, ReadState, Role,
+};
+use insitu_model::record::Line;
+use std::ops::ControlFlow;
+use std::sync::{Arc, LazyLock};
+
+/// Is parsed in place of a text in which the parser finds no event.
+const PLACEHOLDER_TEXT: &[u8] = b"-";
+
+pub(super) struct LineParser(EventReader);
+
+impl LineParser {
+    pub fn new() -> LineParser {
+        static FORMAT: LazyLock<Arc<Format>> = LazyLock::new(|| {
+            let config = FormatConfig {
+                timezone: Some("UTC".to_owned()),
+                ..FormatConfig::default()
+            };
+            Arc::new(Format::new(&config).expect("the default format is valid"))
+        });
+        let now = insitu_query::time::get_current_time();
+        LineParser(EventReader::new(FORMAT.clone(), now, ReadState::default()))
+    }
+
+    /// Returns what `visit` returns for the one event of `line`.
+    pub fn visit_event<T>(
+        &mut self,
+        line: &Line,
+        mut visit: impl FnMut(&Event<'_>) -> T,
+    ) -> Option<T> {
+        let text = line.content.get_text();
+        let mut result = None;
+        for parsed_text in [text, PLACEHOLDER_TEXT] {
+            self.0.set_state(ReadState::default(), line.key.time);
+            self.0.read(parsed_text, true, |event| {
+                // One OTLP line has the events of many times.
+                let is_other_event =
+                    event.format == LineFormat::Otlp && event.time != line.key.time;
+                if result.is_none() && !is_other_event {
+                    let parsed_length = if parsed_text == text {
+                        event.frame.end
+                    } else {
+                        0
+                    };
+                    result = Some(restore_event(
+                        event,
+                        line,
+                        &text[parsed_length..],
+                        &mut visit,
+                    ));
+                }
+                ControlFlow::Continue(())
+            });
+            if result.is_some() {
+                break;
+            }
+        }
+        result
+    }
+}
+
+fn create_field<'a>(name: &'a [u8], value: &'a [u8]) -> Field<'a> {
+    Field {
+        name,
+        name_id: 0,
+        value,
+        role: Role::Other,
+        is_derived: false,
+        is_mention: false,
+        nesting: Default::default(),
+    }
+}
+
+/// `rest` is the text after `parsed`, which the source's settings or its other lines have made a part of the event.
+fn restore_event<T>(
+    parsed: &Event<'_>,
+    line: &Line,
+    rest: &[u8],
+    visit: &mut impl FnMut(&Event<'_>) -> T,
+) -> T {
+    let saved = line.content.get_fields();
+    let mut added_fields = Vec::from_iter((!rest.is_empty()).then(|| create_field(b"", rest)));
+    for (name, values) in &line.columns {
+        if parsed.fields().all(|field| field.name != name.as_bytes()) {
+            let fields = values
+                .iter()
+                .map(|value| create_field(name.as_bytes(), value.as_bytes()));
+            added_fields.extend(fields.map(|field| Field {
+                is_derived: true,
+                ..field
+            }));
+        }
+    }
+    let all_fields = (!added_fields.is_empty()).then(|| [parsed.fields, &added_fields].concat());
+    let message = (!rest.is_empty()).then(|| [parsed.message, rest].join(&b'\n'));
+    let mut event = Event {
+        frame: parsed.frame.clone(),
+        raw: saved.text,
+        time: line.key.time,
+        level: line.level,
+        message: message.as_deref().unwrap_or(parsed.message),
+        service: Some(saved.service.as_bytes()),
+        trace_id: saved.trace_id.map(str::as_bytes),
+        span_id: saved.span_id.map(str::as_bytes),
+        parent_span_id: saved.parent_span_id.map(str::as_bytes),
+        fields: all_fields.as_deref().unwrap_or(parsed.fields),
+        alternatives: &[],
+        skeleton: None,
+        ..*parsed
+    };
+    if event.trace_id != parsed.trace_id {
+        event.has_trace_id = event.trace_id.is_some() && event.trace_id != parsed.request_id;
+        event.request_id = parsed.request_id.filter(|_| event.trace_id.is_some());
+        event.more_trace_ids = &[];
+    }
+    visit(&event)
+}
