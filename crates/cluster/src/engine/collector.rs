@@ -262,6 +262,7 @@ impl Collector<'_> {
                 && !pass.context.fetched_sets.lock().is_empty()
                 && NODES_PER_CUT_NODE * self.target_count <= pass.session.get_nodes().len(),
             is_delaying_late_node: is_cut_cheap && finished.clone().next().is_some(),
+            is_delaying_undoubted_node: finished.clone().any(|node| nodes.is_undoubted(node)),
             is_delaying_healthy_node: (finished.clone())
                 .any(|node| nodes.get_health(node) < Health::Slow),
         }

@@ -45,6 +45,8 @@ pub(super) struct RoundWait {
     pub is_delaying_late_node: bool,
     /// Such a node is healthy or recovered, whatever a cut would cost.
     pub is_delaying_healthy_node: bool,
+    /// Such a node is healthy, and has never been slow.
+    pub is_delaying_undoubted_node: bool,
 }
 
 /// What has happened to the nodes that the last revision lacks.
@@ -135,7 +137,8 @@ impl CutRule {
     /// The share of the nodes that have answered never ends a wait by itself: the few nodes with matches have the most
     /// work. But a later round that most nodes have not answered would give a revision without content.
     pub fn get_timeout(self, node: NodeWait, round: RoundWait) -> Duration {
-        let is_slow = node.health == Health::Slow;
+        let is_slow =
+            node.health == Health::Slow || (node.is_doubted && round.is_delaying_undoubted_node);
         let timeout = if is_slow {
             SUSPECT_TIMEOUT
         } else {

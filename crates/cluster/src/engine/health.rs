@@ -38,6 +38,8 @@ pub(super) struct NodeWait {
     pub duration: Duration,
     /// It has announced that its first round will take long.
     pub has_frontier: bool,
+    /// It says that it is slow, but counts as healthy. See [`NodeState::is_retried`].
+    pub is_doubted: bool,
 }
 
 /// By node index.
@@ -63,6 +65,8 @@ struct NodeState {
     is_slow: bool,
     /// How often it has stopped being slow after a prompt reply.
     retry_count: u8,
+    /// Some revision has left it pending.
+    was_late: bool,
     /// See [`Health::Recovered`].
     has_recovered: bool,
 }
@@ -134,8 +138,10 @@ impl NodeTable {
         if let Some(call) = state.find_call(call_number) {
             call.is_slow = true;
         }
-        let was_slow = std::mem::replace(&mut state.is_slow, true);
-        self.slow_count += usize::from(!was_slow);
+        if !state.is_slow && !state.is_retried() {
+            state.is_slow = true;
+            self.slow_count += 1;
+        }
     }
 
     /// See [`insitu_protocol::Update::advanced`].
@@ -157,7 +163,13 @@ impl NodeTable {
         is_reusable: bool,
     ) -> Option<()> {
         let state = &mut self.nodes[node as usize];
-        let is_prompt = state.find_call(call_number)?.due.elapsed() < ROUND_TIMEOUT;
+        let call = *state.find_call(call_number)?;
+        let is_prompt = call.due.elapsed() < ROUND_TIMEOUT;
+        if call.is_slow && !is_prompt && state.is_retried() {
+            state.retry_count = MAX_RETRIES;
+            state.is_slow = true;
+            self.slow_count += 1;
+        }
         (state.outstanding).retain(|call| call.call_number != call_number);
         let has_slow_call = state.outstanding.iter().any(|call| call.is_slow);
         // One slow read of a healthy node must not leave it to the passes that wait for all slow nodes.
@@ -186,12 +198,16 @@ impl NodeTable {
             Liveness::Stalled => Health::Stalled,
             Liveness::Silent => Health::Silent,
             _ if state.is_slow && self.slow_count <= self.max_slow_count => Health::Slow,
+            _ if state.has_overdue_retry() && self.slow_count < self.max_slow_count => Health::Slow,
             _ if state.has_recovered => Health::Recovered,
             Liveness::Responsive => Health::Healthy,
         }
     }
 
     pub fn add_revision(&mut self, pending_nodes: Vec<NodeIndex>) {
+        for &node in &pending_nodes {
+            self.nodes[node as usize].was_late = true;
+        }
         self.pending_by_revision.push(pending_nodes);
     }
 
@@ -208,12 +224,14 @@ impl NodeTable {
 
     /// A first round that still runs does not count towards the wait of a later one.
     pub fn get_wait(&self, node: NodeIndex, is_first_round: bool) -> NodeWait {
-        let calls = &self.nodes[node as usize].outstanding;
+        let state = &self.nodes[node as usize];
+        let calls = &state.outstanding;
         let oldest = (calls.iter()).find(|call| call.is_first_round == is_first_round);
         NodeWait {
             health: self.get_health(node),
             duration: oldest.map_or(Duration::ZERO, |call| call.due.elapsed()),
             has_frontier: calls.iter().any(|call| call.has_frontier),
+            is_doubted: state.is_retried() && calls.iter().any(|call| call.is_slow),
         }
     }
 
@@ -231,6 +249,11 @@ impl NodeTable {
     pub fn is_slow_scan(&self, node: NodeIndex) -> bool {
         let calls = &self.nodes[node as usize].outstanding;
         self.get_health(node) == Health::Slow && calls.iter().any(|call| call.is_first_round)
+    }
+
+    /// Whether `node` is healthy, and has never been slow.
+    pub fn is_undoubted(&self, node: NodeIndex) -> bool {
+        self.get_health(node) == Health::Healthy && self.nodes[node as usize].retry_count == 0
     }
 
     /// Whether `node` has stalled, also if it was lost for that.
@@ -254,6 +277,18 @@ impl NodeTable {
 }
 
 impl NodeState {
+    /// It was left out as slow, and has then replied promptly. A healthy node with a cold cache does that in every round,
+    /// so from now on it is slow only once a call takes [`ROUND_TIMEOUT`].
+    fn is_retried(&self) -> bool {
+        self.was_late && self.retry_count > 0 && !self.is_slow
+    }
+
+    fn has_overdue_retry(&self) -> bool {
+        let is_overdue =
+            |call: &OutstandingCall| call.is_slow && call.due.elapsed() >= ROUND_TIMEOUT;
+        self.is_retried() && self.outstanding.iter().any(is_overdue)
+    }
+
     fn get_liveness(&self) -> Liveness {
         let values = self.outstanding.iter().map(|call| call.liveness);
         values.max().unwrap_or_default()

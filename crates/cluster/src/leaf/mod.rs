@@ -56,6 +56,7 @@ pub(crate) use trace_lines::TraceSet;
 use crate::call_timing::{JobTimer, JobTimes};
 use crate::resources::Resources;
 use insitu_join::get_step_scans;
+use insitu_memory::Rank;
 use insitu_model::aggregate::ValueKinds;
 use insitu_model::coverage::GapReason;
 use insitu_model::late_lines::LateLines;
@@ -182,10 +183,19 @@ impl Leaf {
         job: impl FnOnce(&Leaf) -> Result<T, GapReason> + Send + 'static,
     ) -> Result<T, GapReason> {
         let registration = self.resources.store_calls.register(self.work.clone())?;
+        let rank = Rank {
+            started: self.start.parameters.started,
+            ..Rank::default()
+        };
+        let permit = self
+            .resources
+            .store_calls
+            .wait_for_disk(&self.work, rank)
+            .await;
         let leaf = self.clone();
         let timer = JobTimer::start();
         let run_job = move || {
-            let _registration = registration;
+            let _guards = (registration, permit);
             timer.run_job(&leaf.job_times, || job(&leaf))
         };
         run_blocking(

@@ -1,8 +1,10 @@
-//! Measures how long blocking calls to the log store have made no progress.
+//! Measures how long blocking calls to the log store have made no progress, and bounds those that wait for a slow disk.
 
 use crate::liveness::Observation;
+use insitu_memory::{Budget, Rank, Reservation};
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
+use insitu_protocol::timeouts::SLOW_DISK_WAIT;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,10 +13,18 @@ use std::time::Duration;
 
 /// Each hung call keeps a thread, so with this many a new call fails at once.
 const MAX_HUNG_CALLS: usize = 16;
+/// So does each call that waits for a slow disk, with its buffers. Beyond this many, calls queue without a
+/// thread. That also delays one that needs only cached pages, so the limit is high.
+const MAX_SLOW_CALLS: usize = 48;
+/// Those of the queued calls that run at once.
+const DISK_PERMIT_COUNT: u64 = 16;
 
 /// The store calls of one agent that have not returned, in the order of their start.
-#[derive(Default)]
-pub(crate) struct StoreCalls(Mutex<BTreeMap<u64, StoreCall>>);
+pub(crate) struct StoreCalls {
+    calls: Mutex<BTreeMap<u64, StoreCall>>,
+    /// One unit for each call that has started beside [`MAX_SLOW_CALLS`] slow ones.
+    disk_permits: Budget,
+}
 
 struct StoreCall {
     work: Arc<Work>,
@@ -23,13 +33,13 @@ struct StoreCall {
 }
 
 pub(crate) struct Registration {
-    calls: Arc<StoreCalls>,
+    table: Arc<StoreCalls>,
     number: u64,
 }
 
 /// Follows the store calls of one query.
 pub(crate) struct StoreWatch {
-    calls: Arc<StoreCalls>,
+    table: Arc<StoreCalls>,
     work: Arc<Work>,
     /// Of the calls that ran before. Scans share threads, so a call that waits behind one that advances is not silent.
     earlier_works: Vec<Arc<Work>>,
@@ -45,9 +55,35 @@ impl StoreCall {
     }
 }
 
+impl Default for StoreCalls {
+    fn default() -> StoreCalls {
+        StoreCalls {
+            calls: Mutex::default(),
+            disk_permits: Budget::create_semaphore(DISK_PERMIT_COUNT, usize::MAX),
+        }
+    }
+}
+
 impl StoreCalls {
+    /// Waits, in the order of `rank`, while many calls wait for a slow disk. The call of `work` must be registered, so
+    /// that a disk that hangs meanwhile stalls it too. Long scans have their own limits.
+    pub async fn wait_for_disk(&self, work: &Work, rank: Rank) -> Option<Reservation> {
+        let is_exempt = |work: &Work| work.is_long() || work.is_unindexed();
+        let is_slow = |call: &&StoreCall| {
+            call.work.get_disk_wait() >= SLOW_DISK_WAIT && !is_exempt(&call.work)
+        };
+        if is_exempt(work) || self.calls.lock().values().filter(is_slow).count() < MAX_SLOW_CALLS {
+            return None;
+        }
+        if let permit @ Some(_) = self.disk_permits.try_reserve(1) {
+            return permit;
+        }
+        work.add_disk_wait(SLOW_DISK_WAIT);
+        self.disk_permits.reserve(rank, 1).await.ok()
+    }
+
     pub fn register(self: &Arc<Self>, work: Arc<Work>) -> Result<Registration, GapReason> {
-        let mut calls = self.0.lock();
+        let mut calls = self.calls.lock();
         if calls
             .values()
             .filter_map(StoreCall::get_hang_duration)
@@ -59,20 +95,20 @@ impl StoreCalls {
         let number = calls.last_key_value().map_or(0, |(number, _)| number + 1);
         calls.insert(number, StoreCall { work, stall: None });
         Ok(Registration {
-            calls: self.clone(),
+            table: self.clone(),
             number,
         })
     }
 
     pub fn watch(self: &Arc<Self>, work: Arc<Work>) -> StoreWatch {
         let earlier_works = self
-            .0
+            .calls
             .lock()
             .values()
             .map(|call| call.work.clone())
             .collect();
         let mut watch = StoreWatch {
-            calls: self.clone(),
+            table: self.clone(),
             work,
             earlier_works,
             progress: 0,
@@ -88,7 +124,7 @@ impl StoreWatch {
     pub fn observe(&mut self, elapsed: Duration) -> Observation {
         let progress = self.sum_progress();
         let has_advanced = std::mem::replace(&mut self.progress, progress) != progress;
-        let calls = self.calls.0.lock();
+        let calls = self.table.calls.lock();
         let is_running = calls
             .values()
             .any(|call| Arc::ptr_eq(&call.work, &self.work));
@@ -107,7 +143,7 @@ impl StoreWatch {
     /// Makes the disk a suspect for other queries, until this query's calls advance or return.
     pub fn mark_hung(&self, observation: Observation) {
         let silence = observation.silence.max(observation.known_silence);
-        let mut calls = self.calls.0.lock();
+        let mut calls = self.table.calls.lock();
         for call in calls
             .values_mut()
             .filter(|call| Arc::ptr_eq(&call.work, &self.work))
@@ -124,6 +160,6 @@ impl StoreWatch {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.calls.0.lock().remove(&self.number);
+        self.table.calls.lock().remove(&self.number);
     }
 }

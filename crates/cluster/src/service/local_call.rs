@@ -169,9 +169,13 @@ impl RunningCall {
     async fn receive_event(&mut self) -> Option<LocalEvent> {
         loop {
             self.sample_slowness();
-            let is_slow = self.is_slow();
+            let cause = self.find_slowness_cause();
             let result = self.result.as_mut()?;
-            if is_slow && !std::mem::replace(&mut self.has_reported_slowness, true) {
+            if let Some(cause) = cause
+                && !std::mem::replace(&mut self.has_reported_slowness, true)
+            {
+                let query_id = self.session.query.id;
+                tracing::debug!(query_id = format_args!("{query_id:016x}"), cause, "slow");
                 return Some(LocalEvent::Update(Box::new(Update::from_slow(
                     self.session.own_node,
                 ))));
@@ -208,15 +212,21 @@ impl RunningCall {
         }
     }
 
-    /// At the low priority, a saturated host gives a query a fiftieth of a core.
-    fn is_slow(&self) -> bool {
-        let work = &self.session.leaf.work;
-        self.is_slowness_expected
-            || self.has_slow_store()
-            || (self.started.elapsed() >= SLOW_DISK_WAIT
-                && self.session.resources.slow_calls.has_slow_calls())
-            || (work.get_priority() == Priority::Low
-                && self.session.resources.peers.is_own_host_saturated())
+    /// `None` unless the call is slow.
+    fn find_slowness_cause(&self) -> Option<&'static str> {
+        let (work, resources) = (&self.session.leaf.work, &self.session.resources);
+        if self.is_slowness_expected {
+            Some("history")
+        } else if self.has_slow_store() {
+            Some(if work.is_unindexed() { "index" } else { "disk" })
+        } else if self.started.elapsed() >= SLOW_DISK_WAIT && resources.slow_calls.has_slow_calls()
+        {
+            Some("other calls")
+        } else {
+            // At the low priority, a saturated host gives a query a fiftieth of a core.
+            (work.get_priority() == Priority::Low && resources.peers.is_own_host_saturated())
+                .then_some("budget")
+        }
     }
 
     fn accept_notification(&mut self, notification: Notification) -> Option<Update> {

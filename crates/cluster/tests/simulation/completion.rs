@@ -4,7 +4,7 @@ use crate::fleet::*;
 use crate::revisions::{list_incomplete_nodes, read_revisions, run_with_revisions, with_revisions};
 use futures::future::{join, join_all};
 use insitu_model::record::Status;
-use insitu_model::request::Request;
+use insitu_model::request::{Request, SemiJoin};
 use insitu_query::time::SECOND;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -172,5 +172,22 @@ fn long_scans_of_many_users_hold_up_only_those_users() {
         assert_eq!(other.summary.status, Status::Complete);
         assert!(other.elapsed < Duration::from_millis(50));
         assert_eq!(scanner.summary.status, Status::Refused);
+    });
+}
+
+/// Each of its calls says that it is slow, and takes longer than a round waits for a slow node.
+#[test]
+fn node_that_is_wrongly_slow_is_in_the_second_revision() {
+    simulate(async {
+        let (fleet, mut request) = (Fleet::start(3, 12, 300).await, build_flagship());
+        request.options.plan.semi_join = Some(SemiJoin::SortedSet);
+        fleet.slow_down_disk(7, Duration::from_secs(5));
+        fleet.slow_down_disk(9, Duration::from_millis(90));
+        let revisions = run_with_revisions(&fleet, 0, &request).await;
+        assert_eq!(list_incomplete_nodes(&revisions[0]), [7, 9]);
+        assert_eq!(list_incomplete_nodes(&revisions[1]), [7]);
+        // Each of four rounds waits for it.
+        let elapsed = revisions[1].elapsed;
+        assert!(elapsed < Duration::from_millis(500), "{elapsed:?}");
     });
 }

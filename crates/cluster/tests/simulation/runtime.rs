@@ -58,6 +58,8 @@ pub struct Process {
     pub has_slow_disk: AtomicBool,
     /// While set, each work that starts a store call gets the low priority, like a long scan.
     pub demotes_works: AtomicBool,
+    /// Each blocking job holds a reference until it ends.
+    pub job_references: Arc<()>,
     pub host_load: Mutex<u32>,
     /// The process has used a whole core since then.
     pub computing_since: Mutex<Option<Instant>>,
@@ -77,6 +79,7 @@ impl Process {
             killed: CancellationToken::new(),
             has_slow_disk: AtomicBool::new(false),
             demotes_works: AtomicBool::new(false),
+            job_references: Arc::default(),
             host_load: Mutex::default(),
             computing_since: Mutex::default(),
             store_latency: Mutex::new(Duration::from_millis(2)),
@@ -139,7 +142,9 @@ impl Runtime for Process {
             work.demote(Priority::Low);
         }
         let compute_latency = *self.compute_latency.lock();
+        let reference = self.job_references.clone();
         self.spawn(Box::pin(async move {
+            let _reference = reference;
             if matches!(kind, JobKind::Compute) && !compute_latency.is_zero() {
                 sleep(compute_latency).await;
             }

@@ -5,6 +5,7 @@ use crate::fleet::*;
 use crate::revisions::{list_incomplete_nodes, read_revisions, with_revisions};
 use futures::future::{join, join_all};
 use insitu_model::record::Status;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -64,6 +65,34 @@ fn node_that_stalls_in_a_long_call_delays_the_final_answer_by_at_most_a_second()
                 delay <= Duration::from_secs(1),
                 "{fault:?} among {node_count} nodes: {delay:?}"
             );
+        });
+    }
+}
+
+#[test]
+fn queries_queue_for_a_slow_disk_without_threads_and_stall_if_it_hangs() {
+    for hangs in [false, true] {
+        simulate(async {
+            let fleet = &Fleet::start(1, 8, 20).await;
+            let request = &with_revisions(build_search_request("error", Some(0)));
+            fleet.slow_down_disk(7, Duration::from_secs(8));
+            let queries = join_all((0..100).map(async |index| {
+                sleep(Duration::from_millis(60 * index)).await;
+                let client = fleet.create_client(&format!("user-{index}"), [0]);
+                let revisions = read_revisions(fleet, request, client.run(request.clone()));
+                revisions.await.pop().unwrap()
+            }));
+            let count_jobs = async {
+                sleep(Duration::from_secs(7)).await;
+                fleet.set_fault(7, Fault::HungDisk, hangs);
+                Arc::strong_count(&fleet.get_process(7).job_references) - 1
+            };
+            let (answers, job_count) = join(queries, count_jobs).await;
+            assert!(job_count <= 64, "{job_count}");
+            for answer in answers {
+                assert_eq!(answer.summary.status == Status::Complete, !hangs);
+                assert!(!hangs || answer.elapsed <= Duration::from_secs(8));
+            }
         });
     }
 }
