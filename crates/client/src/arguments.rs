@@ -3,6 +3,7 @@
 mod causes;
 mod commands;
 mod common;
+mod graph;
 mod links;
 
 pub use causes::{CompareArguments, PatternsArguments};
@@ -11,6 +12,7 @@ pub use commands::{
     StatsArguments, StatusArguments, TraceArguments, TracesArguments, ValuesArguments,
 };
 pub use common::{CommonArguments, Limit};
+pub use graph::GraphArguments;
 pub use links::LinkArguments;
 
 use crate::Query;

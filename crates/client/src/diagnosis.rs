@@ -71,11 +71,11 @@ impl SeenFields {
             .iter()
             .enumerate()
             .filter(|(index, _)| !self.groups.contains(index));
+        let is_pattern = matches!(operation, Operation::Traces { .. });
         let names = absent
             .map(|(_, name)| name)
-            .chain(spec.value.iter().filter(|_| !self.has_value))
+            .chain(spec.value.iter().filter(|_| !self.has_value && !is_pattern))
             .chain(spec.distinct.iter().filter(|_| !self.has_distinct_value));
-        let is_pattern = matches!(operation, Operation::Traces { .. });
         let get_logged_name = |name: &String| {
             let error_field = name.strip_prefix(FIRST_ERROR_PREFIX).filter(|_| is_pattern);
             match Target::from_name(error_field.unwrap_or(name)) {

@@ -46,6 +46,8 @@ pub struct Limits {
     pub query_memory_bytes: u64,
     /// A pattern query with more tuples in the fleet gets a later `since`.
     pub max_join_tuples: u64,
+    /// A query that needs the spans of more traces gets a later `since`.
+    pub max_span_traces: u64,
     /// The default of `--stall-timeout`.
     pub stall_timeout_ms: u64,
     /// The threads that one join of a partition may use.
@@ -63,6 +65,7 @@ impl Default for Limits {
             max_running_scans: 8,
             query_memory_bytes: 160 << 20,
             max_join_tuples: 250_000_000,
+            max_span_traces: 1_000_000,
             stall_timeout_ms: 700,
             join_thread_count: 2,
             send_bytes_per_second: NonZeroU64::new(50 << 20),

@@ -8,6 +8,7 @@ mod causes;
 mod changes;
 mod chart;
 mod console;
+mod edges;
 mod folding;
 mod footer;
 mod lines;

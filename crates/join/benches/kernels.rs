@@ -106,7 +106,8 @@ fn measure_join(
         only_certain: false,
         context,
         limit: 100,
-        max_match_time: Micros::MAX,
+        is_reversed: false,
+        max_rank: Micros::MAX,
         aggregate: Some(&histogram),
         work: &Work::default(),
     };

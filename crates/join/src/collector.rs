@@ -21,9 +21,18 @@ const MAX_UNGROUPED_MATCHES: usize = 500_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Winner {
+    /// Replaces `match_time` in the order of the result, which is descending.
+    pub sort_key: Option<Micros>,
     pub match_time: Micros,
     pub fingerprint: u64,
     pub verdict: Verdict,
+}
+
+impl Winner {
+    /// A result lists the highest first.
+    pub fn get_rank(&self) -> Micros {
+        self.sort_key.unwrap_or(self.match_time)
+    }
 }
 
 /// The result of one partition, or of several after [`JoinResult::merge`].
@@ -34,7 +43,7 @@ pub struct JoinResult {
     /// The possible matches whose search reached its step limit. They make the count inexact.
     pub undecided_count: u64,
     pub first_match_time: Option<Micros>,
-    /// Newest first.
+    /// By descending [`Winner::get_rank`].
     pub winners: Vec<Winner>,
     pub aggregate: Aggregate,
     /// See [`crate::presence::ExpandedSets`].
@@ -58,7 +67,7 @@ impl JoinResult {
         }
     }
 
-    /// Adds the result of another partition, and keeps the newest `limit` winners with their ties.
+    /// Adds the result of another partition, and keeps the first `limit` winners with their ties.
     pub fn merge(&mut self, other: JoinResult, limit: usize) {
         self.add_counts(other.match_counts, other.first_match_time);
         self.undecided_count += other.undecided_count;
@@ -83,21 +92,18 @@ impl JoinResult {
             .min();
     }
 
-    /// Sorts the winners and drops those behind `limit`. Returns the match time that a new winner needs.
-    fn truncate_winners(&mut self, limit: usize) -> Micros {
+    /// Sorts the winners and drops those behind `limit`. Returns the rank that a new winner needs.
+    pub fn truncate_winners(&mut self, limit: usize) -> Micros {
         self.winners.sort_by_key(|&winner| Reverse(winner));
-        let min_match_time = match limit.checked_sub(1) {
-            Some(last) => self
-                .winners
-                .get(last)
-                .map_or(Micros::MIN, |winner| winner.match_time),
+        let min_rank = match limit.checked_sub(1) {
+            Some(last) => self.winners.get(last).map_or(Micros::MIN, Winner::get_rank),
             None => Micros::MAX,
         };
         self.winners.truncate(
             self.winners
-                .partition_point(|winner| winner.match_time >= min_match_time),
+                .partition_point(|winner| winner.get_rank() >= min_rank),
         );
-        min_match_time
+        min_rank
     }
 }
 
@@ -148,7 +154,7 @@ pub(crate) struct Collector<'a> {
     /// The steps that are not negated.
     positive_steps: StepMask,
     facts: FactSpec,
-    min_match_time: Micros,
+    min_rank: Micros,
     /// The number of winners at which they are truncated again.
     winner_capacity: usize,
 }
@@ -161,7 +167,7 @@ impl<'a> Collector<'a> {
             facts: FactSpec::new(request.context.pattern, request.aggregate),
             result: JoinResult::default(),
             time_counts: foldhash::HashMap::default(),
-            min_match_time: Micros::MIN,
+            min_rank: Micros::MIN,
             winner_capacity: request.limit,
         }
     }
@@ -220,21 +226,26 @@ impl<'a> Collector<'a> {
                 }
             }
         }
-        if last_time >= self.min_match_time {
+        let max_rank = match self.request.is_reversed {
+            true => !first_time,
+            false => last_time,
+        };
+        if max_rank >= self.min_rank {
             self.add_winners(matches, pass);
         }
     }
 
     fn add_winners(&mut self, matches: &Matches, pass: &Pass<'_>) {
-        let times = self.min_match_time..=self.request.max_match_time;
-        let indexes = (0..matches.count).filter(|&index| times.contains(&matches.times[index]));
-        self.result.winners.extend(indexes.map(|index| Winner {
+        let ranks = self.min_rank..=self.request.max_rank;
+        let winners = (0..matches.count).map(|index| Winner {
+            sort_key: (self.request.is_reversed).then_some(!matches.times[index]),
             match_time: matches.times[index],
             fingerprint: pass.fingerprints[matches.traces[index] as usize],
             verdict: matches.verdicts[index],
-        }));
+        });
+        (self.result.winners).extend(winners.filter(|winner| ranks.contains(&winner.get_rank())));
         if self.result.winners.len() > self.winner_capacity {
-            self.min_match_time = self.result.truncate_winners(self.request.limit);
+            self.min_rank = self.result.truncate_winners(self.request.limit);
             self.winner_capacity = 2 * self.result.winners.len();
         }
     }

@@ -6,10 +6,12 @@ use crate::copies::{CopyEvidence, list_repeating_streams, may_have_copies, remov
 use crate::general_search::GeneralSearch;
 use crate::large_search;
 use crate::small_search::{self, SmallSearch};
+use crate::span_tests::SpanTests;
 use crate::steps::get_positive_steps;
 use crate::trace_facts::TraceDuration;
 use insitu_model::record::Certainty;
 use insitu_model::store::get_log_id;
+use insitu_model::timeline::TraceSpans;
 use insitu_query::pattern::{Expression, Group, Pattern, Sequence, StepMask};
 use insitu_query::time::Window;
 use insitu_query::{Micros, Resolution};
@@ -78,29 +80,28 @@ pub fn find_match_with_duration(
     events: &[TraceEvent],
     duration: TraceDuration,
 ) -> Option<Match> {
-    let mut order: Vec<usize> = (0..events.len())
-        .filter(|&index| events[index].steps != 0)
-        .collect();
-    order.sort_unstable_by_key(|&index| events[index]);
-    let mut sorted: Vec<TraceEvent> = order.iter().map(|&index| events[index]).collect();
+    find_match_with_spans(context, events, duration, None)
+}
+
+/// Like [`find_match_with_duration`]. Without the trace's `spans`, each test of them is possible.
+pub fn find_match_with_spans(
+    context: MatchContext<'_>,
+    events: &[TraceEvent],
+    duration: TraceDuration,
+    spans: Option<TraceSpans>,
+) -> Option<Match> {
     let mut evaluator = Evaluator::new(context);
-    evaluator.duration = duration;
-    evaluator.has_unpaired_duration =
-        context.pattern.root.has_duration() && events.iter().any(|event| event.is_unpaired);
-    let (outcome, match_time) = evaluator.evaluate_with_doubt(&mut sorted)?;
-    let mut matched: Vec<usize> = evaluator
-        .witness
-        .iter()
-        .map(|&index| order[index as usize])
-        .collect();
+    let (mut order, mut sorted) = (Vec::new(), Vec::new());
+    let (outcome, match_time) =
+        evaluator.evaluate_whole_trace(events, (duration, spans), (&mut order, &mut sorted))?;
+    let mut matched = Vec::from_iter(evaluator.witness.iter().map(|&it| order[it as usize]));
     matched.sort_unstable();
     matched.dedup();
-    let reason = outcome.describe(&sorted, context.clocks);
     Some(Match {
         verdict: outcome.get_verdict(),
         match_time,
         events: matched,
-        reason,
+        reason: outcome.describe(&sorted, context.clocks),
     })
 }
 
@@ -135,6 +136,13 @@ pub(crate) enum Outcome {
     /// One of the trace's events is in an `ambiguous` gap.
     AmbiguousEvent,
     UncertainDuration,
+    /// The span tree has not been read.
+    UnknownSpans,
+    InferredNesting,
+    UncoveredCall,
+    UnknownSpanDuration,
+    UncoveredSpan,
+    UnsettledSpan,
     /// The events, by index, on which a test passes only under the best error.
     UncertainPair(u32, u32),
     /// The search reached its step limit, so the trace may not match at all.
@@ -179,6 +187,12 @@ impl Outcome {
             Outcome::UndecidedIds => "an event has several candidates for its trace or request ID".into(),
             Outcome::AmbiguousEvent => "an event lies in an ambiguous gap".into(),
             Outcome::UncertainDuration => "the duration depends on the clocks of two nodes".into(),
+            Outcome::UnknownSpans => "the trace has too many events to test its spans".into(),
+            Outcome::InferredNesting => "no logged parent ID proves the call, which is inferred from timestamps".into(),
+            Outcome::UncoveredCall => "a missing or deleted log may have a span between the two; `>>` needs no such log".into(),
+            Outcome::UnknownSpanDuration => "the span has one event, which states no duration".into(),
+            Outcome::UncoveredSpan => "a missing or deleted log may change the span's duration".into(),
+            Outcome::UnsettledSpan => "newer than --settle, so the span may still be running".into(),
             Outcome::Undecided => "too many combinations of events to test them all".into(),
             Outcome::UncertainPair(first, second) => {
                 describe_pair(&events[first as usize], &events[second as usize], clocks)
@@ -260,6 +274,8 @@ pub(crate) struct Evaluator<'a> {
     pub duration: TraceDuration,
     /// One of the events that `duration` was measured from is [unpaired](TraceEvent::is_unpaired).
     pub has_unpaired_duration: bool,
+    /// Of that trace, for its events in the order in which they are evaluated.
+    spans: Option<TraceSpans>,
 }
 
 impl<'a> Evaluator<'a> {
@@ -282,7 +298,34 @@ impl<'a> Evaluator<'a> {
             witness: Vec::new(),
             duration: TraceDuration::default(),
             has_unpaired_duration: false,
+            spans: None,
         }
+    }
+
+    /// Like [`Self::evaluate_with_doubt`], for all `events` of a trace, in any order. Leaves those that have a step in
+    /// `sorted`, and their indexes in `order`.
+    pub fn evaluate_whole_trace(
+        &mut self,
+        events: &[TraceEvent],
+        (duration, spans): (TraceDuration, Option<TraceSpans>),
+        (order, sorted): (&mut Vec<usize>, &mut Vec<TraceEvent>),
+    ) -> Option<(Outcome, Micros)> {
+        order.clear();
+        order.extend((0..events.len()).filter(|&index| events[index].steps != 0));
+        order.sort_unstable_by_key(|&index| events[index]);
+        sorted.clear();
+        sorted.extend(order.iter().map(|&index| events[index]));
+        self.duration = duration;
+        self.has_unpaired_duration = self.context.pattern.root.has_duration()
+            && events.iter().any(|event| event.is_unpaired);
+        self.spans = spans.map(|spans| TraceSpans {
+            event_spans: order
+                .iter()
+                .map(|&index| spans.event_spans[index])
+                .collect(),
+            ..spans
+        });
+        self.evaluate_with_doubt(sorted)
     }
 
     /// The outcome and the match time, if the trace is a result. It must not be [in doubt](Self::may_be_in_doubt).
@@ -400,9 +443,14 @@ impl<'a> Evaluator<'a> {
     }
 
     #[inline(always)]
-    fn evaluate_sequence(&mut self, sequence: &Sequence, events: &[TraceEvent]) -> Option<Outcome> {
+    fn evaluate_sequence(
+        &mut self,
+        sequence: &Sequence,
+        events: &[TraceEvent],
+        is_settled: bool,
+    ) -> Option<Outcome> {
         let start = self.witness.len();
-        let outcome = self.search_sequence(sequence, events)?;
+        let outcome = self.search_sequence(sequence, events, is_settled)?;
         let copies = self.context.copies;
         if outcome == Outcome::Certain
             && may_have_copies(sequence, events, copies)
@@ -416,7 +464,7 @@ impl<'a> Evaluator<'a> {
                 .chain(alternatives)
                 .any(|distinct| {
                     self.witness.truncate(middle);
-                    self.search_sequence(sequence, &distinct) == Some(Outcome::Certain)
+                    self.search_sequence(sequence, &distinct, is_settled) == Some(Outcome::Certain)
                 });
             if !is_certain {
                 self.witness.truncate(middle);
@@ -428,14 +476,25 @@ impl<'a> Evaluator<'a> {
     }
 
     #[inline(always)]
-    fn search_sequence(&mut self, sequence: &Sequence, events: &[TraceEvent]) -> Option<Outcome> {
+    fn search_sequence(
+        &mut self,
+        sequence: &Sequence,
+        events: &[TraceEvent],
+        is_settled: bool,
+    ) -> Option<Outcome> {
         let (clocks, max_skew) = match self.ignores_offsets {
             true => (&self.bound, self.bound.skew),
             false => (self.context.clocks, self.max_skew),
         };
         if !sequence.is_plain() {
-            let search = &mut self.general_search;
-            return search.find_match(sequence, events, (clocks, max_skew), &mut self.witness);
+            let spans = self.spans.as_ref().map(|tree| SpanTests {
+                tree,
+                is_negated: self.context.pattern.steps[sequence.groups[0].step].is_negated,
+                is_covered: !self.context.has_gaps && !self.overlaps_deleted_time(events),
+                is_settled,
+            });
+            let (search, witness) = (&mut self.general_search, &mut self.witness);
+            return search.find_match(sequence, events, (clocks, max_skew), spans, witness);
         }
         let start = self.witness.len();
         let outcome = match events.len() <= small_search::MAX_EVENTS {
@@ -467,14 +526,16 @@ impl<'a> Evaluator<'a> {
         is_settled: bool,
     ) -> Option<Outcome> {
         match expression {
-            Expression::Sequence(Sequence { groups, .. })
-                if let [Group { step, count: 1 }] = groups[..] =>
-            {
+            Expression::Sequence(Sequence {
+                groups,
+                has_spans: false,
+                ..
+            }) if let [Group { step, count: 1, .. }] = groups[..] => {
                 self.witness
                     .push(events.iter().position(|event| event.has_step(step))? as u32);
                 Some(Outcome::Certain)
             }
-            Expression::Sequence(sequence) => self.evaluate_sequence(sequence, events),
+            Expression::Sequence(sequence) => self.evaluate_sequence(sequence, events, is_settled),
             Expression::MinDuration(bound) if self.duration.min >= *bound => Some(Outcome::Certain),
             Expression::MinDuration(bound) => {
                 (self.duration.max >= *bound).then_some(Outcome::UncertainDuration)

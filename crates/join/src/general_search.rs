@@ -5,9 +5,11 @@ use crate::chains::{MAX_CHAIN_EVENTS, is_consistent};
 use crate::clocks::{Clocks, TestResult, TraceEvent};
 use crate::constraints::PairTest;
 use crate::evaluator::Outcome;
+use crate::span_tests::SpanTests;
 use crate::{large_search, small_search};
 use insitu_query::Micros;
 use insitu_query::pattern::{Limit, Sequence};
+use std::cmp::Reverse;
 use std::ops::Range;
 
 /// Keeps its buffers between traces. Events are named by index.
@@ -19,6 +21,8 @@ pub(crate) struct GeneralSearch {
     /// One for each of `chosen`, and one for the event to choose next.
     slots: Vec<Slot>,
     is_chosen: Vec<bool>,
+    /// By span.
+    is_caller: Vec<bool>,
 }
 
 /// The events of one group after those of the previous one, each group's in time order.
@@ -42,6 +46,8 @@ struct Problem<'a> {
     sequence: &'a Sequence,
     events: &'a [TraceEvent],
     clocks: &'a Clocks,
+    /// `None` if the span tree is unknown.
+    spans: Option<SpanTests<'a>>,
     /// No test allows for a larger error in the difference of two timestamps.
     slack: Micros,
     needs_certainty: bool,
@@ -53,6 +59,13 @@ impl GroupedEvents {
         self.events.clear();
         self.starts.clear();
         self.starts.push(0);
+    }
+
+    /// Reverses the order of the groups, and of the events in each.
+    fn reverse(&mut self) {
+        self.events.reverse();
+        self.starts.reverse();
+        (self.starts.iter_mut()).for_each(|start| *start = self.events.len() - *start);
     }
 
     fn get_events(&self, groups: Range<usize>) -> &[u32] {
@@ -69,11 +82,13 @@ impl GeneralSearch {
         sequence: &Sequence,
         events: &[TraceEvent],
         (clocks, max_skew): (&Clocks, Micros),
+        spans: Option<SpanTests<'_>>,
         witness: &mut Vec<u32>,
     ) -> Option<Outcome> {
-        self.list_candidates(sequence, events)?;
-        // That search ignores `after`, and needs no subsets to find out that a `times` fails.
-        if events.len() > small_search::MAX_EVENTS {
+        self.list_candidates(sequence, events, spans)?;
+        // That search ignores `after` and `span_duration`, and needs no subsets to find out that a `times` fails.
+        let has_calls = sequence.groups.iter().any(|group| group.call.is_some());
+        if events.len() > small_search::MAX_EVENTS && !has_calls {
             large_search::find(sequence, events, clocks, max_skew, &mut Vec::new())?;
         }
         let lengths =
@@ -85,6 +100,7 @@ impl GeneralSearch {
             sequence,
             events,
             clocks,
+            spans,
             slack: max_skew.saturating_add(max_length).saturating_mul(2),
             needs_certainty: false,
             remaining_steps: large_search::get_step_limit(events.len()),
@@ -95,7 +111,8 @@ impl GeneralSearch {
         let start = witness.len();
         witness.extend(&self.chosen.events);
         problem.needs_certainty = true;
-        if outcome != Outcome::Certain && self.fill_slots(problem).is_some() {
+        let is_final = outcome == Outcome::Certain || sequence.has_spans && spans.is_none();
+        if !is_final && self.fill_slots(problem).is_some() {
             witness[start..].copy_from_slice(&self.chosen.events);
             return Some(Outcome::Certain);
         }
@@ -103,21 +120,43 @@ impl GeneralSearch {
     }
 
     /// `None` if a group has too few.
-    fn list_candidates(&mut self, sequence: &Sequence, events: &[TraceEvent]) -> Option<()> {
+    fn list_candidates(
+        &mut self,
+        sequence: &Sequence,
+        events: &[TraceEvent],
+        spans: Option<SpanTests<'_>>,
+    ) -> Option<()> {
+        // The last group comes first, since only a span with a callee is a caller.
         let candidates = &mut self.candidates;
         candidates.clear();
-        self.chosen.clear();
-        let mut slot_count = 0;
-        for group in &sequence.groups {
+        let mut callee_call = None;
+        for group in sequence.groups.iter().rev() {
+            let is_candidate = |&index: &u32| {
+                events[index as usize].has_step(group.step)
+                    && spans.is_none_or(|spans| {
+                        let span = spans.tree.event_spans[index as usize];
+                        (callee_call.is_none() || self.is_caller[span as usize])
+                            && (group.span_duration)
+                                .is_none_or(|range| spans.test_duration(range, index).is_some())
+                    })
+            };
             let start = candidates.events.len();
-            let has_step = |index: &u32| events[*index as usize].has_step(group.step);
-            (candidates.events).extend((0..events.len() as u32).filter(has_step));
+            (candidates.events).extend((0..events.len() as u32).rev().filter(is_candidate));
             let own = &mut candidates.events[start..];
             if own.len() < group.count {
                 return None;
             }
-            own.sort_by_key(|&index| events[index as usize].time);
+            own.sort_by_key(|&index| Reverse(events[index as usize].time));
+            callee_call = group.call;
+            if let Some((spans, call)) = spans.zip(group.call) {
+                spans.mark_callers(call, own, &mut self.is_caller);
+            }
             candidates.starts.push(candidates.events.len());
+        }
+        candidates.reverse();
+        self.chosen.clear();
+        let mut slot_count = 0;
+        for group in &sequence.groups {
             slot_count += group.count;
             self.chosen.starts.push(slot_count);
         }
@@ -211,6 +250,16 @@ impl GeneralSearch {
         mut outcome: Outcome,
     ) -> Option<Outcome> {
         let (sequence, event) = (problem.sequence, *self.chosen.events.last()?);
+        if sequence.has_spans {
+            let spans_outcome = match problem.spans {
+                Some(spans) => self.test_spans(spans, sequence, group)?,
+                None => Outcome::UnknownSpans,
+            };
+            if problem.needs_certainty && spans_outcome != Outcome::Certain {
+                return None;
+            }
+            outcome = outcome.choose_weaker(spans_outcome);
+        }
         let previous = sequence.get_operand(group).start.checked_sub(1);
         let order = previous.map(|previous| (previous, PairTest::ORDER));
         let distances = (problem.list_limits(group))
@@ -233,6 +282,29 @@ impl GeneralSearch {
         let needs_chain_test =
             outcome != Outcome::Certain && group > 1 && group + 1 == sequence.groups.len();
         (!needs_chain_test || self.is_chain_consistent(problem)).then_some(outcome)
+    }
+
+    /// Tests the span of the last chosen event, which is of `group`.
+    fn test_spans(
+        &self,
+        spans: SpanTests<'_>,
+        sequence: &Sequence,
+        group: usize,
+    ) -> Option<Outcome> {
+        let event = *self.chosen.events.last()?;
+        let get_first = |group: usize| self.chosen.events[self.chosen.starts[group]];
+        let is_caller = (sequence.groups.get(group + 1)).is_some_and(|next| next.call.is_some());
+        if is_caller && !spans.is_same_span(get_first(group), event) {
+            return None;
+        }
+        let mut outcome = Outcome::Certain;
+        if let Some(call) = sequence.groups[group].call {
+            outcome = spans.test_call(call, get_first(group - 1), event)?;
+        }
+        if let Some(range) = sequence.groups[group].span_duration {
+            outcome = outcome.choose_weaker(spans.test_duration(range, event)?);
+        }
+        Some(outcome)
     }
 
     fn is_chain_consistent(&self, problem: &mut Problem<'_>) -> bool {

@@ -6,8 +6,10 @@
 //! 3. Each partition's owner passes the batches to [`join_batches`], which groups them by trace, evaluates
 //!    the pattern under clock skew, and returns counts and the newest matches. By a trace's size, that takes
 //!    `column_search`, `small_search` or `large_search`, which all test the pairs that `constraints` lists.
-//!    A sequence with `after` takes `general_search`.
+//!    A sequence with `after` or a test of spans takes `general_search`.
 //! 4. [`find_match`] marks the events of one match in a fetched timeline, with the same evaluator.
+//!
+//! For a query about spans, the matches of step 3 are only candidates, which [`outlines`] decides.
 //!
 //! [`presence`] replaces most batches of a broad step that only has to exist.
 //!
@@ -27,10 +29,12 @@ mod general_search;
 mod id_filter;
 mod large_search;
 pub mod links;
+pub mod outlines;
 mod owner;
 pub mod presence;
 mod small_search;
 mod sorted_list;
+mod span_tests;
 mod steps;
 mod thinning;
 mod trace_facts;
@@ -42,7 +46,7 @@ pub use collector::{JoinResult, Winner};
 pub use copies::{CopyEvidence, ReusableSteps, get_copy_window, split_overlapping};
 pub use evaluator::{
     Match, MatchContext, UNPAIRED_REASON, Verdict, find_match, find_match_with_any_duration,
-    find_match_with_duration,
+    find_match_with_duration, find_match_with_spans,
 };
 pub use id_filter::IdFilter;
 pub use owner::{JoinRequest, count_useful_threads, join_batches, join_passes, read_fingerprints};

@@ -29,7 +29,7 @@ pub use children::ChildSearch;
 pub use collect::MAX_PARENT_COUNT;
 pub use graph::{LinkGraph, LinkGraphBuilder};
 pub use keyless::{KeylessCollector, KeylessTuples, SortedIds};
-pub use lines::{visit_parsed_trace_lines, visit_trace_events, visit_trace_lines};
+pub use lines::{VisitParsedLine, visit_parsed_trace_lines, visit_trace_events};
 pub use members::{Member, MemberSearch, list_own_ids};
 pub use node::{TooManyLinks, answer_request, pack_partitions};
 pub use packing::{decode_ids, decode_links, encode_ids, encode_links};

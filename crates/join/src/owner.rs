@@ -31,10 +31,12 @@ const MAX_THREADS: usize = 4;
 
 pub struct JoinRequest<'a> {
     pub context: MatchContext<'a>,
-    /// How many of the newest matches to return. All that tie with the last one are returned too.
+    /// How many of the first matches to return. All that tie with the last one are returned too.
     pub limit: usize,
-    /// Newer matches are counted but not returned, which continues an earlier page.
-    pub max_match_time: Micros,
+    /// The oldest match is the first, and not the newest.
+    pub is_reversed: bool,
+    /// Matches of a higher [rank](crate::Winner::get_rank) are counted but not returned, which continues an earlier page.
+    pub max_rank: Micros,
     /// The tuples carry the groups of [`FactSpec::new`] for it and the pattern.
     pub aggregate: Option<&'a AggregateSpec>,
     /// Leaves out the matches that are not certain, given [`MatchContext::has_gaps`].

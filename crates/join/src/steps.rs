@@ -60,7 +60,7 @@ pub fn list_source_steps(expression: &Expression, tuple_counts: &[u64]) -> Vec<(
 pub fn get_existence_steps(expression: &Expression) -> StepMask {
     match expression {
         Expression::Sequence(sequence) => match sequence.groups[..] {
-            [group] if group.count == 1 => 1 << group.step,
+            [group] if group.count == 1 && !sequence.has_spans => 1 << group.step,
             _ => 0,
         },
         Expression::And(left, right)

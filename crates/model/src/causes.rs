@@ -35,6 +35,8 @@ pub enum Analysis {
         /// The number of events or traces to read of the matches, and of the baseline.
         sample_size: u32,
     },
+    /// `insitu graph`.
+    Graph,
 }
 
 /// Equals [`String::from_utf8_lossy`], and takes a fraction of its time for ASCII.

@@ -1,6 +1,8 @@
 //! Records as the comma-separated values that the CLI and the HTTP API write. docs/cli.md has the columns.
 
-use crate::aggregate::{AggregateSpec, Measures, Row, compute_fraction, escape_invalid_bytes};
+use crate::aggregate::{
+    AggregateSpec, Measures, Row, ValueSummary, compute_fraction, escape_invalid_bytes,
+};
 use crate::causes::Analysis;
 use crate::record::{Line, Record};
 use crate::request::{Operation, Request};
@@ -21,6 +23,14 @@ const TEMPLATE_COLUMNS: [&str; 7] = [
     "possibly_old",
 ];
 const DIFFERENCE_COLUMNS: [&str; 5] = ["field", "value", "share", "baseline_share", "score"];
+const EDGE_COLUMNS: [&str; 6] = [
+    "caller",
+    "callee",
+    "count",
+    "error_count",
+    "inferred_count",
+    "estimated",
+];
 const VALUE_COLUMNS: [&str; 8] = [
     "value_count",
     "sum",
@@ -86,6 +96,14 @@ impl CsvTable {
                         [row.share, row.baseline_share, row.score].map(|figure| figure.to_string());
                     write_row([&[row.field.clone(), row.value.clone()][..], &figures].concat())?
                 }
+                (Record::Edge(edge), _) => {
+                    let counts = [edge.count, edge.error_count, edge.inferred_count];
+                    let mut cells = vec![edge.caller.clone(), edge.callee.clone()];
+                    cells.extend(counts.map(|count| count.to_string()));
+                    cells.push(edge.is_estimated.to_string());
+                    add_value_cells(&mut cells, edge.value.as_ref());
+                    write_row(cells)?
+                }
                 _ => {}
             }
         }
@@ -106,6 +124,12 @@ impl CsvTable {
         let mut columns = match (&options.analysis, operation.get_aggregate()) {
             (Some(Analysis::Patterns { .. }), _) => TEMPLATE_COLUMNS.map(String::from).to_vec(),
             (Some(Analysis::Compare { .. }), _) => DIFFERENCE_COLUMNS.map(String::from).to_vec(),
+            (Some(Analysis::Graph), _) => Vec::from_iter(
+                EDGE_COLUMNS
+                    .into_iter()
+                    .chain(VALUE_COLUMNS)
+                    .map(String::from),
+            ),
             (_, Some(spec)) => list_row_columns(operation.get_group_names(), spec),
             _ if options.fields.columns.is_empty() => LINE_COLUMNS.map(String::from).to_vec(),
             _ => options.fields.columns.clone(),
@@ -189,13 +213,15 @@ fn add_measure_cells(cells: &mut Vec<String>, measures: &Measures, spec: &Aggreg
     }
     cells.extend(measures.distinct.map(|distinct| distinct.count.to_string()));
     if spec.value.is_some() {
-        let value = measures.value;
-        cells.push(value.map_or(0, |value| value.count).to_string());
-        let figures = value.map(|it| {
-            [it.sum, it.min, it.max, it.p50, it.p90, it.p95, it.p99]
-                .map(|figure| figure.to_string())
-        });
-        cells.extend(figures.unwrap_or_default());
+        add_value_cells(cells, measures.value.as_ref());
     }
     cells.push(measures.is_partial.to_string());
+}
+
+fn add_value_cells(cells: &mut Vec<String>, value: Option<&ValueSummary>) {
+    cells.push(value.map_or(0, |value| value.count).to_string());
+    let figures = value.map(|it| {
+        [it.sum, it.min, it.max, it.p50, it.p90, it.p95, it.p99].map(|figure| figure.to_string())
+    });
+    cells.extend(figures.unwrap_or_default());
 }

@@ -15,6 +15,7 @@ pub mod csv;
 pub mod display;
 pub mod facts;
 pub mod follow;
+pub mod graph;
 pub mod late_lines;
 pub mod links;
 pub mod ndjson;

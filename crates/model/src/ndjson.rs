@@ -10,6 +10,7 @@ pub use events::{format_line_id, parse_line_id};
 
 use crate::causes::differences::Difference;
 use crate::display::EventParser;
+use crate::graph::Edge;
 use crate::record::{Progress, Record};
 use crate::request::Request;
 use base64::Engine;
@@ -32,6 +33,7 @@ enum JsonRecord {
     Row(JsonRow),
     Pattern(JsonPattern),
     Difference(Difference),
+    Edge(Box<Edge>),
     Node(JsonNode),
     Query(JsonRunningQuery),
     Progress(Progress),
@@ -84,6 +86,7 @@ pub fn write_record(
         Record::Row(row) => JsonRecord::Row(JsonRow::new(row, request)),
         Record::Template(row) => JsonRecord::Pattern(JsonPattern::new(*row, parser)),
         Record::Difference(row) => JsonRecord::Difference(row),
+        Record::Edge(edge) => JsonRecord::Edge(edge),
         Record::Node(node) => JsonRecord::Node(node.into()),
         Record::Query(query) => JsonRecord::Query(query.into()),
         Record::Progress(progress) => JsonRecord::Progress(progress),
@@ -160,6 +163,7 @@ impl<R: BufRead> ResultReader<R> {
                 JsonRecord::Row(row) => rows.push(row),
                 JsonRecord::Pattern(row) => records.push(Record::Template(Box::new(row.into()))),
                 JsonRecord::Difference(row) => records.push(Record::Difference(row)),
+                JsonRecord::Edge(edge) => records.push(Record::Edge(edge)),
                 JsonRecord::Node(node) => records.push(Record::Node(node.into())),
                 JsonRecord::Query(query) => records.push(Record::Query(query.into())),
                 JsonRecord::Progress(_) => {}

@@ -8,6 +8,7 @@ use crate::aggregate::Row;
 use crate::causes::differences::Difference;
 use crate::causes::templates::TemplateRow;
 use crate::coverage::{Coverage, GapReason, Round};
+use crate::graph::Edge;
 use crate::store::StoreStatus;
 use crate::timeline::LoggedDuration;
 use compact_str::CompactString;
@@ -27,6 +28,7 @@ pub enum Record {
     Row(Row),
     Template(Box<TemplateRow>),
     Difference(Difference),
+    Edge(Box<Edge>),
     Node(NodeReport),
     Query(RunningQuery),
     Progress(Progress),

@@ -6,6 +6,7 @@ use crate::links::FieldOptions;
 use crate::record::LineKey;
 use insitu_query::Micros;
 use insitu_query::time::{HOUR, MINUTE, SECOND, Window};
+use std::cmp::Ordering;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Request {
@@ -81,6 +82,8 @@ pub struct Options {
     pub fields: FieldOptions,
     /// Leaves out the matches that are only possible.
     pub only_certain: bool,
+    /// Lists the slowest matches of a pattern instead of the newest.
+    pub sorts_by_duration: bool,
     /// A filter on node names and inventory labels. The other nodes are not asked.
     pub nodes: Option<String>,
     pub explain: bool,
@@ -118,6 +121,7 @@ impl Default for Options {
             max_timeline_events: 100_000,
             fields: FieldOptions::default(),
             only_certain: false,
+            sorts_by_duration: false,
             nodes: None,
             explain: false,
             revisions: false,
@@ -130,6 +134,25 @@ impl Default for Options {
             is_reversed: false,
             is_scheduled: false,
         }
+    }
+}
+
+impl Options {
+    /// Traces are listed from the highest rank, which is the match time if this is `None`. One without a `duration` is last.
+    pub fn get_sort_key(&self, match_time: Micros, duration: Option<Micros>) -> Option<Micros> {
+        let orient = |value: Micros| if self.is_reversed { !value } else { value };
+        match self.sorts_by_duration {
+            true => Some(duration.map_or(Micros::MIN, orient)),
+            false => self.is_reversed.then(|| orient(match_time)),
+        }
+    }
+
+    /// Whether the trace `left` is listed before or after `right`. Each has its rank and its ID.
+    pub fn compare_traces(&self, left: (Micros, &str), right: (Micros, &str)) -> Ordering {
+        right.0.cmp(&left.0).then_with(|| match self.is_reversed {
+            true => left.1.cmp(right.1),
+            false => right.1.cmp(left.1),
+        })
     }
 }
 

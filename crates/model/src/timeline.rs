@@ -1,17 +1,20 @@
 //! Stitches one trace's lines from many streams into a timeline.
 //!
-//! Clocks differ between nodes, so logged times are only a start. `spans` groups the lines by span, `clocks`
+//! Clocks differ between nodes, so logged times are only a start. All steps work on an `outline`, whose events have no text.
+//! `spans` groups the lines by span, `clocks`
 //! corrects each node's times, `nesting` finds the parents that the logs do not name, `merge` orders the lines, and
 //! `first_error` finds where a failure began, among the errors that `recovery` leaves.
 
 mod ambiguous_duration;
 mod clocks;
+mod event;
 mod evidence;
 mod first_error;
 mod logged_duration;
 mod merge;
 mod named_spans;
 mod nesting;
+mod outline;
 mod proxies;
 mod recovery;
 mod spans;
@@ -19,20 +22,18 @@ mod undecided;
 
 pub use ambiguous_duration::find_duration_readings;
 pub use clocks::NodeClock;
+pub use event::{EventTexts, OutlineEvent, SpanKey, hash_service};
 pub use evidence::RecoveryEvidence;
 pub use logged_duration::{LoggedDuration, find_logged_duration};
-pub use named_spans::list_traceparents;
+pub use named_spans::{list_named_spans, list_traceparents};
+pub use outline::{Findings, GetClock, Outline, OutlineSpan, TraceSpans};
 pub use proxies::is_proxy;
 pub use recovery::shows_progress;
-pub use undecided::UndecidedLines;
+pub use undecided::{Doubt, UndecidedLines};
 
 use crate::record::{Line, Placement, Span};
-use crate::store::get_log_id;
-use clocks::Schedule;
-use first_error::list_first_error_lines;
+use compact_str::CompactString;
 use insitu_query::{Level, Micros};
-use recovery::Timeline;
-use spans::SpanTree;
 
 /// Merges `lines`, given in any order, so that each stream keeps file order and a parent span's first
 /// event precedes its children's unless file order forbids it. Sets each line's [`Placement`], and also returns the
@@ -50,42 +51,86 @@ pub fn stitch_outline(
     get_clock: &dyn Fn(&str, Micros) -> NodeClock,
     get_evidence: &dyn Fn(&Line) -> RecoveryEvidence,
 ) -> (Vec<Line>, Vec<Span>) {
-    lines.sort_unstable_by(|left, right| get_file_position(left).cmp(&get_file_position(right)));
-    let order = merge::interleave_overlapping_streams(&lines);
-    permute_lines(&mut lines, order);
-    let mut tree = SpanTree::build(&lines);
-    let mut schedule = Schedule::new(&lines, &tree, get_clock);
-    if nesting::infer_parents(&mut tree, &schedule) {
-        schedule.fit_children(&lines, &tree);
-    }
-    // A span that was shifted to its parent's start follows that parent.
-    let depths = tree.list_depths();
-    let line_times = schedule.times.iter().zip(&tree.line_spans);
-    let ranks = Vec::from_iter(line_times.map(|(time, span)| (*time, depths[*span])));
-    let order = merge::merge_streams(&lines, &ranks, &tree.logged);
-    let (spans, span_indexes) = tree.list_spans(&lines, &order, &schedule);
-    let timeline = Timeline {
+    let (events, nodes) = list_outline_events(&lines);
+    let get_clock = |node: u32, time| get_clock(&nodes[node as usize], time);
+    let outline = Outline::new(events, &get_clock);
+    let mut order = outline.order_events();
+    let texts = LineTexts {
         lines: &lines,
-        order: &order,
-        tree: &tree,
-        schedule: &schedule,
         get_evidence,
     };
-    let first_errors = list_first_error_lines(timeline, get_clock);
-    let undecided_lines = named_spans::list_undecided_lines(timeline);
-    let line_spans = tree.line_spans;
+    let findings = outline.examine_order(&order, &texts, true);
+    let Outline {
+        events,
+        tree,
+        schedule,
+        ..
+    } = outline;
+    let (spans, span_indexes) = tree.list_spans((&lines, &events), &order, &schedule);
     let start = schedule.get_start();
-    for (index, line) in lines.iter_mut().enumerate() {
-        line.placement = Placement {
-            span: span_indexes[line_spans[index]],
+    for (index, event) in events.iter().enumerate() {
+        let first_errors = &findings.first_errors;
+        lines[event.index as usize].placement = Placement {
+            span: span_indexes[tree.line_spans[index]],
             offset: schedule.times[index] - start,
-            is_first_error: first_errors.last() == Some(&index),
-            may_be_first_error: first_errors.len() > 1 && first_errors.contains(&index),
-            has_undecided_parent: undecided_lines.binary_search(&index).is_ok(),
+            is_first_error: first_errors.last() == Some(&event.index),
+            may_be_first_error: first_errors.len() > 1 && first_errors.contains(&event.index),
+            has_undecided_parent: false,
         };
     }
-    permute_lines(&mut lines, order);
+    for index in findings.undecided_parents {
+        lines[index as usize].placement.has_undecided_parent = true;
+    }
+    (order.iter_mut()).for_each(|index| *index = events[*index].index as usize);
+    permute(&mut lines, order);
     (lines, spans)
+}
+
+/// The spans that [`stitch_timeline`] gives `lines`, with their indexes as those of the events.
+pub fn list_trace_spans(
+    lines: &[Line],
+    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+) -> TraceSpans {
+    let (events, nodes) = list_outline_events(lines);
+    Outline::new(events, &|node, time| get_clock(&nodes[node as usize], time)).list_spans()
+}
+
+/// Also returns the name of each [`OutlineEvent::node`].
+fn list_outline_events(lines: &[Line]) -> (Vec<OutlineEvent>, Vec<CompactString>) {
+    let list_runs = || lines.chunk_by(|left, right| left.key.node == right.key.node);
+    let mut nodes = Vec::from_iter(list_runs().map(|run| run[0].key.node.clone()));
+    nodes.sort_unstable();
+    nodes.dedup();
+    let mut events = Vec::with_capacity(lines.len());
+    for run in list_runs() {
+        let node = nodes.partition_point(|name| *name < run[0].key.node) as u32;
+        let numbered = run.iter().zip(events.len() as u32..);
+        events.extend(numbered.map(|(line, index)| OutlineEvent {
+            index,
+            node,
+            ..OutlineEvent::from_line(line)
+        }));
+    }
+    (events, nodes)
+}
+
+struct LineTexts<'a> {
+    lines: &'a [Line],
+    get_evidence: &'a dyn Fn(&Line) -> RecoveryEvidence,
+}
+
+impl EventTexts for LineTexts<'_> {
+    fn shows_progress(&self, index: u32) -> bool {
+        shows_progress(&self.lines[index as usize])
+    }
+
+    fn read_evidence(&self, index: u32) -> RecoveryEvidence {
+        (self.get_evidence)(&self.lines[index as usize])
+    }
+
+    fn list_named_spans(&self, index: u32) -> Vec<SpanKey> {
+        list_named_spans(&self.lines[index as usize]).collect()
+    }
 }
 
 /// Places the events of a result that was saved without offsets, at their logged times.
@@ -119,25 +164,15 @@ fn is_error(line: &Line) -> bool {
     line.level >= Some(Level::Error)
 }
 
-/// Moves the line at `order[i]` to index `i`, in place, since a large trace's lines take tens of megabytes.
-fn permute_lines(lines: &mut [Line], mut order: Vec<usize>) {
+/// Moves the item at `order[i]` to index `i`, in place, since a large trace's lines take tens of megabytes.
+fn permute<T>(items: &mut [T], mut order: Vec<usize>) {
     for start in 0..order.len() {
         let mut index = start;
         while order[index] != start {
             let source = std::mem::replace(&mut order[index], index);
-            lines.swap(index, source);
+            items.swap(index, source);
             index = source;
         }
         order[index] = index;
     }
-}
-
-fn get_file_position(line: &Line) -> impl Ord + '_ {
-    (
-        &line.key.node,
-        get_log_id(line.stream),
-        line.stream,
-        line.position,
-        line.key.id,
-    )
 }

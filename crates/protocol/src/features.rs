@@ -7,6 +7,7 @@
 //! A release raises [`FEATURE_LEVEL`] if an earlier one would answer wrongly by ignoring something new. If users ask
 //! for that, [`get_required_level`] gets a case. If the planner chooses it, that checks `Manifest::get_feature_level`.
 
+use insitu_join::outlines::OutlineSpec;
 use insitu_model::request::{Operation, Request};
 use insitu_query::syntax::parse_pattern;
 
@@ -50,6 +51,7 @@ fn asks_about_calls(request: &Request) -> bool {
     parse_pattern(pattern).is_ok_and(|pattern| {
         let sequences = pattern.root.list_sequences();
         sequences.iter().any(|sequence| !sequence.is_plain())
+            || OutlineSpec::new(&pattern, request).covers_all_matches()
     })
 }
 

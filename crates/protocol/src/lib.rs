@@ -38,7 +38,7 @@ pub use call::{
 };
 pub use codec::{Value, decode, encode};
 pub use features::{
-    BASE_LEVEL, BUNDLE_LEVEL, CANDIDATE_LEVEL, LATE_LINES_LEVEL, LEASE_LEVEL,
+    BASE_LEVEL, BUNDLE_LEVEL, CALLS_LEVEL, CANDIDATE_LEVEL, LATE_LINES_LEVEL, LEASE_LEVEL,
     describe_outdated_agent, get_required_level,
 };
 pub use features::{FEATURE_LEVEL, FeatureLevel};

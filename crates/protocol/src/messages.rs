@@ -191,6 +191,7 @@ tag_struct!(Loss {
 pub enum ResumeCursor {
     Line(LineKey),
     Trace {
+        /// Its [rank](insitu_join::Winner::get_rank).
         match_time: Micros,
         trace_id: String,
     },

@@ -1,6 +1,7 @@
 //! A request's operation with its text parsed.
 
 use insitu_join::get_negated_window;
+use insitu_join::outlines::OutlineSpec;
 use insitu_model::causes::Analysis;
 use insitu_model::facts::FactSpec;
 use insitu_model::links::QueryFields;
@@ -32,6 +33,8 @@ pub struct Statement {
     pub fields: Arc<QueryFields>,
     /// Empty unless the query has a pattern.
     pub facts: FactSpec,
+    /// Likewise.
+    pub outlines: OutlineSpec,
     /// Selects the events that pass both the query's filter and `--share`.
     pub share_filter: Option<Filter>,
     /// From `--nodes`.
@@ -52,6 +55,7 @@ impl Statement {
         let fields =
             QueryFields::parse(&request.options.fields).map_err(StatementError::Options)?;
         let mut facts = FactSpec::default();
+        let mut outlines = OutlineSpec::default();
         let mut share_filter = None;
         let body = match &request.operation {
             Operation::Search { context: count, .. } | Operation::Context { count, .. }
@@ -81,7 +85,12 @@ impl Statement {
                 let mut pattern = parse_pattern(pattern)?;
                 (pattern.steps.iter_mut())
                     .for_each(|step| fields.extracts.bind_filter(&mut step.filter));
-                facts = FactSpec::new(&pattern, aggregate.as_ref());
+                outlines = OutlineSpec::new(&pattern, request);
+                let aggregate = aggregate.as_ref();
+                facts = FactSpec::new(
+                    &pattern,
+                    aggregate.filter(|_| !outlines.covers_all_matches()),
+                );
                 facts
                     .check_step_count(&pattern)
                     .map_err(StatementError::Options)?;
@@ -93,6 +102,7 @@ impl Statement {
             body,
             fields: Arc::new(fields),
             facts,
+            outlines,
             share_filter,
             groups: None,
             node_filter: request
@@ -142,10 +152,20 @@ impl Statement {
             .is_some_and(|pattern| pattern.steps.iter().any(|step| step.is_negated))
     }
 
+    /// Whether a match, its group or its value can depend on any event of its trace.
+    pub fn needs_all_events(&self) -> bool {
+        self.facts.is_encoded() || self.outlines.covers_all_matches()
+    }
+
+    /// Whether an event that the query lacks can refute a match.
+    pub fn is_refutable(&self) -> bool {
+        self.has_absence() || self.facts.needs_durations || self.outlines.tests_spans
+    }
+
     /// The range that decides which events or traces match `request`.
     pub fn get_searched_window(&self, request: &Request) -> Window {
         match self.body {
-            Body::Pattern(_) if self.has_absence() || self.facts.is_encoded() => {
+            Body::Pattern(_) if self.has_absence() || self.needs_all_events() => {
                 get_timeline_window(request)
             }
             Body::Pattern(_) => request.window.widen(request.options.lookback, 0),
@@ -193,6 +213,9 @@ pub fn describe_request(request: &Request) -> String {
                 Some(baseline) => format!("compare {text} --baseline {baseline}"),
                 None => format!("compare {text}"),
             }
+        }
+        Operation::Traces { pattern, .. } if *analysis == Some(Analysis::Graph) => {
+            format!("graph {pattern}")
         }
         Operation::Search { filter, .. } => format!("search {filter}"),
         Operation::Traces { pattern, .. } => format!("traces {pattern}"),

@@ -76,7 +76,7 @@ impl Expression {
     /// How long before and how long after an event the matches that depend on it can end.
     pub fn get_event_reach(&self) -> (Micros, Micros) {
         match self {
-            Expression::Sequence(sequence) => (0, sequence.get_max_length()),
+            Expression::Sequence(sequence) if !sequence.has_spans => (0, sequence.get_max_length()),
             Expression::Or(left, right) => {
                 let (left, right) = (left.get_event_reach(), right.get_event_reach());
                 (left.0.max(right.0), left.1.max(right.1))
@@ -98,6 +98,11 @@ impl Expression {
         }
     }
 
+    /// Whether it has `>`, `>>` or `span_duration` anywhere.
+    pub fn has_spans(&self) -> bool {
+        self.list_sequences().iter().any(|it| it.has_spans)
+    }
+
     /// Whether it tests the trace's duration anywhere.
     pub fn has_duration(&self) -> bool {
         match self {
@@ -110,27 +115,32 @@ impl Expression {
     }
 }
 
-/// A flattened chain of `times`, `then`, `within` and `after`. All its events are distinct, and every event of a
-/// group precedes every event of the next group.
+/// A flattened chain of `times`, `>`, `then`, `within` and `after`. All its events are distinct. An *operand* is a group
+/// with the callees that follow it, and every event of an operand precedes every event of the next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sequence {
     pub groups: Vec<Group>,
-    /// Of `within`: every event of the first group is at most the duration from every event of the last.
+    /// Of `within`: every event of the first operand is at most the duration from every event of the last.
     pub limits: Vec<Limit>,
-    /// Of `after`: some event of the first group is at least the duration before some event of the last.
+    /// Of `after`: some event of the first operand is at least the duration before some event of the last.
     pub lower_limits: Vec<Limit>,
+    /// Some group is a callee or has a `span_duration`.
+    pub has_spans: bool,
 }
 
 impl Sequence {
     /// Whether it has only `times`, `then` and `within`.
     #[inline]
     pub fn is_plain(&self) -> bool {
-        self.lower_limits.is_empty()
+        self.lower_limits.is_empty() && !self.has_spans
     }
 
     /// The groups of the operand of `then` that has `group`.
     pub fn get_operand(&self, group: usize) -> Range<usize> {
-        group..group + 1
+        let is_callee = |group: &&Group| group.call.is_some();
+        let (earlier, later) = self.groups.split_at(group + 1);
+        let caller_count = earlier.iter().rev().take_while(is_callee).count();
+        group - caller_count..group + 1 + later.iter().take_while(is_callee).count()
     }
 
     /// The longest time from the first event to the last. It is `Micros::MAX` unless one limit covers both.
@@ -170,6 +180,36 @@ impl Sequence {
 pub struct Group {
     pub step: usize,
     pub count: usize,
+    /// The previous group's events are then in one span, which has this relation to the span of each of this group's.
+    pub call: Option<Call>,
+    /// Of the span of each of its events.
+    pub span_duration: Option<DurationRange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    /// `>`
+    Parent,
+    /// `>>`
+    Ancestor,
+}
+
+/// Includes both bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DurationRange {
+    pub min: Micros,
+    pub max: Micros,
+}
+
+impl DurationRange {
+    pub const ALL: DurationRange = DurationRange {
+        min: 0,
+        max: Micros::MAX,
+    };
+
+    pub fn contains(self, duration: Micros) -> bool {
+        (self.min..=self.max).contains(&duration)
+    }
 }
 
 /// A bound on the time from `first_group` to `last_group`, which may be the same.

@@ -83,7 +83,7 @@ pub fn parse_pattern(text: &str) -> Result<Pattern, SyntaxError> {
         return Err(cursor.fail(message));
     }
     let pattern = pattern::parse_pattern(&mut cursor)?;
-    cursor.expect_end("`then`, `within`, `after`, `times`, `and`, `or` or the end of the query")?;
+    cursor.expect_end("`then`, `within`, `after`, `times`, `>`, `span_duration`, `and`, `or` or the end of the query")?;
     Ok(pattern)
 }
 

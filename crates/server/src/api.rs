@@ -11,8 +11,9 @@ use axum::{Json, Router};
 use futures::{StreamExt, stream};
 use insitu_client::arguments::{
     ArgumentError, BuildQuery, CancelArguments, CompareArguments, ContextArguments,
-    FieldsArguments, PatternsArguments, QueriesArguments, SearchArguments, StatsArguments,
-    StatusArguments, TraceArguments, TracesArguments, ValuesArguments, parse_parameters,
+    FieldsArguments, GraphArguments, PatternsArguments, QueriesArguments, SearchArguments,
+    StatsArguments, StatusArguments, TraceArguments, TracesArguments, ValuesArguments,
+    parse_parameters,
 };
 use insitu_client::{CancellationToken, Client, run_query};
 use insitu_model::display::EventParser;
@@ -39,6 +40,7 @@ pub(crate) fn create_router() -> Router<Client> {
         .route("/api/v1/stats", get(stream_result::<StatsArguments>))
         .route("/api/v1/patterns", get(stream_result::<PatternsArguments>))
         .route("/api/v1/compare", get(stream_result::<CompareArguments>))
+        .route("/api/v1/graph", get(stream_result::<GraphArguments>))
         .route("/api/v1/fields", get(stream_result::<FieldsArguments>))
         .route("/api/v1/values", get(stream_result::<ValuesArguments>))
         .route("/api/v1/context", get(stream_result::<ContextArguments>))

@@ -1,6 +1,7 @@
 //! The JSON API of Jaeger's query service, which Jaeger's UI and Grafana read.
 
 mod convert;
+mod dependencies;
 mod search;
 mod v3;
 
@@ -12,11 +13,11 @@ use axum::routing::get;
 use axum::{Json, Router};
 use insitu_client::Client;
 use insitu_model::aggregate::{AggregateSpec, GroupBy};
-use insitu_model::record::{Record, Status, Summary, Trace};
+use insitu_model::record::{Record, Span, Status, Summary, Trace};
 use insitu_model::request::{Operation, Options, Request};
 use insitu_query::pattern::StepMask;
 use insitu_query::time::{Window, get_current_time};
-use search::Search;
+use search::{Search, SpanTest};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,6 +48,7 @@ pub(crate) fn create_router() -> Router<Client> {
             "/api/services/{service}/operations",
             get(Json(json!({ "data": [] }))),
         )
+        .route("/api/dependencies", get(dependencies::list_dependencies))
         .route("/api/traces", get(search_traces))
         .route("/api/traces/{trace_id}", get(get_trace))
         .merge(v3::create_router())
@@ -75,18 +77,25 @@ async fn list_services(State(client): State<Client>) -> Result<Json<Value>, ApiE
     });
     let nodes = summary.coverage.nodes.iter();
     let names = BTreeSet::from_iter(names.chain(nodes.flat_map(|node| node.services.clone())));
+    encode_partial_list("services", Vec::from_iter(names), &summary)
+}
+
+/// Jaeger's response with `items`. An incomplete `summary` is in `errors`, or is an error if there are no items.
+fn encode_partial_list(
+    noun: &str,
+    items: Vec<impl serde::Serialize>,
+    summary: &Summary,
+) -> Result<Json<Value>, ApiError> {
     if summary.status == Status::Complete {
-        return Ok(Json(json!({ "data": names })));
+        return Ok(Json(json!({ "data": items })));
     }
-    if names.is_empty() {
-        return Err(create_incomplete_error(&summary));
+    if items.is_empty() {
+        return Err(create_incomplete_error(summary));
     }
-    let message = format!(
-        "services may be missing: {}",
-        convert::describe_coverage(&summary)
-    );
+    let coverage = convert::describe_coverage(summary);
+    let message = format!("{noun} may be missing: {coverage}");
     let error = json!({ "code": StatusCode::SERVICE_UNAVAILABLE.as_u16(), "msg": message });
-    Ok(Json(json!({ "data": names, "errors": [error] })))
+    Ok(Json(json!({ "data": items, "errors": [error] })))
 }
 
 async fn get_trace(
@@ -134,10 +143,10 @@ async fn find_traces(client: &Client, search: Search) -> Result<Vec<FoundTrace>,
         }
         Search::ByPattern {
             pattern,
-            step_count,
+            span_test,
             window,
             limit,
-        } => results.push(find_matches(client, &pattern, step_count, window, limit).await?),
+        } => results.push(find_matches(client, &pattern, span_test, window, limit).await?),
     }
     let incomplete = results
         .iter()
@@ -177,11 +186,11 @@ async fn look_up_trace(
     Ok((list_traces(records).collect(), summary))
 }
 
-/// The newest `limit` traces in which one span matches all `step_count` steps of `pattern`.
+/// The newest `limit` traces in which one span passes `span_test` for `pattern`.
 async fn find_matches(
     client: &Client,
     pattern: &str,
-    step_count: usize,
+    span_test: SpanTest,
     window: Window,
     limit: u64,
 ) -> Result<(Vec<Trace>, Summary), ApiError> {
@@ -193,7 +202,7 @@ async fn find_matches(
         };
         let (records, mut summary) =
             run_request(client, operation, window, Some(candidate_count)).await?;
-        let matches = list_traces(records).filter(|trace| has_matching_span(trace, step_count));
+        let matches = list_traces(records).filter(|trace| has_matching_span(trace, span_test));
         let matches = Vec::from_iter(matches.take(limit as usize));
         if (matches.len() as u64) < limit && summary.count.total > candidate_count {
             if candidate_count < MAX_CANDIDATE_COUNT {
@@ -209,13 +218,16 @@ async fn find_matches(
     }
 }
 
-fn has_matching_span(trace: &Trace, step_count: usize) -> bool {
+fn has_matching_span(trace: &Trace, test: SpanTest) -> bool {
     let mut span_steps = vec![0; trace.spans.len()];
     for event in &trace.events {
         span_steps[event.placement.span as usize] |= event.steps;
     }
-    let is_whole_match = |steps: &StepMask| steps.count_ones() as usize == step_count;
-    span_steps.iter().any(is_whole_match)
+    let is_whole_match = |(steps, span): (&StepMask, &Span)| {
+        steps.count_ones() as usize == test.step_count
+            && (span.duration).is_none_or(|duration| test.durations.contains(duration))
+    };
+    span_steps.iter().zip(&trace.spans).any(is_whole_match)
 }
 
 /// A match whose nodes were all lost has no span, and Jaeger's model has no trace without one.
@@ -238,14 +250,22 @@ async fn run_request(
     window: Window,
     limit: Option<u64>,
 ) -> Result<(Vec<Record>, Summary), ApiError> {
-    let mut request = Request {
+    let options = Options {
+        limit,
+        ..Options::default()
+    };
+    let request = Request {
         operation,
         window,
-        options: Options {
-            limit,
-            ..Options::default()
-        },
+        options,
     };
+    collect_records(client, request).await
+}
+
+async fn collect_records(
+    client: &Client,
+    mut request: Request,
+) -> Result<(Vec<Record>, Summary), ApiError> {
     insitu_client::add_default_links(client, &mut request);
     let mut response = client.run(request);
     let mut records = Vec::new();

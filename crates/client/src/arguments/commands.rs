@@ -17,6 +17,8 @@ use insitu_query::time::{Window, parse_time};
 use jiff::ZonedDateTime;
 
 const MAX_CONTEXT: i64 = 1_000;
+/// The only value of a whole trace.
+const TRACE_DURATION: &str = "duration";
 const MAX_GROUP_FIELDS: usize = 8;
 
 /// The filter that `words` spell, which is `*` if there are none.
@@ -103,7 +105,7 @@ impl BuildQuery for SearchArguments {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct TracesArguments {
-    /// Filters in braces joined by times, then, within, and, and not, or, as in '{retrying} then {level:error}'
+    /// Filters in braces joined by times, span_duration, >, >>, then, within, after, and, and not, or, as in '{retrying} then {level:error}'
     #[arg(value_name = "PATTERN", required = true)]
     pub query: Vec<String>,
     /// Count all matching traces by this field of their latest matching event, or else of their first event that has it.
@@ -116,6 +118,15 @@ pub struct TracesArguments {
     /// Return only the N largest groups
     #[arg(long, value_name = "N", requires = "by")]
     pub top: Option<u32>,
+    /// Give the sum, extremes and percentiles of all matching traces' durations, in ms. Lists none without --limit
+    #[arg(long, value_parser = [TRACE_DURATION])]
+    pub value: Option<String>,
+    /// List the slowest matches instead of the newest
+    #[arg(long, value_parser = [TRACE_DURATION])]
+    pub sort: Option<String>,
+    /// List the oldest matches, oldest first, or with --sort the fastest
+    #[arg(long)]
+    pub reverse: bool,
     /// Leave out the matches that are only possible
     #[arg(long)]
     pub certain: bool,
@@ -147,6 +158,7 @@ impl BuildQuery for TracesArguments {
         let spec = AggregateSpec {
             by: build_group_by(self.by.as_slice())?,
             step: self.step,
+            value: self.value.clone(),
             top: self.top,
             ..AggregateSpec::default()
         };
@@ -158,7 +170,10 @@ impl BuildQuery for TracesArguments {
             .build_request(Operation::Traces { pattern, aggregate }, now)?;
         self.links.apply_to(&mut request)?;
         request.options.only_certain = self.certain;
-        if request.operation.get_aggregate().is_some() && self.common.limit.is_none() {
+        request.options.sorts_by_duration = self.sort.is_some();
+        request.options.is_reversed = self.reverse;
+        let is_listed = self.common.limit.is_some() || self.sort.is_some() || self.reverse;
+        if request.operation.get_aggregate().is_some() && !is_listed {
             request.options.limit = Some(0);
         }
         Ok(Query {

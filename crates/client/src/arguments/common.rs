@@ -182,6 +182,7 @@ impl CommonArguments {
             analysis: None,
             is_reversed: false,
             is_scheduled: false,
+            sorts_by_duration: false,
             plan: PlanOverrides {
                 owner_count: self.plan_owner_count,
                 semi_join: self.plan_semi_join,

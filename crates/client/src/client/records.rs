@@ -81,7 +81,10 @@ impl ReturnedRecords {
             traces.retain(|(fingerprint, _)| !self.returned_traces.contains(*fingerprint));
             for (fingerprint, trace) in &traces {
                 let event_times = trace.events.iter().map(|line| line.key.time);
+                // In another order, a lost node can move any trace to a later page.
+                let is_newest_first = request.options.get_sort_key(0, None).is_none();
                 let earliest_time = event_times.min().filter(|_| !trace.is_truncated);
+                let earliest_time = earliest_time.filter(|_| is_newest_first);
                 let times = (earliest_time.unwrap_or(Micros::MIN), trace.match_time);
                 (self.returned_traces).add_trace(*fingerprint, times);
             }
@@ -191,7 +194,9 @@ impl ReturnedRecords {
         let cursor = match records.last() {
             Some(Record::Line(line)) => ResumeCursor::Line(line.key.clone()),
             Some(Record::Trace(trace)) => ResumeCursor::Trace {
-                match_time: trace.match_time,
+                match_time: (request.options)
+                    .get_sort_key(trace.match_time, trace.get_duration())
+                    .unwrap_or(trace.match_time),
                 trace_id: trace.trace_id.clone(),
             },
             _ => return,
@@ -217,9 +222,27 @@ impl ReturnedRecords {
             cursor: previous
                 .map(|resume| resume.cursor)
                 .into_iter()
-                .fold(cursor, Ord::min),
+                .fold(cursor, |left, right| {
+                    choose_later_cursor(request, left, right)
+                }),
             lost: buffered.lost.clone(),
             started: self.started,
         });
     }
+}
+
+fn choose_later_cursor(request: &Request, left: ResumeCursor, right: ResumeCursor) -> ResumeCursor {
+    std::cmp::max_by(left, right, |left, right| match (left, right) {
+        (
+            ResumeCursor::Trace {
+                match_time,
+                trace_id,
+            },
+            ResumeCursor::Trace {
+                match_time: other_time,
+                trace_id: other_id,
+            },
+        ) => (request.options).compare_traces((*match_time, trace_id), (*other_time, other_id)),
+        _ => right.cmp(left),
+    })
 }

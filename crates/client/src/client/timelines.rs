@@ -4,12 +4,12 @@ use super::received_lines::PageLines;
 use compact_str::CompactString;
 use foldhash::HashMap;
 use insitu_join::{
-    Match, TraceEvent, UNPAIRED_REASON, Winner, find_match_with_duration, measure_duration,
+    Match, TraceEvent, UNPAIRED_REASON, Winner, find_match_with_spans, measure_duration,
 };
 use insitu_model::record::{Certainty, ContentFields, Line, Trace};
 use insitu_model::request::{Operation, Request};
 use insitu_model::shares::split_into_shares;
-use insitu_model::timeline::{NodeClock, stitch_timeline};
+use insitu_model::timeline::{NodeClock, list_trace_spans, stitch_timeline};
 use insitu_protocol::runtime::{JobKind, Runtime, run_blocking};
 use insitu_protocol::statement::Statement;
 use insitu_protocol::timelines::{TimelinePage, TraceSize, get_trace_event};
@@ -69,7 +69,7 @@ pub(super) async fn build_traces(
         let traces = winners.into_iter().flat_map(|(winner, parts)| {
             let mut lines = Vec::with_capacity(count_lines(&parts));
             parts.into_iter().for_each(|part| lines.extend(part));
-            repeat(winner.fingerprint).zip(share_builder.build_winner(winner, lines))
+            repeat(winner).zip(share_builder.build_winner(winner, lines))
         });
         traces.collect::<Vec<_>>()
     };
@@ -79,15 +79,19 @@ pub(super) async fn build_traces(
             .into_iter()
             .flatten(),
     );
-    traces.sort_by(|(_, left), (_, right)| {
-        (right.match_time, &right.trace_id).cmp(&(left.match_time, &left.trace_id))
+    let get_rank = |winner: &Winner, trace: &Trace| winner.sort_key.unwrap_or(trace.match_time);
+    traces.sort_by(|(left_winner, left), (right_winner, right)| {
+        let left = (get_rank(left_winner, left), &*left.trace_id);
+        (request.options).compare_traces(left, (get_rank(right_winner, right), &right.trace_id))
     });
     // The ties of the cursor that the user has are dropped by their fingerprints, since a loss can change an ID.
     if let Some(ResumeCursor::Trace { match_time, .. }) = builder.page.cursor {
-        traces.retain(|(_, trace)| trace.match_time <= match_time);
+        traces.retain(|(winner, trace)| get_rank(winner, trace) <= match_time);
     }
-    traces.truncate(builder.page.max_count as usize);
-    Ok(traces)
+    let traces = traces.into_iter().take(builder.page.max_count as usize);
+    Ok(Vec::from_iter(
+        traces.map(|(winner, trace)| (winner.fingerprint, trace)),
+    ))
 }
 
 fn count_lines(parts: &[Vec<Line>]) -> usize {
@@ -182,11 +186,10 @@ impl TimelineBuilder {
                 &mut Vec::from_iter(timed_events.filter_map(get_duration)),
                 &self.page.matcher.clocks,
             );
-            return find_match_with_duration(
-                self.page.matcher.get_context(pattern),
-                &events,
-                duration,
-            );
+            let spans = (self.statement.outlines.tests_spans)
+                .then(|| list_trace_spans(lines, &|node, time| self.get_clock(node, time)));
+            let context = self.page.matcher.get_context(pattern);
+            return find_match_with_spans(context, &events, duration, spans);
         };
         let found = sample.found.clone()?;
         let indexes: BTreeMap<&TraceEvent, usize> = events.iter().zip(0..).collect();
@@ -307,6 +310,7 @@ mod tests {
         };
         let page = TimelinePage {
             winners: vec![Winner {
+                sort_key: None,
                 match_time: 5,
                 fingerprint: 7,
                 verdict: Verdict::Certain,

@@ -16,6 +16,8 @@ use std::time::Duration;
 const LONG_WINDOW_LENGTH: Micros = 3 * HOUR;
 /// A join of more tuples takes several times as long as a revision for the newest range.
 const BROAD_TUPLE_COUNT: u64 = 1_000_000;
+/// Replaces it for a query that then reads all events of each match.
+pub(super) const BROAD_SPAN_TUPLE_COUNT: u64 = 100_000;
 /// The following are multiples of that count. A smaller source step reduces the others by a semi-join.
 const MIN_SOURCE_FACTOR: f64 = 0.25;
 /// One node takes as long to filter its tuples as the join of a broad pattern takes.

@@ -497,6 +497,7 @@ impl Manifest {
     /// Whether `--certain` has left out matches of any time, because a gap of the join has made them possible.
     pub fn lacks_certain_matches(&self) -> bool {
         let has_doubtful_matches = self.session.leaf.statement.has_absence()
+            || self.session.leaf.statement.outlines.tests_spans
             || self.get_id_presence().has_keyless_events();
         self.session.get_request().options.only_certain
             && has_doubtful_matches

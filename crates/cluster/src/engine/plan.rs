@@ -45,6 +45,7 @@ pub(super) enum Stage {
     CompareTraces {
         sample_size: u32,
     },
+    BuildGraph,
     LookUpTrace {
         trace_id: String,
     },
@@ -121,6 +122,10 @@ pub(super) enum Decision {
     Join(Option<Shuffle>),
     /// The senders of that join send most tuples of some steps without their times.
     PresenceSets,
+    /// All events of this many traces are read, without their text.
+    Outlines {
+        trace_count: usize,
+    },
 }
 
 impl Stage {
@@ -156,6 +161,9 @@ impl fmt::Display for Decision {
             Decision::NewestRange => write!(formatter, "the newest range first"),
             Decision::PresenceSets => {
                 write!(formatter, "steps that only have to exist travel as sets")
+            }
+            Decision::Outlines { trace_count } => {
+                write!(formatter, "the spans of {trace_count} traces are read")
             }
             Decision::NoJoin => write!(formatter, "a required step has none, so there is no join"),
             Decision::LinkFromSource {

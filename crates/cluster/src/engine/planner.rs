@@ -79,6 +79,7 @@ pub(super) fn plan_query(
                 sample_size: sample_size.min(MAX_SAMPLE_SIZE),
             }
         }
+        Operation::Traces { .. } if *analysis == Some(Analysis::Graph) => Stage::BuildGraph,
         Operation::Search { context, .. } => Stage::SearchLines { context },
         Operation::Context { key, count } => Stage::ReadContext {
             key,
@@ -98,7 +99,7 @@ pub(super) fn plan_query(
             may_have_tuples: may_refute_absence(statement, node),
         },
         Stage::ReadContext { key, .. } if key.node != node.name => NodeScope::Excluded,
-        Stage::MatchTraces { .. } | Stage::CompareTraces { .. }
+        Stage::MatchTraces { .. } | Stage::CompareTraces { .. } | Stage::BuildGraph
             if is_ruled_out(statement, node, false) =>
         {
             NodeScope::TimelinesOnly

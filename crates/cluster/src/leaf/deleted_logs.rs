@@ -56,7 +56,7 @@ impl Leaf {
             self.request.options.analysis,
             Some(Analysis::Compare { .. })
         );
-        match is_comparison || self.statement.facts.is_encoded() {
+        match is_comparison || self.statement.needs_all_events() {
             true => Vec::new(),
             false => self.statement.list_filters(),
         }
@@ -77,7 +77,7 @@ impl Leaf {
         let Some(pattern) = self.statement.get_pattern() else {
             return;
         };
-        if !self.statement.has_absence() && !pattern.root.has_duration() {
+        if !self.statement.is_refutable() {
             return;
         }
         let options = &self.request.options;

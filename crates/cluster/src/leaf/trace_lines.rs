@@ -2,7 +2,7 @@
 
 use super::{Leaf, narrow_window};
 use bytes::Bytes;
-use insitu_join::links::{Member, visit_trace_events, visit_trace_lines};
+use insitu_join::links::{Member, VisitParsedLine, visit_parsed_trace_lines, visit_trace_events};
 use insitu_model::record::Line;
 use insitu_model::request::Operation;
 use insitu_model::store::ParsedEvent;
@@ -128,10 +128,25 @@ impl Leaf {
         range: Window,
         visit: &(dyn Fn(u64, Line) -> ControlFlow<()> + Sync),
     ) {
-        let mut scans = self.get_step_scans(traces.since, range);
-        self.add_candidate_scan(&mut scans, range);
+        let visit: VisitParsedLine<'_> = &|fingerprint, line, _| visit(fingerprint, line);
+        self.visit_parsed_trace_lines((traces, members), range, true, visit);
+    }
+
+    /// Like [`Self::visit_trace_lines`], with each line's fields. Without `needs_steps`, no line has a step.
+    pub fn visit_parsed_trace_lines(
+        &self,
+        (traces, members): (&TraceSet, &[Member]),
+        range: Window,
+        needs_steps: bool,
+        visit: VisitParsedLine<'_>,
+    ) {
+        let mut scans = Vec::new();
+        if needs_steps {
+            scans = self.get_step_scans(traces.since, range);
+            self.add_candidate_scan(&mut scans, range);
+        }
         let window = narrow_window(self.get_timeline_window(), range);
-        visit_trace_lines(
+        visit_parsed_trace_lines(
             &*self.get_snapshot(),
             &self.statement.fields.ids,
             (&traces.list_fingerprints(), members),

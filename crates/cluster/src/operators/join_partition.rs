@@ -46,7 +46,7 @@ pub(crate) struct Join {
     pub matcher: Matcher,
     /// The number of winners.
     pub limit: u64,
-    /// Newer matches are counted, but are no winners.
+    /// Matches of a higher [rank](insitu_join::Winner::get_rank) are counted, but are no winners.
     pub max_match_time: Micros,
 }
 tag_struct!(Join {
@@ -147,12 +147,15 @@ pub(crate) async fn join_batches(
     let limit = join.limit as usize;
     let next_pass = AtomicUsize::new(0);
     let join_share = Arc::new(move || {
+        let (options, outlines) = (&leaf.request.options, &leaf.statement.outlines);
+        let lists_candidates = outlines.covers_all_matches();
         let request = JoinRequest {
             context: join.matcher.get_context(leaf.statement.get_pattern()?),
             limit,
-            max_match_time: join.max_match_time,
-            aggregate: leaf.request.operation.get_aggregate(),
-            only_certain: leaf.request.options.only_certain,
+            is_reversed: options.is_reversed && !lists_candidates,
+            max_rank: join.max_match_time,
+            aggregate: (leaf.request.operation.get_aggregate()).filter(|_| !lists_candidates),
+            only_certain: options.only_certain && !outlines.tests_spans,
             work: &leaf.work,
         };
         let result = join_passes(&request, &borrow_batches(&batches), &next_pass).ok()?;

@@ -9,6 +9,7 @@ pub(crate) mod compare_events;
 pub(crate) mod compare_traces;
 pub(crate) mod count_lines;
 pub(crate) mod count_templates;
+pub(crate) mod evaluate_spans;
 pub(crate) mod fetch_step_events;
 pub(crate) mod fetch_traces;
 pub(crate) mod find_lines;
@@ -24,6 +25,7 @@ pub(crate) mod read_lines;
 pub(crate) mod read_link_partition;
 pub(crate) mod read_outlines;
 pub(crate) mod read_partition;
+pub(crate) mod read_spans;
 pub(crate) mod read_tuples;
 pub(crate) mod sample_trace;
 pub(crate) mod select_tuples;
@@ -74,6 +76,8 @@ register_operators!(
     compare_traces::SampleIds,
     count_lines::CountLines,
     count_templates::CountTemplates,
+    evaluate_spans::EvaluateSpans<false>,
+    evaluate_spans::EvaluateSpans<true>,
     fetch_step_events::FetchStepEvents,
     fetch_traces::FetchTraces,
     find_lines::FindLines,
@@ -90,6 +94,8 @@ register_operators!(
     read_link_partition::ReadLinkPartition,
     read_outlines::ReadOutlines,
     read_partition::ReadPartition,
+    read_spans::ReadSpans<false>,
+    read_spans::ReadSpans<true>,
     read_tuples::ReadTuples,
     sample_trace::SampleTrace,
     select_tuples::SelectTuples,

@@ -1,8 +1,9 @@
 //! Reads what places the events of some traces in their timelines, without their text, for `--by first_error`.
+//! [`super::read_spans`] does that at a fraction of the cost, but needs feature level 3, and reads no part of a huge trace.
 
-use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet, narrow_window};
+use crate::leaf::{Leaf, NodeCall, Operator, Reply, TraceSet};
 use bytes::Bytes;
-use insitu_join::links::{Member, visit_parsed_trace_lines};
+use insitu_join::links::Member;
 use insitu_model::aggregate::pack_elements;
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{ContentFields, Line};
@@ -14,6 +15,7 @@ use insitu_query::time::Window;
 use insitu_trust::{Inventory, Node};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 #[derive(Clone)]
 pub(crate) struct ReadOutlines {
@@ -114,16 +116,15 @@ fn read_outlines(
     range: Window,
 ) -> Result<Outlines, GapReason> {
     let fields = &leaf.statement.fields;
-    let name = (leaf.statement.facts.field.as_ref()).ok_or(GapReason::Unauthorized)?;
+    let name = (leaf.statement.outlines.field.as_ref()).ok_or(GapReason::Unauthorized)?;
     let target = fields.extracts.find_target(name);
     let max_count = u64::from(leaf.request.options.max_timeline_events)
         .min(operator.max_event_count.unwrap_or(u64::MAX)) as usize;
     let outlines = Mutex::new(Outlines::new());
-    visit_parsed_trace_lines(
-        &*leaf.get_snapshot(),
-        &fields.ids,
-        (&operator.traces.list_fingerprints(), members),
-        narrow_window(leaf.get_timeline_window(), range),
+    leaf.visit_parsed_trace_lines(
+        (&operator.traces, members),
+        range,
+        false,
         &|trace, mut line, parsed| {
             let value = (parsed.filter(|_| is_error(&line))).and_then(|parsed| {
                 pack_elements(target.list_elements(parsed.event, parsed.source))
@@ -145,6 +146,7 @@ fn read_outlines(
             if events.len() > 2 * max_count {
                 limit_events(events, max_count);
             }
+            ControlFlow::Continue(())
         },
     );
     let mut outlines = outlines.into_inner();

@@ -51,6 +51,8 @@ fn describe_logs(logs: &Logs, clock_offset: Micros) -> WrittenNode {
         resolution: 1,
         trace_ids: Vec::from_iter(event.format_trace_id()),
         request_id: event.format_request_id(),
+        span_id: logs.get_span_ids(index)[0].map(Into::into),
+        parent_span_id: logs.get_span_ids(index)[1].map(Into::into),
         line_id: format_line_id(&logs.node, logs.get_key(index).id).to_string(),
         is_concurrent: logs.writer_clock.get().is_some() && event.time - clock_offset > START_TIME,
         ..WrittenEvent::default()
@@ -60,7 +62,7 @@ fn describe_logs(logs: &Logs, clock_offset: Micros) -> WrittenNode {
         labels: Default::default(),
         streams: vec![vec![WrittenFile {
             path: "/var/log/app.log".into(),
-            service: "app".into(),
+            service: logs.get_service().into(),
             events: logs.events.iter().enumerate().map(describe_event).collect(),
         }]],
     }

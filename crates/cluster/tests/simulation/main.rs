@@ -8,6 +8,7 @@ mod aggregates;
 mod blocked_queries;
 mod broad;
 mod bundles;
+mod calls;
 mod checker;
 mod clock_steps;
 mod completion;

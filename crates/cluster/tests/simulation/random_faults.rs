@@ -4,6 +4,7 @@ use crate::checker::check_answer;
 use crate::fleet::*;
 use crate::store::format_trace_id;
 use futures::future::{join, join_all};
+use insitu_cluster::Limits;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_model::record::{Status, Summary};
 use insitu_model::request::{Operation, PlanOverrides, Request, SemiJoin};
@@ -68,20 +69,56 @@ pub fn draw_request(rng: &mut StdRng) -> Request {
     request
 }
 
-/// Returns the summaries of the queries that ran during the faults.
+/// A kind of logs, the requests for it, and the check of each answer.
+#[derive(Clone, Copy)]
+pub struct Workload {
+    /// Takes the seed and the number of nodes.
+    pub create_fleet: fn(u64, usize) -> Fleet,
+    pub draw_request: fn(&mut StdRng) -> Request,
+    pub check_answer: fn(&Fleet, &Request, &Answer),
+}
+
+const PLAIN: Workload = Workload {
+    create_fleet: |seed, node_count| {
+        Fleet::new(
+            seed,
+            generate_events(seed, node_count, 300),
+            Limits::default(),
+        )
+    },
+    draw_request,
+    check_answer,
+};
+
 async fn run_seed(seed: u64) -> Vec<Summary> {
+    run_workload(seed, PLAIN).await
+}
+
+/// Returns the summaries of the queries that ran during the faults.
+pub async fn run_workload(seed: u64, workload: Workload) -> Vec<Summary> {
     let mut rng = StdRng::seed_from_u64(seed);
     let node_count = if seed.is_multiple_of(16) {
         70
     } else {
         choose(&mut rng, &[4, 9, 14, 22])
     };
-    run_faults(seed, rng, node_count, 1).await
+    run_faults(seed, rng, node_count, 1, workload).await
 }
 
 /// The indexes of the faulty nodes and of the coordinators are multiples of `stride`.
-async fn run_faults(seed: u64, mut rng: StdRng, node_count: usize, stride: usize) -> Vec<Summary> {
-    let fleet = &Fleet::start(seed, node_count, 300).await;
+async fn run_faults(
+    seed: u64,
+    mut rng: StdRng,
+    node_count: usize,
+    stride: usize,
+    workload: Workload,
+) -> Vec<Summary> {
+    let Workload {
+        create_fleet,
+        draw_request,
+        check_answer,
+    } = workload;
+    let fleet = &create_fleet(seed, node_count).start_agents().await;
     let max_latency_ms = choose(&mut rng, &[2, 5, 25]);
     fleet.switch.state.lock().latency_ms = 1..max_latency_ms;
     let time_span_ms = 20 * max_latency_ms;
@@ -173,7 +210,13 @@ fn faults_cost_time_but_never_a_right_answer() {
 #[test]
 fn faults_in_the_coordinators_group_cost_no_right_answer() {
     run_seeds_of("0..8", |seed| {
-        simulate(run_faults(seed, StdRng::seed_from_u64(seed), 128, 16));
+        simulate(run_faults(
+            seed,
+            StdRng::seed_from_u64(seed),
+            128,
+            16,
+            PLAIN,
+        ));
     });
 }
 

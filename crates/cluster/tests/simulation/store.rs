@@ -42,6 +42,8 @@ pub struct Logs {
     pub stream_identity: std::sync::OnceLock<u64>,
     /// In file order.
     pub events: Vec<Event>,
+    /// If set, each event's span ID and parent span ID. The service is then the node's name.
+    pub spans: std::sync::OnceLock<Vec<(String, Option<String>)>>,
     /// If set, each event is written when this clock shows its time.
     pub writer_clock: std::sync::OnceLock<Arc<dyn Runtime>>,
     /// The bytes that each line has after its word.
@@ -169,7 +171,18 @@ impl Logs {
         indexes.map(|index| self.get_key(index))
     }
 
+    pub fn get_service(&self) -> &str {
+        self.spans.get().map_or("app", |_| &self.node)
+    }
+
+    /// The span ID and the parent span ID of the event at `index`.
+    pub fn get_span_ids(&self, index: usize) -> [Option<&str>; 2] {
+        let ids = self.spans.get().map(|spans| &spans[index]);
+        ids.map_or([None; 2], |(span, parent)| [Some(span), parent.as_deref()])
+    }
+
     fn get_line(&self, index: usize) -> Line {
+        let [span_id, parent_span_id] = self.get_span_ids(index);
         Line {
             key: self.get_key(index),
             stream: 0,
@@ -178,14 +191,15 @@ impl Logs {
             level: None,
             content: ContentFields {
                 trace_id: Some(&self.events[index].format_primary_id()),
-                service: "app",
+                service: self.get_service(),
+                span_id,
+                parent_span_id,
                 path: "/var/log/app.log",
                 text: &[
                     self.events[index].word.as_bytes(),
                     &vec![b' '; self.padding.load(Relaxed)],
                 ]
                 .concat(),
-                ..ContentFields::default()
             }
             .into(),
             parts: Vec::new(),

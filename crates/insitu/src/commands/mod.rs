@@ -34,6 +34,8 @@ pub enum Command {
     Patterns(query::Arguments<arguments::PatternsArguments>),
     /// Rank the field values that set matching events or traces apart from the others
     Compare(query::Arguments<arguments::CompareArguments>),
+    /// Show which services call which, with the number of calls, their errors and their durations
+    Graph(query::Arguments<arguments::GraphArguments>),
     /// List the names of the fields that events have
     Fields(query::Arguments<arguments::FieldsArguments>),
     /// List the most frequent values of a field
@@ -83,6 +85,7 @@ impl Command {
             Command::Stats(arguments) => block_on(query::run(arguments)),
             Command::Patterns(arguments) => block_on(query::run(arguments)),
             Command::Compare(arguments) => block_on(query::run(arguments)),
+            Command::Graph(arguments) => block_on(query::run(arguments)),
             Command::Fields(arguments) => block_on(query::run(arguments)),
             Command::Values(arguments) => block_on(query::run(arguments)),
             Command::Context(arguments) => block_on(query::run(arguments)),

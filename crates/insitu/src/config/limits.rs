@@ -24,6 +24,7 @@ pub struct LimitsTable {
     queue_timeout: Option<Duration>,
     max_running_scans: Option<NonZeroUsize>,
     max_join_tuples: Option<NonZeroU64>,
+    max_span_traces: Option<NonZeroU64>,
     stall_timeout: Option<Duration>,
     send_per_second: Option<ByteSize>,
 }
@@ -48,6 +49,7 @@ impl Default for LimitsTable {
             queue_timeout: None,
             max_running_scans: None,
             max_join_tuples: None,
+            max_span_traces: None,
             stall_timeout: None,
             send_per_second: None,
         }
@@ -76,6 +78,7 @@ impl LimitsTable {
             max_join_tuples: self
                 .max_join_tuples
                 .map_or(defaults.max_join_tuples, u64::from),
+            max_span_traces: (self.max_span_traces).map_or(defaults.max_span_traces, u64::from),
             send_bytes_per_second: (self.send_per_second)
                 .map_or(defaults.send_bytes_per_second, |size| {
                     NonZeroU64::new(size.as_u64())

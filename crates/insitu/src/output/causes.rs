@@ -1,6 +1,7 @@
-//! The rows of `patterns` and `compare` as tables.
+//! The rows of `patterns`, `compare` and `graph` as tables.
 
 use super::chart::{draw_bars, draw_horizontal_bar, shorten_end};
+use super::edges::{format_edge_tsv, format_edges};
 use super::style::{DIM, Terminal, escape_text, format_count, truncate_text};
 use super::table::{Align, Table};
 use insitu_model::causes::differences::Difference;
@@ -8,6 +9,7 @@ use insitu_model::causes::histogram::Series;
 use insitu_model::causes::masking::split_exception;
 use insitu_model::causes::templates::TemplateRow;
 use insitu_model::display::EventParser;
+use insitu_model::graph::Edge;
 use insitu_model::record::{Line, Record};
 use insitu_query::Micros;
 use insitu_query::time::{format_duration, format_utc};
@@ -23,6 +25,7 @@ const COUNT_WIDTH: usize = 10;
 pub struct CauseRows {
     templates: Vec<TemplateRow>,
     differences: Vec<Difference>,
+    edges: Vec<Edge>,
 }
 
 impl CauseRows {
@@ -31,6 +34,7 @@ impl CauseRows {
         match record {
             Record::Template(row) => self.templates.push(*row),
             Record::Difference(row) => self.differences.push(row),
+            Record::Edge(edge) => self.edges.push(*edge),
             _ => {}
         }
     }
@@ -38,6 +42,7 @@ impl CauseRows {
     pub fn format_text(&self, terminal: &Terminal) -> String {
         format_templates(terminal, &self.templates)
             + &format_differences(terminal, &self.differences)
+            + &format_edges(terminal, &self.edges)
     }
 
     /// Tab-separated values without a header.
@@ -54,7 +59,8 @@ impl CauseRows {
             let [field, value] = [&row.field, &row.value].map(escape_text);
             format!("{field}\t{value}\t{}\t{}\n", row.share, row.baseline_share)
         });
-        templates.chain(differences).collect()
+        let edges = self.edges.iter().map(format_edge_tsv);
+        templates.chain(differences).chain(edges).collect()
     }
 }
 

@@ -136,6 +136,7 @@ fn describe_count(terminal: &Terminal, request: &Request, summary: &Summary) -> 
                     } => "template",
                     Analysis::Patterns { .. } => "new template",
                     Analysis::Compare { .. } => "difference",
+                    Analysis::Graph => "edge",
                 };
                 format!(
                     "showing {} of {total}",
@@ -495,6 +496,7 @@ pub fn describe_query(request: &Request) -> Option<String> {
     let command = match request.options.analysis {
         Some(Analysis::Patterns { .. }) => "patterns",
         Some(Analysis::Compare { .. }) => "compare",
+        Some(Analysis::Graph) => "graph",
         None => command,
     };
     (!text.is_empty()).then(|| format!("insitu {command} '{}'", escape_text(text)))

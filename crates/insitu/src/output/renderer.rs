@@ -177,7 +177,7 @@ impl Renderer {
             Record::Line(line) => self.render_line(line)?,
             Record::Row(row) if row.is_empty_bucket() => {}
             Record::Row(row) => self.rows.push(row),
-            record @ (Record::Template(_) | Record::Difference(_)) => {
+            record @ (Record::Template(_) | Record::Difference(_) | Record::Edge(_)) => {
                 self.cause_rows.add_record(record)
             }
             Record::Node(node) => self.nodes.push(node),

@@ -85,8 +85,10 @@ pub fn format_rows(
         .value
         .as_ref()
         .filter(|_| summary.count.total > 0 && !has_values);
-    let warning = missing_value
-        .map(|name| format!("no matching event has a number in `{}`", escape_text(name)));
+    let warning = missing_value.map(|name| match request.operation {
+        Operation::Traces { .. } => "each trace has one event, which states no duration".into(),
+        _ => format!("no matching event has a number in `{}`", escape_text(name)),
+    });
     let is_pattern = matches!(request.operation, Operation::Traces { .. });
     let first_seen = describe_first_seen(terminal, summary).filter(|_| is_pattern);
     text.extend(

@@ -5,7 +5,9 @@
 use crate::support::{ALL_TIME, BINARY, LONG_STALL_TIMEOUT, read_variable, share_machine};
 use anyhow::{Context, Result, anyhow, ensure};
 use insitu_testkit::answer::Line;
-use insitu_testkit::random::{RandomLogs, draw_linked_query, draw_plan, draw_query};
+use insitu_testkit::random::{
+    RandomLogs, draw_call_query, draw_linked_query, draw_plan, draw_query,
+};
 use insitu_testkit::time::{MINUTE, Micros};
 use insitu_testkit::{Client, LocalCluster, Operation, Query, Reference};
 use rand::prelude::*;
@@ -37,6 +39,14 @@ const PLAIN: Workload = Workload {
 const LINKED: Workload = Workload {
     create_logs: RandomLogs::create_linked,
     draw_query: draw_linked_query,
+};
+const CALLS: Workload = Workload {
+    draw_query: draw_call_query,
+    ..PLAIN
+};
+const LINKED_CALLS: Workload = Workload {
+    draw_query: draw_call_query,
+    ..LINKED
 };
 const BROAD: Workload = Workload {
     draw_query: |rng, logs| plan_as_broad(draw_query(rng, logs)),
@@ -71,6 +81,32 @@ fn random_queries_equal_the_reference() {
 #[test]
 fn random_linked_queries_equal_the_reference() {
     check_seeds(|seed, directory| check_random_queries(seed, directory, LINKED));
+}
+
+#[test]
+fn random_calls_equal_the_reference() {
+    check_seeds(|seed, directory| {
+        check_random_queries(
+            seed,
+            directory,
+            [CALLS, CALLS, LINKED_CALLS][seed as usize % 3],
+        )
+    });
+}
+
+#[test]
+fn random_call_revisions_are_right_for_their_coverage() {
+    check_seeds(|seed, directory| {
+        let broad = Workload {
+            draw_query: |rng, logs| plan_as_broad(draw_call_query(rng, logs)),
+            ..PLAIN
+        };
+        check_revisions(
+            seed,
+            directory,
+            [CALLS, broad, LINKED_CALLS][seed as usize % 3],
+        )
+    });
 }
 
 #[test]

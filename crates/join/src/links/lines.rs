@@ -10,38 +10,24 @@ use insitu_query::ids::{Id, IdFields, KEY_RANK, LoggedId, is_unpaired_request};
 use insitu_query::time::Window;
 use std::ops::ControlFlow;
 
-/// Visits each line in `window` once for each of `traces` that it is in, with that trace's fingerprint.
-/// `members` is the result of a [`super::MemberSearch`] for them. [`Line::steps`] is set from `steps`.
-pub fn visit_trace_lines(
-    snapshot: &dyn LinkSnapshot,
-    fields: &IdFields,
-    (traces, members): (&[u64], &[Member]),
-    (window, steps): (Window, &[StepScan]),
-    visit: &(dyn Fn(u64, Line) -> ControlFlow<()> + Sync),
-) {
-    visit_paths(
-        snapshot,
-        fields,
-        (traces, members),
-        (window, steps),
-        &|event, paths| visit(paths[0].0, create_trace_line(fields, event, paths)),
-    );
-}
-
-/// Like [`visit_trace_lines`], with each event's fields besides its line.
+/// Visits each line in `window` once for each of `traces` that it is in, with that trace's fingerprint and its fields.
+/// `members` is the result of a [`super::MemberSearch`] for them. [`Line::steps`] is set from the steps of `scans`.
 pub fn visit_parsed_trace_lines(
     snapshot: &dyn LinkSnapshot,
     fields: &IdFields,
     traces: (&[u64], &[Member]),
-    window: Window,
-    visit: &(dyn Fn(u64, Line, Option<&ParsedEvent<'_>>) + Sync),
+    scans: (Window, &[StepScan]),
+    visit: VisitParsedLine<'_>,
 ) {
-    visit_paths(snapshot, fields, traces, (window, &[]), &|event, paths| {
+    visit_paths(snapshot, fields, traces, scans, &|event, paths| {
         let line = create_trace_line(fields, event, paths);
-        visit(paths[0].0, line, event.parsed.as_ref());
-        ControlFlow::Continue(())
+        visit(paths[0].0, line, event.parsed.as_ref())
     });
 }
+
+/// Takes a trace's fingerprint, one of its lines, and that line's fields.
+pub type VisitParsedLine<'a> =
+    &'a (dyn Fn(u64, Line, Option<&ParsedEvent<'_>>) -> ControlFlow<()> + Sync);
 
 fn create_trace_line(
     fields: &IdFields,
@@ -53,7 +39,7 @@ fn create_trace_line(
     line
 }
 
-/// Like [`visit_trace_lines`], with each event's fields instead of its line.
+/// Like [`visit_parsed_trace_lines`], without the lines.
 pub fn visit_trace_events(
     snapshot: &dyn LinkSnapshot,
     fields: &IdFields,

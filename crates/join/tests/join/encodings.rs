@@ -163,7 +163,8 @@ fn check_join(
         only_certain: false,
         context,
         limit,
-        max_match_time: i64::MAX,
+        is_reversed: false,
+        max_rank: i64::MAX,
         aggregate: Some(&spec),
         work: &Work::default(),
     };
@@ -192,6 +193,7 @@ fn check_join(
         .filter_map(|(&fingerprint, events)| Some((fingerprint, find_match(context, events)?)));
     let mut expected: Vec<_> = matches
         .map(|(fingerprint, found)| Winner {
+            sort_key: None,
             match_time: found.match_time,
             fingerprint,
             verdict: found.verdict,
@@ -335,7 +337,8 @@ fn damaged_encodings_are_rejected_or_decoded_without_a_panic() {
         only_certain: false,
         context,
         limit: 1,
-        max_match_time: 0,
+        is_reversed: false,
+        max_rank: 0,
         aggregate: None,
         work: &Work::default(),
     };

@@ -132,7 +132,8 @@ fn counts_are_always_exact_and_times_whenever_that_is_claimed() {
                 ..create_context(&pattern, &clocks)
             },
             limit: *[0, 5, 100, 600].choose(random).unwrap(),
-            max_match_time: Micros::MAX,
+            is_reversed: false,
+            max_rank: Micros::MAX,
             aggregate: random.random_bool(0.5).then_some(&aggregate),
             only_certain: random.random_bool(0.2),
             work: &Work::default(),

@@ -73,7 +73,8 @@ fn join_events(question: &Question, events: &[Event]) -> (JoinResult, Option<Agg
             ..create_context(&pattern, &clocks)
         },
         limit: 1,
-        max_match_time: Micros::MAX,
+        is_reversed: false,
+        max_rank: Micros::MAX,
         aggregate: spec.as_ref(),
         only_certain: question.only_certain,
         work: &Work::default(),

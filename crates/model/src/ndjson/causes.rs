@@ -88,7 +88,7 @@ pub(super) struct JsonAnalysis {
 impl JsonAnalysis {
     pub fn new(analysis: Option<Analysis>) -> JsonAnalysis {
         match analysis {
-            None => JsonAnalysis::default(),
+            None | Some(Analysis::Graph) => JsonAnalysis::default(),
             Some(Analysis::Patterns {
                 new_since,
                 includes_possible,

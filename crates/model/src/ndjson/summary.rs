@@ -244,10 +244,20 @@ enum JsonCommand {
     Fields,
     Patterns,
     Compare,
+    Graph,
     Context,
     Status,
     Queries,
     Cancel,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum JsonSort {
+    /// Of traces.
+    Duration,
+    #[serde(untagged)]
+    Groups(SortOrder),
 }
 
 /// The arguments that decide the answer. An absent bound or limit is `null`.
@@ -267,7 +277,7 @@ struct JsonQuery {
     #[serde(skip_serializing_if = "Option::is_none")]
     top: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    sort: Option<SortOrder>,
+    sort: Option<JsonSort>,
     #[serde(skip_serializing_if = "Option::is_none")]
     distinct: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -326,6 +336,7 @@ impl JsonQuery {
             command: match options.analysis {
                 Some(Analysis::Patterns { .. }) => JsonCommand::Patterns,
                 Some(Analysis::Compare { .. }) => JsonCommand::Compare,
+                Some(Analysis::Graph) => JsonCommand::Graph,
                 None => command,
             },
             analysis: JsonAnalysis::new(options.analysis.clone()),
@@ -337,7 +348,11 @@ impl JsonQuery {
             step: spec.step.map(format_duration),
             value: spec.value,
             top: spec.top,
-            sort: Some(spec.sort).filter(|sort| *sort != SortOrder::Count),
+            sort: match spec.sort {
+                _ if options.sorts_by_duration => Some(JsonSort::Duration),
+                SortOrder::Count => None,
+                order => Some(JsonSort::Groups(order)),
+            },
             distinct: spec.distinct,
             share: spec.share,
             offset: spec.offset.map(format_duration),
@@ -366,7 +381,10 @@ impl JsonQuery {
             step,
             value: self.value,
             top: self.top,
-            sort: self.sort.unwrap_or_default(),
+            sort: match self.sort {
+                Some(JsonSort::Groups(order)) => order,
+                _ => SortOrder::Count,
+            },
             distinct: self.distinct,
             share: self.share,
             offset: self.offset.and_then(|offset| parse_duration(&offset).ok()),
@@ -395,7 +413,7 @@ impl JsonQuery {
                 filter: text,
                 context,
             },
-            JsonCommand::Traces => {
+            JsonCommand::Traces | JsonCommand::Graph => {
                 let aggregate = Some(aggregate).filter(|spec| *spec != AggregateSpec::default());
                 Operation::Traces {
                     pattern: text,
@@ -427,8 +445,14 @@ impl JsonQuery {
                     columns: self.fields,
                     ..FieldOptions::default()
                 },
-                analysis: matches!(self.command, JsonCommand::Patterns | JsonCommand::Compare)
-                    .then(|| self.analysis.into_analysis()),
+                sorts_by_duration: matches!(self.sort, Some(JsonSort::Duration)),
+                analysis: match self.command {
+                    JsonCommand::Patterns | JsonCommand::Compare => {
+                        Some(self.analysis.into_analysis())
+                    }
+                    JsonCommand::Graph => Some(Analysis::Graph),
+                    _ => None,
+                },
                 margin: match self.margin.as_deref() {
                     Some("all") => Micros::MAX,
                     margin => margin

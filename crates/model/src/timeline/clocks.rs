@@ -1,7 +1,8 @@
 //! Puts the events of all nodes on one clock.
 
 use super::spans::SpanTree;
-use crate::record::{ClockCorrection, Line};
+use super::{GetClock, OutlineEvent};
+use crate::record::ClockCorrection;
 use insitu_query::Micros;
 use insitu_query::time::{MILLISECOND, SECOND};
 
@@ -76,17 +77,13 @@ struct Constraint {
 }
 
 impl Schedule {
-    pub fn new(
-        lines: &[Line],
-        tree: &SpanTree,
-        get_clock: &dyn Fn(&str, Micros) -> NodeClock,
-    ) -> Schedule {
-        let first_keys = tree.node_lines.iter().map(|range| &lines[range.start].key);
+    pub fn new(lines: &[OutlineEvent], tree: &SpanTree, get_clock: GetClock<'_>) -> Schedule {
+        let first_lines = tree.node_lines.iter().map(|range| &lines[range.start]);
         let mut schedule = Schedule {
             times: Vec::new(),
             extents: Vec::new(),
-            clocks: first_keys
-                .map(|key| get_clock(&key.node, key.time))
+            clocks: first_lines
+                .map(|line| get_clock(line.node, line.time))
                 .collect(),
             shifts: Vec::new(),
         };
@@ -95,14 +92,12 @@ impl Schedule {
     }
 
     /// Shifts each node by the least that puts its spans inside their parents in `tree`.
-    pub fn fit_children(&mut self, lines: &[Line], tree: &SpanTree) {
+    pub fn fit_children(&mut self, lines: &[OutlineEvent], tree: &SpanTree) {
         self.shifts = solve_constraints(&self.list_constraints(tree), self.clocks.len());
         self.times.clear();
         for (node, range) in tree.node_lines.iter().enumerate() {
             let offset = self.get_fitted_clock(node).offset;
-            let times = lines[range.clone()]
-                .iter()
-                .map(|line| line.key.time - offset);
+            let times = lines[range.clone()].iter().map(|line| line.time - offset);
             self.times.extend(times);
         }
         place_coarse_events(lines, &mut self.times);
@@ -228,8 +223,8 @@ fn solve_constraints(constraints: &[Constraint], node_count: usize) -> Vec<Micro
 
 /// Moves each event with a whole-second timestamp, within that second, to the precise events around it. A logged
 /// duration is centred on those that it can contain.
-fn place_coarse_events(lines: &[Line], times: &mut [Micros]) {
-    let is_coarse = |line: &Line| line.resolution.is_whole_second();
+fn place_coarse_events(lines: &[OutlineEvent], times: &mut [Micros]) {
+    let is_coarse = |line: &OutlineEvent| line.resolution.is_whole_second();
     if !lines.iter().any(is_coarse) {
         return;
     }

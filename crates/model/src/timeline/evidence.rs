@@ -3,11 +3,12 @@
 use super::shows_progress;
 use crate::record::Line;
 use regex::bytes::{Regex, RegexSet};
+use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What a line says about an earlier error.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryEvidence {
     /// The failed operation is repeated.
     pub is_retry: bool,

@@ -1,12 +1,10 @@
 //! Finds the error at which a failure began.
 
 use super::recovery::{Recovery, Timeline, find_recovered_errors};
-use super::{NodeClock, is_error, is_proxy};
-use crate::record::trim_span_id;
+use super::{GetClock, NodeClock};
 use foldhash::HashMap;
 use insitu_query::time::MILLISECOND;
 use insitu_query::{Micros, Resolution};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// An error with more failed spans between it and another is not taken for that one's callee without the timeline.
 const MAX_EVIDENT_DEPTH: usize = 64;
@@ -18,10 +16,10 @@ const MAX_RECOVERY_COUNT: usize = 64;
 /// recovery from. The others precede it, and what follows each of them may be a recovery or a cleanup.
 pub(super) fn list_first_error_lines(
     timeline: Timeline<'_>,
-    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+    get_clock: GetClock<'_>,
 ) -> Vec<usize> {
     let lines = timeline.lines;
-    let mut indexes = Vec::from_iter((0..lines.len()).filter(|index| is_error(&lines[*index])));
+    let mut indexes = Vec::from_iter((0..lines.len()).filter(|index| lines[*index].is_error));
     let Some(mut origin) = find_origin(timeline, &indexes, get_clock) else {
         return Vec::new();
     };
@@ -60,7 +58,7 @@ pub(super) fn list_first_error_lines(
 fn find_origin(
     timeline: Timeline<'_>,
     indexes: &[usize],
-    get_clock: &dyn Fn(&str, Micros) -> NodeClock,
+    get_clock: GetClock<'_>,
 ) -> Option<usize> {
     let Timeline {
         lines,
@@ -70,20 +68,17 @@ fn find_origin(
     } = timeline;
     let mut errors = Vec::from_iter(indexes.iter().map(|index| {
         let line = &lines[*index];
-        let hash_id = |id: &str| xxh3_64(trim_span_id(id.as_bytes()));
         ErrorEvent {
-            time: line.get_range(line.key.time).1,
+            time: line.get_range(line.time).1,
             resolution: line.resolution,
-            clock: get_clock(&line.key.node, line.key.time),
+            clock: get_clock(line.node, line.time),
             node: tree.spans[tree.line_spans[*index]].node as u32,
             stream: line.stream,
             position: line.position,
-            span: line.content.get_span_id().map(hash_id),
-            parent: line.content.get_parent_span_id().map(hash_id),
+            span: line.span.map(u64::from),
+            parent: line.parent.map(u64::from),
             duration: line.duration.map(|duration| duration.length),
-            is_from_proxy: line.content.get_span_id().is_none()
-                && (line.duration)
-                    .is_some_and(|duration| is_proxy(duration, line.content.get_service())),
+            is_from_proxy: line.is_from_proxy,
         }
     }));
     if errors.is_empty() {
@@ -132,7 +127,7 @@ struct ErrorEvent {
     parent: Option<u64>,
     /// The duration that the event states.
     duration: Option<Micros>,
-    /// By [`is_proxy`].
+    /// By [`super::is_proxy`].
     is_from_proxy: bool,
 }
 

@@ -1,7 +1,7 @@
 //! Merges streams by their heads, holding a head back until its span's parent has had an event.
 
+use super::OutlineEvent;
 use super::spans::LoggedTree;
-use crate::record::{Line, LineKey};
 use crate::store::get_log_id;
 use insitu_query::Micros;
 use std::cmp::Reverse;
@@ -10,6 +10,8 @@ use std::ops::Range;
 
 /// A line's corrected time and its span's depth.
 type Rank = (Micros, u32);
+/// A line's rank, and then its logged time, node, generation and position.
+type HeadKey = (Rank, (Micros, u32, u64, u64));
 
 #[derive(Clone, Default)]
 struct SpanState {
@@ -21,19 +23,23 @@ struct SpanState {
 }
 
 struct Merger<'a> {
-    lines: &'a [Line],
+    lines: &'a [OutlineEvent],
     /// By line.
     ranks: &'a [Rank],
     tree: &'a LoggedTree,
     /// The lines of each stream that are not in the timeline yet.
     streams: Vec<Range<usize>>,
     spans: Vec<SpanState>,
-    ready: BinaryHeap<Reverse<((Rank, &'a LineKey), usize)>>,
+    ready: BinaryHeap<Reverse<(HeadKey, usize)>>,
     blocked: BTreeSet<usize>,
 }
 
 /// The timeline as indexes into `lines`, in which the lines of each log are adjacent and in order.
-pub(super) fn merge_streams(lines: &[Line], ranks: &[Rank], tree: &LoggedTree) -> Vec<usize> {
+pub(super) fn merge_streams(
+    lines: &[OutlineEvent],
+    ranks: &[Rank],
+    tree: &LoggedTree,
+) -> Vec<usize> {
     let mut merger = Merger::new(lines, ranks, tree);
     let mut order = Vec::with_capacity(lines.len());
     while let Some(stream) = merger
@@ -47,13 +53,13 @@ pub(super) fn merge_streams(lines: &[Line], ranks: &[Rank], tree: &LoggedTree) -
     order
 }
 
-fn is_same_log(left: &Line, right: &Line) -> bool {
-    get_log_id(left.stream) == get_log_id(right.stream) && left.key.node == right.key.node
+fn is_same_log(left: &OutlineEvent, right: &OutlineEvent) -> bool {
+    get_log_id(left.stream) == get_log_id(right.stream) && left.node == right.node
 }
 
 /// The order in which the overlapping rotations of each log would be in one file, as indexes into `lines`, which are
 /// sorted by log, stream and position. Each stream keeps its order, and the earlier head comes first.
-pub(super) fn interleave_overlapping_streams(lines: &[Line]) -> Vec<usize> {
+pub(super) fn interleave_overlapping_streams(lines: &[OutlineEvent]) -> Vec<usize> {
     let mut order = Vec::from_iter(0..lines.len());
     let mut start = 0;
     for log in lines.chunk_by(is_same_log) {
@@ -62,7 +68,7 @@ pub(super) fn interleave_overlapping_streams(lines: &[Line]) -> Vec<usize> {
             let mut keys = Vec::with_capacity(log.len());
             for stream in log.chunk_by(|left, right| left.stream == right.stream) {
                 keys.extend(stream.iter().scan(Micros::MIN, |max_time, line| {
-                    *max_time = line.key.time.max(*max_time);
+                    *max_time = line.time.max(*max_time);
                     Some((*max_time, line.position))
                 }));
             }
@@ -74,7 +80,7 @@ pub(super) fn interleave_overlapping_streams(lines: &[Line]) -> Vec<usize> {
 }
 
 impl<'a> Merger<'a> {
-    fn new(lines: &'a [Line], ranks: &'a [Rank], tree: &'a LoggedTree) -> Merger<'a> {
+    fn new(lines: &'a [OutlineEvent], ranks: &'a [Rank], tree: &'a LoggedTree) -> Merger<'a> {
         let mut streams: Vec<Range<usize>> = Vec::new();
         let mut spans = vec![SpanState::default(); tree.parents.len()];
         for chunk in lines.chunk_by(is_same_log) {
@@ -114,9 +120,13 @@ impl<'a> Merger<'a> {
             .map(|other| (parent, *other))
     }
 
-    fn get_head_key(&self, stream: usize) -> (Rank, &'a LineKey) {
+    fn get_head_key(&self, stream: usize) -> HeadKey {
         let head = self.streams[stream].start;
-        (self.ranks[head], &self.lines[head].key)
+        let line = &self.lines[head];
+        (
+            self.ranks[head],
+            (line.time, line.node, line.generation, line.position),
+        )
     }
 
     fn schedule_head(&mut self, stream: usize) {

@@ -2,6 +2,8 @@
 //!
 //! A received header names the parent of its line's span, and a sent one a child.
 
+use super::SpanKey;
+use super::event::hash_span_id;
 use super::recovery::Timeline;
 use crate::record::{Line, trim_span_id};
 use foldhash::HashMap;
@@ -23,6 +25,14 @@ pub fn list_traceparents(line: &Line) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// The spans that the `traceparent` values of `line` name.
+pub fn list_named_spans(line: &Line) -> impl Iterator<Item = SpanKey> {
+    list_traceparents(line).map(|traceparent| {
+        let id = &traceparent[traceparent.len() - SPAN_ID_DIGITS - 1..][..SPAN_ID_DIGITS];
+        hash_span_id(trim_span_id(id))
+    })
+}
+
 /// The lines of spans without a logged parent that name a span of another node, which the other reading would reorder.
 pub(super) fn list_undecided_lines(timeline: Timeline<'_>) -> Vec<usize> {
     let Timeline {
@@ -30,28 +40,26 @@ pub(super) fn list_undecided_lines(timeline: Timeline<'_>) -> Vec<usize> {
         order,
         tree,
         schedule,
-        ..
+        texts,
     } = timeline;
     // By span ID: the position in `order` of its first event, and that event's span.
     let first_events = LazyCell::new(|| {
         let events = order.iter().enumerate().rev();
         HashMap::from_iter(events.filter_map(|(position, &index)| {
-            let span_id = lines[index].content.get_span_bytes().span_id?;
+            let span_id = lines[index].span?;
             Some((span_id, (position, tree.line_spans[index])))
         }))
     });
-    let is_undecided = |index: usize, traceparent: &[u8]| {
-        let span_id = lines[index].content.get_span_bytes().span_id?;
-        let named_id = &traceparent[traceparent.len() - SPAN_ID_DIGITS - 1..][..SPAN_ID_DIGITS];
-        let (named_position, named_index) = *first_events.get(trim_span_id(named_id))?;
+    let is_undecided = |index: usize, named_span: SpanKey| {
+        let span_id = lines[index].span?;
+        let (named_position, named_index) = *first_events.get(&named_span)?;
         let own_index = tree.line_spans[index];
         let [own, named] = [own_index, named_index].map(|span| &tree.spans[span]);
-        let parent_id = (named.parent_id_line)
-            .and_then(|line| lines[line].content.get_span_bytes().parent_span_id);
+        let parent_id = (named.parent_id_line).and_then(|line| lines[line].parent);
         if named.node == own.node || parent_id == Some(span_id) {
             return None;
         }
-        if named_position > first_events[span_id].0 {
+        if named_position > first_events[&span_id].0 {
             return Some(true);
         }
         // The earlier span may be a child on a slow clock, unless it has another parent or is too long or too early.
@@ -66,7 +74,8 @@ pub(super) fn list_undecided_lines(timeline: Timeline<'_>) -> Vec<usize> {
         let span = &tree.spans[tree.line_spans[*index]];
         span.has_id
             && span.parent_id_line.is_none()
-            && list_traceparents(&lines[*index]).any(|it| is_undecided(*index, it) == Some(true))
+            && (texts.list_named_spans(lines[*index].index).into_iter())
+                .any(|it| is_undecided(*index, it) == Some(true))
     };
     (0..lines.len()).filter(has_undecided_header).collect()
 }

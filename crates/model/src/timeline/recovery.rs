@@ -2,7 +2,7 @@
 
 use super::clocks::Schedule;
 use super::spans::SpanTree;
-use super::{RecoveryEvidence, is_error};
+use super::{EventTexts, OutlineEvent};
 use crate::record::Line;
 use foldhash::{HashMap, HashSet};
 use insitu_query::time::MILLISECOND;
@@ -33,11 +33,11 @@ pub fn shows_progress(line: &Line) -> bool {
 /// A stitched trace. `order` is its timeline, as indexes into `lines`.
 #[derive(Clone, Copy)]
 pub(super) struct Timeline<'a> {
-    pub lines: &'a [Line],
+    pub lines: &'a [OutlineEvent],
     pub order: &'a [usize],
     pub tree: &'a SpanTree,
     pub schedule: &'a Schedule,
-    pub get_evidence: &'a dyn Fn(&Line) -> RecoveryEvidence,
+    pub texts: &'a dyn EventTexts,
 }
 
 pub(super) struct Recovery {
@@ -62,12 +62,11 @@ pub(super) fn find_recovered_errors(
         order,
         tree,
         schedule,
-        ..
+        texts,
     } = timeline;
-    let service = lines[origin].content.get_service();
-    let is_other_error = |index: &usize| {
-        errors.binary_search(index).is_ok() && lines[*index].content.get_service() != service
-    };
+    let service = lines[origin].service;
+    let is_other_error =
+        |index: &usize| errors.binary_search(index).is_ok() && lines[*index].service != service;
     let start = order.iter().position(|index| *index == origin)? + 1;
     if !order[start..].iter().any(is_other_error) {
         return None;
@@ -88,9 +87,9 @@ pub(super) fn find_recovered_errors(
         let time = schedule.times[index];
         let path_position = path.positions[span];
         let is_on_path = path_position.is_some_and(|position| path.spans[position] == span);
-        let is_own = line.content.get_service() == service;
-        if !is_error(line) {
-            if !shows_progress(line) {
+        let is_own = line.service == service;
+        if !line.is_error {
+            if !texts.shows_progress(line.index) {
                 continue;
             }
             if is_own {
@@ -144,19 +143,22 @@ fn advance_retried_successes(timeline: Timeline<'_>, origin_position: usize) -> 
     let Timeline {
         lines,
         schedule,
-        get_evidence,
+        texts,
         ..
     } = timeline;
     let mut order = Cow::Borrowed(timeline.order);
-    let service = lines[order[origin_position]].content.get_service();
-    let is_own = |index: usize| lines[index].content.get_service() == service;
+    let service = lines[order[origin_position]].service;
+    let is_own = |index: usize| lines[index].service == service;
     let mut is_retried = false;
     for position in (origin_position..order.len()).filter(|it| is_own(timeline.order[*it])) {
         let index = order[position];
         let line = &lines[index];
-        if is_error(line) {
-            is_retried = get_evidence(line).is_retry;
-        } else if is_retried && get_evidence(line).is_success && shows_progress(line) {
+        if line.is_error {
+            is_retried = texts.read_evidence(line.index).is_retry;
+        } else if is_retried
+            && texts.read_evidence(line.index).is_success
+            && texts.shows_progress(line.index)
+        {
             let is_tied = |other: &&usize| {
                 !is_own(**other) && schedule.times[**other] == schedule.times[index]
             };
@@ -176,14 +178,14 @@ fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usiz
         lines,
         order,
         tree,
-        get_evidence,
+        texts,
         ..
     } = timeline;
-    let service = lines[order[range.start]].content.get_service();
-    let is_own = |index: usize| lines[index].content.get_service() == service;
+    let service = lines[order[range.start]].service;
+    let is_own = |index: usize| lines[index].service == service;
     let is_on_path = |span: usize| path.positions[span].is_some_and(|it| path.spans[it] == span);
     let is_own_error =
-        |position: &usize| is_own(order[*position]) && is_error(&lines[order[*position]]);
+        |position: &usize| is_own(order[*position]) && lines[order[*position]].is_error;
     let last_error = range.clone().rfind(is_own_error).unwrap_or(range.start);
     let error_spans = range.clone().filter(is_own_error);
     let mut failed_spans = HashSet::from_iter(error_spans.map(|it| tree.line_spans[order[it]]));
@@ -195,8 +197,9 @@ fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usiz
         .iter()
         .copied()
         .filter(is_in_failed_span);
-    let failed_operations =
-        HashSet::from_iter(failed_events.filter_map(|index| get_evidence(&lines[index]).operation));
+    let failed_operations = HashSet::from_iter(
+        failed_events.filter_map(|index| texts.read_evidence(lines[index].index).operation),
+    );
     let failure_caller = path.positions[tree.line_spans[order[range.end]]];
     let is_failure_outside =
         failure_caller.is_none_or(|it| !failed_spans.contains(&path.spans[it]));
@@ -204,7 +207,7 @@ fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usiz
     let mut is_retried = false;
     for &index in &order[last_error..range.end] {
         let (line, span) = (&lines[index], tree.line_spans[index]);
-        let evidence = get_evidence(line);
+        let evidence = texts.read_evidence(line.index);
         is_retried |= evidence.is_retry;
         if evidence.is_fallback && (is_own(index) || is_on_path(span)) {
             return true;
@@ -215,7 +218,7 @@ fn is_recovery_proven(timeline: Timeline<'_>, path: &CallPath, range: Range<usiz
             true => evidence.is_success && is_failure_outside,
             false => is_repeated,
         };
-        if is_own(index) && shows_progress(line) && (is_retried || has_succeeded) {
+        if is_own(index) && texts.shows_progress(line.index) && (is_retried || has_succeeded) {
             return true;
         }
     }

@@ -1,8 +1,8 @@
 //! The tree of a trace's spans.
 
 use super::clocks::Schedule;
-use super::is_proxy;
-use crate::record::{Line, LineIds, Span, SpanBytes};
+use super::{OutlineEvent, SpanKey};
+use crate::record::{Line, Span};
 use foldhash::{HashMap, HashMapExt};
 use insitu_query::{Micros, Resolution};
 use std::cmp::Reverse;
@@ -35,7 +35,7 @@ pub(super) struct TreeSpan {
     pub has_duration: bool,
     /// The coarsest resolution of its timestamps.
     pub resolution: Resolution,
-    first_line: usize,
+    pub first_line: usize,
 }
 
 impl TreeSpan {
@@ -56,7 +56,7 @@ pub(super) struct SpanTree {
 
 impl SpanTree {
     /// `lines` are sorted by node.
-    pub fn build(lines: &[Line]) -> SpanTree {
+    pub fn build(lines: &[OutlineEvent]) -> SpanTree {
         let mut tree = SpanTree {
             logged: LoggedTree {
                 line_spans: Vec::with_capacity(lines.len()),
@@ -66,43 +66,40 @@ impl SpanTree {
             spans: Vec::new(),
             node_lines: Vec::new(),
         };
-        let strings = Vec::from_iter(lines.iter().map(|line| line.content.get_span_bytes()));
         let mut indexes = HashMap::default();
         // By the parent and the service, for the spans without an ID.
         let mut call_indexes = HashMap::default();
-        for chunk in lines.chunk_by(|left, right| left.key.node == right.key.node) {
+        for chunk in lines.chunk_by(|left, right| left.node == right.node) {
             let start = tree.line_spans.len();
             indexes.clear();
             call_indexes.clear();
-            for (line, own_strings) in chunk.iter().zip(&strings[start..]) {
-                let key = (own_strings.span_id, own_strings.service);
+            for line in chunk {
+                let key = (line.span, line.service);
                 let span = indexes.entry(key).or_insert(tree.spans.len());
                 // A line that names neither a span nor a parent continues the latest call.
-                if let (None, Some(parent)) = (own_strings.span_id, own_strings.parent_span_id) {
+                if let (None, Some(parent)) = (line.span, line.parent) {
                     let has_parent =
                         (tree.spans.get(*span)).is_some_and(|span| span.parent_id_line.is_some());
                     let unused = if has_parent { tree.spans.len() } else { *span };
-                    *span = *call_indexes
-                        .entry((parent, own_strings.service))
-                        .or_insert(unused);
+                    *span = *call_indexes.entry((parent, line.service)).or_insert(unused);
                 }
-                tree.add_line(line, own_strings, *span);
+                tree.add_line(line, *span);
             }
             tree.node_lines.push(start..tree.line_spans.len());
         }
-        tree.link_parents(&strings);
+        tree.link_parents(lines);
         tree
     }
 
-    fn add_line(&mut self, line: &Line, strings: &SpanBytes<'_>, span_index: usize) {
+    fn add_line(&mut self, line: &OutlineEvent, span_index: usize) {
         let line_index = self.line_spans.len();
-        let (start, end) = line.get_range(line.key.time);
+        let (start, end) = line.get_range(line.time);
         if span_index == self.spans.len() {
             self.spans.push(TreeSpan {
                 node: self.node_lines.len(),
                 parent: None,
                 is_inferred: false,
-                has_id: strings.span_id.is_some(),
+                has_id: line.span.is_some(),
                 is_request_handler: false,
                 is_proxy: false,
                 parent_id_line: None,
@@ -118,15 +115,11 @@ impl SpanTree {
         span.has_duration |= line.duration.is_some()
             || span.extent.0 < span.extent.1
             || (span.first_line != line_index && !span.is_coarse());
-        let is_linked = |ids: &LineIds| ids.trace.is_none() && !ids.is_from_link_field;
-        if let Some(duration) = line.duration
-            && !span.has_id
-            && line.ids.as_deref().is_some_and(is_linked)
-        {
+        if line.duration.is_some() && !span.has_id && line.is_linked {
             span.is_request_handler = true;
-            span.is_proxy |= is_proxy(duration, line.content.get_service());
+            span.is_proxy |= line.is_from_proxy;
         }
-        if span.parent_id_line.is_none() && strings.parent_span_id.is_some() {
+        if span.parent_id_line.is_none() && line.parent.is_some() {
             span.parent_id_line = Some(line_index);
         }
         self.line_spans.push(span_index);
@@ -134,11 +127,11 @@ impl SpanTree {
 
     /// Sets the logged parents. With B3, a caller and its callee log one span ID. Then the callee's span is a child
     /// of the caller's, and the parent of the calls that name this ID.
-    fn link_parents(&mut self, lines: &[SpanBytes<'_>]) {
-        let mut ids: HashMap<&[u8], usize> = HashMap::with_capacity(self.spans.len());
+    fn link_parents(&mut self, lines: &[OutlineEvent]) {
+        let mut ids: HashMap<SpanKey, usize> = HashMap::with_capacity(self.spans.len());
         let mut groups: Vec<usize> = Vec::with_capacity(self.spans.len());
         for (index, span) in self.spans.iter().enumerate() {
-            let id = lines[span.first_line].span_id;
+            let id = lines[span.first_line].span;
             groups.push(id.map_or(index, |id| *ids.entry(id).or_insert(index)));
         }
         // A group is named by its first span, and `parents` has an unused entry for each other span.
@@ -147,8 +140,8 @@ impl SpanTree {
             parent_id_lines[*group] = parent_id_lines[*group].or(span.parent_id_line);
         }
         let mut parents = Vec::from_iter(parent_id_lines.iter().map(|line: &Option<usize>| {
-            let id = lines[(*line)?].parent_span_id?;
-            ids.get(id).copied()
+            let id = lines[(*line)?].parent?;
+            ids.get(&id).copied()
         }));
         break_cycles(&mut parents);
 
@@ -232,11 +225,26 @@ impl SpanTree {
         listed
     }
 
+    /// By span. It has begun when its first child does, even if it logs nothing until later.
+    pub fn list_starts(
+        &self,
+        top_down: impl DoubleEndedIterator<Item = usize>,
+        schedule: &Schedule,
+    ) -> Vec<Micros> {
+        let mut starts = Vec::from_iter(schedule.extents.iter().map(|extent| extent.0));
+        for span in top_down.rev() {
+            if let Some(parent) = self.spans[span].parent {
+                starts[parent] = starts[parent].min(starts[span]);
+            }
+        }
+        starts
+    }
+
     /// The spans in pre-order, with siblings in the order of their first events, and the index in that list of each
-    /// span of the tree. `order` is the timeline as indexes into `lines`.
+    /// span of the tree. `order` is the timeline as indexes into `events`, which were made from `lines`.
     pub fn list_spans(
         &self,
-        lines: &[Line],
+        (lines, events): (&[Line], &[OutlineEvent]),
         order: &[usize],
         schedule: &Schedule,
     ) -> (Vec<Span>, Vec<u32>) {
@@ -244,7 +252,7 @@ impl SpanTree {
         let mut by_first_event = Vec::with_capacity(self.spans.len());
         for line in order {
             let span = self.line_spans[*line];
-            let time = lines[*line].key.time;
+            let time = events[*line].time;
             let range = logged_ranges[span].get_or_insert_with(|| {
                 by_first_event.push(span);
                 (time, time)
@@ -252,21 +260,16 @@ impl SpanTree {
             *range = (range.0.min(time), range.1.max(time));
         }
         let pre_order = self.list_pre_order(by_first_event.into_iter());
-        // A span has begun when its first child does, even if it logs nothing until later.
-        let mut starts = Vec::from_iter(schedule.extents.iter().map(|extent| extent.0));
-        for (span, _) in pre_order.iter().rev() {
-            if let Some(parent) = self.spans[*span].parent {
-                starts[parent] = starts[parent].min(starts[*span]);
-            }
-        }
+        let starts = self.list_starts(pre_order.iter().map(|(span, _)| *span), schedule);
+        let get_line = |index: usize| &lines[events[index].index as usize];
         let trace_start = schedule.get_start();
         let mut listed_indexes = vec![0; self.spans.len()];
         let mut listed = Vec::with_capacity(self.spans.len());
         for (index, depth) in pre_order {
             let span = &self.spans[index];
-            let line = &lines[span.first_line];
+            let line = get_line(span.first_line);
             let parent_span_id =
-                (span.parent_id_line).and_then(|line| lines[line].content.get_parent_span_id());
+                (span.parent_id_line).and_then(|line| get_line(line).content.get_parent_span_id());
             let (start, end) = logged_ranges[index].unwrap_or_default();
             listed_indexes[index] = listed.len() as u32;
             listed.push(Span {

@@ -7,6 +7,15 @@ use std::collections::BTreeMap;
 
 const PARENT_DETAIL: &str = "ambiguous: a `traceparent` may name the parent or a child of its line's span; if it was received, set `fields.parent_span_id` in its source";
 const RECOVERY_DETAIL: &str = "ambiguous: a request may have recovered from an error in it, or failed with that error and then cleaned up, so its first error is undecided; no setting decides that, but a caller's line that reports the failure, a retry or a fallback does";
+const DURATION_DETAIL: &str = "ambiguous: the comma of a stated duration such as `1,250ms` may group thousands or start a fraction; no setting decides that";
+
+/// Why a line has two readings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    Parent,
+    Recovery,
+    Duration,
+}
 
 /// By the gap's detail, and then by node and path, the times of such lines.
 #[derive(Default)]
@@ -17,17 +26,25 @@ impl UndecidedLines {
     pub fn add_line(&mut self, line: &Line) {
         let placement = line.placement;
         let is_other_origin = placement.may_be_first_error && !placement.is_first_error;
-        let details = [
-            placement.has_undecided_parent.then_some(PARENT_DETAIL),
-            is_other_origin.then_some(RECOVERY_DETAIL),
+        let doubts = [
+            placement.has_undecided_parent.then_some(Doubt::Parent),
+            is_other_origin.then_some(Doubt::Recovery),
         ];
-        for detail in details.into_iter().flatten() {
-            let key = (line.key.node.to_string(), line.content.get_path().into());
-            let instant = Window::at(line.key.time);
-            let files = self.0.entry(detail).or_default();
-            let window = files.entry(key).or_insert(instant);
-            *window = window.unite(instant);
+        for doubt in doubts.into_iter().flatten() {
+            let file = (line.key.node.to_string(), line.content.get_path().into());
+            self.add_times(doubt, file, Window::at(line.key.time));
         }
+    }
+
+    /// `file` has a node and a path.
+    pub fn add_times(&mut self, doubt: Doubt, file: (String, String), times: Window) {
+        let detail = match doubt {
+            Doubt::Parent => PARENT_DETAIL,
+            Doubt::Recovery => RECOVERY_DETAIL,
+            Doubt::Duration => DURATION_DETAIL,
+        };
+        let window = (self.0.entry(detail).or_default().entry(file)).or_insert(times);
+        *window = window.unite(times);
     }
 
     pub fn add_gaps(&self, summary: &mut Summary) {

@@ -16,6 +16,7 @@ tag_enum!(Analysis {
         1: baseline,
         2: sample_size
     },
+    3: Graph,
 });
 tag_struct!(Histogram {
     1: exponent,

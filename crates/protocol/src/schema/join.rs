@@ -31,7 +31,8 @@ tag_struct!(TraceSample { 1: bits });
 tag_struct!(Winner {
     1: match_time,
     2: fingerprint,
-    3: verdict
+    3: verdict,
+    4: sort_key
 });
 tag_struct!(JoinResult {
     1: match_counts,

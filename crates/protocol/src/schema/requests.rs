@@ -55,6 +55,7 @@ tag_struct!(Options {
     20: analysis,
     30: is_reversed,
     31: is_scheduled,
+    35: sorts_by_duration,
     40: follow,
 });
 tag_struct!(FollowPoll {

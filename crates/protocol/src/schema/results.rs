@@ -23,6 +23,7 @@ tag_enum!(Record {
     7: Summary(value),
     8: Template(value),
     9: Difference(value),
+    10: Edge(value),
 });
 tag_struct!(EventId {
     1: generation,

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 /// What the client needs besides the lines, to build the records of some traces.
 pub struct TimelinePage {
-    /// Newest first. The frames may also hold lines of other traces, which are ignored.
+    /// In the result's order. The frames may also hold lines of other traces, which are ignored.
     pub winners: Vec<Winner>,
     /// By fingerprint, for a trace whose own ID is on none of its lines.
     pub names: BTreeMap<u64, String>,

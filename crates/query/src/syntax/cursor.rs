@@ -59,6 +59,11 @@ impl<'a> Cursor<'a> {
             .map_or(rest.len(), |length| length.max(1))]
     }
 
+    /// The next token, without a `>` that follows it in a pattern.
+    pub fn peek_operand(&self) -> &'a str {
+        self.peek_token().split('>').next().unwrap_or_default()
+    }
+
     /// Whether the next token is one of `tokens`, ignoring letter case.
     pub fn is_at(&self, tokens: &[&str]) -> bool {
         // A list without spaces is one long token, so this must not search for its end.

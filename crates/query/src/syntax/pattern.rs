@@ -1,9 +1,11 @@
-//! Patterns: steps joined by `times`, `then`, `within`, `after`, `and`, `and not` and `or`.
+//! Patterns: steps joined by `times`, `span_duration`, `>`, `>>`, `then`, `within`, `after`, `and`, `and not` and `or`.
 
 use super::cursor::{Cursor, Parsed};
-use super::duration::{is_at_duration, parse_duration_test};
+use super::duration::{SPAN_KEYWORD, TRACE_KEYWORD, is_at_duration, parse_duration_test};
 use super::{MAX_TIMES, SyntaxError, filter};
-use crate::pattern::{Expression, Group, Limit, MAX_STEPS, Pattern, Sequence, Step};
+use crate::pattern::{
+    Call, DurationRange, Expression, Group, Limit, MAX_STEPS, Pattern, Sequence, Step,
+};
 use crate::time::parse_duration;
 
 pub(super) fn parse_pattern(cursor: &mut Cursor<'_>) -> Parsed<Pattern> {
@@ -25,8 +27,8 @@ fn parse_conjunction(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<E
     while cursor.accept("and") {
         let mut is_negated = cursor.accept("not");
         let first_step = steps.len();
-        let right = Box::new(if is_at_duration(cursor) {
-            let (min_duration, is_upper_bound) = parse_duration_test(cursor)?;
+        let right = Box::new(if is_at_duration(cursor, TRACE_KEYWORD) {
+            let (min_duration, is_upper_bound) = parse_duration_test(cursor, TRACE_KEYWORD)?;
             is_negated ^= is_upper_bound;
             Expression::MinDuration(min_duration)
         } else {
@@ -50,7 +52,7 @@ fn require_sequence(operand: Expression, position: usize) -> Parsed<Sequence> {
         Expression::Sequence(sequence) => Ok(sequence),
         _ => Err(SyntaxError::new(
             position,
-            "an operand of `then`, `within` or `after` cannot contain `and` or `or`: \
+            "an operand of `>`, `then`, `within` or `after` cannot contain `and` or `or`: \
              move that inside one step, as in {a or b}, or outside the sequence",
         )),
     }
@@ -58,7 +60,7 @@ fn require_sequence(operand: Expression, position: usize) -> Parsed<Sequence> {
 
 fn parse_chain(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
     let start = cursor.position;
-    let first = parse_repetition(cursor, steps)?;
+    let first = parse_calls(cursor, steps)?;
     if !cursor.is_at(&["then", "within", "after"]) {
         return Ok(first);
     }
@@ -66,7 +68,7 @@ fn parse_chain(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Express
     loop {
         if cursor.accept("then") {
             let start = cursor.position;
-            let next = require_sequence(parse_repetition(cursor, steps)?, start)?;
+            let next = require_sequence(parse_calls(cursor, steps)?, start)?;
             append_sequence(&mut chain, next);
         } else if cursor.is_at(&["within", "after"]) {
             parse_limit(cursor, &mut chain)?;
@@ -84,6 +86,7 @@ fn append_sequence(chain: &mut Sequence, next: Sequence) {
         ..limit
     };
     chain.groups.extend(next.groups);
+    chain.has_spans |= next.has_spans;
     (chain.limits).extend(next.limits.into_iter().map(shift_limit));
     (chain.lower_limits).extend(next.lower_limits.into_iter().map(shift_limit));
 }
@@ -130,34 +133,78 @@ fn parse_limit(cursor: &mut Cursor<'_>, chain: &mut Sequence) -> Parsed<()> {
     }
 }
 
+fn parse_calls(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
+    let start = cursor.position;
+    let first = parse_repetition(cursor, steps)?;
+    if !cursor.get_rest().starts_with('>') {
+        return Ok(first);
+    }
+    let mut chain = require_calls(first, start)?;
+    while let Some((spelling, call)) = [(">>", Call::Ancestor), (">", Call::Parent)]
+        .into_iter()
+        .find(|(spelling, _)| cursor.get_rest().starts_with(spelling))
+    {
+        cursor.advance(spelling.len());
+        let start = cursor.position;
+        let mut callee = require_calls(parse_repetition(cursor, steps)?, start)?;
+        callee.groups[0].call = Some(call);
+        callee.has_spans = true;
+        append_sequence(&mut chain, callee);
+    }
+    Ok(Expression::Sequence(chain))
+}
+
+fn require_calls(operand: Expression, position: usize) -> Parsed<Sequence> {
+    let sequence = require_sequence(operand, position)?;
+    let is_call_chain = sequence.get_operand(0).len() == sequence.groups.len()
+        && sequence.limits.is_empty()
+        && sequence.lower_limits.is_empty();
+    is_call_chain.then_some(sequence).ok_or_else(|| {
+        SyntaxError::new(
+            position,
+            "an operand of `>` or `>>` cannot contain `then`, `within` or `after`: \
+             put that outside, as in {a} > {b} within 1s",
+        )
+    })
+}
+
+/// Reads an operand with its `times` and `span_duration`, in any order.
 fn parse_repetition(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
     let mut operand = parse_operand(cursor, steps)?;
-    let position = cursor.position;
-    if !cursor.accept("times") {
-        return Ok(operand);
+    loop {
+        let position = cursor.position;
+        let step = match &mut operand {
+            Expression::Sequence(sequence) if sequence.groups.len() == 1 => Some(sequence),
+            _ => None,
+        };
+        if cursor.accept("times") {
+            let message = "`times` applies to a single step, as in {a} times 2";
+            let step = step.filter(|step| step.groups[0].count == 1);
+            let step = step.ok_or_else(|| SyntaxError::new(position, message))?;
+            step.groups[0].count = parse_count(cursor)?;
+        } else if is_at_duration(cursor, SPAN_KEYWORD) {
+            let message =
+                "`span_duration` applies to a single step, as in {a} > {b} span_duration>1s";
+            let step = step.ok_or_else(|| SyntaxError::new(position, message))?;
+            step.has_spans = true;
+            let range = (step.groups[0].span_duration).get_or_insert(DurationRange::ALL);
+            match parse_duration_test(cursor, SPAN_KEYWORD)? {
+                (bound, false) => range.min = range.min.max(bound),
+                (bound, true) => range.max = range.max.min(bound - 1),
+            }
+        } else {
+            return Ok(operand);
+        }
     }
-    let group = match &mut operand {
-        Expression::Sequence(Sequence { groups, .. })
-            if groups.len() == 1 && groups[0].count == 1 =>
-        {
-            &mut groups[0]
-        }
-        _ => {
-            return Err(SyntaxError::new(
-                position,
-                "`times` applies to a single step, as in {a} times 2",
-            ));
-        }
-    };
-    let token = cursor.peek_token();
-    let count = token
-        .parse()
-        .ok()
-        .filter(|count| (1..=MAX_TIMES).contains(count));
-    group.count =
+}
+
+fn parse_count(cursor: &mut Cursor<'_>) -> Parsed<usize> {
+    let token = cursor.peek_operand();
+    let count = (token.parse().ok()).filter(|count| (1..=MAX_TIMES).contains(count));
+    let count =
         count.ok_or_else(|| cursor.fail_expecting(&format!("a number from 1 to {MAX_TIMES}")))?;
     cursor.advance(token.len());
-    Ok(operand)
+    Ok(count)
 }
 
 fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expression> {
@@ -165,7 +212,7 @@ fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expre
         let expression = cursor.nest(|cursor| parse_disjunction(cursor, steps))?;
         cursor.expect(
             ")",
-            "`then`, `within`, `after`, `times`, `and`, `or` or `)`",
+            "`then`, `within`, `after`, `times`, `>`, `span_duration`, `and`, `or` or `)`",
         )?;
         return Ok(expression);
     }
@@ -174,10 +221,13 @@ fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expre
             cursor.fail("an absence needs a pattern that is present, as in {a} and not {b}")
         );
     }
-    if is_at_duration(cursor) {
+    if is_at_duration(cursor, TRACE_KEYWORD) {
         return Err(
             cursor.fail("a duration follows a pattern and `and`, as in {*} and duration>1s")
         );
+    }
+    if is_at_duration(cursor, SPAN_KEYWORD) {
+        return Err(cursor.fail("`span_duration` follows a step, as in {*} span_duration>1s"));
     }
     if steps.len() == MAX_STEPS {
         return Err(cursor.fail(format!("a pattern has at most {MAX_STEPS} steps")));
@@ -190,6 +240,8 @@ fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expre
     let groups = vec![Group {
         step: steps.len(),
         count: 1,
+        call: None,
+        span_duration: None,
     }];
     steps.push(Step {
         filter,
@@ -200,5 +252,6 @@ fn parse_operand(cursor: &mut Cursor<'_>, steps: &mut Vec<Step>) -> Parsed<Expre
         groups,
         limits: Vec::new(),
         lower_limits: Vec::new(),
+        has_spans: false,
     }))
 }

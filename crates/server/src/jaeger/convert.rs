@@ -13,6 +13,7 @@ use std::collections::HashSet;
 /// A name also has the rest of the word at this limit.
 const MAX_OPERATION_NAME_CHARACTERS: usize = 80;
 const MAX_NAMED_NODES: usize = 50;
+const UNKNOWN_DURATION_WARNING: &str = "the duration is unknown, since the span has one event that states none; it is drawn up to its caller's next event";
 
 pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
     let mut events_by_span: Vec<Vec<&Line>> = vec![Vec::new(); trace.spans.len()];
@@ -23,7 +24,8 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
     let mut used_ids = HashSet::new();
     let mut parser = EventParser::default();
     let mut processes = Map::new();
-    let mut ancestor_ids: Vec<String> = Vec::new();
+    // Each with its ID and its events.
+    let mut ancestors: Vec<(String, Vec<&Line>)> = Vec::new();
     let mut spans = Vec::new();
     for (index, (span, events)) in trace.spans.iter().zip(events_by_span).enumerate() {
         // Jaeger needs distinct IDs of 64 bits, but a callee can log its caller's.
@@ -39,11 +41,15 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
             process_id.clone(),
             json!({ "serviceName": span.service, "tags": [create_tag("node", &span.node)] }),
         );
-        ancestor_ids.truncate(span.depth as usize);
-        let parent = ancestor_ids
-            .last()
-            .map(|id| json!({ "refType": "CHILD_OF", "traceID": trace.trace_id, "spanID": id }));
+        ancestors.truncate(span.depth as usize);
+        let parent = ancestors.last().map(
+            |(id, _)| json!({ "refType": "CHILD_OF", "traceID": trace.trace_id, "spanID": id }),
+        );
         let (mut tags, mut warnings) = (list_span_tags(span, &events), Vec::new());
+        let duration = span.duration.unwrap_or_else(|| {
+            warnings.push(UNKNOWN_DURATION_WARNING.to_owned());
+            estimate_duration(span, ancestors.last().map_or(&[], |(_, events)| events))
+        });
         // Grafana ignores warnings on the trace, so coverage goes on the root span.
         if index == 0 {
             tags.push(create_tag("insitu.status", summary.status));
@@ -60,14 +66,23 @@ pub(super) fn convert_trace(trace: &Trace, summary: &Summary) -> Value {
             "operationName": events.first().map(|event| get_operation_name(event, &mut parser)),
             "references": Vec::from_iter(parent),
             "startTime": start + span.offset,
-            "duration": span.duration.unwrap_or(0),
+            "duration": duration,
             "tags": tags,
-            "logs": Vec::from_iter(events.into_iter().map(|event| convert_event(event, start))),
+            "logs": Vec::from_iter(events.iter().map(|event| convert_event(event, start))),
             "warnings": warnings,
         }));
-        ancestor_ids.push(span_id);
+        ancestors.push((span_id, events));
     }
     json!({ "traceID": trace.trace_id, "spans": spans, "processes": processes })
+}
+
+/// Jaeger's model has no unknown duration, so such a `span` lasts until the next of its `parent_events`.
+fn estimate_duration(span: &Span, parent_events: &[&Line]) -> Micros {
+    let distances = (parent_events.iter()).map(|event| event.placement.offset - span.offset);
+    distances
+        .filter(|distance| *distance > 0)
+        .min()
+        .unwrap_or(0)
 }
 
 /// The time that offsets count from, by the clock of the first event with a precise timestamp.
@@ -115,6 +130,7 @@ fn list_span_tags(span: &Span, events: &[&Line]) -> Vec<Value> {
     let flags = [
         ("error", has_error),
         ("insitu.nesting_inferred", span.is_inferred),
+        ("insitu.duration_unknown", span.duration.is_none()),
     ];
     flags
         .into_iter()

@@ -4,6 +4,7 @@ use crate::error::ApiError;
 use insitu_query::Micros;
 use insitu_query::duration::parse_nanoseconds;
 use insitu_query::filter::Target;
+use insitu_query::pattern::DurationRange;
 use insitu_query::syntax::{parse_pattern, quote_value};
 use insitu_query::time::{DAY, Window};
 use std::collections::BTreeMap;
@@ -22,10 +23,19 @@ pub(super) enum Search {
     ByPattern {
         /// Has one step per tag, since a span's tags can be on different lines.
         pattern: String,
-        step_count: usize,
+        span_test: SpanTest,
         window: Window,
         limit: u64,
     },
+}
+
+/// What one span of a trace must satisfy.
+#[derive(Clone, Copy)]
+pub(super) struct SpanTest {
+    /// It has an event of each step.
+    pub step_count: usize,
+    /// Its duration is in this range, or unknown.
+    pub durations: DurationRange,
 }
 
 impl Search {
@@ -46,6 +56,7 @@ impl Search {
         let mut service = "*".to_owned();
         let mut terms = Vec::new();
         let mut conditions = String::new();
+        let mut durations = DurationRange::ALL;
         let mut limit = 0;
         let mut window = Window::ALL;
         for (name, value) in parameters.iter().filter(|(_, value)| !value.is_empty()) {
@@ -80,9 +91,12 @@ impl Search {
                     let nanoseconds = parse_nanoseconds(value.trim());
                     let nanoseconds =
                         nanoseconds.ok_or_else(|| reject(&"expected a duration such as 1.2s"))?;
-                    let operator = if name == "minDuration" { ">=" } else { "<=" };
-                    conditions +=
-                        &format!(" and duration{operator}{}us", nanoseconds as i64 / 1_000);
+                    let (operator, bound) = match name.as_str() {
+                        "minDuration" => (">=", &mut durations.min),
+                        _ => ("<=", &mut durations.max),
+                    };
+                    *bound = nanoseconds as Micros / 1_000;
+                    conditions += &format!(" span_duration{operator}{bound}us");
                 }
                 _ => {}
             }
@@ -106,12 +120,19 @@ impl Search {
         if terms.is_empty() {
             terms.push("*".to_owned());
         }
-        let steps = Vec::from_iter(terms.iter().map(|term| format!("{{{service} {term}}}")));
-        let pattern = steps.join(" and ") + &conditions;
+        let steps = Vec::from_iter(
+            terms
+                .iter()
+                .map(|term| format!("{{{service} {term}}}{conditions}")),
+        );
+        let pattern = steps.join(" and ");
         parse_pattern(&pattern).map_err(|error| ApiError::bad_request(error.render(&pattern)))?;
         Ok(Search::ByPattern {
             pattern,
-            step_count: steps.len(),
+            span_test: SpanTest {
+                step_count: steps.len(),
+                durations,
+            },
             window,
             limit: if limit == 0 {
                 DEFAULT_TRACE_COUNT

@@ -301,16 +301,16 @@ impl<'a> Fleet<'a> {
         let members = search.finish().0;
         let lines = Mutex::new(Vec::new());
         for snapshot in &self.snapshots {
-            let add_line = |trace, line: insitu_model::record::Line| {
+            let add_line: VisitParsedLine<'_> = &|trace, line, _| {
                 lines.lock().push((trace, line.key.time));
                 ControlFlow::Continue(())
             };
-            visit_trace_lines(
+            visit_parsed_trace_lines(
                 &**snapshot,
                 fields,
                 (traces, &members),
                 (self.context.window, &[]),
-                &add_line,
+                add_line,
             );
         }
         let mut lines = lines.into_inner();

@@ -173,6 +173,7 @@ impl RequestLogs<'_> {
         let pattern = parse_pattern(query.operation.get_text())?;
         let step_windows = pattern.list_step_windows(query);
         let assumptions = Assumptions {
+            spans: None,
             clock_skew: self.evidence.clock_tolerance,
             absence: Certainty::Certain,
         };

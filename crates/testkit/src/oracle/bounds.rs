@@ -8,6 +8,7 @@ use crate::answer::TimeRange;
 use crate::reference::DEFAULT_CLOCK_SKEW;
 use crate::reference::copies::list_distinct_choices;
 use crate::reference::pattern::{Assumptions, Expression, Occurrence, Pattern, test_duration};
+use crate::reference::spans::{LoggedSpans, SpanBound};
 use crate::time::Micros;
 use std::ops::Range;
 
@@ -38,6 +39,8 @@ struct Operands<'a> {
     /// Includes the required events.
     allowed: &'a [Occurrence],
     absence: Bounds,
+    /// The spans of the required and of the allowed events, if the pattern tests any.
+    spans: Option<&'a [LoggedSpans; 2]>,
 }
 
 impl Evaluator {
@@ -103,10 +106,14 @@ impl Evaluator {
             max: get_certainty(settled_time <= period.end + clock_error && !is_in_deleted_log)
                 .min(self.covered_absence.max),
         };
+        let events = [Inclusion::Required, Inclusion::Allowed].map(select_events);
+        let spans = (self.pattern.root.tests_spans())
+            .then(|| events.each_ref().map(|events| LoggedSpans::new(events)));
         let operands = Operands {
-            required: &select_events(Inclusion::Required),
-            allowed: &select_events(Inclusion::Allowed),
+            required: &events[0],
+            allowed: &events[1],
             absence,
+            spans: spans.as_ref(),
         };
         self.evaluate_expression(&self.pattern.root, &operands)
     }
@@ -173,18 +180,33 @@ impl Evaluator {
     }
 
     fn evaluate_sequence(&self, sequence: &Expression, operands: &Operands<'_>) -> Bounds {
-        let evaluate = |events: &[Occurrence], clock_skew| {
+        let is_negated = matches!(sequence, Expression::Sequence(it) if self.pattern.steps[it.groups[0].step].is_negated);
+        let max_shift =
+            2 * self.clock_skew + self.timing.get_clock_spread() + self.timing.clock_tolerance;
+        let evaluate = |events: &[Occurrence], clock_skew, is_upper| {
+            let choose = |bounds: Bounds| if is_upper { bounds.max } else { bounds.min };
+            let spans = operands.spans.map(|[required, allowed]| SpanBound {
+                required,
+                allowed,
+                is_upper,
+                is_negated,
+                if_covered: choose(self.covered_absence),
+                if_settled: choose(operands.absence),
+                max_shift,
+            });
             let assumptions = Assumptions {
+                spans,
                 clock_skew,
                 absence: Certain,
             };
             sequence.evaluate(events, assumptions)
         };
-        let mut min = evaluate(operands.required, self.clock_skew);
-        let mut max = match operands.allowed.len() == operands.required.len() {
-            true => min,
-            false => evaluate(operands.allowed, self.clock_skew),
-        };
+        let mut min = evaluate(operands.required, self.clock_skew, false);
+        let mut max =
+            match operands.allowed.len() == operands.required.len() && !sequence.tests_spans() {
+                true => min,
+                false => evaluate(operands.allowed, self.clock_skew, true),
+            };
         let Some(spread) = self.measured_spread else {
             return Bounds { min, max };
         };
@@ -192,11 +214,15 @@ impl Evaluator {
         // A measurement may widen the bound, or prove an order that holds in true time. It removes no match.
         let tolerance = self.timing.clock_tolerance;
         if min == Some(Certain) && spread + tolerance > 0 {
-            min = evaluate(operands.required, self.clock_skew + spread + tolerance);
+            min = evaluate(
+                operands.required,
+                self.clock_skew + spread + tolerance,
+                false,
+            );
         }
         let widening = tolerance + if spread > self.clock_skew { spread } else { 0 };
         if max.is_none() && widening > 0 {
-            max = evaluate(operands.allowed, self.clock_skew + widening);
+            max = evaluate(operands.allowed, self.clock_skew + widening, true);
         }
         if max == Some(Possible) {
             let correct_time = |event: &Occurrence| Occurrence {
@@ -209,7 +235,7 @@ impl Evaluator {
                 ..*event
             };
             let corrected: Vec<_> = operands.allowed.iter().map(correct_time).collect();
-            max = max.max(evaluate(&corrected, -tolerance));
+            max = max.max(evaluate(&corrected, -tolerance, true));
         }
         Bounds { min, max }
     }

@@ -11,7 +11,7 @@ use crate::Grouping;
 use crate::answer::Certainty::{self, Certain};
 use crate::answer::Trace;
 use crate::linking::get_low_half;
-use crate::reference::pattern::DURATION_BIT;
+use crate::reference::pattern::{DURATION_BIT, SPAN_BIT};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 
@@ -202,7 +202,7 @@ fn check_marked_events(
         let mut event = member.event.occurrence;
         let is_marked = marked.contains(&member.event.get_position());
         require!(
-            !is_marked || event.steps & !DURATION_BIT != 0,
+            !is_marked || event.steps & !(DURATION_BIT | SPAN_BIT) != 0,
             Authenticity,
             "a matched event matches no step: {member:?}"
         );

@@ -10,7 +10,7 @@ mod render;
 
 pub use links::draw_linked_query;
 pub use logs::RandomLogs;
-pub use queries::{draw_plan, draw_query};
+pub use queries::{draw_call_query, draw_plan, draw_query};
 
 use crate::time::{MILLISECOND, Micros};
 use rand::prelude::*;

@@ -110,6 +110,72 @@ pub fn draw_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
     }
 }
 
+/// A pattern query with `>`, `>>`, `span_duration` or `after`.
+pub fn draw_call_query(rng: &mut StdRng, logs: &RandomLogs) -> Query {
+    let mut pattern = draw_call_sequence(rng);
+    if rng.random_bool(0.4) {
+        let (first, operator) = (
+            draw_step(rng),
+            choose(rng, &["and", "and not", "and not", "or"]),
+        );
+        pattern = format!("{first} {operator} {pattern}");
+    }
+    let operation = Operation::Traces { pattern };
+    Query {
+        grouping: draw_grouping(rng, &operation),
+        limit: choose(rng, &[Some(1), Some(7), Some(100), None]),
+        operation,
+        ..draw_query(rng, logs)
+    }
+}
+
+fn draw_step(rng: &mut StdRng) -> String {
+    let filters = [
+        "*",
+        "*",
+        "level>=warn",
+        "level<warn",
+        "status:*",
+        "service:pay*",
+        "retrying or timeout",
+    ];
+    format!("{{{}}}", choose(rng, &filters))
+}
+
+/// A step, or a chain of at most `max_step_count` with `>` and `>>`.
+fn draw_calls(rng: &mut StdRng, max_step_count: u32) -> String {
+    let mut text = draw_step(rng) + choose(rng, &["", "", "", "", " times 2"]);
+    if rng.random_bool(0.3) {
+        let bound = format_duration(choose(rng, &[1, 2, 8, 200]) * GRID);
+        text += &format!(
+            " span_duration{}{bound}",
+            choose(rng, &[">", ">=", "<", "<="])
+        );
+    }
+    if max_step_count > 1 && rng.random_bool(0.7) {
+        text += choose(rng, &[" > ", " >> "]);
+        text += &draw_calls(rng, max_step_count - 1);
+    }
+    text
+}
+
+fn draw_call_sequence(rng: &mut StdRng) -> String {
+    let mut text = match rng.random_range(0..4) {
+        0 => format!("{} then {}", draw_calls(rng, 2), draw_calls(rng, 1)),
+        1 => format!("{} then {}", draw_calls(rng, 1), draw_calls(rng, 2)),
+        _ => draw_calls(rng, 3),
+    };
+    for (keyword, lengths) in [("after", [0, 1, 4]), ("within", [4, 8, 12])] {
+        if text.matches('{').count() > 1 && rng.random_bool(0.3) {
+            text += &format!(
+                " {keyword} {}",
+                format_duration(choose(rng, &lengths) * GRID)
+            );
+        }
+    }
+    text
+}
+
 fn draw_grouping(rng: &mut StdRng, operation: &Operation) -> Grouping {
     let (max_field_count, value) = match operation {
         Operation::Stats { .. } => (

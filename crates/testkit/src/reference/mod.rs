@@ -9,6 +9,7 @@ mod rows;
 mod runs;
 mod scan;
 mod sources;
+pub(crate) mod spans;
 mod syntax;
 mod templates;
 mod text;

@@ -1,13 +1,16 @@
 //! Patterns, evaluated by trying every choice of one trace's events.
 
 use super::filter::Filter;
+use super::spans::{Call, SpanBound, SpanIds};
 use crate::Query;
 use crate::answer::Certainty;
 use crate::time::{Micros, SECOND};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 /// The bit of [`Occurrence::steps`] for an event that counts toward its trace's duration.
 pub const DURATION_BIT: u32 = 1 << 31;
+/// The bit for every event, if the pattern tests spans.
+pub const SPAN_BIT: u32 = 1 << 30;
 
 #[derive(Clone, Debug)]
 pub struct Pattern {
@@ -38,10 +41,13 @@ pub struct Sequence {
 }
 
 /// `{step} times count`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Group {
     pub step: usize,
     pub count: usize,
+    /// From the span of the previous group. Without one, `then` precedes the group.
+    pub call: Option<Call>,
+    pub span_durations: Vec<RangeInclusive<Micros>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +73,8 @@ pub struct Occurrence {
     pub resolution: Micros,
     /// The duration that the event states, or 0.
     pub logged_duration: Micros,
+    pub states_duration: bool,
+    pub ids: SpanIds,
     /// Bit `i` is set if the event matches step `i` within that step's window.
     pub steps: u32,
     /// Its file and another may hold one record that a sequence can use twice.
@@ -74,8 +82,10 @@ pub struct Occurrence {
 }
 
 /// The assumptions under which a trace is evaluated.
-#[derive(Clone, Copy, Debug)]
-pub struct Assumptions {
+#[derive(Clone, Copy)]
+pub struct Assumptions<'a> {
+    /// Only a sequence that tests spans needs it.
+    pub spans: Option<SpanBound<'a>>,
     pub clock_skew: Micros,
     /// The certainty of an `and not` whose operand has no match.
     pub absence: Certainty,
@@ -188,8 +198,23 @@ impl Expression {
         }
     }
 
+    pub fn tests_spans(&self) -> bool {
+        match self {
+            Expression::Sequence(sequence) => (sequence.groups.iter())
+                .any(|group| group.call.is_some() || !group.span_durations.is_empty()),
+            Expression::MinDuration(_) => false,
+            Expression::And(left, right)
+            | Expression::AndNot(left, right)
+            | Expression::Or(left, right) => left.tests_spans() || right.tests_spans(),
+        }
+    }
+
     /// `None` is no match, and orders below both certainties.
-    pub fn evaluate(&self, events: &[Occurrence], assumptions: Assumptions) -> Option<Certainty> {
+    pub fn evaluate(
+        &self,
+        events: &[Occurrence],
+        assumptions: Assumptions<'_>,
+    ) -> Option<Certainty> {
         let evaluate = |operand: &Expression| operand.evaluate(events, assumptions);
         match self {
             Expression::Sequence(sequence) => [Certainty::Certain, Certainty::Possible]
@@ -200,6 +225,7 @@ impl Expression {
                         events,
                         goal,
                         clock_skew: assumptions.clock_skew,
+                        spans: assumptions.spans,
                     }
                     .extend_choice(&mut Vec::new())
                 }),
@@ -218,6 +244,17 @@ impl Expression {
 }
 
 impl Sequence {
+    /// The number of `then`s before `group`.
+    fn get_rank(&self, group: usize) -> usize {
+        (self.groups[1..=group].iter().filter(|it| it.call.is_none())).count()
+    }
+
+    /// Whether `limit` is on the events of `first_group` and `last_group`.
+    fn is_limited(&self, limit: &Limit, first_group: usize, last_group: usize) -> bool {
+        self.get_rank(limit.first_group) == self.get_rank(first_group)
+            && self.get_rank(limit.last_group) == self.get_rank(last_group)
+    }
+
     pub fn append(&mut self, other: Sequence) {
         let shift = self.groups.len();
         self.groups.extend(other.groups);
@@ -236,6 +273,7 @@ struct Search<'a> {
     events: &'a [Occurrence],
     goal: Certainty,
     clock_skew: Micros,
+    spans: Option<SpanBound<'a>>,
 }
 
 #[derive(Clone, Copy)]
@@ -262,6 +300,7 @@ impl Search<'_> {
             let matches_step =
                 self.events[event].steps & (1 << self.sequence.groups[group].step) != 0;
             if matches_step
+                && self.has_span_duration(next)
                 && chosen
                     .iter()
                     .all(|&earlier| self.passes_tests(earlier, next))
@@ -285,8 +324,10 @@ impl Search<'_> {
                 let skew = self.clock_skew * i64::from(first.node != second.node);
                 let is_timely = second.time + second.resolution + skew > first.time;
                 let is_one_file = first.stream == second.stream;
-                has_inversion |= later.group == earlier.group + 1 && is_one_file && !is_timely;
-                is_ordered &= later.group <= earlier.group + 1
+                let [rank, later_rank] =
+                    [earlier, later].map(|it| self.sequence.get_rank(it.group));
+                has_inversion |= later_rank == rank + 1 && is_one_file && !is_timely;
+                is_ordered &= later_rank <= rank + 1
                     || match is_one_file {
                         true => first.position < second.position || first.time < second.time,
                         false => is_timely,
@@ -310,7 +351,7 @@ impl Search<'_> {
     fn is_long_enough(&self, chosen: &[Choice]) -> bool {
         let is_far = |limit: &Limit, first: Choice, last: Choice| {
             let (lowest, highest) = self.bound_distance(first, last);
-            (first.group, last.group) == (limit.first_group, limit.last_group)
+            self.sequence.is_limited(limit, first.group, last.group)
                 && first.event != last.event
                 && match self.goal {
                     Certainty::Certain => lowest >= limit.duration,
@@ -320,6 +361,34 @@ impl Search<'_> {
         (self.sequence.limits.iter().filter(|limit| limit.is_lower)).all(|limit| {
             (chosen.iter()).any(|&first| chosen.iter().any(|&last| is_far(limit, first, last)))
         })
+    }
+
+    fn has_span_duration(&self, choice: Choice) -> bool {
+        let ranges = self.sequence.groups[choice.group].span_durations.iter();
+        let range = ranges
+            .cloned()
+            .reduce(|left, right| *left.start().max(right.start())..=*left.end().min(right.end()));
+        range.is_none_or(|range| {
+            let spans = self.spans.expect("the sequence tests spans");
+            spans.test_duration(&range, &self.events[choice.event]) >= Some(self.goal)
+        })
+    }
+
+    /// The events of a caller are in one span.
+    fn passes_call(&self, earlier: Choice, later: Choice) -> bool {
+        let (first, second) = (&self.events[earlier.event], &self.events[later.event]);
+        let next_group = self.sequence.groups.get(earlier.group + 1);
+        match (next_group.and_then(|group| group.call), self.spans) {
+            (Some(_), _) if later.group == earlier.group => {
+                (first.node, first.ids.service, first.ids.span)
+                    == (second.node, second.ids.service, second.ids.span)
+            }
+            (Some(call), spans) if later.group == earlier.group + 1 => {
+                let spans = spans.expect("the sequence tests spans");
+                spans.test_call(call, first, second) >= Some(self.goal)
+            }
+            _ => true,
+        }
     }
 
     fn passes_tests(&self, earlier: Choice, later: Choice) -> bool {
@@ -332,12 +401,14 @@ impl Search<'_> {
         };
         let is_within = |limit: &Limit| match self.goal {
             _ if limit.is_lower => true,
-            _ if (limit.first_group, limit.last_group) != (earlier.group, later.group) => true,
+            _ if !self.sequence.is_limited(limit, earlier.group, later.group) => true,
             Certainty::Certain => -limit.duration <= lowest && highest <= limit.duration,
             Certainty::Possible => -limit.duration < highest && lowest < limit.duration,
         };
         earlier.event != later.event
-            && (later.group != earlier.group + 1 || is_ordered)
+            && (self.sequence.get_rank(later.group) != self.sequence.get_rank(earlier.group) + 1
+                || is_ordered)
+            && self.passes_call(earlier, later)
             && self.sequence.limits.iter().all(is_within)
     }
 }

@@ -2,6 +2,7 @@
 
 use super::pattern::Occurrence;
 use super::sources::LogFile;
+use super::spans::SpanIds;
 use super::{Group, Reference, ReferenceFile, filter, syntax};
 use crate::answer::Line;
 use crate::linking::{get_low_half, normalize_value};
@@ -18,6 +19,7 @@ use regex::bytes::Regex;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 const MATCHES_PER_BATCH: usize = 10_000;
 pub(super) const ALL_TIME: Range<Micros> = Micros::MIN..Micros::MAX;
@@ -257,7 +259,7 @@ impl ScannedEvent<'_> {
     }
 
     /// Of the fields that state a duration, the oracle knows only `duration_ms`, `took_ms`, and `took` with a unit.
-    fn get_logged_duration(&self) -> Micros {
+    fn get_logged_duration(&self) -> Option<Micros> {
         let units = [("ms", MILLISECOND), ("µs", 1), ("s", SECOND)];
         let took = self.get_field("took").and_then(|text| {
             (units.iter())
@@ -268,8 +270,8 @@ impl ScannedEvent<'_> {
             .flat_map(|name| self.list_numbers(name));
         (numbers.map(|number| (number, MILLISECOND)).chain(took))
             .map(|(number, unit): (f64, Micros)| (number * unit as f64) as Micros)
-            .filter(|duration| *duration <= 24 * HOUR)
-            .fold(0, Micros::max)
+            .filter(|duration| (0..=24 * HOUR).contains(duration))
+            .max()
     }
 
     pub fn to_known_event(&self) -> KnownEvent {
@@ -278,9 +280,27 @@ impl ScannedEvent<'_> {
             span_id: self.get_field("span_id"),
             parent_span_id: self.get_field("parent_span_id"),
         };
+        let logged_duration = self.get_logged_duration();
+        let hash_id = |id: &[u8]| {
+            xxh3_64(
+                String::from_utf8_lossy(id)
+                    .trim_start_matches('0')
+                    .as_bytes(),
+            )
+        };
         KnownEvent {
             occurrence: Occurrence {
-                logged_duration: self.get_logged_duration(),
+                logged_duration: logged_duration.unwrap_or(0),
+                states_duration: logged_duration.is_some(),
+                ids: SpanIds {
+                    service: xxh3_64(
+                        self.event
+                            .service
+                            .unwrap_or(self.file.fields["service"].as_bytes()),
+                    ),
+                    span: self.event.span_id.map(hash_id),
+                    parent: self.event.parent_span_id.map(hash_id),
+                },
                 ..self.occurrence
             },
             error: (self.event.level >= Some(Level::Error)).then(|| get_spans().into()),

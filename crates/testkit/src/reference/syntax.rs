@@ -4,8 +4,9 @@ use super::filter::Filter;
 use super::filter::Test;
 use super::operands::{compile_comparison, compile_field, compile_word};
 use super::pattern::{Expression, Group, Limit, Pattern, Sequence, Step};
+use super::spans::Call;
 use super::text::Operand;
-use crate::time::parse_duration;
+use crate::time::{Micros, parse_duration};
 use anyhow::{Context, Result, bail, ensure};
 use regex::bytes::Regex;
 
@@ -229,15 +230,21 @@ impl<'a> Parser<'a> {
         Ok(expression)
     }
 
-    /// Parses what follows `expression and duration`. An upper bound is the absence of a longer duration.
-    fn parse_duration_test(&mut self, expression: Expression) -> Result<Expression> {
+    /// Reads a comparison as whether it is a lower bound, and the least duration that is above the bound.
+    fn parse_duration_bound(&mut self) -> Result<(bool, Micros)> {
         let operator = ["<=", ">=", "<", ">"]
             .into_iter()
             .find(|operator| self.accept_symbol(operator));
         let operator = operator.context("expected a comparison after duration")?;
         let bound =
             parse_duration(self.take_token(""))? + i64::from(matches!(operator, ">" | "<="));
-        let combine = if operator.starts_with('>') {
+        Ok((operator.starts_with('>'), bound))
+    }
+
+    /// Parses what follows `expression and duration`. An upper bound is the absence of a longer duration.
+    fn parse_duration_test(&mut self, expression: Expression) -> Result<Expression> {
+        let (is_lower, bound) = self.parse_duration_bound()?;
+        let combine = if is_lower {
             Expression::And
         } else {
             Expression::AndNot
@@ -249,11 +256,11 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_chain(&mut self) -> Result<Expression> {
-        let mut expression = self.parse_pattern_term()?;
+        let mut expression = self.parse_calls()?;
         loop {
             if self.accept_keyword("then") {
                 let mut sequence = into_sequence(expression)?;
-                sequence.append(into_sequence(self.parse_pattern_term()?)?);
+                sequence.append(into_sequence(self.parse_calls()?)?);
                 expression = Expression::Sequence(sequence);
             } else if let keyword @ ("within" | "after") = &*self.peek_token("").to_lowercase() {
                 self.take_token("");
@@ -272,6 +279,22 @@ impl<'a> Parser<'a> {
         }
     }
 
+    fn parse_calls(&mut self) -> Result<Expression> {
+        let mut expression = self.parse_pattern_term()?;
+        while self.accept_symbol(">") {
+            let call = match self.accept_symbol(">") {
+                true => Call::Ancestor,
+                false => Call::Parent,
+            };
+            let mut callee = into_sequence(self.parse_pattern_term()?)?;
+            callee.groups[0].call = Some(call);
+            let mut sequence = into_sequence(expression)?;
+            sequence.append(callee);
+            expression = Expression::Sequence(sequence);
+        }
+        Ok(expression)
+    }
+
     fn parse_pattern_term(&mut self) -> Result<Expression> {
         if self.accept_symbol("(") {
             let expression = self.parse_pattern_or()?;
@@ -286,10 +309,19 @@ impl<'a> Parser<'a> {
         } else {
             1
         };
-        let group = Group {
+        let mut group = Group {
             step: self.steps.len(),
             count,
+            call: None,
+            span_durations: Vec::new(),
         };
+        while self.accept_symbol("span_duration") {
+            let (is_lower, bound) = self.parse_duration_bound()?;
+            group.span_durations.push(match is_lower {
+                true => bound..=Micros::MAX,
+                false => 0..=bound - 1,
+            });
+        }
         self.steps.push(Step {
             filter,
             is_negated: self.is_negated,

@@ -1,7 +1,7 @@
 //! Collects the events that a trace query depends on, in batches of bounded size.
 
 use super::copies::{hash_content, is_reusable, mark_files_with_copies};
-use super::pattern::{DURATION_BIT, Step};
+use super::pattern::{DURATION_BIT, SPAN_BIT, Step};
 use super::scan::ScannedEvent;
 use super::{Reference, syntax};
 use crate::linking::get_low_half;
@@ -23,6 +23,7 @@ struct Selection<'a> {
     query: &'a Query,
     steps: Vec<(Range<Micros>, Step)>,
     tests_duration: bool,
+    tests_spans: bool,
     reusable_steps: Vec<u32>,
     /// The low halves of the keys whose whole timelines are needed.
     timeline_keys: HashSet<&'a str>,
@@ -50,6 +51,7 @@ impl Reference {
             query,
             steps: Vec::new(),
             tests_duration: false,
+            tests_spans: false,
             reusable_steps: Vec::new(),
             timeline_keys: timeline_keys.iter().map(|key| get_low_half(key)).collect(),
             unresolved_ids: unresolved_ids.into_iter().collect(),
@@ -58,6 +60,7 @@ impl Reference {
         if let Operation::Traces { pattern } = &query.operation {
             let pattern = syntax::parse_pattern(pattern)?;
             selection.tests_duration = pattern.root.tests_duration();
+            selection.tests_spans = pattern.root.tests_spans();
             selection.reusable_steps = pattern.root.list_reusable_steps();
             selection.steps = pattern
                 .list_step_windows(query)
@@ -119,6 +122,9 @@ impl Selection<'_> {
         }
         if self.tests_duration && !query.linking.is_link_rank(primary_rank) {
             steps |= DURATION_BIT;
+        }
+        if self.tests_spans {
+            steps |= SPAN_BIT;
         }
         let is_needed = |(rank, id): &RankedId| {
             let low_half = get_low_half(id);

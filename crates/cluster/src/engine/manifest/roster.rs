@@ -116,8 +116,7 @@ impl Manifest {
             &self.session.leaf.statement,
             &self.session.get_request().options,
         );
-        let has_duration = (statement.get_pattern()).is_some_and(|it| it.root.has_duration());
-        if !statement.has_absence() && !has_duration {
+        if !statement.is_refutable() {
             return Vec::new();
         }
         let nodes = self.roster_gaps.terminated.iter();

@@ -79,8 +79,8 @@ pub(super) async fn compare_traces(pass: &mut Pass<'_>, sample_size: u32) {
         return;
     }
     // The baseline can only leave out the matches that are known.
-    let since = joined.page.min_match_time.unwrap_or(Micros::MIN);
-    if joined.page.min_match_time.is_some() {
+    let since = joined.page.min_rank.unwrap_or(Micros::MIN);
+    if joined.page.min_rank.is_some() {
         let count = winners.len();
         (pass.summary.notices).push(format!(
             "the samples are from the time of the newest {count} matches"

@@ -11,6 +11,7 @@ use crate::engine::planner::MAX_COORDINATOR_TUPLES;
 use crate::leaf::SelectionKey;
 use insitu_join::list_source_steps;
 use insitu_model::record::Estimate;
+use insitu_model::sample::TraceSample;
 use insitu_protocol::timeouts::SAMPLE_TIMEOUT;
 use insitu_query::pattern::Pattern;
 
@@ -49,13 +50,34 @@ async fn count_sample(
     volume: &Volume,
     is_scanning: bool,
 ) -> Option<Estimate> {
-    // A tuple without the key is in the sample if its trace is, so all such tuples are linked first.
-    let links = match has_linked_tuples(pass, counted) {
-        true if is_scanning => return None,
-        true => link_all_tuples(pass, pattern, counted.clone()).await?,
-        false => Links::default(),
-    };
-    let (sample, expected_count) = volume.plan_sample(&pass.request.options.plan);
+    let links = link_for_sample(pass, pattern, counted, is_scanning).await?;
+    let plan = volume.plan_sample(&pass.request.options.plan);
+    let mut selections = select_sample(pass, pattern, (counted, links), plan, is_scanning).await;
+    (plan.0).estimate_count(count_matches(pass, &mut selections).await?)
+}
+
+/// A tuple without the key is in a sample if its trace is, so all such tuples are linked first. `None` if they cannot be.
+pub(super) async fn link_for_sample(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    counted: &Selections,
+    is_scanning: bool,
+) -> Option<Links> {
+    match has_linked_tuples(pass, counted) {
+        true if is_scanning => None,
+        true => link_all_tuples(pass, pattern, counted.clone()).await,
+        false => Some(Links::default()),
+    }
+}
+
+/// The tuples of the traces of `sample`, of which `expected_count` are expected before the semi-join.
+pub(super) async fn select_sample(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    (counted, links): (&Selections, Links),
+    (sample, expected_count): (TraceSample, u64),
+    is_scanning: bool,
+) -> Selections {
     let key = SelectionKey {
         sample: Some(sample),
         ..counted.key
@@ -71,7 +93,7 @@ async fn count_sample(
     let mut selections = Selections::new(key, reply, &pass.manifest);
     selections.links = links;
     reduce_by_semi_join(pass, pattern, &mut selections).await;
-    sample.estimate_count(count_matches(pass, &mut selections).await?)
+    selections
 }
 
 /// `None` if a node has too many IDs to link.

@@ -1,6 +1,8 @@
 //! Groups the matches of `traces --by first_error.FIELD` whose errors alone do not show which one is first.
 
+use super::joins::build_matcher;
 use super::members::{Members, find_members};
+use super::span_pages::{SpanPages, report_undecided_times};
 use crate::engine::pass::Pass;
 use crate::leaf::TraceSet;
 use crate::operators::read_outlines::{OutlineEvent, ReadOutlines};
@@ -13,10 +15,15 @@ use insitu_model::aggregate::AggregateSpec;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::Line;
 use insitu_model::timeline::stitch_outline;
+use insitu_protocol::CALLS_LEVEL;
 use insitu_protocol::runtime::{JobKind, run_blocking};
 use std::cmp::Reverse;
 use std::ops::Range;
 
+/// The value of a trace's first error.
+type Group = Option<Box<[u8]>>;
+
+/// The following are for [`stitch_lines`].
 const TRACES_PER_PAGE: usize = 2_000;
 const EVENTS_PER_ROUND: u64 = 200_000;
 /// On the coordinator.
@@ -27,42 +34,32 @@ pub(super) async fn group_by_timelines(
     pass: &mut Pass<'_>,
     result: &mut JoinResult,
     spec: &AggregateSpec,
-    (clocks, graph): (&Clocks, &LinkGraph),
+    graph: &LinkGraph,
 ) {
     let mut matches = std::mem::take(&mut result.ungrouped);
     if matches.is_empty() {
         return;
     }
     matches.sort_unstable_by_key(|&(fingerprint, time)| Reverse((time, fingerprint)));
-    let page_length = TRACES_PER_PAGE.div_ceil(pass.get_page_divisor());
-    let max_event_count = EVENTS_PER_ROUND / pass.get_page_divisor() as u64;
-    let mut is_first_round = true;
-    'pages: for page in matches.chunks(page_length) {
-        let traces = Vec::from_iter(page.iter().map(|(fingerprint, _)| *fingerprint));
-        let members = find_members(pass, &traces, graph).await;
-        let sizes = members.measure_traces(pass, &traces).await;
-        let count_events = |trace| sizes.get(trace).map_or(0, |size| size.event_count);
-        for (range, event_count) in split_page(traces.iter().map(count_events), max_event_count) {
-            if !std::mem::take(&mut is_first_round) && !pass.may_start_page() {
-                break 'pages;
-            }
-            let traces = traces[range.clone()].to_vec();
-            match read_first_errors(pass, (traces, &members), event_count, clocks.clone()).await {
-                Ok(values) => {
-                    for ((_, time), first_error) in page[range].iter().zip(values) {
-                        let FirstError {
-                            value,
-                            undecided_lines,
-                        } = first_error;
-                        undecided_lines
-                            .iter()
-                            .for_each(|line| pass.undecided_lines.add_line(line));
-                        (result.aggregate).add(spec, *time, &[value.as_deref()], 1, None);
-                    }
-                }
-                Err(reason) => return pass.truncate_for(reason),
-            }
+    let mut pages = SpanPages::new(pass, matches.len(), pass.request.window.since, graph, 1);
+    let mut rest = &matches[..];
+    while !rest.is_empty() && (rest.len() == matches.len() || pass.may_start_page()) {
+        let traces = rest.iter().map(|(fingerprint, _)| *fingerprint);
+        let groups = match pass.manifest.get_feature_level() >= CALLS_LEVEL {
+            true => evaluate_outlines(pass, &mut pages, traces, graph).await,
+            false => stitch_lines(pass, traces, graph).await,
+        };
+        let groups = match groups {
+            Ok(groups) => groups,
+            Err(reason) => return pass.truncate_for(reason),
+        };
+        for ((_, time), group) in rest.iter().zip(&groups) {
+            (result.aggregate).add(spec, *time, &[group.as_deref()], 1, None);
         }
+        rest = &rest[groups.len()..];
+    }
+    if pass.manifest.has_fetch_gaps() {
+        pass.truncate("a node or a log was lost after the count, so some first errors are chosen without its events");
     }
     let total = pass.summary.count.total;
     if let missing_count @ 1.. = total.saturating_sub(result.aggregate.get_total()) {
@@ -70,6 +67,63 @@ pub(super) async fn group_by_timelines(
             "the first errors of {missing_count} matches were not read, so the rows lack them; narrow the window"
         ));
     }
+}
+
+/// The groups of a prefix of `traces`.
+async fn evaluate_outlines(
+    pass: &mut Pass<'_>,
+    pages: &mut SpanPages<'_>,
+    traces: impl ExactSizeIterator<Item = u64> + Clone,
+    graph: &LinkGraph,
+) -> Result<Vec<Group>, GapReason> {
+    let results = pages.evaluate_round::<true>(pass, traces.clone()).await?;
+    report_undecided_times(pass, results.undecided);
+    let mut groups = Vec::new();
+    for (fingerprint, trace) in traces.zip(results.traces) {
+        groups.push(match trace.is_skipped {
+            true => find_huge_first_error(pass, fingerprint, graph).await?,
+            false => trace.group,
+        });
+    }
+    Ok(groups)
+}
+
+/// The group of a trace whose outline is too large to evaluate whole.
+pub(super) async fn find_huge_first_error(
+    pass: &mut Pass<'_>,
+    fingerprint: u64,
+    graph: &LinkGraph,
+) -> Result<Group, GapReason> {
+    let groups = stitch_lines(pass, std::iter::once(fingerprint), graph).await?;
+    Ok(groups.into_iter().next().flatten())
+}
+
+/// The groups of a prefix of `traces`, from lines without their text, which agents of 0.3.0 send too.
+async fn stitch_lines(
+    pass: &mut Pass<'_>,
+    traces: impl Iterator<Item = u64>,
+    graph: &LinkGraph,
+) -> Result<Vec<Group>, GapReason> {
+    let divisor = pass.get_page_divisor();
+    let traces = Vec::from_iter(traces.take(TRACES_PER_PAGE.div_ceil(divisor)));
+    let members = find_members(pass, &traces, graph).await;
+    let sizes = members.measure_traces(pass, &traces).await;
+    let count_events = |trace| sizes.get(trace).map_or(0, |size| size.event_count);
+    let max_event_count = EVENTS_PER_ROUND / divisor as u64;
+    let mut groups = Vec::new();
+    for (range, event_count) in split_page(traces.iter().map(count_events), max_event_count) {
+        if !groups.is_empty() && !pass.may_start_page() {
+            break;
+        }
+        let clocks = build_matcher(pass, pass.request.window.since, None).clocks;
+        let part = (traces[range].to_vec(), &members);
+        for first_error in read_first_errors(pass, part, event_count, clocks).await? {
+            (first_error.undecided_lines.iter())
+                .for_each(|line| pass.undecided_lines.add_line(line));
+            groups.push(first_error.value.map(|value| value[..].into()));
+        }
+    }
+    Ok(groups)
 }
 
 /// Splits the indexes of `event_counts` into ranges, each with its sum. Only a single trace exceeds `max_event_count`.
@@ -124,9 +178,6 @@ async fn read_first_errors(
         max_event_count,
     };
     let mut outlines = pass.gather(operator, arguments).await.output;
-    if pass.manifest.has_fetch_gaps() {
-        pass.truncate("a node or a log was lost after the count, so some first errors are chosen without its events");
-    }
     let list_values = move || {
         let find_value = |trace| {
             (outlines.remove(&trace)).map_or_else(FirstError::default, |events| {

@@ -1,6 +1,7 @@
 //! Joins the selected tuples, on the coordinator or on owners.
 
 use super::selections::{Selections, select_again};
+use super::span_matches::{OverBudget, join_with_spans};
 use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::{PROGRESS_PERIOD, Pass};
 use crate::engine::plan::{Decision, Shuffle};
@@ -15,9 +16,11 @@ use crate::operators::read_tuples::ReadTuples;
 use crate::operators::select_tuples::NodeTuples;
 use crate::round_timing::RoundTimer;
 use insitu_join::Clocks;
-use insitu_join::JoinResult;
 use insitu_join::presence::has_exact_times;
+use insitu_join::{JoinResult, Winner};
+use insitu_memory::Reservation;
 use insitu_model::coverage::{GapReason, Round};
+use insitu_model::graph::Edges;
 use insitu_protocol::NodeIndex;
 use insitu_protocol::runtime::{run_until, run_with};
 use insitu_protocol::timelines::Matcher;
@@ -29,12 +32,18 @@ use tokio::time::sleep;
 /// The winners that all owners together return from one join. An export joins again for each such page.
 const WINNERS_PER_JOIN: u64 = 200_000;
 
-/// The result of one join. Only the winners down to `min_match_time` are all known.
+/// The result of one join. Only the winners down to `min_rank` are all known.
 #[derive(Default)]
 pub(super) struct JoinPage {
     pub result: JoinResult,
-    pub min_match_time: Option<Micros>,
+    pub min_rank: Option<Micros>,
     pub has_failed_partition: bool,
+    /// An outline has another reading that may change the count.
+    pub is_inexact: bool,
+    /// For `insitu graph`.
+    pub edges: Edges,
+    /// For the winners, if they are more than those of one join.
+    pub _reservation: Option<Reservation>,
 }
 
 /// The winners of one join, without those of earlier pages.
@@ -42,19 +51,19 @@ pub(super) struct JoinPage {
 struct PageBounds {
     /// For each partition.
     limit: u64,
-    max_match_time: Micros,
+    max_rank: Micros,
 }
 
 impl JoinPage {
     fn add_partition(&mut self, result: JoinResult, limit: u64) {
         if result.winners.len() as u64 >= limit {
-            let last_time = result.winners.last().map(|winner| winner.match_time);
-            self.min_match_time = self.min_match_time.max(last_time);
+            let last_rank = result.winners.last().map(Winner::get_rank);
+            self.min_rank = self.min_rank.max(last_rank);
         }
         self.result.merge(result, usize::MAX);
         self.result
             .winners
-            .retain(|winner| Some(winner.match_time) >= self.min_match_time);
+            .retain(|winner| Some(winner.get_rank()) >= self.min_rank);
     }
 }
 
@@ -65,7 +74,22 @@ pub(super) async fn join_selections(
     mut selections: Selections,
 ) -> (Selections, JoinPage) {
     loop {
-        let page = join_tuples(pass, &mut selections, Micros::MAX).await;
+        let page = match pass.session.leaf.statement.outlines.covers_all_matches() {
+            true => join_with_spans(pass, &mut selections).await,
+            false => Ok(join_tuples(pass, &mut selections, Micros::MAX).await),
+        };
+        let page = match page {
+            Ok(page) => page,
+            Err(over_budget) => {
+                let OverBudget { since, max_count } = over_budget;
+                pass.manifest.move_since(since);
+                pass.truncate(format!(
+                    "the query needs the spans of over {max_count} traces, so only the end of the window is searched"
+                ));
+                selections = select_again(pass, pattern, since).await;
+                continue;
+            }
+        };
         // A node that has left the manifest takes its pairs with it.
         if page.has_failed_partition
             || (selections.links.sources.iter()).all(|&node| pass.manifest.is_counted(node))
@@ -78,32 +102,50 @@ pub(super) async fn join_selections(
 
 /// The number of matches of `selections`, or `None` if a partition has failed.
 pub(super) async fn count_matches(pass: &mut Pass<'_>, selections: &mut Selections) -> Option<u64> {
+    if !pass.session.leaf.statement.outlines.tests_spans {
+        return count_candidates(pass, selections).await;
+    }
+    let page = join_with_spans(pass, selections).await.ok()?;
+    (pass.summary.truncation.is_none()).then(|| page.result.match_counts.iter().sum())
+}
+
+/// Like [`count_matches`], but takes each test of spans as possible.
+pub(super) async fn count_candidates(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+) -> Option<u64> {
     let page = join_page(pass, selections, Micros::MIN, Some(0)).await;
     (!page.has_failed_partition).then(|| page.result.match_counts.iter().sum())
 }
 
-/// The matches up to `max_match_time`, and the count of all.
+/// The matches up to `max_rank`, and the count of all.
 pub(super) async fn join_tuples(
     pass: &mut Pass<'_>,
     selections: &mut Selections,
-    max_match_time: Micros,
+    max_rank: Micros,
 ) -> JoinPage {
     // A comparison and an export need the times of all matches, and a later page those of older ones.
     let options = &pass.request.options;
-    let winner_count =
-        (options.limit).filter(|_| options.analysis.is_none() && max_match_time == Micros::MAX);
-    let page = join_page(pass, selections, max_match_time, winner_count).await;
+    let winner_count = (options.limit)
+        .filter(|_| !needs_all_winners(pass) && !options.is_reversed && max_rank == Micros::MAX);
+    let page = join_page(pass, selections, max_rank, winner_count).await;
     match has_exact_times(&page.result, winner_count.unwrap_or(0) as usize) {
         true => page,
-        false => join_page(pass, selections, max_match_time, None).await,
+        false => join_page(pass, selections, max_rank, None).await,
     }
+}
+
+/// A comparison samples from all matches, and its limit counts rows. Outlines decide which candidates are listed.
+fn needs_all_winners(pass: &Pass<'_>) -> bool {
+    pass.request.options.analysis.is_some()
+        || pass.session.leaf.statement.outlines.covers_all_matches()
 }
 
 /// `winner_count` is [`PresenceCase::winner_count`].
 async fn join_page(
     pass: &mut Pass<'_>,
     selections: &mut Selections,
-    max_match_time: Micros,
+    max_rank: Micros,
     winner_count: Option<u64>,
 ) -> JoinPage {
     let (results, bounds) = loop {
@@ -122,18 +164,17 @@ async fn join_page(
         let max_limit =
             WINNERS_PER_JOIN.div_ceil(u64::from(partition_count) * pass.get_page_divisor() as u64);
         let bounds = PageBounds {
-            // A comparison samples from all matches, and its limit counts rows.
-            limit: match pass.request.options.analysis {
-                Some(_) => max_limit,
+            limit: match needs_all_winners(pass) {
+                true => max_limit,
                 // A resumed query also lists the matches that precede its cursor.
-                None => pass
+                false => pass
                     .request
                     .options
                     .limit
                     .unwrap_or(u64::MAX)
                     .min(max_limit),
             },
-            max_match_time,
+            max_rank,
         };
         let Some(shuffle) = shuffle else {
             break (
@@ -182,7 +223,7 @@ async fn join_page(
             Err(reason) => {
                 // The other partitions are a hash sample, which is the answer for no node and no range.
                 // A later page only ends the result, whose count and earlier pages stand.
-                let is_later_page = !matches!(max_match_time, Micros::MIN | Micros::MAX);
+                let is_later_page = !matches!(max_rank, Micros::MIN | Micros::MAX);
                 for &node in selections.by_node.keys().filter(|_| !is_later_page) {
                     pass.manifest.remove_node(node, reason);
                 }
@@ -253,7 +294,7 @@ fn build_join(pass: &Pass<'_>, selections: &Selections, bounds: PageBounds) -> J
     Join {
         matcher: build_matcher(pass, selections.key.since, Some(&nodes)),
         limit: bounds.limit,
-        max_match_time: bounds.max_match_time,
+        max_match_time: bounds.max_rank,
     }
 }
 

@@ -5,6 +5,7 @@ mod aggregates;
 mod comparison;
 mod estimates;
 mod first_errors;
+mod graph;
 mod incremental_fetch;
 mod joins;
 mod line_merger;
@@ -16,6 +17,8 @@ mod newest_range;
 mod read_ranges;
 mod resumption;
 mod selections;
+mod span_matches;
+mod span_pages;
 mod templates;
 mod timelines;
 mod top_groups;
@@ -40,6 +43,7 @@ pub(super) async fn run_stage(pass: &mut Pass<'_>, stage: &Stage) {
         Stage::CompareTraces { sample_size } => {
             comparison::compare_traces(pass, *sample_size).await
         }
+        Stage::BuildGraph => graph::build_graph(pass).await,
         Stage::LookUpTrace { trace_id } => timelines::look_up_trace(pass, trace_id).await,
         Stage::ReportStatus => administration::report_status(pass).await,
         Stage::ListQueries { cancelled_id } => {

@@ -60,7 +60,8 @@ async fn join_early_range(
         mut frontier,
         ..
     } = *context.early_revisions.lock();
-    if step == EarlyStep::WholeWindow || pass.request.options.analysis.is_some() {
+    let options = &pass.request.options;
+    if step == EarlyStep::WholeWindow || options.analysis.is_some() || options.is_reversed {
         return None;
     }
     let volume = counted.measure_volume(pass, pattern);

@@ -12,7 +12,7 @@ use insitu_protocol::{ResumeCursor, ToClient};
 /// Whether so many of `winners` have the time of `cursor` that its ID does not tell which were returned. All are then
 /// sent, and the client drops those that it has.
 pub(super) fn has_unordered_ties(cursor: &ResumeCursor, winners: &[Winner]) -> bool {
-    let is_tie = |winner: &&Winner| matches!(cursor, ResumeCursor::Trace { match_time, .. } if *match_time == winner.match_time);
+    let is_tie = |winner: &&Winner| matches!(cursor, ResumeCursor::Trace { match_time, .. } if *match_time == winner.get_rank());
     winners.iter().filter(is_tie).count() > MAX_TIED_TRACES
 }
 
@@ -34,9 +34,9 @@ pub(super) async fn skip_preceding_matches<'w>(
         return winners;
     };
     let match_time = *match_time;
-    let preceding = (winners.iter().copied()).take_while(|winner| winner.match_time >= match_time);
+    let preceding = (winners.iter().copied()).take_while(|winner| winner.get_rank() >= match_time);
     let (mut ties, others): (Vec<_>, Vec<_>) =
-        preceding.partition(|it| it.match_time == match_time);
+        preceding.partition(|it| it.get_rank() == match_time);
     let mut fingerprints = Vec::from_iter(others.iter().map(|winner| winner.fingerprint));
     if has_unordered_ties(&resume.cursor, &ties) {
         ties.clear();
@@ -48,7 +48,10 @@ pub(super) async fn skip_preceding_matches<'w>(
         };
         let is_listed = |winner: &&Winner| {
             let size = sizes.get(&winner.fingerprint);
-            size.is_some_and(|size| size.trace_id >= *trace_id)
+            let options = &pass.request.options;
+            size.is_some_and(|size| {
+                (options.compare_traces((0, &size.trace_id), (0, trace_id))).is_le()
+            })
         };
         fingerprints.extend(
             page.iter()
@@ -59,5 +62,5 @@ pub(super) async fn skip_preceding_matches<'w>(
     let fingerprints = fingerprints.into_iter().map(u64::to_le_bytes);
     let message = ToClient::PrecedingMatches(fingerprints.collect());
     pass.context.send(message).await;
-    &winners[winners.partition_point(|winner| winner.match_time > match_time)..]
+    &winners[winners.partition_point(|winner| winner.get_rank() > match_time)..]
 }

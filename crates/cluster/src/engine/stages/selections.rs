@@ -2,7 +2,7 @@
 
 use super::estimates::estimate_count;
 use super::links::{Links, link_tuples};
-use crate::engine::broad::{NodeVolume, Volume};
+use crate::engine::broad::{BROAD_SPAN_TUPLE_COUNT, NodeVolume, Volume};
 use crate::engine::budget::BudgetSearch;
 use crate::engine::manifest::Manifest;
 use crate::engine::pass::Pass;
@@ -147,7 +147,11 @@ impl Selections {
             until: pass.session.start.parameters.started,
         });
         let source_count = choose_source_steps(&pattern.root, &self.count_steps(pattern)).1;
-        Volume::new(&pass.request.options.plan, window, &nodes, source_count)
+        let mut overrides = pass.request.options.plan.clone();
+        if pass.session.leaf.statement.outlines.covers_all_matches() {
+            (overrides.broad_tuple_count).get_or_insert(BROAD_SPAN_TUPLE_COUNT);
+        }
+        Volume::new(&overrides, window, &nodes, source_count)
     }
 
     pub fn count_steps(&self, pattern: &Pattern) -> Vec<u64> {
@@ -288,7 +292,7 @@ pub(super) async fn prepare_join(
                 .map(|&log| (tuples.node, log))
         })
         .collect();
-    if selections.key.has_other_values || pass.session.leaf.statement.facts.is_encoded() {
+    if selections.key.has_other_values || pass.session.leaf.statement.needs_all_events() {
         pass.manifest.require_all_nodes();
     }
     pass.summary.decisions = vec![Decision::Count {

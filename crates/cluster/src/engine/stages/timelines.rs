@@ -47,6 +47,7 @@ pub(super) async fn look_up_trace(pass: &mut Pass<'_>, trace_id: &str) {
         ));
     }
     let build_winner = |&fingerprint: &u64| Winner {
+        sort_key: None,
         match_time: Micros::MIN,
         fingerprint,
         verdict: Verdict::Certain,
@@ -129,7 +130,7 @@ fn set_lookup_total(pass: &mut Pass<'_>, winners: &[Winner], has_own_lines: bool
     pass.manifest.freeze_count();
 }
 
-/// Emits the timelines of `winners`, which are newest first, up to the limit. Returns whether it did so in time.
+/// Emits the timelines of `winners`, which are in the result's order, up to the limit. Returns whether it did so in time.
 /// `graph` has the links that the join has used.
 pub(super) async fn emit_winners(
     pass: &mut Pass<'_>,
@@ -146,7 +147,7 @@ pub(super) async fn emit_winners(
             .min(winners.len())
             .min(pass.get_remaining_count() as usize);
         let tied_length =
-            winners.partition_point(|winner| winner.match_time >= winners[length - 1].match_time);
+            winners.partition_point(|winner| winner.get_rank() >= winners[length - 1].get_rank());
         if tied_length > length + MAX_TIED_TRACES {
             let notices = &mut pass.summary.notices;
             notices.push(format!(
@@ -156,7 +157,7 @@ pub(super) async fn emit_winners(
         }
         let page;
         (page, winners) = winners.split_at(tied_length.min(length + MAX_TIED_TRACES));
-        let ties_with_cursor = matches!(pass.get_cursor(), Some(ResumeCursor::Trace { match_time, .. }) if *match_time == page[0].match_time);
+        let ties_with_cursor = matches!(pass.get_cursor(), Some(ResumeCursor::Trace { match_time, .. }) if *match_time == page[0].get_rank());
         // Few ties are cheaper to fetch than to order first.
         let needs_ids = ties_with_cursor || page.len() > length + length / 4 + 1;
         let mut fetch = Fetch {
@@ -339,8 +340,10 @@ impl Fetch<'_, '_> {
             )
         };
         let mut sized = Vec::from_iter(page.iter().map(take_size));
-        sized.sort_by_cached_key(|(winner, size)| {
-            Reverse((winner.match_time, size.trace_id.clone()))
+        let options = &self.pass.request.options;
+        sized.sort_by(|(left, left_size), (right, right_size)| {
+            let left = (left.get_rank(), &*left_size.trace_id);
+            options.compare_traces(left, (right.get_rank(), &right_size.trace_id))
         });
         if let Some(ResumeCursor::Trace {
             match_time,
@@ -348,7 +351,8 @@ impl Fetch<'_, '_> {
         }) = cursor
         {
             sized.retain(|(winner, size)| {
-                (winner.match_time, &size.trace_id) < (*match_time, trace_id)
+                let own = (winner.get_rank(), &*size.trace_id);
+                (options.compare_traces(own, (*match_time, trace_id))).is_gt()
             });
         }
         sized.truncate(self.pass.get_remaining_count().max(1) as usize);

@@ -11,6 +11,7 @@ use super::timelines::emit_winners;
 use crate::engine::pass::Pass;
 use insitu_model::aggregate::AggregateSpec;
 use insitu_protocol::timelines::Matcher;
+use insitu_query::pattern::Pattern;
 
 /// The first page of a pattern's matches, and what further pages and the fetch need.
 pub(super) struct Joined {
@@ -28,6 +29,16 @@ pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
         (pass.manifest).exclude_retired_outside(pass.session.leaf.get_timeline_window());
     }
     let (selections, page) = join_counted(pass, pattern, counted).await;
+    Some(finish_count(pass, pattern, selections, page))
+}
+
+/// Sets the counts of the summary to those of `page`.
+pub(super) fn finish_count(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    selections: Selections,
+    page: JoinPage,
+) -> Joined {
     // The count and each match's certainty stand for the manifest at this point, whatever the fetch loses.
     let matcher = build_matcher(pass, selections.key.since, None);
     pass.manifest.freeze_count();
@@ -35,14 +46,14 @@ pub(super) async fn join_pattern(pass: &mut Pass<'_>) -> Option<Joined> {
         .check_clock_offsets(selections.by_node.keys().copied());
     pass.summary.step_counts = selections.count_steps(pattern);
     pass.summary.count = page.result.get_count(!matcher.has_gaps);
-    pass.summary.count.exact &= !pass.manifest.lacks_certain_matches();
+    pass.summary.count.exact &= !pass.manifest.lacks_certain_matches() && !page.is_inexact;
     pass.summary.first_seen = page.result.first_match_time;
     add_estimate(pass);
-    Some(Joined {
+    Joined {
         selections,
         page,
         matcher,
-    })
+    }
 }
 
 pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&AggregateSpec>) {
@@ -57,8 +68,7 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
     pass.manifest.freeze_certainty();
     let counted = (selections.by_node.len(), page.result.match_counts);
     if let Some(spec) = aggregate {
-        let context = (&matcher.clocks, &selections.links.graph);
-        group_by_timelines(pass, &mut page.result, spec, context).await;
+        group_by_timelines(pass, &mut page.result, spec, &selections.links.graph).await;
     }
     let aggregate_result = std::mem::take(&mut page.result.aggregate);
     let undecided_count = page.result.undecided_count;
@@ -66,7 +76,7 @@ pub(super) async fn match_traces(pass: &mut Pass<'_>, aggregate: Option<&Aggrega
         skip_preceding_matches(pass, &page.result.winners, &selections.links.graph).await
         && emit_winners(pass, winners, &matcher, &selections.links.graph).await
         && pass.get_remaining_count() > 0
-        && let Some(previous_min) = page.min_match_time
+        && let Some(previous_min) = page.min_rank
         && pass.may_start_page()
     {
         page = join_tuples(pass, &mut selections, previous_min.saturating_sub(1)).await;

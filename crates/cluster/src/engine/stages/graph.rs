@@ -1,0 +1,141 @@
+//! `insitu graph`: adds up the calls in the outlines of all matches, or of a sample of them.
+
+use super::estimates::{link_for_sample, select_sample};
+use super::joins::{JoinPage, count_candidates, join_selections};
+use super::selections::{Selections, count_tuples, prepare_join, select_within_budget};
+use super::span_matches::join_with_spans;
+use super::traces::finish_count;
+use crate::engine::pass::Pass;
+use insitu_join::choose_source_steps;
+use insitu_model::graph::MAX_EXACT_TRACES;
+use insitu_model::record::Record;
+use insitu_model::sample::TraceSample;
+use insitu_query::pattern::Pattern;
+
+/// A sample has between half of this and this many traces, so an edge in a tenth of them is within 7%.
+const MAX_SAMPLED_TRACES: u64 = 16_000;
+/// The index stores [`TraceSample::STORED`], which is used if it has this many.
+const MIN_STORED_TRACES: u64 = 4_000;
+
+pub(super) async fn build_graph(pass: &mut Pass<'_>) {
+    let Some(pattern) = pass.session.leaf.statement.get_pattern() else {
+        return;
+    };
+    let counted = count_tuples(pass).await;
+    pass.manifest.require_all_nodes();
+    let step_counts = counted.count_steps(pattern);
+    let (selections, page) = match join_sample(pass, pattern, &counted).await {
+        Some(joined) => joined,
+        None => {
+            let selections = select_within_budget(pass, pattern, counted).await;
+            join_selections(pass, pattern, selections).await
+        }
+    };
+    let sample = selections.key.sample;
+    let edges = finish_count(pass, pattern, selections, page).page.edges;
+    if let Some(sample) = sample {
+        let summary = &mut pass.summary;
+        summary.step_counts = step_counts;
+        summary.count.exact = false;
+        summary.count.estimate = sample.estimate_count(summary.count.total);
+        summary.notices.push(format!(
+            "the edges are estimated from one in {} traces, so a rare one may be missing; up to {MAX_EXACT_TRACES} traces are exact",
+            1u64 << sample.bits
+        ));
+    }
+    let limit = usize::try_from(pass.get_remaining_count()).unwrap_or(usize::MAX);
+    let edges = edges.into_edges(sample.is_some()).into_iter().take(limit);
+    let records = Vec::from_iter(edges.map(|edge| Record::Edge(edge.into())));
+    pass.emit(records).await;
+}
+
+/// The matches of a sample. `None` if the graph should be exact, or the tuples cannot be sampled.
+async fn join_sample(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    counted: &Selections,
+) -> Option<(Selections, JoinPage)> {
+    let overrides = &pass.request.options.plan;
+    let source_count = choose_source_steps(&pattern.root, &counted.count_steps(pattern)).1;
+    if source_count <= MAX_EXACT_TRACES && overrides.sample_bits.is_none() {
+        return None;
+    }
+    let links = link_for_sample(pass, pattern, counted, false).await?;
+    let probe = counted.measure_volume(pass, pattern).plan_sample(overrides);
+    let mut selections = select_sample(pass, pattern, (counted, links), probe, false).await;
+    let mut trace_count = u64::MAX;
+    if overrides.sample_bits.is_none() {
+        let count = count_candidates(pass, &mut selections).await?;
+        trace_count = match may_be_exact(count, probe.0) {
+            true => count_all_candidates(pass, pattern, counted).await?,
+            false => count << probe.0.bits,
+        };
+        let sample = choose_sample(trace_count)?;
+        if sample != probe.0 {
+            let plan = (sample, counted.count_tuples() >> sample.bits);
+            selections =
+                select_sample(pass, pattern, (counted, selections.links), plan, false).await;
+        }
+    }
+    let page = join_with_spans(pass, &mut selections).await.ok()?;
+    // The tests of spans may leave few of many candidates.
+    let max_count = pass
+        .session
+        .resources
+        .config
+        .limits
+        .borrow()
+        .max_span_traces;
+    let match_count = page.result.match_counts.iter().sum::<u64>() << selections.key.sample?.bits;
+    let is_exact_feasible = pass.session.leaf.statement.outlines.tests_spans
+        && match_count <= MAX_EXACT_TRACES
+        && trace_count <= max_count
+        && !pass.context.is_due();
+    (!is_exact_feasible).then_some((selections, page))
+}
+
+/// Whether `sample` can have `count` of at most [`MAX_EXACT_TRACES`] traces, within five standard deviations.
+fn may_be_exact(count: u64, sample: TraceSample) -> bool {
+    count.saturating_sub(5 * count.isqrt() + 5) << sample.bits <= MAX_EXACT_TRACES
+}
+
+async fn count_all_candidates(
+    pass: &mut Pass<'_>,
+    pattern: &Pattern,
+    counted: &Selections,
+) -> Option<u64> {
+    let max_count = pass
+        .session
+        .resources
+        .config
+        .limits
+        .borrow()
+        .max_join_tuples;
+    let mut selections = prepare_join(pass, pattern, counted.clone()).await;
+    match selections.count_tuples() <= max_count && selections.links.excess_factor.is_none() {
+        true => count_candidates(pass, &mut selections).await,
+        false => None,
+    }
+}
+
+/// `None` if the graph of `trace_count` traces is exact.
+fn choose_sample(trace_count: u64) -> Option<TraceSample> {
+    let factor = trace_count.div_ceil(MAX_SAMPLED_TRACES).next_power_of_two();
+    let mut bits = (factor.ilog2() as u8).min(TraceSample::MAX_BITS);
+    if trace_count >> TraceSample::STORED.bits >= MIN_STORED_TRACES {
+        bits = bits.max(TraceSample::STORED.bits);
+    }
+    (trace_count > MAX_EXACT_TRACES).then_some(TraceSample { bits })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sample_follows_the_trace_count() {
+        let counts = [100_000, 100_001, 900_000, 1_100_000, 110_000_000];
+        let bits = counts.map(|count| choose_sample(count).map(|sample| sample.bits));
+        assert_eq!(bits, [None, Some(3), Some(6), Some(8), Some(13)]);
+    }
+}

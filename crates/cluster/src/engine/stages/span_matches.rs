@@ -1,0 +1,220 @@
+//! The join of a query that needs spans: the tuples give candidates, and the outline of each decides it.
+
+use super::first_errors::find_huge_first_error;
+use super::joins::{JoinPage, join_tuples};
+use super::selections::Selections;
+use super::span_pages::{SpanPages, report_undecided_times};
+use crate::engine::manifest::Manifest;
+use crate::engine::pass::Pass;
+use insitu_join::outlines::TraceResult;
+use insitu_join::{JoinResult, Verdict, Winner};
+use insitu_memory::Purpose;
+use insitu_model::aggregate::GroupBy;
+use insitu_model::coverage::GapReason;
+use insitu_model::graph::to_milliseconds;
+use insitu_model::record::Certainty;
+use insitu_protocol::NodeIndex;
+use insitu_protocol::runtime::run_until;
+use insitu_query::Micros;
+use insitu_query::time::Window;
+
+/// Fewer candidates take no more memory than the winners of any join.
+const MAX_UNRESERVED_CANDIDATES: u64 = 50_000;
+/// Services that are named like IDs would give one for each call.
+const MAX_EDGES: usize = 20_000;
+
+/// What a verdict depends on besides the trace's events: the nodes, whether they have gaps, and their ambiguous logs.
+type Evidence = (Vec<NodeIndex>, bool, Vec<((NodeIndex, u32), Window)>);
+
+/// The window has more than `max_count` candidates, and at most that many from `since` on.
+pub(super) struct OverBudget {
+    pub since: Micros,
+    pub max_count: u64,
+}
+
+/// All matches of `selections`, with the winners that the query lists.
+pub(super) async fn join_with_spans(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+) -> Result<JoinPage, OverBudget> {
+    // The candidates and all outlines must stand for the same nodes and gaps.
+    loop {
+        let mut page = join_tuples(pass, selections, Micros::MAX).await;
+        if page.has_failed_partition {
+            return Ok(page);
+        }
+        let evidence = describe_evidence(&pass.manifest);
+        let result = match list_all_candidates(pass, selections, &mut page).await {
+            Ok(Some(over_budget)) => return Err(over_budget),
+            Ok(None) => decide_candidates(pass, selections, &mut page, &evidence).await,
+            Err(reason) => Err(reason),
+        };
+        match result {
+            Ok(true) => return Ok(page),
+            Ok(false) => {}
+            Err(reason) => {
+                for node in pass.manifest.list_live_nodes() {
+                    pass.manifest.remove_node(node, reason);
+                }
+                selections.retain_counted(&pass.manifest);
+                pass.truncate_for(reason);
+                return Ok(JoinPage {
+                    has_failed_partition: true,
+                    ..JoinPage::default()
+                });
+            }
+        }
+    }
+}
+
+fn describe_evidence(manifest: &Manifest) -> Evidence {
+    (
+        manifest.list_live_nodes(),
+        manifest.has_tuple_gaps(),
+        manifest.list_ambiguous_logs(),
+    )
+}
+
+/// Adds the winners of the later pages to the first `page`, unless they exceed the budget.
+async fn list_all_candidates(
+    pass: &mut Pass<'_>,
+    selections: &mut Selections,
+    page: &mut JoinPage,
+) -> Result<Option<OverBudget>, GapReason> {
+    let resources = &pass.session.resources;
+    let max_count = resources.config.limits.borrow().max_span_traces;
+    let count = max_count.min(page.result.match_counts.iter().sum());
+    if count > MAX_UNRESERVED_CANDIDATES {
+        let budget = resources.get_budget(Purpose::Merge);
+        let byte_count = count * size_of::<Winner>() as u64;
+        let reserve = budget.reserve_at_most(pass.session.get_rank(), byte_count);
+        let reservation = run_until(reserve, pass.context.wait_until_overdue()).await;
+        page._reservation = Some(reservation.ok_or(GapReason::Deadline)??);
+    }
+    let candidates = &mut page.result.winners;
+    candidates.reserve_exact((count as usize).saturating_sub(candidates.len()));
+    let mut excess = candidates.get(max_count as usize).copied();
+    while let (Some(min_rank), None) = (page.min_rank.take(), excess) {
+        let next = join_tuples(pass, selections, min_rank.saturating_sub(1)).await;
+        if next.has_failed_partition {
+            return Err(match pass.context.is_due() {
+                true => GapReason::Deadline,
+                false => GapReason::Failed,
+            });
+        }
+        let mut winners = next.result.winners.into_iter();
+        candidates.extend(winners.by_ref().take(max_count as usize - candidates.len()));
+        (page.min_rank, excess) = (next.min_rank, winners.next());
+    }
+    Ok(excess.map(|winner| OverBudget {
+        since: winner.match_time + 1,
+        max_count,
+    }))
+}
+
+/// Replaces the candidates of `page` with the result of their outlines. Returns false if `evidence` has changed meanwhile.
+async fn decide_candidates(
+    pass: &mut Pass<'_>,
+    selections: &Selections,
+    page: &mut JoinPage,
+    evidence: &Evidence,
+) -> Result<bool, GapReason> {
+    let spec = &pass.session.leaf.statement.outlines;
+    let mut candidates = std::mem::take(&mut page.result.winners);
+    page.result = JoinResult {
+        undecided_count: page.result.undecided_count * u64::from(!spec.tests_spans),
+        ..JoinResult::default()
+    };
+    let (key, graph) = (selections.key, &selections.links.graph);
+    let weight = key.sample.map_or(1, |sample| 1 << sample.bits);
+    let mut pages = SpanPages::new(pass, candidates.len(), key.since, graph, weight);
+    let (mut next, mut match_count, mut last_time) = (0, 0, None);
+    let (mut undecided, mut skipped_count) = (Vec::new(), 0);
+    while let Some(first) = candidates.get(next) {
+        // A range of time has all its ties.
+        if last_time > Some(first.match_time) && !pass.may_start_page() {
+            pass.manifest.freeze_certainty();
+            pass.manifest.move_since(first.match_time + 1);
+            break;
+        }
+        let traces = candidates[next..].iter().map(|it| it.fingerprint);
+        let results = pages.evaluate_round::<false>(pass, traces).await?;
+        if describe_evidence(&pass.manifest) != *evidence {
+            return Ok(false);
+        }
+        let is_covered = !pass.manifest.has_tuple_gaps();
+        for mut trace in results.traces {
+            let candidate = candidates[next];
+            (next, last_time) = (next + 1, Some(candidate.match_time));
+            if trace.is_skipped && spec.needs_first_error {
+                trace.group = find_huge_first_error(pass, candidate.fingerprint, graph).await?;
+            }
+            skipped_count += u64::from(trace.is_skipped);
+            if let Some(winner) = add_match(pass, &mut page.result, (candidate, trace), is_covered)
+            {
+                candidates[match_count] = winner;
+                match_count += 1;
+            }
+        }
+        undecided.extend(results.undecided);
+        page.edges.merge(results.edges);
+        if page.edges.0.len() > MAX_EDGES {
+            pass.truncate(format!(
+                "the graph has over {MAX_EDGES} edges, so some are left out"
+            ));
+            page.edges.0 = std::mem::take(&mut page.edges.0)
+                .into_iter()
+                .take(MAX_EDGES)
+                .collect();
+        }
+    }
+    if describe_evidence(&pass.manifest) != *evidence {
+        return Ok(false);
+    }
+    if skipped_count > 0 {
+        pass.truncate(format!(
+            "{skipped_count} traces have too many events to read their spans"
+        ));
+    }
+    page.is_inexact = spec.tests_spans && !undecided.is_empty();
+    report_undecided_times(pass, undecided);
+    candidates.truncate(match_count);
+    page.result.winners = candidates;
+    let options = &pass.request.options;
+    let limit = options.limit.filter(|_| options.analysis.is_none());
+    (page.result).truncate_winners(limit.map_or(usize::MAX, |limit| limit as usize));
+    Ok(true)
+}
+
+/// Counts `candidate` in `result` and returns it, if its outline shows a match.
+fn add_match(
+    pass: &Pass<'_>,
+    result: &mut JoinResult,
+    (candidate, trace): (Winner, TraceResult),
+    is_covered: bool,
+) -> Option<Winner> {
+    let tests_spans = pass.session.leaf.statement.outlines.tests_spans;
+    let verdict = match (tests_spans, trace.is_skipped) {
+        (false, _) => candidate.verdict,
+        (true, true) => Verdict::Possible,
+        (true, false) => trace.verdict?,
+    };
+    result.undecided_count += u64::from(trace.is_undecided || tests_spans && trace.is_skipped);
+    let (options, time) = (&pass.request.options, candidate.match_time);
+    if options.only_certain && verdict.get_certainty(is_covered) != Certainty::Certain {
+        return None;
+    }
+    result.match_counts[verdict as usize] += 1;
+    result.first_match_time = Some(time);
+    if let Some(spec) = pass.request.operation.get_aggregate() {
+        let group = [trace.group.as_deref()];
+        let group = &group[..usize::from(spec.by != GroupBy::Nothing)];
+        let duration = trace.duration.filter(|_| spec.value.is_some());
+        (result.aggregate).add(spec, time, group, 1, duration.map(to_milliseconds));
+    }
+    Some(Winner {
+        sort_key: options.get_sort_key(time, trace.duration),
+        verdict,
+        ..candidate
+    })
+}

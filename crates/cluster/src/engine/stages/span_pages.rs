@@ -1,0 +1,180 @@
+//! Reads and evaluates the outlines of a list of traces, in pages that fit the memory: one page on the coordinator, and
+//! several at a time on owners.
+//!
+//! The traces are in time order, so each page reads other blocks of the logs.
+
+use super::joins::build_matcher;
+use super::members::{Members, find_members};
+use crate::engine::owners::ManifestChanged;
+use crate::engine::pass::Pass;
+use crate::engine::plan::Decision;
+use crate::leaf::TraceSet;
+use crate::operators::evaluate_spans::{EvaluateSpans, EvaluatedPage, Page, evaluate_page};
+use crate::operators::read_spans::ReadSpans;
+use insitu_join::links::LinkGraph;
+use insitu_join::outlines::{OutlineResults, TraceResult, UndecidedTimes};
+use insitu_model::coverage::GapReason;
+use insitu_protocol::runtime::run_until;
+use insitu_query::Micros;
+
+/// About 400,000 events.
+const PAGE_BYTES: u64 = 8 << 20;
+/// A page of few traces reserves less: this much for one, and [`FURTHER_TRACE_BYTES`] for each further one.
+const FIRST_TRACE_BYTES: u64 = 2 << 20;
+const FURTHER_TRACE_BYTES: u64 = 16 << 10;
+/// Before the size of an outline is known. A page has room for 200 events each.
+const FIRST_PAGE_TRACES: usize = 2_000;
+const MAX_PAGE_TRACES: usize = 16_000;
+/// Each owner has every node read at once.
+const MAX_OWNERS: usize = 16;
+
+/// What all rounds of one list share.
+pub(super) struct SpanPages<'a> {
+    /// The start of the window of the join.
+    since: Micros,
+    /// The links that the join has used.
+    graph: &'a LinkGraph,
+    /// See [`Page::weight`].
+    weight: u64,
+    page_length: usize,
+}
+
+impl<'a> SpanPages<'a> {
+    pub fn new(
+        pass: &mut Pass<'_>,
+        trace_count: usize,
+        since: Micros,
+        graph: &'a LinkGraph,
+        weight: u64,
+    ) -> Self {
+        let decisions = &mut pass.summary.decisions;
+        decisions.retain(|decision| !matches!(decision, Decision::Outlines { .. }));
+        decisions.push(Decision::Outlines { trace_count });
+        SpanPages {
+            since,
+            graph,
+            weight,
+            page_length: FIRST_PAGE_TRACES.div_ceil(pass.get_page_divisor()),
+        }
+    }
+
+    /// Evaluates a prefix of `traces`, which is empty if the round has to be repeated.
+    pub async fn evaluate_round<const IS_AFTER_COUNT: bool>(
+        &mut self,
+        pass: &mut Pass<'_>,
+        traces: impl ExactSizeIterator<Item = u64>,
+    ) -> Result<OutlineResults, GapReason> {
+        let forced_count = pass.request.options.plan.owner_count;
+        let owner_count = forced_count.map_or_else(
+            || (traces.len().div_ceil(self.page_length)).min(pass.manifest.list_live_nodes().len()),
+            |count| count as usize,
+        );
+        let owner_count = owner_count.clamp(1, MAX_OWNERS);
+        let traces = Vec::from_iter(traces.take(owner_count * self.page_length));
+        let pages = Vec::from_iter(traces.chunks(traces.len().div_ceil(owner_count).max(1)));
+        let members = find_members(pass, &traces, self.graph).await;
+        let mut evaluated = match owner_count {
+            1 => vec![
+                self.run_on_coordinator::<IS_AFTER_COUNT>(pass, &traces, &members)
+                    .await?,
+            ],
+            _ => {
+                self.run_on_owners::<IS_AFTER_COUNT>(pass, &pages, &members)
+                    .await?
+            }
+        };
+        evaluated.sort_unstable_by_key(|page| page.index);
+        let mut results = OutlineResults::default();
+        for (traces, page) in pages.iter().zip(evaluated) {
+            let fitting_length =
+                get_page_bytes(pass) / 2 * traces.len() as u64 / page.byte_count.max(1);
+            self.page_length = (fitting_length as usize).clamp(1, MAX_PAGE_TRACES);
+            match page.results {
+                Some(page) if page.traces.len() == traces.len() => results.append(page),
+                Some(_) => return Err(GapReason::Failed),
+                None if traces.len() == 1 => results.traces.push(TraceResult {
+                    is_skipped: true,
+                    ..TraceResult::default()
+                }),
+                None => {
+                    self.page_length = self.page_length.min(traces.len().div_ceil(4));
+                    break;
+                }
+            }
+        }
+        Ok(results)
+    }
+
+    fn build_read<const IS_AFTER_COUNT: bool>(
+        &self,
+        pass: &Pass<'_>,
+        traces: &[u64],
+    ) -> ReadSpans<IS_AFTER_COUNT> {
+        let further_bytes = FURTHER_TRACE_BYTES * traces.len() as u64;
+        ReadSpans {
+            traces: TraceSet::new(traces.iter().copied(), self.since),
+            max_bytes: (FIRST_TRACE_BYTES + further_bytes).min(get_page_bytes(pass)),
+        }
+    }
+
+    fn build_page(&self, pass: &Pass<'_>, index: u32) -> Page {
+        Page {
+            index,
+            matcher: build_matcher(pass, self.since, None),
+            weight: self.weight,
+        }
+    }
+
+    async fn run_on_coordinator<const IS_AFTER_COUNT: bool>(
+        &self,
+        pass: &mut Pass<'_>,
+        traces: &[u64],
+        members: &Members,
+    ) -> Result<EvaluatedPage, GapReason> {
+        let read = self.build_read::<IS_AFTER_COUNT>(pass, traces);
+        let _reservation = pass.reserve_memory(read.get_memory()).await?;
+        let arguments = members.list_arguments(pass, traces);
+        let reply = pass.gather(read.clone(), arguments).await;
+        let evaluate = evaluate_page(pass.session, &read, self.build_page(pass, 0), reply);
+        let result = run_until(evaluate, pass.context.wait_until_overdue()).await;
+        result.unwrap_or(Err(GapReason::Deadline))
+    }
+
+    /// Empty if the manifest has changed meanwhile.
+    async fn run_on_owners<const IS_AFTER_COUNT: bool>(
+        &self,
+        pass: &mut Pass<'_>,
+        pages: &[&[u64]],
+        members: &Members,
+    ) -> Result<Vec<EvaluatedPage>, GapReason> {
+        let build_operator = |(traces, index): (&&[u64], u32)| EvaluateSpans::<IS_AFTER_COUNT> {
+            read: self.build_read(pass, traces),
+            senders: pass.build_senders(members.list_arguments(pass, traces)),
+            page: self.build_page(pass, index),
+        };
+        let operators = Vec::from_iter(pages.iter().zip(0..).map(build_operator));
+        let senders = pass.build_senders(members.list_arguments(pass, &[]));
+        let placement = pass.place_owners(pages.len() as u32, None);
+        match pass
+            .gather_from_owners(operators, &senders, &placement)
+            .await
+        {
+            Ok(results) => results.into_iter().collect(),
+            Err(ManifestChanged) => Ok(Vec::new()),
+        }
+    }
+}
+
+fn get_page_bytes(pass: &Pass<'_>) -> u64 {
+    (PAGE_BYTES / pass.get_page_divisor() as u64).max(FIRST_TRACE_BYTES)
+}
+
+/// Gives the result an `ambiguous` gap for each of `undecided`.
+pub(super) fn report_undecided_times(pass: &mut Pass<'_>, undecided: Vec<UndecidedTimes>) {
+    for entry in undecided {
+        if let Some(node) = pass.session.get_nodes().get(entry.node as usize) {
+            let file = (node.name.clone(), entry.path);
+            (pass.undecided_lines).add_times(entry.doubt, file, entry.times);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Answers the questions about a trace's span tree, from its *outline*: all its events, without their text.
+//!
+//! Each node's [`OutlineWriter`] encodes its events of a page of traces. [`evaluate_outlines`] builds the tree that each
+//! trace's timeline would show, and tests the pattern on it.
+
+mod codec;
+mod evaluation;
+mod reader;
+mod writer;
+
+pub use evaluation::{
+    OutlineRequest, OutlineResults, TraceResult, UndecidedTimes, evaluate_outlines,
+};
+pub use writer::OutlineWriter;
+
+use insitu_model::causes::Analysis;
+use insitu_model::facts::FactSpec;
+use insitu_model::request::Request;
+use insitu_query::pattern::Pattern;
+
+/// What one pattern query needs of the outlines.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OutlineSpec {
+    /// The pattern has `>`, `>>` or `span_duration`.
+    pub tests_spans: bool,
+    /// For `--value duration` or `--sort duration`.
+    pub needs_duration: bool,
+    /// For `insitu graph`.
+    pub needs_edges: bool,
+    /// See [`FactSpec::field`].
+    pub field: Option<String>,
+    /// See [`FactSpec::needs_errors`].
+    pub needs_first_error: bool,
+}
+
+impl OutlineSpec {
+    pub fn new(pattern: &Pattern, request: &Request) -> OutlineSpec {
+        let aggregate = request.operation.get_aggregate();
+        let facts = FactSpec::new(pattern, aggregate);
+        OutlineSpec {
+            tests_spans: pattern.root.has_spans(),
+            needs_duration: request.options.sorts_by_duration
+                || aggregate.is_some_and(|spec| spec.value.is_some()),
+            needs_edges: request.options.analysis == Some(Analysis::Graph),
+            field: facts.field,
+            needs_first_error: facts.needs_errors,
+        }
+    }
+
+    /// Whether the join only lists candidates, and the outline of each gives its verdict, group and value. Otherwise at
+    /// most the matches whose first error is in doubt need theirs.
+    pub fn covers_all_matches(&self) -> bool {
+        self.tests_spans || self.needs_duration || self.needs_edges
+    }
+
+    /// Whether the events must have their steps.
+    pub fn needs_steps(&self) -> bool {
+        self.tests_spans || (self.field.is_some() && !self.needs_first_error)
+    }
+}

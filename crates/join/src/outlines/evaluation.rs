@@ -1,0 +1,259 @@
+//! Finds each trace's verdict, duration, group and calls from its outline.
+
+use super::OutlineSpec;
+use super::codec::IS_FROM_LINK_FIELD;
+use super::reader::{DecodedTrace, PageReader};
+use crate::evaluator::{Evaluator, Outcome};
+use crate::trace_facts::find_group;
+use crate::{
+    DecodeError, MatchContext, TraceDuration, TraceEvent, Verdict, get_positive_steps,
+    measure_duration,
+};
+use foldhash::HashMap;
+use insitu_model::facts::EventFacts;
+use insitu_model::graph::{EdgeCounts, Edges};
+use insitu_model::store::Work;
+use insitu_model::timeline::{Doubt, GetClock, Outline, TraceSpans};
+use insitu_query::Micros;
+use insitu_query::time::Window;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// About 100,000 events, which take 30 MB while they are evaluated.
+const MAX_TRACE_BYTES: usize = 2 << 20;
+
+pub struct OutlineRequest<'a> {
+    pub context: MatchContext<'a>,
+    pub spec: &'a OutlineSpec,
+    /// The indexes of all nodes, in the order of their names.
+    pub sorted_nodes: &'a [u32],
+    /// The number of traces that each stands for in the edges.
+    pub weight: u64,
+    pub work: &'a Work,
+}
+
+/// Has only what the [`OutlineSpec`] asks for.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TraceResult {
+    /// `None` if the tests of spans fail.
+    pub verdict: Option<Verdict>,
+    /// The search has reached its step limit.
+    pub is_undecided: bool,
+    /// The outline is too large, so the other fields are empty.
+    pub is_skipped: bool,
+    pub duration: Option<Micros>,
+    pub group: Option<Box<[u8]>>,
+}
+
+/// The events of one file with another reading that may change a result.
+#[derive(Clone, Debug, PartialEq)]
+pub struct UndecidedTimes {
+    pub doubt: Doubt,
+    pub node: u32,
+    pub path: String,
+    pub times: Window,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct OutlineResults {
+    pub traces: Vec<TraceResult>,
+    pub edges: Edges,
+    pub undecided: Vec<UndecidedTimes>,
+}
+
+impl OutlineResults {
+    /// `other` is that of the next traces.
+    pub fn append(&mut self, other: OutlineResults) {
+        self.traces.extend(other.traces);
+        self.edges.merge(other.edges);
+        self.undecided.extend(other.undecided);
+    }
+}
+
+/// Evaluates the `traces` of a page, whose events are in `frames`, each with the index of its node.
+pub fn evaluate_outlines(
+    request: &OutlineRequest<'_>,
+    frames: &[(u32, &[u8])],
+    traces: Range<usize>,
+) -> Result<OutlineResults, DecodeError> {
+    let mut node_ranks = vec![0; request.sorted_nodes.len()];
+    for (&node, rank) in request.sorted_nodes.iter().zip(0..) {
+        node_ranks[node as usize] = rank;
+    }
+    let reader = PageReader::parse(frames, &node_ranks, traces)?;
+    let get_clock = |rank: u32, time| {
+        let node = request.sorted_nodes[rank as usize];
+        request.context.clocks.get_node_clock(Some(node), time)
+    };
+    let mut page = PageEvaluator {
+        request,
+        get_clock: &get_clock,
+        evaluator: Evaluator::new(request.context),
+        order: Vec::new(),
+        sorted_events: Vec::new(),
+        edges: HashMap::default(),
+        undecided: BTreeMap::new(),
+    };
+    let (mut trace, mut results) = (DecodedTrace::default(), Vec::new());
+    for parts in (reader.traces.iter()).take_while(|_| !request.work.is_cancelled.load(Relaxed)) {
+        let is_skipped = parts.iter().map(|part| part.bytes.len()).sum::<usize>() > MAX_TRACE_BYTES;
+        reader.decode_trace(if is_skipped { &[] } else { parts }, &mut trace)?;
+        results.push(TraceResult {
+            is_skipped,
+            ..page.evaluate_trace(&trace)
+        });
+        request.work.progress.fetch_add(1, Relaxed);
+    }
+    Ok(page.finish(results, &reader))
+}
+
+struct PageEvaluator<'a> {
+    request: &'a OutlineRequest<'a>,
+    get_clock: GetClock<'a>,
+    evaluator: Evaluator<'a>,
+    /// The buffers of [`Evaluator::evaluate_whole_trace`].
+    order: Vec<usize>,
+    sorted_events: Vec<TraceEvent>,
+    /// By the services of the caller and the callee.
+    edges: HashMap<(u64, u64), EdgeCounts>,
+    /// By an index into [`PageReader::sources`].
+    undecided: BTreeMap<(Doubt, usize), Window>,
+}
+
+impl PageEvaluator<'_> {
+    fn evaluate_trace(&mut self, trace: &DecodedTrace<'_>) -> TraceResult {
+        let (spec, mut result) = (self.request.spec, TraceResult::default());
+        let outline = Outline::new(trace.events.clone(), self.get_clock);
+        let has_named_spans = (trace.texts.iter()).any(|it| !it.details.named_spans.is_empty());
+        let findings = match has_named_spans || spec.needs_first_error {
+            true => outline.examine_texts(trace, spec.needs_first_error),
+            false => Default::default(),
+        };
+        self.add_doubt(Doubt::Parent, trace, findings.undecided_parents);
+        if spec.tests_spans {
+            let outcome = self.find_outcome(trace, &outline);
+            result.verdict = outcome.map(Outcome::get_verdict);
+            result.is_undecided = outcome == Some(Outcome::Undecided);
+            if outcome.is_none() {
+                return result;
+            }
+        }
+        if spec.needs_duration || spec.needs_edges {
+            result.duration = outline.get_duration().filter(|_| spec.needs_duration);
+            self.add_doubt(Doubt::Duration, trace, list_ambiguous_durations(trace));
+        }
+        if spec.needs_edges {
+            self.add_edges(&outline.list_spans());
+        }
+        let get_value = |index: &u32| trace.texts[*index as usize].details.value;
+        let group = if spec.needs_first_error {
+            let group = findings.first_errors.last().and_then(get_value);
+            let others = (findings.first_errors.into_iter()).filter(|it| get_value(it) != group);
+            self.add_doubt(Doubt::Recovery, trace, others);
+            group
+        } else if spec.field.is_some() {
+            let facts = trace.texts.iter().map(|text| EventFacts {
+                value: text.details.value,
+                ..EventFacts::default()
+            });
+            let events = Vec::from_iter(trace.step_events.iter().copied().zip(facts));
+            find_group(&events, get_positive_steps(self.request.context.pattern))
+        } else {
+            None
+        };
+        result.group = group.map(Box::from);
+        result
+    }
+
+    /// A trace that matches under only one reading of its stated durations is possible.
+    fn find_outcome(&mut self, trace: &DecodedTrace<'_>, outline: &Outline<'_>) -> Option<Outcome> {
+        let outcome = self.test_pattern(trace, outline);
+        if list_ambiguous_durations(trace).next().is_none() {
+            return outcome;
+        }
+        let mut events = trace.events.clone();
+        for (event, text) in events.iter_mut().zip(&trace.texts) {
+            if let Some((duration, other)) =
+                event.duration.as_mut().zip(text.details.other_duration)
+            {
+                duration.length = other;
+            }
+        }
+        let other_outcome = self.test_pattern(trace, &Outline::new(events, self.get_clock));
+        if other_outcome.map(Outcome::get_verdict) == outcome.map(Outcome::get_verdict) {
+            return outcome;
+        }
+        self.add_doubt(Doubt::Duration, trace, list_ambiguous_durations(trace));
+        Some(Outcome::AmbiguousEvent)
+    }
+
+    fn test_pattern(&mut self, trace: &DecodedTrace<'_>, outline: &Outline<'_>) -> Option<Outcome> {
+        let context = self.request.context;
+        let mut duration = TraceDuration::default();
+        if context.pattern.root.has_duration() {
+            let texts = trace.texts.iter().enumerate();
+            let counted = texts.filter(|(_, text)| text.flags & IS_FROM_LINK_FIELD == 0);
+            let timed_events = counted.map(|(index, text)| {
+                let stated = trace.events[index].duration.map_or(0, |it| it.length);
+                let stated = text.details.other_duration.unwrap_or(stated);
+                (trace.step_events[index], stated)
+            });
+            duration = measure_duration(&mut Vec::from_iter(timed_events), context.clocks);
+        }
+        let facts = (duration, Some(outline.list_spans()));
+        let buffers = (&mut self.order, &mut self.sorted_events);
+        let found = (self.evaluator).evaluate_whole_trace(&trace.step_events, facts, buffers);
+        found.map(|(outcome, _)| outcome)
+    }
+
+    fn add_edges(&mut self, tree: &TraceSpans) {
+        for callee in &tree.spans {
+            let caller = callee.parent.map(|parent| &tree.spans[parent as usize]);
+            if let Some(caller) = caller.filter(|caller| caller.service != callee.service) {
+                let counts = self.edges.entry((caller.service, callee.service));
+                counts.or_default().add_span(callee, self.request.weight);
+            }
+        }
+    }
+
+    fn add_doubt(
+        &mut self,
+        doubt: Doubt,
+        trace: &DecodedTrace<'_>,
+        events: impl IntoIterator<Item = u32>,
+    ) {
+        for index in events {
+            let instant = Window::at(trace.events[index as usize].time);
+            let source = trace.texts[index as usize].source;
+            let times = self.undecided.entry((doubt, source)).or_insert(instant);
+            *times = times.unite(instant);
+        }
+    }
+
+    fn finish(self, traces: Vec<TraceResult>, reader: &PageReader<'_>) -> OutlineResults {
+        let sources = reader.sources.iter();
+        let names = HashMap::from_iter(sources.map(|it| (it.service, it.packed.service)));
+        let edges = self.edges.into_iter().map(|((caller, callee), counts)| {
+            ((names[&caller].into(), names[&callee].into()), counts)
+        });
+        let undecided =
+            (self.undecided.into_iter()).map(|((doubt, index), times)| UndecidedTimes {
+                doubt,
+                node: reader.sources[index].node,
+                path: reader.sources[index].packed.path.into(),
+                times,
+            });
+        OutlineResults {
+            traces,
+            edges: Edges(edges.collect()),
+            undecided: undecided.collect(),
+        }
+    }
+}
+
+/// The events whose stated duration has two readings.
+fn list_ambiguous_durations(trace: &DecodedTrace<'_>) -> impl Iterator<Item = u32> {
+    let texts = trace.texts.iter().zip(0..);
+    texts.filter_map(|(text, index)| text.details.other_duration.map(|_| index))
+}

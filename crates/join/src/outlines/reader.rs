@@ -1,0 +1,159 @@
+//! Decodes the outlines of a page, one trace at a time.
+
+use super::codec::*;
+use crate::{DecodeError, TraceEvent};
+use insitu_model::timeline::{EventTexts, OutlineEvent, RecoveryEvidence, SpanKey, hash_service};
+use std::ops::Range;
+
+const MALFORMED: DecodeError = DecodeError("outline");
+
+pub(super) struct Source<'a> {
+    pub packed: PackedSource<'a>,
+    pub node: u32,
+    /// See [`OutlineEvent::node`].
+    node_rank: u32,
+    pub service: u64,
+}
+
+/// The encoded events of one trace in one frame.
+pub(super) struct Part<'a> {
+    /// Those of the frame, in [`PageReader::sources`].
+    sources: Range<usize>,
+    pub bytes: &'a [u8],
+}
+
+pub(super) struct PageReader<'a> {
+    pub sources: Vec<Source<'a>>,
+    /// By trace.
+    pub traces: Vec<Vec<Part<'a>>>,
+}
+
+/// The columns are by [`OutlineEvent::index`].
+#[derive(Default)]
+pub(super) struct DecodedTrace<'a> {
+    pub events: Vec<OutlineEvent>,
+    pub step_events: Vec<TraceEvent>,
+    pub texts: Vec<EventText<'a>>,
+}
+
+pub(super) struct EventText<'a> {
+    /// An index into [`PageReader::sources`].
+    pub source: usize,
+    pub flags: u8,
+    pub details: EventDetails<'a>,
+}
+
+impl<'a> PageReader<'a> {
+    /// Finds the events of the `traces` of the page in `frames`, each of which has the index of its node in `node_ranks`.
+    pub fn parse(
+        frames: &[(u32, &'a [u8])],
+        node_ranks: &[u32],
+        traces: Range<usize>,
+    ) -> Result<PageReader<'a>, DecodeError> {
+        let mut reader = PageReader {
+            sources: Vec::new(),
+            traces: traces.clone().map(|_| Vec::new()).collect(),
+        };
+        for &(node, bytes) in frames {
+            let frame: PackedFrame<'_> = postcard::from_bytes(bytes).map_err(|_| MALFORMED)?;
+            let node_rank = *node_ranks.get(node as usize).ok_or(MALFORMED)?;
+            let sources = reader.sources.len()..reader.sources.len() + frame.sources.len();
+            (reader.sources).extend(frame.sources.into_iter().map(|packed| Source {
+                packed,
+                node,
+                node_rank,
+                service: hash_service(packed.service.as_bytes()),
+            }));
+            for trace in (frame.traces.iter()).filter(|it| traces.contains(&(it.index as usize))) {
+                reader.traces[trace.index as usize - traces.start].push(Part {
+                    sources: sources.clone(),
+                    bytes: trace.events,
+                });
+            }
+        }
+        Ok(reader)
+    }
+
+    /// Replaces the events of `trace` with those of `parts`.
+    pub fn decode_trace(
+        &self,
+        parts: &[Part<'a>],
+        trace: &mut DecodedTrace<'a>,
+    ) -> Result<(), DecodeError> {
+        trace.events.clear();
+        trace.step_events.clear();
+        trace.texts.clear();
+        for part in parts {
+            let (mut previous, mut rest) = (Previous::default(), part.bytes);
+            while !rest.is_empty() {
+                let packed: PackedEvent<'a>;
+                (packed, rest) = postcard::take_from_bytes(rest).map_err(|_| MALFORMED)?;
+                let source = (part.sources.clone().nth(packed.source as usize)).ok_or(MALFORMED)?;
+                let decode_key = |key: Option<_>| SpanKey::new(u64::from_le_bytes(key?));
+                previous = Previous {
+                    time: previous.time.wrapping_add(packed.time_difference),
+                    position: (previous.position).wrapping_add_signed(packed.position_difference),
+                    spans: (packed.spans).map_or(previous.spans, |keys| keys.map(decode_key)),
+                };
+                trace.add_event((source, &self.sources[source]), packed, previous);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> DecodedTrace<'a> {
+    /// `absolute` has the fields that are relative in `packed`.
+    fn add_event(
+        &mut self,
+        (source_index, source): (usize, &Source<'a>),
+        packed: PackedEvent<'a>,
+        absolute: Previous,
+    ) {
+        let has_flag = |flag: u8| packed.flags & flag != 0;
+        self.events.push(OutlineEvent {
+            index: self.texts.len() as u32,
+            node: source.node_rank,
+            stream: source.packed.stream,
+            position: absolute.position,
+            generation: source.packed.generation,
+            time: absolute.time,
+            resolution: packed.resolution,
+            span: absolute.spans[0],
+            parent: absolute.spans[1],
+            service: source.service,
+            duration: packed.duration,
+            is_error: has_flag(IS_ERROR),
+            is_linked: has_flag(IS_LINKED),
+            is_from_proxy: has_flag(IS_FROM_PROXY),
+        });
+        self.step_events.push(TraceEvent {
+            time: absolute.time,
+            node: source.node,
+            stream: source.packed.stream,
+            position: absolute.position,
+            steps: packed.steps,
+            resolution: packed.resolution,
+            is_unpaired: has_flag(IS_UNPAIRED),
+        });
+        self.texts.push(EventText {
+            source: source_index,
+            flags: packed.flags,
+            details: packed.details.unwrap_or_default(),
+        });
+    }
+}
+
+impl EventTexts for DecodedTrace<'_> {
+    fn shows_progress(&self, index: u32) -> bool {
+        self.texts[index as usize].flags & SHOWS_PROGRESS != 0
+    }
+
+    fn read_evidence(&self, index: u32) -> RecoveryEvidence {
+        (self.texts[index as usize].details.evidence).unwrap_or_default()
+    }
+
+    fn list_named_spans(&self, index: u32) -> Vec<SpanKey> {
+        self.texts[index as usize].details.named_spans.clone()
+    }
+}

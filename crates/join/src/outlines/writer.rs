@@ -1,0 +1,122 @@
+//! Encodes one node's lines as outlines.
+
+use super::OutlineSpec;
+use super::codec::*;
+use foldhash::HashMap;
+use insitu_model::aggregate::pack_elements;
+use insitu_model::record::Line;
+use insitu_model::store::ParsedEvent;
+use insitu_model::timeline::{
+    OutlineEvent, RecoveryEvidence, find_duration_readings, list_named_spans, shows_progress,
+};
+use insitu_query::filter::Target;
+
+/// Builds one frame.
+pub struct OutlineWriter<'a> {
+    spec: &'a OutlineSpec,
+    /// Of [`OutlineSpec::field`].
+    target: Option<&'a Target>,
+    /// By stream, generation and service, an index into `source_names`.
+    sources: HashMap<(u32, u64, u64), u32>,
+    /// Each with its stream, generation, service and path.
+    source_names: Vec<(u32, u64, String, String)>,
+    /// By the trace's index in the page.
+    traces: HashMap<u32, (Previous, Vec<u8>)>,
+}
+
+impl<'a> OutlineWriter<'a> {
+    pub fn new(spec: &'a OutlineSpec, target: Option<&'a Target>) -> OutlineWriter<'a> {
+        OutlineWriter {
+            spec,
+            target,
+            sources: HashMap::default(),
+            source_names: Vec::new(),
+            traces: HashMap::default(),
+        }
+    }
+
+    /// Adds `line` to the trace with the index `trace`. Returns the bytes that it takes.
+    pub fn add_line(&mut self, trace: u32, line: &Line, parsed: Option<&ParsedEvent<'_>>) -> usize {
+        let event = OutlineEvent::from_line(line);
+        let source = self.find_source(line, &event);
+        let needs_first_error = self.spec.needs_first_error;
+        let target = (self.target).filter(|_| event.is_error || !needs_first_error);
+        let value = (target.zip(parsed))
+            .and_then(|(target, it)| pack_elements(target.list_elements(it.event, it.source)));
+        let details = EventDetails {
+            value: value.as_deref(),
+            evidence: needs_first_error.then(|| RecoveryEvidence::read(line)),
+            named_spans: match (event.span, event.parent) {
+                (Some(_), None) => list_named_spans(line).collect(),
+                _ => Vec::new(),
+            },
+            other_duration: (parsed.filter(|_| line.duration.is_some()))
+                .and_then(|parsed| Some(find_duration_readings(parsed.event)?[0])),
+        };
+        let ids = line.ids.as_deref();
+        let flags = [
+            (IS_ERROR, event.is_error),
+            (IS_LINKED, event.is_linked),
+            (IS_FROM_PROXY, event.is_from_proxy),
+            (IS_UNPAIRED, ids.is_some_and(|ids| ids.is_unpaired)),
+            (
+                IS_FROM_LINK_FIELD,
+                ids.is_some_and(|ids| ids.is_from_link_field),
+            ),
+            (SHOWS_PROGRESS, needs_first_error && shows_progress(line)),
+        ];
+        let (previous, bytes) = self.traces.entry(trace).or_default();
+        let spans = [event.span, event.parent];
+        let packed = PackedEvent {
+            source,
+            time_difference: event.time.wrapping_sub(previous.time),
+            position_difference: event.position.wrapping_sub(previous.position).cast_signed(),
+            resolution: event.resolution,
+            spans: (spans != previous.spans)
+                .then(|| spans.map(|key| key.map(|key| key.get().to_le_bytes()))),
+            duration: event.duration,
+            flags: flags
+                .map(|(flag, is_set)| flag * u8::from(is_set))
+                .iter()
+                .sum(),
+            steps: line.steps,
+            details: Some(details).filter(|details| *details != EventDetails::default()),
+        };
+        *previous = Previous {
+            time: event.time,
+            position: event.position,
+            spans,
+        };
+        let start = bytes.len();
+        postcard::to_extend(&packed, bytes).expect("a vector can grow");
+        bytes.len() - start
+    }
+
+    fn find_source(&mut self, line: &Line, event: &OutlineEvent) -> u32 {
+        let key = (event.stream, event.generation, event.service);
+        *self.sources.entry(key).or_insert_with(|| {
+            let (service, path) = (line.content.get_service(), line.content.get_path());
+            (self.source_names).push((event.stream, event.generation, service.into(), path.into()));
+            self.source_names.len() as u32 - 1
+        })
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        let sources =
+            (self.source_names.iter()).map(|(stream, generation, service, path)| PackedSource {
+                stream: *stream,
+                generation: *generation,
+                service,
+                path,
+            });
+        let traces =
+            (self.traces.iter()).map(|(&index, (_, events))| PackedTrace { index, events });
+        let mut traces = Vec::from_iter(traces);
+        traces.sort_unstable_by_key(|trace| trace.index);
+        let frame = PackedFrame {
+            sources: sources.collect(),
+            traces,
+        };
+        postcard::to_vec(&frame).expect("a vector can grow")
+    }
+}

@@ -1,0 +1,101 @@
+//! Tests `>`, `>>` and `span_duration` on a trace's span tree.
+
+use crate::evaluator::Outcome;
+use insitu_model::timeline::{OutlineSpan, TraceSpans};
+use insitu_query::pattern::{Call, DurationRange};
+
+/// Events are named by their index in [`TraceSpans::event_spans`]. Each test returns `None` if it fails.
+#[derive(Clone, Copy)]
+pub(crate) struct SpanTests<'a> {
+    pub tree: &'a TraceSpans,
+    /// The tests decide an absence, so whatever only nesting by time or an unknown duration rules out is possible.
+    pub is_negated: bool,
+    /// The tree has all events that the trace has logged so far.
+    pub is_covered: bool,
+    /// The trace is too old to log more.
+    pub is_settled: bool,
+}
+
+impl SpanTests<'_> {
+    fn get_span(&self, event: u32) -> (u32, &OutlineSpan) {
+        let index = self.tree.event_spans[event as usize];
+        (index, &self.tree.spans[index as usize])
+    }
+
+    pub fn is_same_span(&self, event: u32, other: u32) -> bool {
+        self.get_span(event).0 == self.get_span(other).0
+    }
+
+    /// Whether the span of `callee` would have another `call` to some span, if its nesting by time were wrong.
+    fn may_be_moved(&self, call: Call, callee: u32) -> bool {
+        let (index, span) = self.get_span(callee);
+        self.is_negated && (call == Call::Ancestor || span.logged_root == index)
+    }
+
+    pub fn test_call(&self, call: Call, caller: u32, callee: u32) -> Option<Outcome> {
+        let ((caller_index, caller_span), (callee_index, callee_span)) =
+            (self.get_span(caller), self.get_span(callee));
+        let is_shown = match call {
+            Call::Parent => callee_span.parent == Some(caller_index),
+            Call::Ancestor => (caller_index + 1..caller_span.subtree_end).contains(&callee_index),
+        };
+        if caller_span.logged_root != callee_span.logged_root {
+            let is_possible = is_shown || self.may_be_moved(call, callee);
+            return is_possible.then_some(Outcome::InferredNesting);
+        }
+        // A missing callee that logs its caller's span ID would be between the two.
+        is_shown.then_some(match call == Call::Parent && !self.is_covered {
+            true => Outcome::UncoveredCall,
+            false => Outcome::Certain,
+        })
+    }
+
+    /// Sets `is_caller` for each span that passes `call` with one of `callees`, so that no search tries the others.
+    pub fn mark_callers(&self, call: Call, callees: &[u32], is_caller: &mut Vec<bool>) {
+        let spans = &self.tree.spans;
+        is_caller.clear();
+        is_caller.resize(spans.len(), false);
+        for &callee in callees {
+            let mut ancestor = self.get_span(callee).1.parent;
+            while let Some(index) = ancestor.filter(|index| !is_caller[*index as usize]) {
+                is_caller[index as usize] = true;
+                ancestor = (spans[index as usize].parent).filter(|_| call == Call::Ancestor);
+            }
+        }
+        let movable = callees.iter().filter(|it| self.may_be_moved(call, **it));
+        let mut roots = movable.map(|&callee| self.get_span(callee).1.logged_root);
+        if let Some(root) = roots.next() {
+            let has_other_root = roots.any(|other| other != root);
+            for (span, is_caller) in spans.iter().zip(is_caller) {
+                *is_caller |= has_other_root || span.logged_root != root;
+            }
+        }
+    }
+
+    pub fn test_duration(&self, range: DurationRange, event: u32) -> Option<Outcome> {
+        let (_, span) = self.get_span(event);
+        let Some(duration) = span.duration else {
+            let is_ruled_out =
+                range.min > range.max || !self.is_negated && self.is_shorter_than(span, range);
+            return (!is_ruled_out).then_some(Outcome::UnknownSpanDuration);
+        };
+        let has_upper_bound = range.max < DurationRange::ALL.max;
+        let depends_on_other_events = has_upper_bound || span.extent.1 - span.extent.0 < range.min;
+        range.contains(duration).then_some(match () {
+            () if depends_on_other_events && !self.is_covered => Outcome::UncoveredSpan,
+            () if has_upper_bound && !self.is_settled => Outcome::UnsettledSpan,
+            () => Outcome::Certain,
+        })
+    }
+
+    /// Whether the parent of `span` has events on both sides of it, and is too short for `range`.
+    fn is_shorter_than(&self, span: &OutlineSpan, range: DurationRange) -> bool {
+        span.parent.is_some_and(|parent| {
+            let parent = &self.tree.spans[parent as usize];
+            let (start, end) = (parent.extent.0, parent.extent.1 + parent.resolution - 1);
+            parent.duration.is_some()
+                && (start..=end).contains(&span.extent.0)
+                && end - start < range.min
+        })
+    }
+}
