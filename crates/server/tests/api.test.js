@@ -144,9 +144,28 @@ test("Jaeger's tags match on any lines of one span", async () => {
   assert.equal(await countTraces("tag=bank:north&tag=auditor:a1"), 0);
   assert.equal(await countTraces("tag=path:/cart&tag=node:n7&tag=node:payment"), 1);
   assert.equal(await countTraces("tag=path:/other"), 0);
-  assert.equal(await countTraces("minDuration=90ms&maxDuration=0.1s"), 1);
-  assert.equal(await countTraces("minDuration=91ms"), 0);
-  assert.equal(await countTraces("maxDuration=89ms"), 0);
+  assert.equal(await countTraces("tag=bank:north&minDuration=5ms&maxDuration=0.1s"), 1);
+  assert.equal(await countTraces("tag=bank:north&minDuration=6ms"), 0);
+  assert.equal(await countTraces("tag=bank:north&maxDuration=4ms"), 0);
+  // The duration of this span is unknown, and its parent took 90 ms.
+  assert.equal(await countTraces("tag=auditor:a1&minDuration=40ms"), 1);
+  assert.equal(await countTraces("tag=auditor:a1&minDuration=91ms"), 0);
+});
+
+test("the service graph has the same edges in both APIs", async () => {
+  const [edge, summary] = parseRecords((await call("/api/v1/graph?since=all")).body);
+  assert.deepEqual(
+    [edge.caller, edge.callee, edge.count, edge.error_count, edge.value.max, summary.status],
+    ["gateway", "payment", 2, 1, 5, "complete"],
+  );
+  const listLinks = async (parameters) => JSON.parse((await call(`/api/dependencies?${parameters}`)).body).data;
+  const endTs = START + 1000;
+  assert.deepEqual(await listLinks(`endTs=${endTs}&lookback=60000`), [
+    { parent: "gateway", child: "payment", callCount: 2 },
+  ]);
+  assert.deepEqual(await listLinks(`endTs=${endTs}&lookback=500`), []);
+  assert.deepEqual(await listLinks(`endTs=${endTs}&service=idle`), []);
+  assert.equal((await call("/api/dependencies?lookback=1h")).status, 400);
 });
 
 test("version 3 of Jaeger's API has the same traces as OTLP, and an alias for another kind of ID", async () => {

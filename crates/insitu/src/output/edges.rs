@@ -23,7 +23,7 @@ pub(super) fn format_edges(terminal: &Terminal, edges: &[Edge]) -> String {
             Some(value) => [value.p50, value.p90, value.p99, value.max].map(format_number),
             None => ["-"; 4].map(String::from),
         };
-        table.add_row(services.into_iter().chain(counts).chain(durations));
+        table.add_row([&services[..], &counts, &durations].concat());
     }
     table.format(terminal)
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 const MILLISECOND: Micros = 1_000;
-const SERVICES: [&str; 6] = ["edge", "front", "cart", "payment", "ledger", "bank"];
+pub const SERVICES: [&str; 6] = ["edge", "front", "cart", "payment", "ledger", "bank"];
 
 /// The events of each service, which has one node.
 #[derive(Default)]
@@ -73,6 +73,13 @@ fn add_random_request(logs: &mut Logs, rng: &mut StdRng, index: i64) {
     }
 }
 
+pub fn write_random_requests(directory: &Path, request_count: i64) {
+    let mut logs = Logs::default();
+    let mut rng = StdRng::seed_from_u64(7);
+    (0..request_count).for_each(|index| add_random_request(&mut logs, &mut rng, index));
+    logs.write_files(directory);
+}
+
 /// The file names of the `ambiguous` gaps, without which `summary` must be `complete`.
 fn list_ambiguous_paths(summary: &Value) -> BTreeSet<&str> {
     let nodes = summary["coverage"]["nodes"].as_array().unwrap();
@@ -132,10 +139,7 @@ fn list_first_errors(client: &Client, field: &str, flags: &[&str]) -> [BTreeSet<
 fn each_group_is_the_error_that_the_timeline_marks() {
     let _machine = share_machine();
     let directory = tempfile::tempdir().unwrap();
-    let mut logs = Logs::default();
-    let mut rng = StdRng::seed_from_u64(7);
-    (0..3_000).for_each(|index| add_random_request(&mut logs, &mut rng, index));
-    logs.write_files(directory.path());
+    write_random_requests(directory.path(), 3_000);
     let cluster = start_cluster(directory.path());
     for flag in [
         "--plan-owner-count=1",

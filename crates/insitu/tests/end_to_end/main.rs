@@ -3,6 +3,7 @@
 mod added_fields;
 mod alerts;
 mod broad;
+mod calls;
 mod cause_routes;
 mod causes;
 mod certainty;

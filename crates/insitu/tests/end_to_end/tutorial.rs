@@ -23,6 +23,10 @@ const EXPECTED_OUTPUTS: &[&str] = &[
     "score\nversion  2.4.0",
     "dropped index",
     "\n2.4.0 ",
+    "\n2.4.0 ",
+    "p99",
+    "showing 2 of ",
+    "\ncheckout  payment ",
     "nearest: payment",
 ];
 

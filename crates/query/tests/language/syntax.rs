@@ -113,6 +113,23 @@ fn errors_name_the_position_and_what_was_expected() {
     check_error(parse_pattern, "{a} then ^({b} or {c})", "cannot contain");
     check_error(parse_pattern, "({a} then {b}) ^times 2", "single step");
     check_error(parse_pattern, "{a} or ^not {b}", "and not");
+    check_error(parse_pattern, "{a} > ^({b} then {c})", "put that outside");
+    check_error(parse_pattern, "{a} >> ^({b} or {c})", "cannot contain");
+    check_error(
+        parse_pattern,
+        "({a} > {b}) ^span_duration>1s",
+        "single step",
+    );
+    check_error(parse_pattern, "{a} and ^span_duration>1s", "follows a step");
+}
+
+#[test]
+fn calls_bind_between_times_and_then() {
+    let text = "{a} times 2 > {b} span_duration>1s >> {c} then {d} within 5s";
+    let nested = "((({a} times 2) > ({b} span_duration>1s) >> {c}) then {d}) within 5s";
+    let root = parse_pattern(text).unwrap().root;
+    assert_eq!(root, parse_pattern(nested).unwrap().root);
+    assert_eq!(root.list_sequences()[0].get_operand(1), 0..3);
 }
 
 #[test]
@@ -161,7 +178,7 @@ fn input_past_a_limit_is_refused() {
 #[test]
 fn any_text_parses_or_fails_at_a_character_boundary() {
     let tokens: Vec<&str> =
-        "{|}|(|)|\"|\\|*|:|~|>=|!=| |\u{a0}|é|a|2|2s|not|and|or|then|times|within|after|level|trace_id|-|!|[|]|,|in|to|..|\u{301}"
+        "{|}|(|)|\"|\\|*|:|~|>=|!=| |\u{a0}|é|a|2|2s|not|and|or|then|times|within|after|>|>>|span_duration|level|trace_id|-|!|[|]|,|in|to|..|\u{301}"
             .split('|')
             .collect();
     let mut random = StdRng::seed_from_u64(2);
