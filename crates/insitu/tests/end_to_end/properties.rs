@@ -48,6 +48,10 @@ const LINKED_CALLS: Workload = Workload {
     draw_query: draw_call_query,
     ..LINKED
 };
+const BROAD_CALLS: Workload = Workload {
+    draw_query: |rng, logs| plan_as_broad(draw_call_query(rng, logs)),
+    ..PLAIN
+};
 const BROAD: Workload = Workload {
     draw_query: |rng, logs| plan_as_broad(draw_query(rng, logs)),
     ..PLAIN
@@ -85,27 +89,12 @@ fn random_linked_queries_equal_the_reference() {
 
 #[test]
 fn random_calls_equal_the_reference() {
-    check_seeds(|seed, directory| {
-        check_random_queries(
-            seed,
-            directory,
-            [CALLS, CALLS, LINKED_CALLS][seed as usize % 3],
-        )
-    });
-}
-
-#[test]
-fn random_call_revisions_are_right_for_their_coverage() {
-    check_seeds(|seed, directory| {
-        let broad = Workload {
-            draw_query: |rng, logs| plan_as_broad(draw_call_query(rng, logs)),
-            ..PLAIN
-        };
-        check_revisions(
-            seed,
-            directory,
-            [CALLS, broad, LINKED_CALLS][seed as usize % 3],
-        )
+    check_seeds(|seed, directory| match seed % 6 {
+        0 | 1 => check_random_queries(seed, directory, CALLS),
+        2 => check_random_queries(seed, directory, LINKED_CALLS),
+        3 => check_revisions(seed, directory, CALLS),
+        4 => check_revisions(seed, directory, BROAD_CALLS),
+        _ => check_revisions(seed, directory, LINKED_CALLS),
     });
 }
 
