@@ -209,6 +209,7 @@ impl Evaluator<'_> {
     fn find_traces(&self, pattern: &Pattern, steps: &[Step], limit: usize) -> Matches {
         let (fleet, query) = (&self.model.fleet, &self.query.query);
         let assumptions = Assumptions {
+            spans: None,
             clock_skew: query.clock_skew.unwrap_or(DEFAULT_CLOCK_SKEW),
             absence: Certainty::Certain,
         };
