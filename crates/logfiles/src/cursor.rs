@@ -7,6 +7,8 @@ use crate::error::ReadError;
 use crate::file::{LogFile, clip_buffer};
 use crate::fingerprint::Fingerprint;
 use crate::mark::ContentMark;
+use insitu_scheduler::start_wait;
+use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
 use xxhash_rust::xxh3::Xxh3;
@@ -23,6 +25,8 @@ pub(crate) struct FileCursor {
     /// The end of the archive's bytes that [`Self::check_input`] has hashed.
     checked_input_end: u64,
     cache: Arc<Cache>,
+    /// Keeps [`Fingerprint::verifier`] alive between steps.
+    verifier: Option<Arc<Mutex<FileCursor>>>,
 }
 
 impl FileCursor {
@@ -54,6 +58,7 @@ impl FileCursor {
             decompressor,
             checked_input_end: 0,
             cache: cache.clone(),
+            verifier: None,
         })
     }
 
@@ -187,14 +192,38 @@ impl FileCursor {
     }
 
     /// Decodes one step of an archive whose checksum must be verified before a read that ends at `offset`. Returns
-    /// whether it has done so.
+    /// whether it has done so. Concurrent readers take turns with one decoder, so the archive is decoded once for all.
     pub fn step_verification(&mut self, offset: u64) -> Result<bool, ReadError> {
         const PAST_END: u64 = u64::MAX - 1;
-        let is_needed = self.fingerprint.needs_verification(offset);
-        if is_needed && !self.step_toward(PAST_END)? {
-            self.has_content_at(PAST_END)?;
+        if !self.fingerprint.needs_verification(offset) {
+            self.verifier = None;
+            return Ok(false);
         }
-        Ok(is_needed)
+        let verifier = self.join_verifier()?;
+        let mut cursor = verifier.try_lock().unwrap_or_else(|| {
+            let _wait = start_wait();
+            verifier.lock()
+        });
+        if self.fingerprint.needs_verification(offset) && !cursor.step_toward(PAST_END)? {
+            cursor.has_content_at(PAST_END)?;
+        }
+        Ok(true)
+    }
+
+    fn join_verifier(&mut self) -> Result<Arc<Mutex<FileCursor>>, ReadError> {
+        let shared = &self.fingerprint.verifier;
+        let running = shared.lock().upgrade();
+        let verifier = match running {
+            Some(verifier) => verifier,
+            None => {
+                let cursor = FileCursor::open(self.file.clone(), &self.fingerprint, &self.cache)?;
+                let mut shared = shared.lock();
+                let verifier = shared.upgrade().unwrap_or_else(|| Arc::new(cursor.into()));
+                *shared = Arc::downgrade(&verifier);
+                verifier
+            }
+        };
+        Ok(self.verifier.insert(verifier).clone())
     }
 
     /// Whether there is content at `offset`.

@@ -1,6 +1,7 @@
 //! Identifies the content of one file from a few short reads.
 
 use crate::binary::BinaryLog;
+use crate::cursor::FileCursor;
 use crate::decode::{
     Archive, Checkpoints, Compression, DecodedEnd, Decompressor, MAGIC_LENGTH,
     MAX_SMALL_CONTENT_LENGTH,
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Instant;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -55,6 +56,9 @@ pub(crate) struct Fingerprint {
     pub cr_lines_end: u64,
     /// Set once a compressed file has been read to its end.
     pub decoded_end: Arc<Mutex<Option<DecodedEnd>>>,
+    /// The cursor that all readers advance while the archive [`Self::needs_verification`].
+    #[serde(skip)]
+    pub verifier: Arc<Mutex<Weak<Mutex<FileCursor>>>>,
     /// Marks that the content is known to have. Shared with the fingerprints of the same file as it grows.
     marks: Arc<Mutex<HashSet<ContentMark>>>,
     /// The last four bytes of a gzip file: if it is complete, the length of its last member modulo 2^32.
@@ -146,6 +150,7 @@ impl Fingerprint {
             is_binary: is_binary(&prefix),
             cr_lines_end: find_cr_lines_end(start, &prefix),
             decoded_end,
+            verifier: Arc::default(),
             marks,
             trailer_length: read_trailer_length(file, stamp.size, compression)?,
             padding_scan_time,

@@ -19,6 +19,8 @@ pub struct ContentReader {
     /// The same generation in the latest listing that this reader needed.
     current: Arc<Generation>,
     cursor: Option<FileCursor>,
+    /// See [`Self::skip_verification`].
+    skips_verification: bool,
 }
 
 impl ContentReader {
@@ -27,7 +29,14 @@ impl ContentReader {
             listed: generation.clone(),
             current: generation,
             cursor: None,
+            skips_verification: false,
         }
+    }
+
+    /// Makes the reader return an archive's bytes before its checksum has been verified, which saves a pass. It is for a
+    /// caller that only compares them with checksums of its own.
+    pub fn skip_verification(&mut self) {
+        self.skips_verification = true;
     }
 
     /// Fills `buffer` from `offset`, and returns less only at the listed end of the content, or before damage,
@@ -90,8 +99,9 @@ impl ContentReader {
         end: u64,
         mut read: impl FnMut(&mut FileCursor) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
+        let verifies = !self.skips_verification;
         let result = self.call_cursor(|cursor| {
-            while cursor.step_verification(end)? {}
+            while verifies && cursor.step_verification(end)? {}
             read(cursor)
         })?;
         let has_length = self.current.is_compressed && self.listed.length.is_some();
@@ -128,8 +138,9 @@ impl ContentReader {
     /// Decodes one short step of the way to `offset` in a file that is not seekable, and returns whether more
     /// steps may be needed. A read takes all the steps itself; this lets a caller report progress or give up.
     pub fn step_toward(&mut self, offset: u64) -> Result<bool, ReadError> {
+        let verifies = !self.skips_verification;
         let step = |cursor: &mut FileCursor| {
-            Ok(cursor.step_verification(offset)? || cursor.step_toward(offset)?)
+            Ok(verifies && cursor.step_verification(offset)? || cursor.step_toward(offset)?)
         };
         Ok(self.current.is_compressed && self.call_cursor(step)?)
     }

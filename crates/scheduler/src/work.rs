@@ -18,7 +18,8 @@ pub enum Priority {
 }
 
 impl Priority {
-    pub(crate) const ALL: [Priority; 3] = [Priority::Normal, Priority::Medium, Priority::Low];
+    /// From the highest to the lowest.
+    pub const ALL: [Priority; 3] = [Priority::Normal, Priority::Medium, Priority::Low];
 }
 
 /// A priority that starts as `Normal`, and can only be lowered.

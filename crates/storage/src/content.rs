@@ -292,6 +292,15 @@ impl Reader {
         Ok(&buffer[..length])
     }
 
+    /// See [`ContentReader::skip_verification`].
+    pub fn skip_verification(&mut self) {
+        self.inner.skip_verification();
+    }
+
+    pub fn decode_to_end(&mut self) -> Result<(), ReadError> {
+        self.inner.decode_to_end(&|| self.work.report_progress())
+    }
+
     pub fn can_batch_reads(&self) -> bool {
         !self.content.generation.is_compressed && self.content.continuation.is_none()
     }

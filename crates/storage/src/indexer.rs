@@ -292,10 +292,8 @@ impl Indexer {
             Duration::ZERO
         } else if has_backlog {
             delay.min(INTERVAL)
-        } else if self.jobs.has_burst() {
-            delay.min(interval)
         } else {
-            interval
+            delay.min(interval)
         })
     }
 

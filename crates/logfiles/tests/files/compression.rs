@@ -107,6 +107,38 @@ fn compressing_a_known_file_needs_no_pass_until_checkpoints_verify_it() {
 }
 
 #[test]
+fn readers_that_take_turns_verify_a_new_archive_in_one_pass() {
+    let content = generate_lines(0..120_000);
+    let logs = LogDirectory::new();
+    logs.write("a.log.1", &content);
+    let catalog = logs.open_catalog();
+    list_generations(&catalog);
+    let archive = compress_gzip_at(content.as_bytes(), 1);
+    logs.write("a.log.2.gz", &archive);
+    logs.remove("a.log.1");
+    let generation = list_generations(&catalog).remove(0);
+    let offset = content.len() - 100;
+    let byte_count = count_bytes_read(|| {
+        let mut readers = [(); 8].map(|()| generation.open_reader());
+        let mut is_running = true;
+        while std::mem::take(&mut is_running) {
+            for reader in &mut readers {
+                is_running |= reader.step_toward(offset as u64).unwrap();
+            }
+        }
+        for reader in &mut readers {
+            let mut bytes = [0; 100];
+            reader.read_at(offset as u64, &mut bytes).unwrap();
+            assert_eq!(bytes, content.as_bytes()[offset..]);
+        }
+    });
+    assert!(
+        byte_count < 4 * archive.len() as u64,
+        "{byte_count} bytes read"
+    );
+}
+
+#[test]
 fn far_offset_of_a_sequential_archive_is_reached_in_steps() {
     let logs = LogDirectory::new();
     let content = generate_lines(0..1000).repeat(300);

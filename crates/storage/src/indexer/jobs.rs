@@ -14,7 +14,7 @@ use foldhash::{HashMap, HashSet};
 use insitu_formats::Micros;
 use insitu_index::build::Stop;
 use insitu_index::events::EventSource;
-use insitu_logfiles::{Generation, ReadError};
+use insitu_logfiles::{ContentReader, Generation, ReadError};
 use insitu_model::store::Work;
 use insitu_query::time::SECOND;
 use parking_lot::Mutex;
@@ -52,6 +52,13 @@ pub struct Outcome {
     pub write_error: Option<WriteError>,
 }
 
+/// An unfinished pass over an archive that stores its checkpoints.
+pub struct PausedReader {
+    pub reader: ContentReader,
+    pub generation: Arc<Generation>,
+    pub time: Instant,
+}
+
 struct Failure {
     generation: Arc<Generation>,
     error: ReadError,
@@ -69,6 +76,7 @@ pub struct Jobs {
     /// Indexed gzip files that have no checkpoints yet, and the sizes by ID of those that were tried.
     pub unseekable: Vec<Arc<Generation>>,
     checkpointed: HashMap<u64, u64>,
+    pub checkpoint_readers: Mutex<HashMap<u64, PausedReader>>,
     /// The decoders of compressed files, which cannot be opened again at an offset cheaply, and their last use.
     paused_streams: Mutex<HashMap<u64, (EventStream, Instant)>>,
     failures: HashMap<u64, Failure>,
@@ -95,6 +103,7 @@ impl Jobs {
             jobs: Vec::new(),
             unseekable: Vec::new(),
             checkpointed: HashMap::default(),
+            checkpoint_readers: Mutex::default(),
             paused_streams: Mutex::default(),
             failures: HashMap::default(),
             budget_cutoff: None,
@@ -178,6 +187,16 @@ impl Jobs {
             })
             .cloned()
             .collect();
+        let readers = self.checkpoint_readers.get_mut();
+        readers.retain(|id, paused| {
+            let is_continued = |listed: &Arc<Generation>| {
+                listed.id == *id && is_unchanged(&paused.generation, listed)
+            };
+            paused.time.elapsed() < PAUSED_STREAM_TIMEOUT
+                && self.unseekable.iter().any(is_continued)
+        });
+        // The last one is taken first.
+        (self.unseekable).sort_by_key(|listed| (readers.contains_key(&listed.id), listed.modified));
         // The decoder of an archive that has grown since would stop at its old size, and report damage.
         self.paused_streams.get_mut().retain(|id, (stream, time)| {
             let is_continued = |job: &Job| {
@@ -192,6 +211,7 @@ impl Jobs {
     /// Closes the files of the paused decoders.
     pub fn close_files(&mut self) {
         self.paused_streams.get_mut().clear();
+        self.checkpoint_readers.get_mut().clear();
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -328,7 +348,7 @@ impl Jobs {
         Ok(
             if self.has_demand() || outcome.has_urgent_progress && self.has_burst() {
                 Duration::ZERO
-            } else if has_backlog_progress || !delay.is_zero() {
+            } else if has_backlog_progress || !delay.is_zero() && self.has_backlog() {
                 delay
             } else {
                 Duration::MAX

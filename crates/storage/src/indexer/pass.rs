@@ -6,7 +6,7 @@ use super::compaction::{Compaction, get_log_bytes, run_compaction};
 use super::control::{Control, Demand};
 use super::disk::{Disk, WriteError};
 use super::job::{Job, get_stream_id};
-use super::jobs::{Jobs, Outcome};
+use super::jobs::{Jobs, Outcome, PausedReader};
 use super::slices::{Slice, SliceKind};
 use super::upgrade::Upgrader;
 use crate::content::EventStream;
@@ -177,10 +177,44 @@ impl Pass<'_> {
     }
 
     fn build_checkpoints(&self, generation: &Arc<Generation>) {
-        // Damage shows in the next listing.
-        let _ = generation.build_checkpoints();
-        (self.jobs.rate_limit).consume_bytes(generation.length.unwrap_or(0));
+        let length = generation.length.unwrap_or(0);
+        // A paused decoder of another format than gzip would keep its memory from the builds.
+        if generation.needs_decoder_memory() {
+            // Damage shows in the next listing.
+            let _ = generation.build_checkpoints();
+        } else if !self.advance_checkpoints(generation, length.saturating_sub(1)) {
+            self.outcome.lock().has_backlog_progress = true;
+            return;
+        }
+        self.jobs.rate_limit.consume_bytes(length);
         self.outcome.lock().checkpointed.push(generation.clone());
+    }
+
+    /// Returns false if the pass ends before the archive does.
+    fn advance_checkpoints(&self, generation: &Arc<Generation>, last_offset: u64) -> bool {
+        let paused = self.jobs.checkpoint_readers.lock().remove(&generation.id);
+        let mut reader = paused.map_or_else(|| generation.open_reader(), |paused| paused.reader);
+        while generation.needs_checkpoints() {
+            if reader.step_toward(last_offset) != Ok(true) {
+                let _ = reader.decode_to_end(&|| self.control.work.report_progress());
+                break;
+            }
+            self.control.work.report_progress();
+            if !self.may_continue(false) {
+                let (generation, time) = (generation.clone(), Instant::now());
+                let mut readers = self.jobs.checkpoint_readers.lock();
+                readers.insert(
+                    generation.id,
+                    PausedReader {
+                        reader,
+                        generation,
+                        time,
+                    },
+                );
+                return false;
+            }
+        }
+        true
     }
 
     fn build_slice(&self, slice: &Slice) -> SliceResult {

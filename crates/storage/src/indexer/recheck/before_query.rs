@@ -11,6 +11,7 @@ use insitu_index::codec::IndexError;
 use insitu_index::{ExtentRef, Index, SegmentSet};
 use insitu_logfiles::{Generation, ReadError};
 use insitu_model::store::Work;
+use insitu_scheduler::{Priority, start_wait};
 use parking_lot::Mutex;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -21,8 +22,10 @@ use std::time::{Duration, Instant};
 const MAX_PLAIN_BYTES: u64 = 64 << 20;
 /// Copying a piece from the page cache, and its checksum.
 const PIECE_COST: Cost = 150_000;
+/// How often a query that waits for another's comparison of an archive reports progress.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The versions of files that the index is known to agree with. No lock is held during a read.
+/// The versions of files that the index is known to agree with. Its lock is not held during a read.
 #[derive(Default)]
 pub struct CheckedFiles(Mutex<Versions>);
 
@@ -33,6 +36,8 @@ struct Versions {
     /// With the file's size and the indexed length, since a segment that was being built meanwhile is not checked.
     by_queries: HashMap<u64, (Version, u64, u64)>,
     pieces: HashMap<u64, Arc<PieceChecksums>>,
+    /// See [`CheckedFiles::run_in_turn`].
+    archive_locks: HashMap<u64, Arc<[Mutex<()>; Priority::ALL.len()]>>,
     /// The end of the pause after slow reads of plain files.
     resume_time: Option<Instant>,
 }
@@ -44,6 +49,7 @@ impl CheckedFiles {
             .by_queries
             .retain(|id, _| by_indexer.contains_key(id));
         (versions.pieces).retain(|id, _| by_indexer.get(id) == Some(&None));
+        (versions.archive_locks).retain(|_, locks| Arc::strong_count(locks) > 1);
         versions.by_indexer = by_indexer;
     }
 
@@ -94,7 +100,14 @@ impl CheckedFiles {
             }
         }
         for file in archives {
-            self.recheck_archive(file, index, work);
+            let generation = &file.content.generation;
+            self.run_in_turn(generation, work, || {
+                if self.0.lock().by_queries.get(&generation.id).copied()
+                    != Some(get_check_key(file))
+                {
+                    self.recheck_archive(file, index, work);
+                }
+            });
         }
         let is_checked = |file: &LogFile| {
             (file.get_summary()).is_some_and(|summary| summary.is_checked.load(Ordering::Relaxed))
@@ -152,12 +165,12 @@ impl CheckedFiles {
         let generation = &file.content.generation;
         let mut recheck = Recheck::new(generation, list_extents(file));
         let mut budget_bytes = f64::INFINITY;
-        let is_compared = has_indexed_checksum(file)
-            || match recheck.advance(&file.content, index, work, &mut budget_bytes, 0.0) {
-                Ok(()) => recheck.ranges.is_empty(),
-                // Another pass would end at the same offset.
-                Err(error) => matches!(error, ReadError::Damaged(_)),
-            };
+        let is_compared = match recheck.advance(&file.content, index, work, &mut budget_bytes, 0.0)
+        {
+            Ok(()) => recheck.ranges.is_empty(),
+            // Another pass would end at the same offset.
+            Err(error) => matches!(error, ReadError::Damaged(_)),
+        };
         if is_compared {
             self.add_compared_file(file);
         }
@@ -184,9 +197,40 @@ impl CheckedFiles {
         let extents = segments.get_extents(generation.id).iter();
         let extents = extents.filter(|extent| !extent.segment.is_damaged());
         let is_current = |key: &(Version, u64, u64)| key.0 == Version::new(generation);
-        (extents.clone()).any(|extent| generation.needs_pass_for(&extent.chunk.mark))
-            && !(self.0.lock().by_queries.get(&generation.id)).is_some_and(is_current)
-            && compare_in_one_pass(generation, extents, work).is_ok()
+        let needs_pass = || {
+            (extents.clone()).any(|extent| generation.needs_pass_for(&extent.chunk.mark))
+                && !(self.0.lock().by_queries.get(&generation.id)).is_some_and(is_current)
+        };
+        let compare =
+            || needs_pass() && compare_in_one_pass(generation, extents.clone(), work).is_ok();
+        needs_pass() && self.run_in_turn(generation, work, compare)
+    }
+
+    /// Calls `compare` once no other work of the same priority compares `generation`, or `work` is cancelled. Concurrent
+    /// queries would otherwise each decode the archive.
+    fn run_in_turn<T>(
+        &self,
+        generation: &Generation,
+        work: &Work,
+        compare: impl FnOnce() -> T,
+    ) -> T {
+        let locks = Arc::clone(
+            self.0
+                .lock()
+                .archive_locks
+                .entry(generation.id)
+                .or_default(),
+        );
+        let lock = &locks[work.get_priority() as usize];
+        let mut guard = lock.try_lock();
+        if guard.is_none() {
+            let _wait = start_wait();
+            while guard.is_none() && !work.is_cancelled.load(Ordering::Relaxed) {
+                guard = lock.try_lock_for(PROGRESS_INTERVAL);
+                work.report_progress();
+            }
+        }
+        compare()
     }
 }
 
@@ -197,6 +241,7 @@ fn compare_in_one_pass<'a>(
     work: &Work,
 ) -> Result<(), ReadError> {
     let mut reader = generation.open_reader();
+    reader.skip_verification();
     let report_progress = || work.report_progress();
     for extent in extents {
         let range = extent.chunk.start.offset..extent.chunk.end.offset;
@@ -230,17 +275,4 @@ fn get_check_key(file: &LogFile) -> (Version, u64, u64) {
         generation.file_size,
         get_indexed_length(file),
     )
-}
-
-/// Whether `file` is an archive whose own checksum is that of its extents, which saves decoding it.
-fn has_indexed_checksum(file: &LogFile) -> bool {
-    let mut hasher = crc32fast::Hasher::new();
-    for extent in list_extents(file) {
-        let length = extent.chunk.get_length();
-        hasher.combine(&crc32fast::Hasher::new_with_initial_len(
-            extent.checksum,
-            length,
-        ));
-    }
-    file.content.generation.read_content_checksum() == Some(hasher.finalize())
 }
