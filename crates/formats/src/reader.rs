@@ -555,4 +555,27 @@ impl Format {
                 frame.range.end.saturating_sub(previous_frame.len())
             })
     }
+
+    /// Whether the first `length` bytes of `head`, a journal's first bytes, can move to `previous_frame`: no event starts in them
+    /// then, and none that starts in them otherwise has a later entry. `None` if that takes more bytes, which `is_end` rules out.
+    pub fn can_move_entries(
+        &self,
+        previous_frame: &[u8],
+        (head, is_end): (&[u8], bool),
+        length: usize,
+    ) -> Option<bool> {
+        let mut classifier = Classifier::new(Arc::new(self.clone()));
+        let mut framer = Framer::new(head, is_end);
+        while framer.consumed < length {
+            if framer.find_frame(&mut classifier).is_none() {
+                return is_end.then_some(false);
+            }
+        }
+        let (joined, mut has_new_event) = ([previous_frame, &head[..length]].concat(), false);
+        EventReader::new(classifier.format, 0, ReadState::default()).read(&joined, true, |event| {
+            has_new_event |= event.parts[0].start >= previous_frame.len();
+            ControlFlow::Continue(())
+        });
+        Some(framer.consumed == length && !has_new_event)
+    }
 }

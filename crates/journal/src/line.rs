@@ -73,11 +73,16 @@ impl Member {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct EntryTimes {
+pub(crate) struct EntryPosition {
     /// When journald received the entry.
     pub received: Micros,
     pub boot: Micros,
+    /// Counts the entries of all files of one journald, from 1.
+    pub seqnum: u64,
 }
+
+/// The `seqnum_id` and a boot ID, and their hex digits.
+type FormattedIds = ([[u8; 16]; 2], [[u8; 32]; 2]);
 
 /// Encodes the entries of one file. After an error, it can go on with another entry.
 #[derive(Default)]
@@ -89,6 +94,7 @@ pub(crate) struct LineEncoder {
     payloads: PayloadReader,
     item_offsets: Vec<u64>,
     previous_entry_offset: u64,
+    formatted_ids: Option<FormattedIds>,
     /// By the offset of a data object that several entries have: its member in `cached_text`.
     cached_members: HashMap<u64, Member>,
     cached_text: Vec<u8>,
@@ -106,12 +112,12 @@ impl LineEncoder {
         header: &Header,
         offset: u64,
         last_offset: u64,
-    ) -> Result<EntryTimes> {
+    ) -> Result<EntryPosition> {
         if header.get_arena().contains(&offset) {
             self.prefetch_entries(file, offset, last_offset)?;
         }
         self.start_line();
-        let times = self.encode_prefix(file, header, offset)?;
+        let position = self.encode_prefix(file, header, offset)?;
         let (prefix_length, mut has_repeated_name) = (self.line.len(), false);
         for index in 0..self.item_offsets.len() {
             let member = self.encode_member(file, header, self.item_offsets[index])?;
@@ -132,7 +138,7 @@ impl LineEncoder {
         }
         self.line.extend_from_slice(b"}\n");
         self.previous_entry_offset = offset;
-        Ok(times)
+        Ok(position)
     }
 
     /// The text between the quotes of `field` in the last entry, unless that has no such string or repeats a name.
@@ -184,7 +190,7 @@ impl LineEncoder {
         file: &dyn ReadAt,
         header: &Header,
         offset: u64,
-    ) -> Result<EntryTimes> {
+    ) -> Result<EntryPosition> {
         let item_size = if header.is_compact { 4 } else { 16 };
         let expected = (ObjectType::Entry, ITEMS_START + item_size);
         let size = (self.input).read_object_size(file, offset, expected, header.get_arena())?;
@@ -201,13 +207,18 @@ impl LineEncoder {
         self.item_offsets.clear();
         self.item_offsets.extend(items.map(get_item_offset));
 
-        let (line, boot_id) = (&mut self.line, format_id(get_array(object, 40)));
+        let ids = [header.seqnum_id, get_array(object, 40)];
+        let (_, [seqnum_id, boot_id]) = match &mut self.formatted_ids {
+            Some(formatted) if formatted.0 == ids => formatted,
+            formatted => formatted.insert((ids, ids.map(format_id))),
+        };
+        let line = &mut self.line;
         line.extend_from_slice(br#"{"__CURSOR":"s="#);
-        line.extend_from_slice(&format_id(header.seqnum_id));
+        line.extend_from_slice(seqnum_id);
         line.extend_from_slice(b";i=");
         write_hex(line, seqnum);
         line.extend_from_slice(b";b=");
-        line.extend_from_slice(&boot_id);
+        line.extend_from_slice(boot_id);
         for (key, number) in [(b";m=", monotonic), (b";t=", realtime), (b";x=", xor_hash)] {
             line.extend_from_slice(key);
             write_hex(line, number);
@@ -217,10 +228,14 @@ impl LineEncoder {
         line.extend_from_slice(br#"","__MONOTONIC_TIMESTAMP":""#);
         write_decimal(line, monotonic);
         line.extend_from_slice(br#"","_BOOT_ID":""#);
-        line.extend_from_slice(&boot_id);
+        line.extend_from_slice(boot_id);
         line.push(b'"');
         let boot = received - monotonic as Micros;
-        Ok(EntryTimes { received, boot })
+        Ok(EntryPosition {
+            received,
+            boot,
+            seqnum,
+        })
     }
 
     /// Appends the field of the data object at `offset` to `line`.

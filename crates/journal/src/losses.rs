@@ -2,9 +2,10 @@
 
 use crate::Micros;
 use crate::error::JournalError;
-use crate::line::{EntryTimes, KnownField, LineEncoder};
+use crate::line::{EntryPosition, KnownField, LineEncoder};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,6 +16,10 @@ const MAX_QUEUE_DELAY: Micros = 1_000_000;
 /// Past this, the two nearest losses become one.
 const MAX_LOSS_COUNT: usize = 64;
 const MAX_POOL_COUNT: usize = 4096;
+/// A burst has at least this many entries, and ends with a pause of this length. The default limit is 10,000 in 30 s.
+const MIN_BURST_LENGTH: u64 = 100;
+const MIN_PAUSE: Micros = 100_000;
+const MAX_RESUMPTION_COUNT: usize = 256;
 /// Stands for the kernel among the keys of [`hash_pool`].
 const KERNEL_POOL: u64 = 0;
 
@@ -25,6 +30,31 @@ pub struct Loss {
     pub cause: LossCause,
     /// A sentence about the file.
     pub detail: String,
+    report: Option<Report>,
+}
+
+/// journald's report of dropped messages. The entry after it is the first that the unit's pool has accepted again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Report {
+    unit_hash: u64,
+    seqnum: u64,
+    /// Known if that entry is in the same file.
+    pool: Option<u64>,
+}
+
+/// The recent entries of one pool.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Burst {
+    last_time: Micros,
+    entry_count: u64,
+}
+
+/// The first entry of a pool after a burst and a pause. journald may have reported a loss just before it in another file.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Resumption {
+    unit_hash: u64,
+    seqnum: u64,
+    pause: [Micros; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,14 +70,14 @@ pub(crate) struct LossTracker {
     pub losses: Vec<Loss>,
     /// The last loss is of the entries just before the next one, whose time ends it.
     is_skipping: bool,
-    /// The last entry is journald's report that it has dropped messages of this unit.
-    reported_unit: Option<Vec<u8>>,
-    /// By [`hash_pool`]: the time of the last entry.
-    pool_times: HashMap<u64, Micros>,
+    /// By [`hash_pool`].
+    bursts: HashMap<u64, Burst>,
+    /// The latest ones.
+    resumptions: VecDeque<Resumption>,
 }
 
 /// journald limits the rate of each unit separately for five ranges of priorities, which it calls pools.
-fn hash_pool(unit: &[u8], priority: Option<&[u8]>) -> u64 {
+fn hash_pool(unit_hash: u64, priority: Option<&[u8]>) -> u64 {
     let pool_index = match priority {
         Some(b"0" | b"1" | b"2") => 0,
         Some(b"3") => 1,
@@ -55,7 +85,7 @@ fn hash_pool(unit: &[u8], priority: Option<&[u8]>) -> u64 {
         Some(b"7") => 4,
         _ => 3,
     };
-    xxh3_64(unit) ^ pool_index
+    unit_hash ^ pool_index
 }
 
 impl LossTracker {
@@ -74,63 +104,117 @@ impl LossTracker {
                 format!("entries are lost, since {error}"),
             ),
         };
-        self.add_loss(since..until, cause, detail);
-        (self.is_skipping, self.reported_unit) = (true, None);
+        self.add_loss(Loss {
+            times: since..until,
+            cause,
+            detail,
+            report: None,
+        });
+        self.is_skipping = true;
     }
 
     /// Examines the last entry of `encoder`.
     #[inline]
-    pub fn add_entry(&mut self, encoder: &LineEncoder, times: EntryTimes) {
+    pub fn add_entry(&mut self, encoder: &LineEncoder, position: EntryPosition) {
         let is_after_error = std::mem::take(&mut self.is_skipping);
         if let Some(loss) = self.losses.last_mut().filter(|_| is_after_error) {
-            let since = loss.times.start.min(times.received - MAX_QUEUE_DELAY);
-            loss.times = since..times.received.max(loss.times.start + MAX_QUEUE_DELAY) + 1;
+            let since = loss.times.start.min(position.received - MAX_QUEUE_DELAY);
+            loss.times = since..position.received.max(loss.times.start + MAX_QUEUE_DELAY) + 1;
         }
-        let reported_unit = self.reported_unit.take();
-        let unit = encoder.get_string(KnownField::Unit);
-        let pool = match (encoder.get_string(KnownField::Transport), unit) {
-            (Some(b"driver"), _) => return self.add_report(encoder, times),
+        let (transport, unit) = (
+            encoder.get_string(KnownField::Transport),
+            encoder.get_string(KnownField::Unit),
+        );
+        let unit_hash = unit.map_or(0, xxh3_64);
+        let pool = match (transport, unit) {
+            (Some(b"driver"), _) => return self.add_report(encoder, position),
             (Some(b"kernel"), _) => KERNEL_POOL,
-            (_, Some(unit)) => hash_pool(unit, encoder.get_string(KnownField::Priority)),
+            (_, Some(_)) => hash_pool(unit_hash, encoder.get_string(KnownField::Priority)),
             (_, None) => return,
         };
-        if self.pool_times.len() >= MAX_POOL_COUNT {
-            self.pool_times.clear();
-        }
-        // The message that follows a report is the first that its pool has accepted again.
-        if let Some(previous_time) = self.pool_times.insert(pool, times.received)
-            && reported_unit.is_some()
-            && reported_unit.as_deref() == unit
-            && let Some(loss) = self.losses.last_mut()
+        if let Some(mut loss) = self
+            .losses
+            .pop_if(|loss| loss.precedes(unit_hash, position.seqnum))
         {
-            let since = previous_time.min(times.received) - MAX_QUEUE_DELAY;
-            loss.times.start = loss.times.start.max(since);
+            loss.report = loss.report.map(|report| Report {
+                pool: Some(pool),
+                ..report
+            });
+            self.narrow_loss(&mut loss);
+            self.losses.push(loss);
+        }
+        if self.bursts.len() >= MAX_POOL_COUNT {
+            self.bursts.clear();
+        }
+        let burst = self.bursts.entry(pool).or_default();
+        if position.received - burst.last_time >= MIN_PAUSE
+            && std::mem::take(&mut burst.entry_count) >= MIN_BURST_LENGTH
+        {
+            let excess = (self.resumptions.len() + 1).saturating_sub(MAX_RESUMPTION_COUNT);
+            self.resumptions.drain(..excess);
+            let (seqnum, pause) = (position.seqnum, [burst.last_time, position.received]);
+            self.resumptions.push_back(Resumption {
+                unit_hash,
+                seqnum,
+                pause,
+            });
+        }
+        (burst.last_time, burst.entry_count) = (position.received, burst.entry_count + 1);
+    }
+
+    /// Lets a reported `loss` start at the last message that its pool accepted before it, if this file shows that or an earlier one.
+    pub fn narrow_loss(&self, loss: &mut Loss) {
+        let Some(report) = loss.report else {
+            return;
+        };
+        let is_next = |entry: &&Resumption| {
+            loss.precedes(entry.unit_hash, entry.seqnum)
+                && entry.pause[1].abs_diff(loss.times.end) <= MAX_QUEUE_DELAY as u64
+        };
+        let accepted_time = match report.pool {
+            Some(pool) => self.bursts.get(&pool).map(|burst| burst.last_time),
+            None => self.resumptions.iter().find(is_next).map(|it| it.pause[0]),
+        };
+        if let Some(time) = accepted_time.filter(|&time| time < loss.times.end - 1) {
+            loss.times.start = loss.times.start.max(time - MAX_QUEUE_DELAY);
         }
     }
 
-    /// Examines an entry of journald itself. The loss that it reports starts at the boot, unless the file shows a later time.
+    /// Examines an entry of journald itself. The loss that it reports starts at the boot, unless a file shows a later time.
     #[cold]
-    fn add_report(&mut self, encoder: &LineEncoder, times: EntryTimes) {
+    fn add_report(&mut self, encoder: &LineEncoder, position: EntryPosition) {
         let message = encoder.get_string(KnownField::Message).unwrap_or_default();
-        let (since, setting) = match encoder.get_string(KnownField::MessageId) {
+        let (report, kernel_burst, setting) = match encoder.get_string(KnownField::MessageId) {
             Some(DROPPED_MESSAGE_ID) => {
-                self.reported_unit = message.rsplit(|&it| it == b' ').next().map(Vec::from);
-                (None, "RateLimitBurst in journald.conf")
+                let unit = message
+                    .rsplit(|&byte| byte == b' ')
+                    .next()
+                    .unwrap_or_default();
+                let report = Report {
+                    unit_hash: xxh3_64(unit),
+                    seqnum: position.seqnum,
+                    pool: None,
+                };
+                (Some(report), None, "RateLimitBurst in journald.conf")
             }
             Some(MISSED_MESSAGE_ID) => (
-                self.pool_times.get(&KERNEL_POOL),
+                None,
+                self.bursts.get(&KERNEL_POOL),
                 "the kernel's log_buf_len",
             ),
             _ => return,
         };
-        let since = since.map_or(times.boot, |&time| time.min(times.received));
+        let since = kernel_burst.map_or(position.boot, |it| it.last_time.min(position.received));
         let message = String::from_utf8_lossy(&message[..message.len().min(256)]);
-        let detail = format!("journald reports \"{message}\"; see {setting}");
-        let times = since - MAX_QUEUE_DELAY..times.received + 1;
-        self.add_loss(times, LossCause::Limit, detail);
+        self.add_loss(Loss {
+            times: since - MAX_QUEUE_DELAY..position.received + 1,
+            cause: LossCause::Limit,
+            detail: format!("journald reports \"{message}\"; see {setting}"),
+            report,
+        });
     }
 
-    fn add_loss(&mut self, times: Range<Micros>, cause: LossCause, detail: String) {
+    fn add_loss(&mut self, loss: Loss) {
         let get_distance = |index: &usize| {
             let [earlier, later] = [&self.losses[index - 1], &self.losses[*index]];
             let distance = later.times.start.saturating_sub(earlier.times.end);
@@ -140,13 +224,17 @@ impl LossTracker {
             && let Some(index) = (1..self.losses.len()).min_by_key(get_distance)
         {
             let later = self.losses.remove(index).times;
-            let earlier = &mut self.losses[index - 1].times;
-            *earlier = earlier.start.min(later.start)..earlier.end.max(later.end);
+            let Loss { times, report, .. } = &mut self.losses[index - 1];
+            (*times, *report) = (times.start.min(later.start)..times.end.max(later.end), None);
         }
-        self.losses.push(Loss {
-            times,
-            cause,
-            detail,
-        });
+        self.losses.push(loss);
+    }
+}
+
+impl Loss {
+    /// Whether this is a report about `unit_hash`, and the entry with `seqnum` is the next.
+    #[inline]
+    fn precedes(&self, unit_hash: u64, seqnum: u64) -> bool {
+        (self.report).is_some_and(|it| (it.unit_hash, it.seqnum) == (unit_hash, seqnum - 1))
     }
 }

@@ -74,6 +74,12 @@ impl EntryTable {
         &self.tracker.losses
     }
 
+    /// Shortens a `loss` of another file of the same journald, as far as this file shows that. A service with a user's ID logs to
+    /// that user's file, while journald reports its dropped messages in the system's.
+    pub fn narrow_loss(&self, loss: &mut Loss) {
+        self.tracker.narrow_loss(loss);
+    }
+
     /// Whether an entry from `index` on has no line.
     pub fn has_skipped_entry(&self, index: u64) -> bool {
         self.is_cut || (self.skipped_indexes.last()).is_some_and(|last| last.end > index)
@@ -125,11 +131,11 @@ impl EntryTable {
             false => Err(JournalError::Damaged("the list of entries is out of order")),
         };
         match result {
-            Ok(times) => {
-                self.tracker.add_entry(encoder, times);
+            Ok(position) => {
+                self.tracker.add_entry(encoder, position);
                 self.text_length += encoder.line.len() as u64;
-                self.last_entry = Some((offset, times.received));
-                self.max_time = self.max_time.max(Some(times.received));
+                self.last_entry = Some((offset, position.received));
+                self.max_time = self.max_time.max(Some(position.received));
             }
             Err(error) => {
                 self.add_error(error)?;

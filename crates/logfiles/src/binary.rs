@@ -12,7 +12,9 @@ use crate::catalog::Listing;
 use crate::error::ReadError;
 use crate::file::LogFile;
 use crate::fingerprint::Fingerprint;
+use crate::generation::Generation;
 use crate::stamp::Stamp;
+use std::any::Any;
 use std::fmt::Debug;
 use std::io;
 use std::ops::Range;
@@ -25,7 +27,7 @@ pub(crate) enum BinaryFormat {
 }
 
 /// The text of one file at one moment, in whole lines.
-pub(crate) trait BinaryLog: Debug + Send + Sync {
+pub(crate) trait BinaryLog: Any + Debug + Send + Sync {
     /// The same file now that it is at `path` with its own `stamp`. It is `self` if nothing has changed, and `None` if the
     /// file is no longer in this format.
     fn refresh(
@@ -38,11 +40,9 @@ pub(crate) trait BinaryLog: Debug + Send + Sync {
     /// The text in `file`, which has been opened by a path and may be another file by now.
     fn create_text_file(self: Arc<Self>, file: Arc<LogFile>) -> Box<dyn TextFile>;
 
-    /// When the first event was written, in microseconds since the Unix epoch.
-    fn get_start_time(&self) -> Option<i64>;
-
-    /// The times of the events that the text lacks, each with the cause.
-    fn list_losses(&self) -> Vec<(Range<i64>, ReadError)>;
+    /// The times of the events that the text lacks or may share with another, each with the cause. The file is at `path`, and
+    /// the listing has the binary `files`.
+    fn list_losses(&self, path: &Path, files: &[&Generation]) -> Vec<(Range<i64>, ReadError)>;
 
     /// Stores in `cache` what saves decoding the file again after a restart, and returns the path of that.
     fn save_table(&self, cache: &Cache) -> Option<PathBuf>;
@@ -109,8 +109,7 @@ impl Listing {
         let files = Vec::from_iter(files.map(Arc::as_ref).filter(|file| file.is_binary));
         for file in &files {
             let logs = file.fingerprint.binary_log.iter();
-            let losses = logs.flat_map(|log| log.list_losses());
-            let losses = losses.chain(journal::find_unfinished_flush(file, &files));
+            let losses = logs.flat_map(|log| log.list_losses(&file.path, &files));
             self.losses.extend(losses.map(|(times, error)| Loss {
                 path: file.path.clone(),
                 times,

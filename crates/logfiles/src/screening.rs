@@ -29,7 +29,8 @@ pub(crate) fn screen_file(
 ) -> Result<FileKind, ReadError> {
     let head = &*fingerprint.head;
     if head.is_empty() {
-        let loss = (fingerprint.binary_log.as_ref()).and_then(|log| log.list_losses().pop());
+        let loss = (fingerprint.binary_log.as_ref())
+            .and_then(|log| log.list_losses(&member.path, &[]).pop());
         let damage = fingerprint.get_damage().map(ReadError::Damaged);
         return damage
             .or(loss.map(|loss| loss.1))

@@ -2,9 +2,12 @@
 
 use crate::{skip_test, wait_until};
 use anyhow::{Result, ensure};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, UCred, sendmsg};
+use rustix::process::{Uid, getgid, getpid};
 use serde_json::{Map, Value};
 use std::fs;
-use std::io::Write;
+use std::io::{IoSlice, Write};
+use std::mem::MaybeUninit;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::path::{Path, PathBuf};
@@ -175,6 +178,26 @@ impl Journald {
             datagram.extend([name.as_bytes(), b"\n", &length, value, b"\n"].concat());
         }
         UnixDatagram::unbound()?.send_to(&datagram, self.get_socket_path("socket"))?;
+        Ok(())
+    }
+
+    /// Writes `text` to `output` as a process of the user `user_id`, whose entries go to a file of their own from 1000 on.
+    pub fn write_as_user(&self, output: &UnixStream, user_id: u32, text: &str) -> Result<()> {
+        let credentials = UCred {
+            pid: getpid(),
+            uid: Uid::from_raw(user_id),
+            gid: getgid(),
+        };
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmCredentials(credentials));
+        let length = sendmsg(
+            output,
+            &[IoSlice::new(text.as_bytes())],
+            &mut control,
+            SendFlags::empty(),
+        )?;
+        ensure!(length == text.len(), "only {length} bytes were sent");
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The entries of systemd's journal, as `insitu-journal` decodes them.
 
 use crate::support::{
-    TRACE, expand_ids, get_field, list_example_lines, list_values, read, read_one,
+    TRACE, expand_ids, get_field, list_example_lines, list_values, make_format, read, read_one,
 };
 use rand::prelude::*;
 
@@ -189,4 +189,19 @@ fn interleaved_writers_have_the_events_that_each_has_alone() {
         expected.sort();
         assert!(actual == expected);
     }
+}
+
+#[test]
+fn entries_move_to_the_previous_file_only_without_any_other_event() {
+    let (start, rest) = JAVA.split_at(JAVA.find("Caused").unwrap());
+    let (previous, rest) = (format_lines(start), format_lines(rest));
+    let (format, other) = (make_format(), format_output(START, 2, "INFO other"));
+    let check_head = |head: &str, is_end| {
+        let length = format.measure_continuation(Some(previous.as_bytes()), head.as_bytes());
+        assert!(length >= rest.len());
+        format.can_move_entries(previous.as_bytes(), (head.as_bytes(), is_end), length)
+    };
+    assert_eq!(check_head(&format!("{rest}{other}"), true), Some(true));
+    assert_eq!(check_head(&format!("{rest}{other}"), false), None);
+    assert_eq!(check_head(&format!("{other}{rest}"), true), Some(false));
 }

@@ -6,6 +6,7 @@ use insitu_testkit::{
     Answer, Client, JournalEntry, Journald, LocalCluster, parse_journal_entries, run_journalctl,
     wait_until,
 };
+use rand::prelude::*;
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::fs;
@@ -377,4 +378,51 @@ fn a_runtime_journal_is_read_and_its_unfinished_flush_is_ambiguous() {
     fs::create_dir(journald.get_runtime_directory()).unwrap();
     fs::write(path, runtime_file).unwrap();
     assert_eq!(list_gaps(&cluster.client, "--since=1h")[0].0, "ambiguous");
+}
+
+#[test]
+fn interleaved_stack_traces_lose_no_entry_across_rotations_copies_and_vacuuming() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    let Some(journald) = start_journald(logs.path(), "") else {
+        return;
+    };
+    let cluster = start_cluster(logs.path());
+    let (client, directory) = (&cluster.client, journald.get_directory());
+    let mut outputs =
+        ["payment", "checkout", "mail"].map(|name| journald.open_output(name).unwrap());
+    let mut lines = outputs.each_ref().map(|_| STACK_TRACE.lines().cycle());
+    let mut random = StdRng::seed_from_u64(1);
+    for round in 0..12 {
+        for _ in 0..random.random_range(1..300) {
+            let index = random.random_range(0..outputs.len());
+            outputs[index]
+                .write_all(format!("{}\n", lines[index].next().unwrap()).as_bytes())
+                .unwrap();
+            std::thread::sleep(Duration::from_micros(100));
+        }
+        journald.run_action("--sync").unwrap();
+        journald.run_action("--rotate").unwrap();
+        journald.run_action("--sync").unwrap();
+        if round % 4 == 0 {
+            assert_all_entries(client, &directory);
+        }
+    }
+    let ids = assert_all_entries(client, &directory);
+    client.wait_until_indexed().unwrap();
+    assert_eq!(assert_all_entries(client, &directory), ids);
+
+    // On Btrfs, journald replaces an archived file with a copy.
+    let mut paths = list_archives(&journald);
+    paths.sort_by_key(|path| path.to_string_lossy().rsplit('-').next().map(str::to_owned));
+    let copy_path = directory.join(format!("system@{0:016x}-{0:016x}.journal~", 1));
+    fs::copy(&paths[3], &copy_path).unwrap();
+    assert_eq!(assert_all_entries(client, &directory), ids);
+    fs::rename(copy_path, &paths[3]).unwrap();
+    assert_eq!(assert_all_entries(client, &directory), ids);
+
+    fs::remove_file(&paths[0]).unwrap();
+    assert_all_entries(client, &directory);
+    fs::remove_file(&paths[5]).unwrap();
+    assert_eq!(list_gaps(client, "--since=1h")[0].0, "deleted");
 }

@@ -169,3 +169,49 @@ fn rate_limiting_is_a_loss_from_the_last_accepted_message_on() {
     );
     assert!(loss.detail.contains(Journald::UNIT), "{loss:?}");
 }
+
+#[test]
+fn other_files_show_when_the_reported_loss_of_a_user_or_before_a_rotation_began() {
+    for has_user in [false, true] {
+        let logs = tempfile::tempdir().unwrap();
+        let settings = "RateLimitIntervalSec=2s\nRateLimitBurst=200\n";
+        let Some(journald) = Journald::start(logs.path(), settings, &[]).unwrap() else {
+            return;
+        };
+        let user_id = 1000 * u32::from(has_user);
+        let output = journald.open_output("app").unwrap();
+        let write_output = |text: &str| journald.write_as_user(&output, user_id, text).unwrap();
+        let list_tables = || {
+            let paths = std::fs::read_dir(journald.get_directory()).unwrap();
+            Vec::from_iter(
+                paths.map(|it| build_table(&File::open(it.unwrap().path()).unwrap()).unwrap()),
+            )
+        };
+        // A journald that is slowed down may accept all, or report a loss early.
+        wait_until(
+            "other files shorten a loss",
+            Duration::from_secs(120),
+            || {
+                let start = std::time::UNIX_EPOCH.elapsed()?.as_micros() as i64;
+                write_output(&"flood\n".repeat(3000));
+                journald.run_action("--sync")?;
+                if !has_user {
+                    journald.run_action("--rotate")?;
+                }
+                std::thread::sleep(Duration::from_millis(2100));
+                write_output("resumed\n");
+                journald.run_action("--sync")?;
+                let tables = list_tables();
+                let mut losses = tables.iter().flat_map(|table| table.get_losses().to_vec());
+                Ok(losses.any(|mut loss| {
+                    let own_start = loss.times.start;
+                    tables.iter().for_each(|table| table.narrow_loss(&mut loss));
+                    own_start < start - 1_000_000
+                        && (start - 1_000_000..loss.times.end - 3_000_000)
+                            .contains(&loss.times.start)
+                }))
+            },
+        )
+        .unwrap();
+    }
+}

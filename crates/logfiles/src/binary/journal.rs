@@ -1,5 +1,6 @@
 //! A file of systemd's journal as a [`BinaryLog`]. `insitu-journal` decodes it.
 
+mod losses;
 pub(super) mod names;
 mod stored_table;
 
@@ -9,7 +10,7 @@ use crate::error::ReadError;
 use crate::file::LogFile;
 use crate::generation::Generation;
 use crate::stamp::Stamp;
-use insitu_journal::{EntryTable, Header, JournalError, LossCause, ReadAt, SIGNATURE, TextReader};
+use insitu_journal::{EntryTable, Header, JournalError, ReadAt, SIGNATURE, TextReader};
 use insitu_scheduler::get_current_work;
 use parking_lot::Mutex;
 use std::io;
@@ -17,9 +18,6 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-const RUNTIME_DIRECTORY: &str = "/run/log/journal";
-const FLUSH_DETAIL: &str = "journald is copying its entries to /var/log/journal or has not finished that, so they may appear twice; `journalctl --flush` ends that";
 
 #[derive(Debug)]
 struct JournalFile {
@@ -159,26 +157,8 @@ impl BinaryLog for JournalFile {
         })
     }
 
-    fn get_start_time(&self) -> Option<i64> {
-        self.table.get_header().first_time
-    }
-
-    fn list_losses(&self) -> Vec<(Range<i64>, ReadError)> {
-        let convert = |loss: &insitu_journal::Loss| {
-            let error = match loss.cause {
-                LossCause::Damage => ReadError::Damaged(loss.detail.clone()),
-                LossCause::Limit => ReadError::Unreadable(loss.detail.clone()),
-            };
-            // journald has received no entry after the file's last change, unless the clock has stepped back.
-            let end = match loss.times.end {
-                i64::MAX if self.is_final => {
-                    (self.stamp.changed / 1000).max(self.table.get_max_time().unwrap_or(0)) + 1
-                }
-                end => end,
-            };
-            (loss.times.start..end, error)
-        };
-        self.table.get_losses().iter().map(convert).collect()
+    fn list_losses(&self, path: &Path, files: &[&Generation]) -> Vec<(Range<i64>, ReadError)> {
+        losses::list_losses(self, path, files)
     }
 
     fn save_table(&self, cache: &Cache) -> Option<PathBuf> {
@@ -208,24 +188,4 @@ impl TextFile for JournalText {
             }
         })
     }
-}
-
-/// journald writes either below `/run` or below `/var`, and copies the first to the second before it deletes it. So the times of
-/// a runtime `file` may be repeated if one of `files` is of the same machine, and has been written since that file's start.
-pub(super) fn find_unfinished_flush(
-    file: &Generation,
-    files: &[&Generation],
-) -> Option<(Range<i64>, ReadError)> {
-    let machine = file.path.strip_prefix(RUNTIME_DIRECTORY).ok()?.parent()?;
-    let start = file.fingerprint.binary_log.as_ref()?.get_start_time()?;
-    let is_copy = |other: &&Generation| {
-        other.modified >= start
-            && !other.path.starts_with(RUNTIME_DIRECTORY)
-            && other.path.parent().is_some_and(|it| it.ends_with(machine))
-    };
-    let error = ReadError::Ambiguous(FLUSH_DETAIL.to_owned());
-    files
-        .iter()
-        .any(is_copy)
-        .then_some((i64::MIN..file.modified + 1, error))
 }

@@ -212,6 +212,21 @@ fn read_continuation(
             + content
                 .format
                 .measure_continuation(Some(&whole_frame), lines);
+        // The events of a journal interleave, so its first bytes can also have entries of events that stay in it.
+        if content.generation.is_binary && length > 0 {
+            let is_end = head.len() < max_length;
+            match content
+                .format
+                .can_move_entries(frame, (&head, is_end), length)
+            {
+                Some(true) => {}
+                None if max_length < MAX_FRAME_BYTES => {
+                    max_length *= 4;
+                    continue;
+                }
+                _ => return Ok((Vec::new(), None)),
+            }
+        }
         // With only empty lines left, the file has no frame of its own that the next file could continue.
         if length > 0 && head.len() < max_length && head[length..].trim_ascii().is_empty() {
             return Ok((head, line_rest));
