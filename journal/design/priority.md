@@ -71,3 +71,18 @@ The baseline alone varies 2.5-fold on this machine, so these runs neither show n
 
 The test with ten paused nodes starts 36 agents. On two cores, 0.2.0 named a node without a fault in 1 of 28 runs while the agents were indexing, so that test waits for the index. I first put the wait into the fixture of
 all stall tests. An independent review rejected that: `busy_cores_make_no_node_missing` must query agents that are still indexing.
+
+## The kernel's slices
+
+On 499 machines most of a round was transit, in which a message passes five threads on each busy core. A C program passed a request through pipes: a tunnel (0.1 ms of CPU), a network
+thread (0.4 ms), a worker (2 ms) and back, on one core beside a scan. Linux 7.3, about 400 requests for each row, one run; times are p50 / p90 / p99 in ms, and the floor is 3.
+
+| Scan | Network slice | Worker slice | 75% busy | Four busy loops |
+| --- | --- | --- | --- | --- |
+| Nice 10 | Default | Default | 5.9 / 9.3 / 15.9 | 12.1 / 19.0 / 25.6 |
+| `SCHED_IDLE` | Default | Default | 5.9 / 9.4 / 18.5 | 12.3 / 16.8 / 22.6 |
+| **Nice 10 (chosen)** | **0.5 ms** | **Default** | 4.7 / 8.6 / 16.5 | 7.9 / 13.1 / 20.2 |
+| Nice 10 | 0.5 ms | 1 ms | 4.5 / 7.3 / 12.8 | 11.3 / 14.4 / 19.5 |
+| Nice 10 | 0.1 ms | 0.1 ms | 5.0 / 8.3 / 14.3 | 14.2 / 18.2 / 45.4 |
+
+I expected `SCHED_IDLE` to gain most, since a waking thread preempts such a scan at once. It gained nothing, probably because the host's own bursts are what a thread waits for. The chosen row was not timed by itself in the agent.

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 pub use insitu_scheduler::{
     Priority, Scheduler, Work, demote_long_work, read_host_load, read_process_cpu_time,
-    read_thread_times,
+    read_thread_times, set_kernel_slice,
 };
 
 pub trait LogStore: Send + Sync {

@@ -55,6 +55,28 @@ impl OsThread {
     }
 }
 
+/// Sets the calling thread's time slice in the kernel, or the default for zero. Threads that it starts inherit it.
+///
+/// A shorter slice gets a busy core sooner after a wake-up, and no larger share of it. Linux ignores it before 6.12.
+pub fn set_kernel_slice(duration: Duration) {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: OsThread::get_current().read_nice(),
+        sched_priority: 0,
+        sched_runtime: duration.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel reads `attributes.size` bytes of `attributes`, which outlives the call.
+    #[expect(unsafe_code, reason = "neither rustix nor nix wraps sched_setattr")]
+    if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
+        let error = std::io::Error::last_os_error();
+        tracing::debug!(%error, "cannot set a thread's time slice");
+    }
+}
+
 /// The totals of one thread since its start.
 #[derive(Clone, Copy, Debug)]
 pub struct ThreadTimes {
@@ -113,5 +135,19 @@ impl ThreadWatch {
     /// Whether the thread has a higher nice value than the calling thread.
     pub fn has_lower_priority(&self) -> bool {
         self.thread.read_nice() > OsThread::get_current().read_nice()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slice_leaves_the_nice_value_unchanged() {
+        let thread = OsThread::get_current();
+        let nice = (thread.read_nice() + 3).min(19);
+        thread.set_nice(nice);
+        set_kernel_slice(Duration::from_micros(500));
+        assert_eq!(thread.read_nice(), nice);
     }
 }

@@ -1,6 +1,6 @@
 //! Two pools of threads, one for each priority. They start threads on demand, so a job never queues here.
 
-use crate::os_thread::{OsThread, ThreadState, ThreadWatch};
+use crate::os_thread::{OsThread, ThreadState, ThreadWatch, set_kernel_slice};
 use crate::work::{Priority, SharedPriority};
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -108,6 +108,7 @@ impl Threads {
             if let Err(error) = sched_setaffinity(None, &cores) {
                 tracing::warn!(%error, "cannot set a thread's cores");
             }
+            set_kernel_slice(Duration::ZERO);
             // A thread inherits the nice value of the one that starts it.
             let nice = thread.read_nice();
             let inherited = (Priority::ALL.into_iter())

@@ -5,6 +5,7 @@
 //! begin at that value. The runtime's blocking threads only do housekeeping, at the low priority.
 
 use crate::config::LimitsTable;
+use insitu_model::store::set_kernel_slice;
 use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::io;
@@ -14,6 +15,8 @@ use tokio::runtime::{Builder, Runtime};
 
 const NETWORK_THREAD_NAME: &str = "network";
 const MAX_NICE: i32 = 19;
+/// Longer than most turns of a network thread, and shorter than the default slice of the host's threads.
+const NETWORK_SLICE: Duration = Duration::from_micros(500);
 const WORKER_CHECK_PERIOD: Duration = Duration::from_micros(200);
 
 /// Starts the network threads as runtime workers, and lowers the priority of its blocking threads by `limits.nice`.
@@ -38,7 +41,10 @@ pub fn start_runtime(limits: &LimitsTable) -> io::Result<Runtime> {
         })
         .on_thread_start(move || {
             let is_network_thread = std::thread::current().name() == Some(NETWORK_THREAD_NAME);
-            if !is_network_thread {
+            if is_network_thread {
+                set_kernel_slice(NETWORK_SLICE);
+            } else {
+                set_kernel_slice(Duration::ZERO);
                 set_thread_nice(nice);
             }
             // A blocking thread inherits the cores of the network thread that starts it.
