@@ -1,0 +1,73 @@
+# Where the time of the incident's trace query goes
+
+## Questions for many machines
+
+One machine has 15 hosts with a core of their own, no round trips and no packet costs. So it cannot answer these:
+
+1. On 100 machines: do the scripts in `crates/bench/fleet` work, and what are the incident's p99 and the peak rate with real networks?
+2. On 1,000 machines: which phase is the longest, and how much of it is the wait for the last of the saturated and busy hosts? That decides what to speed up.
+
+**At most 500 machines were available, so the second run has 499 servers and a client: half of the full size.**
+
+## Method
+
+Each server has one AMD EPYC core, 4 GB, 1,500-byte packets through a tunnel that uses that core, and no autogroups. The least round trip is 2 ms. The hosts lost 6% of their time to the hypervisor at the
+median, and up to 21%. Each run is one of 500 queries, with a rotation. Every revision was checked, and none was wrong.
+
+With `log_level = "debug"`, a coordinator logs when each node's reply arrived. A node logs each call's duration, the CPU time and run-queue wait of its jobs from the kernel's counters, and samples of its disk waits.
+Clocks are aligned by probes before and after the run. *Transit* is the rest: the network, the relays, and the wait of the tunnel's, network and engine threads for their cores. A relay merges replies, so a node counts as
+finished when its reply has reached the coordinator. The last node is one of those that the round received: a node that it cut is not in the table.
+
+**The limit is about 95 ms (computed).**
+
+| Part | ms | How it is counted |
+| --- | --- | --- |
+| Round trips | 14 | Three dependent rounds (count, links, lines) of two round trips each, and one to the client |
+| A saturated payment host | 10 | An estimated 2 ms of CPU to select its tuples and copy its lines. Beside four busy loops that takes five times as long |
+| Bytes through the coordinator | 70 | 0.4 MB of tuples after a semi-join, and 1.75 MB of compressed lines in and out. The tunnel takes 9 ms of CPU per MB (from a profile), and gets half of a busy core |
+
+## 499 servers, 61956d12
+
+**The useful answer took 640 ms at p50, 5.8 s at p90 and 37 s at p99: 7 and 390 times the limit.** The first revision took 491 ms at p50 and 1,417 ms at p99.
+
+Times are ms from the phase's start, as p50 / p99 over the queries, for the first pass. The shares are of the healthy machines' time until 90% had finished.
+
+| Phase | Half finished | 90% | The last | Computing | Waiting for a core | Disk | Other wait on the node | Sending and transit | Finished, waiting for others | Why the last was last, mean ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Client to coordinator | | | 4 / 129 | | | | | | | |
+| Count, 494 nodes | 65 / 189 | 95 / 239 | 203 / 321 | 7% | 13% | 0% | 3% | 47% | 30% | A slower machine: 87 in the run queue for 15 of CPU, and 75 in transit. A third were payment hosts |
+| Join, on the coordinator | | | 12 / 122 | | | | | | | |
+| Links, 115 nodes | 58 / 251 | 83 / 292 | 99 / 317 | 1% | 2% | 0% | 1% | 69% | 27% | Waiting for others: 96 in transit, beside the lines of the other nodes. 2 of CPU |
+| Lines of the other nodes, after the links | 7 / 225 | 10 / 289 | 12 / 306 | 0% | 1% | 0% | 1% | 71% | 27% | Transit, 33 |
+| Lines of 29 gateways | 20 / 124 | 33 / 172 | 47 / 183 | 2% | 2% | 0% | 3% | 62% | 31% | Transit, 42 |
+| Further passes, until the useful answer | | | 129 / 36,700 | | | | | | | See below |
+
+**The tail is not in any round.** 71% of the first revisions lacked a healthy node, mostly one of ten with much stolen time. Their calls took 60 to 400 ms for 2 to 30 ms of CPU.
+The round cut them at 300 ms, or earlier as slow. The query then became a completion, at the low priority on just those hosts and with pauses between its passes, and each later pass cut other healthy nodes.
+The queries of the 50 s after the rotation, when every host compresses a file, had a p90 of 9 to 26 s.
+
+**The machines mostly waited, so the coordination must change:**
+
+1. A busy processor is no sickness. A query stays urgent, and no pass loses a node that an earlier one had.
+2. A coordinator spent about 490 ms of CPU on each query that it coordinated, over six passes. Much of the transit is its own queue.
+3. 3.6 MB of tuples travel with the count, and small replies wait behind lines.
+
+Final answers were right within 30 s in 319 of 500 queries. `{tenant:t-3}`, with about 46 million events, had its first page after 0.8 to 1.1 s on idle hosts, but no exact count: three queries
+with a timeout of 10 s ended after 16 to 25 s. The healthy stage was lost, since the command that started it took 35 s to reach all machines.
+
+## 100 servers, b66bf697
+
+| | Useful answer, p50 / p90 / p99 | Count: half, 90%, last | Links | Gateways' lines |
+| --- | --- | --- | --- | --- |
+| Healthy, 100 queries | 147 / 283 / 466 | 17, 29, 50 | 20, 31, 38 | 8, 12, 12 |
+| Incident | 291 / 600 / none | 37, 52, 105 | 28, 46, 59 | 12, 21, 21 |
+
+When paused nodes resumed, 6 queries were refused and 14 shed. Final answers were right within 30 s in 161 of 500. One agent with a slow disk reached 337 MB.
+The peak was 22 right answers a second, and 65% of that at nine times the load. It was measured after the rotation, with one agent still indexing.
+
+**After the rotation, an uninvolved node's count took 7.4 ms of CPU at p50, against 1.6 before it.** The kernel's copy from the page cache led every profile, which points to the check of edited files.
+
+## Wrong guesses
+
+- I expected the payment hosts' CPU time to bound the query, as it does on one machine. At 499 the nodes compute for 7% of the count round, and for 2% of the others.
+- The 100 machines showed the tail's cause in 8 queries, and I ranked it second, after the refusals. Its rate grows with the number of nodes.
