@@ -10,6 +10,7 @@ mod connection;
 mod dataset;
 mod model;
 mod observation;
+mod processes;
 mod statistics;
 mod system;
 mod testbed;

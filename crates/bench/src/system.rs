@@ -28,6 +28,20 @@ fn read_proc_value(path: &str, key: &str) -> Result<u64> {
         .parse()?)
 }
 
+/// A counter of this network namespace, such as `ActiveOpens`.
+pub fn read_network_counter(name: &str) -> Result<u64> {
+    let text =
+        std::fs::read_to_string("/proc/net/snmp")? + &std::fs::read_to_string("/proc/net/netstat")?;
+    let lines = Vec::from_iter(text.lines());
+    let tables = lines.as_chunks().0.iter();
+    let mut counters = tables.flat_map(|[names, values]| names.split(' ').zip(values.split(' ')));
+    let counter = counters.find(|counter| counter.0 == name);
+    Ok(counter
+        .with_context(|| format!("/proc/net has no {name}"))?
+        .1
+        .parse()?)
+}
+
 pub fn get_available_memory() -> Result<u64> {
     Ok(read_proc_value("/proc/meminfo", "MemAvailable")? * 1024)
 }

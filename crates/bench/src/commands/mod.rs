@@ -1,6 +1,7 @@
 //! One module per subcommand, each with its `Arguments` and a `run` function.
 
 mod busy;
+mod churn;
 mod classes;
 mod host;
 mod incident;
@@ -29,6 +30,8 @@ pub enum Command {
     Week(week::Arguments),
     /// Run the incident workload on this machine: a fleet of agents, faults and a load
     Incident(incident::Arguments),
+    /// Replace the machines of an autoscaled fleet on this machine, under queries and outages of its registrars
+    Churn(churn::Arguments),
     /// Send an open-loop load to a running cluster that serves generated logs
     Load(load::Arguments),
     /// Take a share of the CPU until killed, which makes a host busy or saturated
@@ -51,6 +54,7 @@ impl Command {
             Command::Retention(arguments) => retention::run(arguments),
             Command::Week(arguments) => week::run(arguments),
             Command::Incident(arguments) => incident::run(arguments),
+            Command::Churn(arguments) => churn::run(arguments),
             Command::Load(arguments) => load::run(arguments),
             Command::Busy(arguments) => busy::run(arguments),
             Command::Pause(arguments) => pause::run(arguments),

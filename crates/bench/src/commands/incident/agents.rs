@@ -1,8 +1,8 @@
 //! The credentials, configs and processes of one run's agents.
 
 use super::logs::Logs;
-use super::processes::{AGENT_ADDRESS, FIRST_PORT, Process, create_pinned_command, run_command};
 use super::roles::{COORDINATOR_NODES, Condition, HUNG_NODE, Roles, VARIANTS};
+use crate::processes::{AGENT_ADDRESS, FIRST_PORT, Process, create_pinned_command, run_command};
 use anyhow::Result;
 use insitu_testkit::{FuseMirror, wait_until};
 use std::collections::BTreeMap;

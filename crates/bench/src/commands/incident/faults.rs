@@ -1,8 +1,8 @@
 //! Starts and ends the conditions that act on hosts, disks and the network.
 
 use super::agents::{Agents, Phase};
-use super::processes::{FIRST_PORT, Process, create_pinned_command, run_command};
 use super::roles::{Condition, VARIANTS};
+use crate::processes::{FIRST_PORT, Process, create_pinned_command, run_command};
 use crate::system;
 use anyhow::Result;
 use rustix::process::Signal;

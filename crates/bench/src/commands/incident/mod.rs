@@ -8,7 +8,6 @@ mod cpu_usage;
 mod faults;
 mod logs;
 mod measurement;
-mod processes;
 mod roles;
 
 use crate::system;
@@ -137,7 +136,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     let roles = arguments.create_roles()?;
     system::ensure_on_disk(&arguments.scratch)?;
-    processes::enter_namespaces()?;
+    crate::processes::enter_namespaces()?;
     system::set_affinity(&roles.all_cpus)?;
     let scratch = tempfile::Builder::new()
         .prefix("insitu-bench-")

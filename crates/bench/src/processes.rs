@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::ffi::OsStr;
+use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
@@ -24,6 +25,14 @@ impl Process {
 
     pub fn get_pid(&self) -> Pid {
         Pid::from_child(&self.0)
+    }
+
+    /// Of its piped standard output, which is then closed. It is empty if the process has exited.
+    pub fn read_first_line(&mut self) -> Result<String> {
+        let mut line = String::new();
+        let output = self.0.stdout.take().context("stdout is not a pipe")?;
+        BufReader::new(output).read_line(&mut line)?;
+        Ok(line)
     }
 
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
