@@ -7,6 +7,7 @@ use crate::leaf::Operator;
 use crate::operators::describe_operators;
 use bytes::Bytes;
 use insitu_join::links::{Link, encode_ids, encode_links};
+use insitu_join::presence::prefixes::{PrefixBits, shorten_set};
 use insitu_join::presence::{PresenceSpec, PresenceWriter};
 use insitu_join::{BatchWriter, IdFilter};
 use insitu_model::aggregate::{Aggregate, AggregateSpec, GroupBy};
@@ -106,6 +107,14 @@ fn packed_formats_match_their_golden_samples() {
         ("links", encode_links(vec![link], &ids)),
         ("tuple batch", encode_tuples(&FINGERPRINTS)),
         ("presence set", encode_presence_set(&FINGERPRINTS)),
+        (
+            "prefix set",
+            shorten_set(
+                &encode_presence_set(&FINGERPRINTS),
+                PrefixBits::new(36).unwrap(),
+            )
+            .unwrap(),
+        ),
         ("event facts", postcard::to_vec(&facts).unwrap()),
         ("line content", encode(&content).into()),
         ("aggregate cells", encode(&aggregate.cells).into()),

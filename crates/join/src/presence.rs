@@ -11,6 +11,7 @@
 //! set has the tuples of one cell, without their times. The newest matches and the first one need exact times, so each
 //! node's newest and oldest tuples stay in batches. [`has_exact_times`] tells whether those were enough.
 
+pub mod prefixes;
 mod writer;
 
 pub use writer::{PresenceSpec, PresenceWriter};

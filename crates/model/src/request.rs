@@ -169,6 +169,8 @@ pub struct PlanOverrides {
     pub broad_tuple_count: Option<u64>,
     /// The sample of a broad pattern has one in `1 << sample_bits` traces.
     pub sample_bits: Option<u8>,
+    /// Presence sets first travel with this many bits of each fingerprint, or whole if it is 0.
+    pub prefix_bits: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ pub const CANDIDATE_LEVEL: FeatureLevel = 3;
 pub const CURSOR_LEVEL: FeatureLevel = 3;
 /// From this level on, a coordinator has late nodes leave out their later lines.
 pub const LATE_LINES_LEVEL: FeatureLevel = 3;
-/// From this level on, a node sends several partitions of its tuples in one reply.
+/// From this level on, a node sends several partitions of its tuples in one reply, and prefix sets.
 pub const BUNDLE_LEVEL: FeatureLevel = 3;
 /// From this level on, an agent answers a [`crate::Hello::Lease`].
 pub const LEASE_LEVEL: FeatureLevel = 3;

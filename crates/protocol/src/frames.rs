@@ -47,12 +47,15 @@ pub enum FrameKind {
     },
     /// One of [`insitu_join::presence`]'s sets, which a relay may unite with others.
     PresenceSet,
+    /// One of [`insitu_join::presence::prefixes`]'s sets, which must keep its node.
+    PrefixSet,
 }
 tag_enum!(FrameKind {
     1: Binary,
     2: Text,
     3: CompressedText { 1: text_bytes },
-    4: PresenceSet
+    4: PresenceSet,
+    5: PrefixSet
 });
 
 impl Frame {
@@ -118,7 +121,7 @@ impl Frame {
     /// Whether the frame should be sent by itself instead of inside a message.
     pub fn is_separate(&self) -> bool {
         match self.header.kind {
-            FrameKind::Binary | FrameKind::PresenceSet => {
+            FrameKind::Binary | FrameKind::PresenceSet | FrameKind::PrefixSet => {
                 self.bytes.len() >= MIN_SEPARATE_FRAME_BYTES
             }
             FrameKind::Text => self.bytes.len() >= MIN_COMPRESSED_TEXT_BYTES,

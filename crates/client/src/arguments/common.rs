@@ -69,6 +69,8 @@ pub struct CommonArguments {
     pub plan_broad_tuple_count: Option<u64>,
     #[arg(long, hide = true)]
     pub plan_sample_bits: Option<u8>,
+    #[arg(long, hide = true)]
+    pub plan_prefix_bits: Option<u8>,
 }
 
 fn is_all(text: &str) -> bool {
@@ -190,6 +192,7 @@ impl CommonArguments {
                 direct_shuffle: self.plan_direct_shuffle,
                 broad_tuple_count: self.plan_broad_tuple_count,
                 sample_bits: self.plan_sample_bits,
+                prefix_bits: self.plan_prefix_bits,
             },
         };
         Ok(Request {

@@ -120,8 +120,11 @@ pub(super) enum Decision {
     },
     /// `None` makes the coordinator the only owner.
     Join(Option<Shuffle>),
-    /// The senders of that join send most tuples of some steps without their times.
-    PresenceSets,
+    /// The senders of that join send most tuples of some steps without their times, and first with only `prefix_bits` of
+    /// each fingerprint unless that is 0.
+    PresenceSets {
+        prefix_bits: u8,
+    },
     /// All events of this many traces are read, without their text.
     Outlines {
         trace_count: usize,
@@ -159,8 +162,12 @@ impl fmt::Display for Decision {
                 node_count,
             } => write!(formatter, "{tuple_count} tuples on {node_count} nodes"),
             Decision::NewestRange => write!(formatter, "the newest range first"),
-            Decision::PresenceSets => {
-                write!(formatter, "steps that only have to exist travel as sets")
+            Decision::PresenceSets { prefix_bits } => {
+                write!(formatter, "steps that only have to exist travel as sets")?;
+                match prefix_bits {
+                    0 => Ok(()),
+                    _ => write!(formatter, " of {prefix_bits}-bit prefixes"),
+                }
             }
             Decision::Outlines { trace_count } => {
                 write!(formatter, "the spans of {trace_count} traces are read")

@@ -11,6 +11,13 @@ const MIN_MATCHES_PER_WINNER: u64 = 1_000;
 /// Of a union, whose matches are not known yet.
 const MAX_TUPLES_PER_MATCH: u64 = 4;
 
+/// A smaller join takes less time to send than two further rounds.
+const MIN_PREFIX_TUPLES: u64 = 16_000_000;
+/// Prefixes save nothing on a trace that only one node has, and a node can have several of a trace's tuples.
+const MIN_PREFIX_TUPLES_PER_TRACE: u64 = 8;
+/// With this many more bits, 1.5% to 3% of the sets have a fingerprint that another one hides.
+const SPARE_PREFIX_BITS: u32 = 5;
+
 /// What the choice depends on, besides the pattern.
 pub(super) struct PresenceCase {
     pub shuffle: Shuffle,
@@ -24,11 +31,32 @@ pub(super) struct PresenceCase {
     pub estimated_match_count: Option<u64>,
 }
 
+impl PresenceCase {
+    /// The mean number that one node has in one partition.
+    fn count_set_tuples(&self) -> u64 {
+        let partition_count = u64::from(self.shuffle.owner_count * self.shuffle.pass_count);
+        self.tuple_count / self.sender_count.max(1) / partition_count
+    }
+}
+
+/// The length of [prefixes](insitu_join::presence::prefixes), or 0 for whole sets. Only the matches of a union tell how
+/// many traces the tuples have.
+pub(super) fn choose_prefix_bits(pattern: &Pattern, case: &PresenceCase) -> u8 {
+    let trace_count = case.estimated_match_count.filter(|count| {
+        is_union(&pattern.root)
+            && case.tuple_count >= MIN_PREFIX_TUPLES
+            && case.tuple_count / MIN_PREFIX_TUPLES_PER_TRACE >= *count
+    });
+    let pair_count = trace_count
+        .unwrap_or(0)
+        .saturating_mul(case.count_set_tuples());
+    (pair_count.checked_ilog2()).map_or(0, |bits| (bits + SPARE_PREFIX_BITS) as u8)
+}
+
 /// The times of a negated step never matter. Leaving out those of another step is a guess: if a winner turns out to need
 /// them, the join is repeated.
 pub(super) fn choose_presence_steps(pattern: &Pattern, case: &PresenceCase) -> StepMask {
-    let partition_count = u64::from(case.shuffle.owner_count * case.shuffle.pass_count);
-    let set_tuple_count = case.tuple_count / case.sender_count.max(1) / partition_count;
+    let set_tuple_count = case.count_set_tuples();
     let union_count = is_union(&pattern.root).then_some(case.tuple_count / MAX_TUPLES_PER_MATCH);
     let match_count = case.estimated_match_count.or(union_count).unwrap_or(0);
     let has_dense_matches = (case.winner_count)

@@ -1,6 +1,7 @@
 //! Encodes a selection's tuples for their owners.
 
 use super::{Leaf, Selection};
+use insitu_join::presence::prefixes::{PrefixBits, shorten_set};
 use insitu_join::presence::{PresenceSpec, PresenceWriter};
 use insitu_join::{
     BatchWriter, filter_run, get_existence_steps, get_positive_steps, measure_groups,
@@ -21,10 +22,13 @@ const MIN_LONG_VALUE_BYTES: usize = 16;
 pub(crate) struct Presence {
     pub steps: StepMask,
     pub settled_until: Micros,
+    /// Unless it is 0, each set also has a prefix set with this many bits.
+    pub prefix_bits: u8,
 }
 tag_struct!(Presence {
     1: steps,
-    2: settled_until
+    2: settled_until,
+    3: prefix_bits
 });
 
 impl Leaf {
@@ -89,6 +93,12 @@ impl Leaf {
         };
         let writer = PresenceWriter::new(spec, writer, selection.tuple_count);
         visit_selected(&|run| writer.push_run(run));
-        writer.finish(|partition, bytes| emit_frame(partition, FrameKind::PresenceSet, bytes));
+        writer.finish(|partition, bytes| {
+            if let Some(bits) = PrefixBits::new(presence.prefix_bits) {
+                let prefix_set = shorten_set(&bytes, bits).expect("this node has encoded the set");
+                emit_frame(partition, FrameKind::PrefixSet, prefix_set);
+            }
+            emit_frame(partition, FrameKind::PresenceSet, bytes)
+        });
     }
 }

@@ -31,6 +31,17 @@ tag_struct!(Senders {
     3: may_skip_slow_nodes
 });
 
+impl Senders {
+    /// The same for the targets that `convert` returns.
+    pub fn select_targets(&self, convert: impl FnMut(&Target) -> Option<Target>) -> Senders {
+        Senders {
+            targets: self.targets.iter().filter_map(convert).collect(),
+            ineligible_nodes: self.ineligible_nodes.clone(),
+            may_skip_slow_nodes: self.may_skip_slow_nodes,
+        }
+    }
+}
+
 /// The output of an operator that runs on an owner.
 #[derive(Default)]
 pub(crate) struct OwnerOutput<T> {
@@ -46,6 +57,16 @@ pub(crate) struct OwnerOutput<T> {
     pub has_constant: bool,
 }
 tag_struct!(impl[T: Value] OwnerOutput<T> { 1: result, 2: lost, 3: reports, 4: usage, 5: has_constant });
+
+impl<T> OwnerOutput<T> {
+    /// Adds what a further pull has reported.
+    pub fn add_pull(&mut self, other: OwnerOutput<T>) {
+        self.lost.extend(other.lost);
+        self.reports.extend(other.reports);
+        self.usage.add(other.usage);
+        self.usage.sum_received_bytes();
+    }
+}
 
 impl NodeCall {
     /// Has `senders` run `operator`. Returns at the first one that is lost or stalled. The caller sets `result`.

@@ -1,6 +1,7 @@
 //! Makes the target the owner of a hash partition: it pulls that partition's tuples, and joins them.
 
 use super::read_partition::{ReadPartition, is_presence_set};
+use super::read_suffixes::complete_prefix_sets;
 use crate::leaf::{NodeCall, Operator, OwnerOutput, Reply, Senders};
 use crate::session::Session;
 use insitu_join::presence::expand_sets;
@@ -70,7 +71,13 @@ impl Operator for JoinPartition {
         let _reservation = session
             .reserve_memory(get_join_memory(self.expected_bytes))
             .await?;
-        let (reply, mut output) = call.pull(self.partition, self.senders).await;
+        let (mut reply, mut output) = call.pull(self.partition, self.senders.clone()).await;
+        if let Some(bits) = (self.partition.get_prefix_bits()).filter(|_| output.lost.is_empty()) {
+            let partition = (self.partition, bits);
+            reply.frames =
+                complete_prefix_sets(&call, partition, &self.senders, reply.frames, &mut output)
+                    .await?;
+        }
         if output.lost.is_empty() {
             let (batches, inexact_times) =
                 expand_presence_sets(session, self.partition, reply.frames).await?;

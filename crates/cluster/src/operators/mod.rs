@@ -26,6 +26,7 @@ pub(crate) mod read_link_partition;
 pub(crate) mod read_outlines;
 pub(crate) mod read_partition;
 pub(crate) mod read_spans;
+mod read_suffixes;
 pub(crate) mod read_tuples;
 pub(crate) mod sample_trace;
 pub(crate) mod select_tuples;
@@ -96,6 +97,7 @@ register_operators!(
     read_partition::ReadPartition,
     read_spans::ReadSpans<false>,
     read_spans::ReadSpans<true>,
+    read_suffixes::ReadSuffixes,
     read_tuples::ReadTuples,
     sample_trace::SampleTrace,
     select_tuples::SelectTuples,

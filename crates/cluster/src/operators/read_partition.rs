@@ -6,6 +6,7 @@ use crate::leaf::{
 };
 use crate::resources::reserved_bytes::reserve_bytes;
 use insitu_join::MAX_PARTITIONS;
+use insitu_join::presence::prefixes::PrefixBits;
 use insitu_join::presence::unite_sets;
 use insitu_memory::{Budget, Purpose, Reservation};
 use insitu_model::coverage::{GapReason, Round};
@@ -26,6 +27,8 @@ use tokio_util::sync::CancellationToken;
 
 /// How long a pull waits for the memory to encode its whole pass, before each pull scans for itself.
 const PASS_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
+/// An owner asks for suffixes only after its slowest sender has answered.
+const SUFFIX_TIMEOUT: Duration = Duration::from_secs(10);
 const BURST_BYTES: usize = 1 << 20;
 /// A scan may exceed its plan by this much before it reserves more, since the plan is an estimate.
 const UNRESERVED_BYTES: u64 = 2 << 20;
@@ -41,6 +44,8 @@ pub(crate) struct ReadPartition {
     pub bundle_size: u32,
     /// Set by that relay: the reply also has this many partitions after `index`, and each frame names its own.
     pub further_count: u32,
+    /// Although `presence` has prefix sets.
+    pub needs_whole_sets: bool,
 }
 tag_struct!(ReadPartition {
     1: index,
@@ -48,7 +53,8 @@ tag_struct!(ReadPartition {
     3: count_per_pass,
     4: presence,
     5: bundle_size,
-    6: further_count
+    6: further_count,
+    7: needs_whole_sets
 });
 
 #[derive(Clone, Copy)]
@@ -93,30 +99,16 @@ impl Operator for ReadPartition {
     }
 
     async fn run(self, call: NodeCall, tuples: SelectedTuples) -> Result<Block, GapReason> {
-        let scan = self.join_scan(&call, tuples).await;
-        let _guard = scan.abandoned.clone().drop_guard();
-        let mut sent_counts = vec![0; self.list_indexes().len()];
-        loop {
-            let change = scan.has_changed.notified();
-            let result = {
-                let state = scan.state.lock();
-                for (&index, batches) in state.batches.range(self.list_indexes()) {
-                    let sent_count = &mut sent_counts[(index - self.index) as usize];
-                    for mut batch in batches.iter().skip(*sent_count).cloned() {
-                        batch.header.partition = if self.further_count > 0 { index } else { 0 };
-                        call.add_early_frame(batch);
-                    }
-                    *sent_count = batches.len();
-                }
-                state.result.clone()
-            };
-            if let Some(result) = result {
-                scan.pulled_indexes
-                    .send_modify(|indexes| indexes.extend(self.list_indexes()));
-                return result;
+        let omitted_kind = match self.get_prefix_bits().is_none() || self.needs_whole_sets {
+            true => FrameKind::PrefixSet,
+            false => FrameKind::PresenceSet,
+        };
+        let send_frame = |frame: Frame| {
+            if frame.header.kind != omitted_kind {
+                call.add_early_frame(frame);
             }
-            change.await;
-        }
+        };
+        self.visit_frames(&call, tuples, send_frame).await
     }
 
     fn merge(&self, _: &mut Reply<()>, (): (), _: &[Node]) {}
@@ -153,6 +145,43 @@ impl ReadPartition {
             further_count: size - 1,
             ..self
         })
+    }
+
+    pub fn get_prefix_bits(self) -> Option<PrefixBits> {
+        PrefixBits::new(self.presence?.prefix_bits)
+    }
+
+    /// Passes the requested partitions to `visit` while they are encoded. Returns the scan's report.
+    pub(super) async fn visit_frames(
+        self,
+        call: &NodeCall,
+        tuples: SelectedTuples,
+        mut visit: impl FnMut(Frame),
+    ) -> Result<Block, GapReason> {
+        let scan = self.join_scan(call, tuples).await;
+        let _guard = scan.abandoned.clone().drop_guard();
+        let mut sent_counts = vec![0; self.list_indexes().len()];
+        loop {
+            let change = scan.has_changed.notified();
+            let result = {
+                let state = scan.state.lock();
+                for (&index, batches) in state.batches.range(self.list_indexes()) {
+                    let sent_count = &mut sent_counts[(index - self.index) as usize];
+                    for mut batch in batches.iter().skip(*sent_count).cloned() {
+                        batch.header.partition = if self.further_count > 0 { index } else { 0 };
+                        visit(batch);
+                    }
+                    *sent_count = batches.len();
+                }
+                state.result.clone()
+            };
+            if let Some(result) = result {
+                scan.pulled_indexes
+                    .send_modify(|indexes| indexes.extend(self.list_indexes()));
+                return result;
+            }
+            change.await;
+        }
     }
 
     fn list_indexes(self) -> Range<u32> {
@@ -253,7 +282,10 @@ impl ReadPartition {
             let call_number = call.number;
             // The next pass, and the end of the session, must be able to free the partitions earlier.
             drop((scan, call));
-            wait_for_last_pull(pulled_indexes, self.count_per_pass, &budget).await;
+            let retention = self
+                .get_prefix_bits()
+                .map_or(MAX_HEDGE_DELAY, |_| SUFFIX_TIMEOUT);
+            wait_for_last_pull(pulled_indexes, self.count_per_pass, retention, &budget).await;
             if let Some(leaf) = leaf.upgrade() {
                 let mut pass = leaf.partitions.lock().await;
                 let is_latest = pass.call_number == call_number;
@@ -298,19 +330,21 @@ impl PartitionScan {
     }
 }
 
-/// Returns once `partition_count` partitions are pulled, and no hedge is likely to repeat a pull or another query needs
-/// memory of `budget`.
+/// Returns once `partition_count` partitions are pulled, and `retention` has passed or another query needs memory of
+/// `budget`.
 async fn wait_for_last_pull(
     mut pulled_indexes: watch::Receiver<BTreeSet<u32>>,
     partition_count: u32,
+    retention: Duration,
     budget: &Budget,
 ) {
     let has_all = |indexes: &BTreeSet<u32>| indexes.len() >= partition_count as usize;
     if pulled_indexes.wait_for(has_all).await.is_err() {
         return;
     }
-    let end = Instant::now() + MAX_HEDGE_DELAY;
-    while Instant::now() < end && !budget.has_waiters() {
+    let end = Instant::now() + retention;
+    // The channel closes once the session or the next pass has dropped the scan.
+    while Instant::now() < end && !budget.has_waiters() && pulled_indexes.has_changed().is_ok() {
         sleep(MIN_POLL_PERIOD).await;
     }
 }

@@ -1,5 +1,6 @@
 //! Joins with enough tuples for senders to stream their batches ahead of their replies.
 
+use crate::checker::check_answer;
 use crate::fleet::*;
 use crate::store::Event;
 use futures::future::join;
@@ -91,7 +92,17 @@ async fn start_wide_fleet(trace_length: Micros) -> Fleet {
 
 /// Checks the answer on 4 owners against that of the coordinator alone. Returns its plan, and the bytes of its join.
 async fn check_join(fleet: &Fleet, pattern: &str, limit: u64) -> (String, u64) {
+    check_join_with_prefixes(fleet, pattern, limit, None).await
+}
+
+async fn check_join_with_prefixes(
+    fleet: &Fleet,
+    pattern: &str,
+    limit: u64,
+    prefix_bits: Option<u8>,
+) -> (String, u64) {
     let mut request = build_traces_request(pattern);
+    request.options.plan.prefix_bits = prefix_bits;
     request.options.limit = Some(limit);
     request.options.explain = true;
     request.options.plan.semi_join = Some(SemiJoin::Off);
@@ -122,6 +133,54 @@ fn step_that_only_has_to_exist_travels_as_sets() {
             );
         }
     });
+}
+
+/// With 20 bits most sets fail their checksums, with 26 some, and with 34 none.
+#[test]
+fn prefix_sets_give_the_same_answer_whatever_their_collisions() {
+    simulate(async {
+        let fleet = start_wide_fleet(SECOND).await;
+        for pattern in ["{ok}", "{ok} or {error}", "{error} and not {ok}"] {
+            let (_, whole_bytes) = check_join(&fleet, pattern, 10).await;
+            for bits in [20, 26, 34] {
+                let (plan, bytes) = check_join_with_prefixes(&fleet, pattern, 10, Some(bits)).await;
+                assert!(plan.contains("prefixes"), "{plan}");
+                assert!(bits < 34 || bytes < whole_bytes, "{bytes} of {whole_bytes}");
+            }
+        }
+        sleep(Duration::from_millis(50)).await;
+        fleet.assert_idle();
+    });
+}
+
+#[test]
+fn failure_in_any_round_of_prefix_sets_loses_only_its_nodes() {
+    for (delay_ms, fault) in (8..44)
+        .step_by(4)
+        .zip([Fault::Crash, Fault::Pause].iter().cycle())
+    {
+        simulate(async {
+            let fleet = start_wide_fleet(SECOND).await;
+            let mut request = build_traces_request("{ok}");
+            request.options.limit = Some(10);
+            request.options.plan.owner_count = Some(4);
+            request.options.plan.prefix_bits = Some(26);
+            let failed_nodes = [9, 18, 27, 36, 45, 54];
+            let fail_nodes = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                failed_nodes
+                    .iter()
+                    .for_each(|&node| fleet.set_fault(node, *fault, true));
+            };
+            let (answer, ()) = join(fleet.run_query(0, &request), fail_nodes).await;
+            check_answer(&fleet, &request, &answer);
+            let losses = answer.list_losses();
+            assert!(
+                losses.iter().all(|loss| failed_nodes.contains(&loss.0)),
+                "{losses:?}"
+            );
+        });
+    }
 }
 
 #[test]

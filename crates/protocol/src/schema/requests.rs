@@ -80,7 +80,8 @@ tag_struct!(PlanOverrides {
     3: flat_fan_out,
     4: direct_shuffle,
     5: broad_tuple_count,
-    6: sample_bits
+    6: sample_bits,
+    7: prefix_bits
 });
 tag_enum!(SemiJoin {
     1: Off,

@@ -153,6 +153,7 @@ impl PlanArguments {
             direct_shuffle: self.direct_shuffle,
             broad_tuple_count: self.broad_tuple_count,
             sample_bits: None,
+            prefix_bits: None,
         }
     }
 }

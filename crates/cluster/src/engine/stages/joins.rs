@@ -6,7 +6,7 @@ use crate::engine::owners::ManifestChanged;
 use crate::engine::pass::{PROGRESS_PERIOD, Pass};
 use crate::engine::plan::{Decision, Shuffle};
 use crate::engine::planner::plan_shuffle;
-use crate::engine::presence::{PresenceCase, choose_presence_steps};
+use crate::engine::presence::{PresenceCase, choose_prefix_bits, choose_presence_steps};
 use crate::leaf::{ENCODED_TUPLE_BYTES, Presence};
 use crate::operators::join_partition::{
     Join, JoinPartition, MAX_TIED_WINNERS, get_join_memory, join_batches,
@@ -156,9 +156,9 @@ async fn join_page(
         let weights = Vec::from_iter(selections.by_node.values().map(NodeTuples::get_weight));
         let node_count = pass.manifest.list_live_nodes().len();
         let shuffle = plan_shuffle(&pass.request.options.plan, &weights, node_count);
-        pass.summary
-            .decisions
-            .retain(|decision| !matches!(decision, Decision::Join(_) | Decision::PresenceSets));
+        pass.summary.decisions.retain(|decision| {
+            !matches!(decision, Decision::Join(_) | Decision::PresenceSets { .. })
+        });
         pass.summary.decisions.push(Decision::Join(shuffle));
         let partition_count = shuffle.map_or(1, |shuffle| shuffle.owner_count * shuffle.pass_count);
         let max_limit =
@@ -200,14 +200,15 @@ async fn join_page(
             );
             continue;
         }
-        let presence_steps =
+        let presence =
             match undecided_nodes.is_empty() && pass.manifest.list_ambiguous_logs().is_empty() {
                 true => plan_presence(pass, selections, shuffle, winner_count),
-                false => 0,
+                false => None,
             };
-        (pass.summary.decisions).extend((presence_steps != 0).then_some(Decision::PresenceSets));
-        if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle, presence_steps).await
-        {
+        (pass.summary.decisions).extend(
+            presence.map(|Presence { prefix_bits, .. }| Decision::PresenceSets { prefix_bits }),
+        );
+        if let Ok(results) = join_on_owners(pass, selections, bounds, shuffle, presence).await {
             break (results, bounds);
         }
     };
@@ -239,26 +240,23 @@ async fn join_page(
     page
 }
 
-/// The steps that travel as presence sets.
+/// `None` if no step travels as presence sets.
 fn plan_presence(
     pass: &Pass<'_>,
     selections: &Selections,
     shuffle: Shuffle,
     winner_count: Option<u64>,
-) -> StepMask {
+) -> Option<Presence> {
     // Sets take twice the CPU of batches, which pays only where tuples cross the network twice or leave their region.
     let topology = pass.session.get_topology();
     let is_direct = pass.request.options.plan.direct_shuffle;
     if !topology.has_relays(pass.session.own_node, is_direct) && topology.get_region_count() == 1 {
-        return 0;
+        return None;
     }
     let statement = &pass.session.leaf.statement;
-    let Some(pattern) = statement
+    let pattern = statement
         .get_pattern()
-        .filter(|_| statement.facts.is_empty())
-    else {
-        return 0;
-    };
+        .filter(|_| statement.facts.is_empty())?;
     let until = (pass.request.window.until).min(pass.session.start.parameters.started);
     let length = until.saturating_sub(
         selections
@@ -286,7 +284,24 @@ fn plan_presence(
         estimated_match_count: (estimate.filter(|_| !pass.manifest.is_narrowed()))
             .map(|estimate| estimate.low),
     };
-    choose_presence_steps(pattern, &case)
+    // A gateway unites the sets of a whole region, which saves more.
+    let prefix_bits = match pass.request.options.plan.prefix_bits {
+        _ if pass.manifest.get_feature_level() < insitu_protocol::BUNDLE_LEVEL => 0,
+        Some(bits) => bits,
+        None if topology.get_region_count() > 1 => 0,
+        None => choose_prefix_bits(pattern, &case),
+    };
+    let steps = choose_presence_steps(pattern, &case);
+    (steps != 0).then(|| Presence {
+        steps,
+        settled_until: get_settled_until(pass),
+        prefix_bits,
+    })
+}
+
+fn get_settled_until(pass: &Pass<'_>) -> Micros {
+    let first_start = pass.session.start.parameters.get_first_start();
+    first_start.saturating_sub(pass.request.options.settle)
 }
 
 fn build_join(pass: &Pass<'_>, selections: &Selections, bounds: PageBounds) -> Join {
@@ -349,7 +364,7 @@ async fn join_on_owners(
     selections: &Selections,
     bounds: PageBounds,
     shuffle: Shuffle,
-    presence_steps: StepMask,
+    presence: Option<Presence>,
 ) -> Result<Vec<Result<JoinResult, GapReason>>, ManifestChanged> {
     let senders = pass.build_senders(selections.by_node.values().map(|tuples| {
         let selected = SelectedTuples {
@@ -369,10 +384,8 @@ async fn join_on_owners(
             count_per_pass: shuffle.owner_count,
             bundle_size: placement.bundle_size,
             further_count: 0,
-            presence: (presence_steps != 0).then_some(Presence {
-                steps: presence_steps,
-                settled_until: join.matcher.settled_until,
-            }),
+            needs_whole_sets: false,
+            presence,
         },
         senders: senders.clone(),
         expected_bytes,
@@ -416,12 +429,7 @@ pub(super) fn build_matcher(
             since,
             until: pass.request.window.until,
         },
-        settled_until: pass
-            .session
-            .start
-            .parameters
-            .get_first_start()
-            .saturating_sub(options.settle),
+        settled_until: get_settled_until(pass),
         has_gaps: pass.manifest.has_tuple_gaps(),
         deleted_times: pass.manifest.list_deleted_times(),
         copy_free_nodes: pass.copy_free_nodes.clone(),
