@@ -14,6 +14,7 @@
 mod call;
 pub mod codec;
 mod compression;
+pub mod coverage;
 pub mod description;
 pub mod engine_threads;
 mod features;

@@ -1,5 +1,6 @@
 //! The messages between clients and agents. `docs/protocol.md` describes their order.
 
+use crate::coverage::CompactCoverage;
 use crate::timelines::TimelinePage;
 use crate::{
     Call, FeatureLevel, FileDigest, FileLength, FileOwner, FileSharing, Frame, FrameHeader, Gossip,
@@ -8,7 +9,7 @@ use crate::{
 use bytes::Bytes;
 use insitu_join::ClockOffset;
 use insitu_model::coverage::{Gap, GapReason, Round};
-use insitu_model::record::{LineKey, Progress, Record};
+use insitu_model::record::{LineKey, Progress, Record, Summary};
 use insitu_model::request::Request;
 use insitu_query::Micros;
 use std::collections::BTreeMap;
@@ -68,12 +69,15 @@ pub struct ClientHedge {
     pub may_decline: bool,
     /// The client starts the query again after [`ToClient::RosterChanged`].
     pub may_repeat: bool,
+    /// The client reads [`ToClient::Summary`].
+    pub accepts_compact_coverage: bool,
 }
 tag_struct!(ClientHedge {
     1: silent_coordinators,
     2: elapsed,
     3: may_decline,
     4: may_repeat,
+    5: accepts_compact_coverage,
 });
 
 /// What a user signs.
@@ -238,6 +242,11 @@ pub enum ToClient {
     PrecedingLines(Vec<LineKey>),
     /// In place of any result: the registrars have not confirmed the query's roster. The client must start it again.
     RosterChanged,
+    /// In place of [`ToClient::Records`] with only `summary`, whose coverage then lacks its `nodes`.
+    Summary {
+        summary: Box<Summary>,
+        nodes: CompactCoverage,
+    },
 }
 tag_enum!(ToClient {
     1: Heartbeat,
@@ -259,6 +268,10 @@ tag_enum!(ToClient {
     14: FileLengths(value),
     15: PrecedingLines(value),
     20: RosterChanged,
+    21: Summary {
+        1: summary,
+        2: nodes
+    },
 });
 
 /// What a coordinator queues for its client.

@@ -6,6 +6,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use insitu_model::record::{LineKey, Progress, Record};
+use insitu_protocol::coverage::CoverageCodec;
 use insitu_protocol::timelines::TimelinePage;
 use insitu_protocol::timeouts::MAX_POLL_PERIOD;
 use insitu_protocol::watch::{Pacing, Signal, watch};
@@ -56,6 +57,7 @@ struct Connection {
     interrupt: CancellationToken,
     is_interrupt_sent: bool,
     lines: ReceivedLines,
+    coverage: CoverageCodec,
 }
 
 /// Connects to the client's coordinator at `coordinator_index`, and sends `hello`.
@@ -76,6 +78,7 @@ pub(super) fn start_attempt(
             let poll_due = Arc::new(Notify::new());
             let connection = Connection {
                 lines: ReceivedLines::new(client.runtime.clone()),
+                coverage: CoverageCodec::default(),
                 client,
                 wire: Wire::new(channel),
                 hello: Some(hello),
@@ -135,6 +138,10 @@ impl Connection {
             ToClient::FileLengths(lengths) => return Ok(Some(Event::FileLengths(lengths))),
             ToClient::PrecedingLines(keys) => return Ok(Some(Event::PrecedingLines(keys))),
             ToClient::Records(records) => return Ok(Some(Event::Records(records))),
+            ToClient::Summary { mut summary, nodes } => {
+                summary.coverage.nodes = self.coverage.decode_nodes(nodes)?;
+                return Ok(Some(Event::Records(vec![Record::Summary(summary)])));
+            }
             ToClient::Timelines(page) => {
                 let lines = self.lines.take_lines(&page);
                 return Ok(Some(Event::Timelines(page, lines)));

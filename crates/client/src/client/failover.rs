@@ -376,6 +376,7 @@ impl Failover {
                     && self.failed_coordinators.is_empty()
                     && self.decline_count < MAX_DECLINES,
                 may_repeat: !self.has_repeated,
+                accepts_compact_coverage: true,
             },
             inventory: client.inventory.as_ref().map(|inventory| inventory.version),
         }

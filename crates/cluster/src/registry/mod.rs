@@ -42,6 +42,7 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct RegistryState {
     acceptor: acceptor::Acceptor,
     submissions: proposer::Submissions,
+    snapshot_permits: server::SnapshotPermits,
     availability: Mutex<confirmation::Availability>,
     /// When a query first met an inventory with registrars, and no roster yet.
     first_roster_wait: OnceLock<Instant>,

@@ -6,10 +6,23 @@ use insitu_protocol::Wire;
 use insitu_protocol::registry::{
     RegistryRequest, RegistryResponse, decode_registry_message, encode_registry_message,
 };
-use insitu_protocol::runtime::JobKind;
+use insitu_protocol::runtime::{JobKind, run_with};
 use insitu_transport::Peer;
 use insitu_trust::{CertificateChain, Proposal, PublicKey, TrustError, TrustStore, Verifier};
 use std::sync::Arc;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+/// When a large group scales, each of its machines asks for the whole roster, which takes a thread and megabytes.
+const MAX_CONCURRENT_SNAPSHOTS: usize = 8;
+
+pub(super) struct SnapshotPermits(Semaphore);
+
+impl Default for SnapshotPermits {
+    fn default() -> Self {
+        SnapshotPermits(Semaphore::new(MAX_CONCURRENT_SNAPSHOTS))
+    }
+}
 
 pub(crate) async fn serve_registry_request(
     resources: &Arc<Resources>,
@@ -17,17 +30,30 @@ pub(crate) async fn serve_registry_request(
     request: &[u8],
     mut wire: Wire,
 ) {
+    let mut permit = None;
     let response = match (Context::new(resources), decode_registry_message(request)) {
+        (Some(context), Ok(request @ (RegistryRequest::Enrol(_) | RegistryRequest::GetRoster { .. }))) => {
+            let permits = &resources.membership.registry.snapshot_permits;
+            permit = timeout(PHASE_TIMEOUT, permits.0.acquire()).await.ok();
+            match permit {
+                Some(_) => context.answer_peer(peer, request).await,
+                None => context.build_unavailable(),
+            }
+        }
         (Some(context), Ok(request)) => context.answer_peer(peer, request).await,
         _ => RegistryResponse::Refused("the agent does not know this request".into()),
     };
     if let RegistryResponse::Refused(cause) = &response {
         tracing::warn!(target: "audit", ?peer, reason = cause, "refused a registry request");
     }
-    wire.writer
-        .send(&encode_registry_message(&response))
-        .await
-        .ok();
+    let message = encode_registry_message(&response);
+    drop(response);
+    // A slow receiver does not keep the permit.
+    let release_permit = async {
+        sleep(PHASE_TIMEOUT).await;
+        drop(permit);
+    };
+    run_with(wire.writer.send(&message), release_permit).await.ok();
 }
 
 fn issue_certificate(

@@ -12,6 +12,8 @@ use crate::session::{Refusal, Session, VerifiedQuery};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
+use insitu_model::record::Record;
+use insitu_protocol::coverage::CoverageCodec;
 use insitu_model::request::{Operation, Request};
 use insitu_protocol::LATE_LINES_LEVEL;
 use insitu_protocol::runtime::{run_until, run_with, to_duration, to_micros};
@@ -152,6 +154,7 @@ pub(super) async fn serve_client(
                 resources,
                 &mut writer,
                 receiver,
+                hedge.accepts_compact_coverage.then(CoverageCodec::default),
                 &polled,
                 wait_until_blocked,
             )
@@ -353,12 +356,27 @@ async fn read_messages(
     }
 }
 
+fn compact_coverage(message: ToClient, codec: &mut CoverageCodec) -> ToClient {
+    let ToClient::Records(records) = message else {
+        return message;
+    };
+    match <[Record; 1]>::try_from(records) {
+        Ok([Record::Summary(mut summary)]) if !summary.coverage.nodes.is_empty() => ToClient::Summary {
+            nodes: codec.encode_nodes(std::mem::take(&mut summary.coverage.nodes)),
+            summary,
+        },
+        Ok(records) => ToClient::Records(records.into()),
+        Err(records) => ToClient::Records(records),
+    }
+}
+
 /// Returns after the last message, when the client has gone, or when `wait_until_blocked` outruns a write. The client
 /// then resumes from its cursor.
 async fn write_messages<Blocked: Future>(
     resources: &Resources,
     writer: &mut WireWriter,
     mut messages: mpsc::Receiver<Outgoing>,
+    mut coverage: Option<CoverageCodec>,
     polled: &Notify,
     wait_until_blocked: impl Fn() -> Blocked,
 ) -> Option<()> {
@@ -378,7 +396,10 @@ async fn write_messages<Blocked: Future>(
             .await
             .unwrap_or(heartbeat)?
         {
-            Outgoing::Message(message) => {
+            Outgoing::Message(mut message) => {
+                if let Some(codec) = &mut coverage {
+                    message = compact_coverage(message, codec);
+                }
                 is_sent(run_until(writer.send(&message), wait_until_blocked()).await)?
             }
             Outgoing::Lines { group, frames } => {

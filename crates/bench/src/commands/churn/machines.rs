@@ -103,6 +103,17 @@ impl Installation {
         )
     }
 
+    /// Tells the registrars of the pool's first machines, so that the grid does not change while they join.
+    pub fn announce_machines(&self) -> Result<()> {
+        fs::write(
+            self.directory.join("machines"),
+            self.log_names[FIXED_COUNT..].join("\n"),
+        )?;
+        let config = "--config=cluster/client.toml";
+        self.run_insitu(&["node", "reconcile", "web", "--machines=machines", config])
+            .map(drop)
+    }
+
     /// Starts the agent of `slot`. `number` is unique among all machines, and equals `slot` for a slot's first one.
     pub fn start_machine(&self, slot: usize, number: usize) -> Result<Machine> {
         let log_name = &self.log_names[slot];

@@ -149,10 +149,9 @@ impl Run {
     fn measure_phases(&mut self) -> Result<()> {
         let slots = Vec::from_iter(0..self.machines.len());
         let (fixed_slots, pool_slots) = slots.split_at(FIXED_COUNT);
-        for wave in [fixed_slots]
-            .into_iter()
-            .chain(pool_slots.chunks(FIRST_WAVE_SIZE))
-        {
+        run_for_each(fixed_slots, |slot| self.start_machine(slot, slot))?;
+        self.installation.announce_machines()?;
+        for wave in pool_slots.chunks(FIRST_WAVE_SIZE) {
             run_for_each(wave, |slot| self.start_machine(slot, slot))?;
         }
         self.report(format!("{} agents are ready", slots.len()));
