@@ -32,7 +32,10 @@ pub(crate) async fn serve_registry_request(
 ) {
     let mut permit = None;
     let response = match (Context::new(resources), decode_registry_message(request)) {
-        (Some(context), Ok(request @ (RegistryRequest::Enrol(_) | RegistryRequest::GetRoster { .. }))) => {
+        (
+            Some(context),
+            Ok(request @ (RegistryRequest::Enrol(_) | RegistryRequest::GetRoster { .. })),
+        ) => {
             let permits = &resources.membership.registry.snapshot_permits;
             permit = timeout(PHASE_TIMEOUT, permits.0.acquire()).await.ok();
             match permit {
@@ -53,7 +56,9 @@ pub(crate) async fn serve_registry_request(
         sleep(PHASE_TIMEOUT).await;
         drop(permit);
     };
-    run_with(wire.writer.send(&message), release_permit).await.ok();
+    run_with(wire.writer.send(&message), release_permit)
+        .await
+        .ok();
 }
 
 fn issue_certificate(

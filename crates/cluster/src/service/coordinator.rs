@@ -13,9 +13,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use insitu_model::coverage::GapReason;
 use insitu_model::record::Record;
-use insitu_protocol::coverage::CoverageCodec;
 use insitu_model::request::{Operation, Request};
 use insitu_protocol::LATE_LINES_LEVEL;
+use insitu_protocol::coverage::CoverageCodec;
 use insitu_protocol::runtime::{run_until, run_with, to_duration, to_micros};
 use insitu_protocol::statement::{get_timeline_window, has_open_window, is_administrative};
 use insitu_protocol::timeouts::{BLOCKED_WRITE_TIMEOUT, MAX_STALL_CREDIT};
@@ -361,10 +361,12 @@ fn compact_coverage(message: ToClient, codec: &mut CoverageCodec) -> ToClient {
         return message;
     };
     match <[Record; 1]>::try_from(records) {
-        Ok([Record::Summary(mut summary)]) if !summary.coverage.nodes.is_empty() => ToClient::Summary {
-            nodes: codec.encode_nodes(std::mem::take(&mut summary.coverage.nodes)),
-            summary,
-        },
+        Ok([Record::Summary(mut summary)]) if !summary.coverage.nodes.is_empty() => {
+            ToClient::Summary {
+                nodes: codec.encode_nodes(std::mem::take(&mut summary.coverage.nodes)),
+                summary,
+            }
+        }
         Ok(records) => ToClient::Records(records.into()),
         Err(records) => ToClient::Records(records),
     }
