@@ -11,7 +11,7 @@ mod proxy;
 pub(crate) use nul_runs::skipped_holes::{has_data_before, report_unchecked_holes};
 
 use crate::binary::TextFile;
-use crate::mark::ContentMark;
+use crate::mark::{ContentMark, MARK_LENGTH};
 use crate::mounts::RemoteMount;
 use crate::stamp::{Stamp, get_birth_time};
 use file_system::locks_inode_on_read;
@@ -21,6 +21,7 @@ use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -31,6 +32,8 @@ use std::time::{Duration, Instant};
 /// are not worth caching.
 const SCAN_READ_LENGTH: u64 = 128 << 10;
 const SCAN_BYTES: u64 = 1 << 20;
+/// Holds the prefix of most archives' content.
+const PREFETCH_LENGTH: u64 = 32 << 10;
 /// How long an append may take from setting the modification time to setting the size. The kernel throttles a
 /// writer of dirty pages for up to 200 ms at a time.
 const APPEND_TIMEOUT: Duration = Duration::from_millis(250);
@@ -125,6 +128,16 @@ impl LogFile {
             proxy.run_call(move || Ok((open_file.read_at(offset, &mut bytes)?, bytes)))?;
         buffer[..count].copy_from_slice(&bytes[..count]);
         Ok(count)
+    }
+
+    /// Starts to read the bytes that a fingerprint needs into the page cache, and does not wait for them.
+    pub fn prefetch_ends(&self) -> io::Result<()> {
+        let size = self.open_file.get_stamp()?.size;
+        for start in [0, size.saturating_sub(MARK_LENGTH as u64)] {
+            let length = NonZeroU64::new(PREFETCH_LENGTH);
+            rustix::fs::fadvise(&self.open_file.file, start, length, Advice::WillNeed)?;
+        }
+        Ok(())
     }
 
     /// Marks the file's own bytes, which for a compressed file are not its content.

@@ -30,6 +30,8 @@ pub(crate) const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// From this number of files, opening their directory costs less than walking its path for each.
 const MIN_FILES_PER_OPEN_DIRECTORY: usize = 4;
+/// The disk reads the files of a new stream with this many at once, instead of one after the other.
+const MIN_PREFETCHED_FILE_COUNT: usize = 8;
 
 /// Everything that a listing has read.
 pub(crate) struct Observation {
@@ -299,6 +301,12 @@ impl Observer for FileObserver<'_> {
         // truncated, the copy is complete by the time that it is examined.
         let mut members: Vec<_> = files.members.iter().enumerate().collect();
         members.sort_by_key(|(_, member)| member.real_path.as_os_str().len());
+        if previous.is_none() && members.len() >= MIN_PREFETCHED_FILE_COUNT {
+            for (_, member) in &members {
+                // The read below reports any error.
+                let _ = LogFile::open(&member.real_path).and_then(|file| file.prefetch_ends());
+            }
+        }
         for (member_index, member) in members {
             let result = self.read_fingerprint(
                 member,

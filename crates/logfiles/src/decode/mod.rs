@@ -34,6 +34,8 @@ pub(crate) const MAGIC_LENGTH: usize = 5;
 /// An archive with at most this much content is cheap to decode from its start, and has no checkpoints.
 pub(crate) const MAX_SMALL_CONTENT_LENGTH: u64 = 1 << 20;
 const INPUT_BUFFER_LENGTH: usize = 128 << 10;
+/// Sizes the first read of an archive whose ratio is unknown. Most readers of a new archive need only its start.
+const USUAL_RATIO: u64 = 3;
 /// About a millisecond of inflating.
 const STEP_LENGTH: u64 = 1 << 20;
 /// Starting at a checkpoint takes as long as inflating this much.
@@ -354,7 +356,7 @@ impl Decompressor {
                 .map(|it| ChecksumTable::Recording(it.checksums.clone())),
         };
         // An eighth above the archive's mean ratio, so that a fetch seldom takes a second read.
-        let input_length = known_end.map_or(INPUT_BUFFER_LENGTH, |end| {
+        let input_length = known_end.map_or((read_end / USUAL_RATIO) as usize, |end| {
             let content_length = read_end - checkpoint.map_or(0, |it| it.content_offset);
             (content_length as f64 * 1.125 * *file_size as f64 / end.mark.offset as f64) as usize
         });

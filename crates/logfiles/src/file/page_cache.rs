@@ -17,6 +17,8 @@ const BLOCK_LENGTH: u64 = 512;
 /// `POSIX_FADV_DONTNEED` skips a folio that its range covers only in part, so a range starts up to this many
 /// bytes before the read.
 const MAX_FOLIO_LENGTH: u64 = 2 << 20;
+/// After this many consecutive cold bytes, each read prefetches the next. The last prefetch of a scan is wasted.
+const MIN_PREFETCHED_RANGE_LENGTH: u64 = 2 << 20;
 
 /// The reads of one descriptor's scan.
 pub(super) struct ScanReader {
@@ -35,7 +37,8 @@ impl ScanReader {
         }
     }
 
-    /// Reads with `RWF_DONTCACHE`, or else with `read` if the kernel or the file system lacks that flag.
+    /// Reads with `RWF_DONTCACHE`, or else with `read` if the kernel or the file system lacks that flag. In a long cold
+    /// range, the disk then reads the next bytes while the caller processes these.
     pub fn read_at(
         &self,
         file: &File,
@@ -43,29 +46,51 @@ impl ScanReader {
         buffer: &mut [u8],
         read: impl FnOnce(&mut [u8]) -> io::Result<usize>,
     ) -> io::Result<usize> {
-        if self.uses_dont_cache.load(Relaxed) {
-            match rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, DONT_CACHE) {
-                Err(Errno::OPNOTSUPP | Errno::NOSYS) => self.uses_dont_cache.store(false, Relaxed),
-                result => return Ok(result?),
-            }
-        }
         let mut cold_range = self.cold_range.lock();
-        let previous_input_bytes = measure_input_bytes()?;
-        let count = read(buffer)?;
-        let input_bytes = measure_input_bytes()? - previous_input_bytes;
         if !(cold_range.start..=cold_range.end).contains(&offset) {
             *cold_range = offset..offset;
         }
-        if input_bytes > 0 {
-            cold_range.end = (cold_range.end + input_bytes).max(offset + count as u64);
+        let is_long = offset - cold_range.start >= MIN_PREFETCHED_RANGE_LENGTH;
+        let is_prefetched = is_long && offset < cold_range.end;
+        let previous_input_bytes = measure_input_bytes()?;
+        let uncached_count = match is_prefetched {
+            true => None,
+            false => self.read_uncached(file, offset, buffer)?,
+        };
+        let count = uncached_count.map_or_else(|| read(buffer), Ok)?;
+        let end = offset + count as u64;
+        if is_long && let Some(length) = NonZeroU64::new(count as u64) {
+            fadvise(file, end, Some(length), Advice::WillNeed)?;
         }
-        if offset < cold_range.end {
-            let start = cold_range
-                .start
-                .max(offset.saturating_sub(MAX_FOLIO_LENGTH));
-            evict_pages(file, start..offset + count as u64)?;
+        let input_bytes = measure_input_bytes()? - previous_input_bytes;
+        if input_bytes > 0 {
+            cold_range.end = (cold_range.end + input_bytes).max(end);
+        }
+        if uncached_count.is_none() && offset < cold_range.end {
+            let start = (cold_range.start).max(offset.saturating_sub(MAX_FOLIO_LENGTH));
+            evict_pages(file, start..end)?;
+        }
+        // The flag leaves the application's pages of a partly cached range, which an eviction would not.
+        if self.uses_dont_cache.load(Relaxed) && 2 * input_bytes < count as u64 {
+            *cold_range = end..end;
         }
         Ok(count)
+    }
+
+    /// `None` if `RWF_DONTCACHE` cannot be used.
+    fn read_uncached(
+        &self,
+        file: &File,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<Option<usize>> {
+        if self.uses_dont_cache.load(Relaxed) {
+            match rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, DONT_CACHE) {
+                Err(Errno::OPNOTSUPP | Errno::NOSYS) => self.uses_dont_cache.store(false, Relaxed),
+                result => return Ok(Some(result?)),
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -91,10 +116,10 @@ mod tests {
     const FILE_LENGTH: u64 = 48 << 20;
     const READ_LENGTH: usize = 250_000;
 
-    /// Scans `range` as on a kernel without `RWF_DONTCACHE`, and returns the bytes that came from the disk.
-    fn scan_range(file: &File, range: Range<u64>) -> u64 {
+    /// Scans `range`, and returns the bytes that came from the disk.
+    fn scan_range(file: &File, range: Range<u64>, uses_dont_cache: bool) -> u64 {
         fadvise(file, 0, None, Advice::Random).unwrap();
-        let reader = ScanReader::new(false);
+        let reader = ScanReader::new(uses_dont_cache);
         let mut buffer = vec![0; READ_LENGTH];
         let previous_input_bytes = measure_input_bytes().unwrap();
         for offset in range.step_by(READ_LENGTH) {
@@ -106,6 +131,16 @@ mod tests {
 
     #[test]
     fn scan_without_dont_cache_evicts_cold_pages_and_keeps_cached_pages() {
+        check_eviction(false);
+    }
+
+    #[test]
+    fn scan_with_dont_cache_evicts_prefetched_pages_and_keeps_cached_pages() {
+        check_eviction(true);
+    }
+
+    fn check_eviction(uses_dont_cache: bool) {
+        let scan_range = |file, range| scan_range(file, range, uses_dont_cache);
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(&vec![b'x'; FILE_LENGTH as usize]).unwrap();
         file.sync_all().unwrap();
