@@ -17,7 +17,9 @@ use super::block::{Block, Rows};
 use super::codec::Result;
 use super::decimal::Decimal;
 use super::dictionary::{Attributes, Dictionary, DictionaryBuilder, FieldKey, Kind, Template};
-use super::directory::{Directory, Entry, get_key};
+use super::directory::{Directory, Entry, Granularity, get_key};
+use super::error_lines::ErrorLineCollector;
+use super::sectors::{get_sector, split_position};
 use super::segment::{Extent, SegmentWriter};
 use super::words::SPAN_ID_CLASSES;
 use crate::chunk::{Chunk, Head};
@@ -73,6 +75,7 @@ pub struct SegmentBuilder<'a> {
     stream_id: u64,
     collector: Collector,
     context: StreamContext,
+    error_lines: ErrorLineCollector,
     blocks: Vec<Block>,
     extents: Vec<Extent>,
     limits: BuildLimits,
@@ -95,6 +98,7 @@ impl SegmentBuilder<'_> {
             stream_id,
             collector,
             context: StreamContext::default(),
+            error_lines: ErrorLineCollector::default(),
             blocks: Vec::new(),
             extents: Vec::new(),
             limits,
@@ -105,6 +109,7 @@ impl SegmentBuilder<'_> {
     /// Makes the segment an outline. See [`Extent::is_outline`].
     pub fn start_outline(&mut self) {
         self.collector.start_outline();
+        self.error_lines.abandon();
     }
 
     pub fn get_log_bytes(&self) -> u64 {
@@ -210,7 +215,7 @@ impl SegmentBuilder<'_> {
             start: stream.get_cursor(),
             ..Block::default()
         };
-        self.collector.tokens.block = self.blocks.len();
+        let block_index = self.blocks.len() as u32;
         while stream.get_stage() < last_stage
             && stream.get_offset() - block.start.offset < BLOCK_BYTES
         {
@@ -220,6 +225,9 @@ impl SegmentBuilder<'_> {
                     || located.event.index_in_frame > 0
                     || located.event.columns != block.start.state.get_columns();
                 block.row_count += 1;
+                let sector = get_sector((located.locator.offset - block.start.offset) as u32);
+                self.collector.tokens.set_position(block_index, sector);
+                self.error_lines.add_event(block_index, &located);
                 self.collector
                     .add_event(&located, block.start.offset, &mut self.context);
             });
@@ -243,6 +251,7 @@ impl SegmentBuilder<'_> {
     /// Keeps the first `block_count` blocks and their rows.
     fn discard_blocks(&mut self, block_count: usize) {
         self.blocks.truncate(block_count);
+        self.error_lines.discard_blocks(block_count);
         self.collector.discard_rows(
             self.blocks
                 .iter()
@@ -323,10 +332,18 @@ impl SegmentBuilder<'_> {
             }
         }
         // A discarded block can leave entries behind.
-        words.retain(|entry| (entry.get_block() as usize) < self.blocks.len());
-        let words = Directory::write_entries(&mut writer.sections, words, self.blocks.len())?;
+        words.retain(|entry| (split_position(entry.get_block()).0 as usize) < self.blocks.len());
+        for (blocks, page) in (self.error_lines).write_pages(&mut writer.sections, &self.extents)? {
+            writer.set_error_lines(blocks, page);
+        }
+        let words = Directory::write_entries(
+            &mut writer.sections,
+            words,
+            self.blocks.len(),
+            Granularity::Sector,
+        )?;
         writer.finish(self.fingerprint_seed, self.extents, words, |sections| {
-            Directory::write_entries(sections, traces, self.blocks.len())
+            Directory::write_entries(sections, traces, self.blocks.len(), Granularity::Block)
         })
     }
 

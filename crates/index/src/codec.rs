@@ -30,7 +30,17 @@ pub fn ensure(condition: bool, subject: &'static str) -> Result<()> {
 
 #[inline]
 pub fn write_signed(output: &mut Vec<u8>, value: i64) {
-    write_varint(output, (value << 1 ^ value >> 63) as u64);
+    write_varint(output, encode_zigzag(value));
+}
+
+#[inline]
+pub fn encode_zigzag(value: i64) -> u64 {
+    (value << 1 ^ value >> 63) as u64
+}
+
+#[inline]
+pub fn decode_zigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
 }
 
 /// A short column: the number of bytes per value, and then the values.
@@ -77,6 +87,45 @@ impl FixedColumn<'_> {
     }
 }
 
+/// A wider value may span more than the 8 bytes of one load, so it takes 64 bits.
+const MAX_UNALIGNED_BITS: u32 = 56;
+
+/// A short column: the number of bits per value, and then the values.
+pub fn write_bit_column(output: &mut Vec<u8>, values: impl Iterator<Item = u64> + Clone) {
+    let union = values.clone().fold(0, |union, value| union | value);
+    let width = match u64::BITS - union.leading_zeros() {
+        width @ ..=MAX_UNALIGNED_BITS => width,
+        _ => u64::BITS,
+    };
+    output.push(width as u8);
+    let (mut pending, mut pending_count) = (0u128, 0);
+    for value in values {
+        pending |= u128::from(value) << pending_count;
+        pending_count += width;
+        if pending_count >= u64::BITS {
+            output.extend_from_slice(&(pending as u64).to_le_bytes());
+            (pending, pending_count) = (pending >> u64::BITS, pending_count - u64::BITS);
+        }
+    }
+    output.extend_from_slice(&pending.to_le_bytes()[..pending_count.div_ceil(8) as usize]);
+}
+
+/// What [`write_bit_column`] wrote, and the bytes after it.
+#[derive(Clone, Copy)]
+pub struct BitColumn<'a> {
+    bytes: &'a [u8],
+    width: usize,
+    mask: u64,
+}
+
+impl BitColumn<'_> {
+    #[inline(always)]
+    pub fn get(&self, index: usize) -> u64 {
+        let position = index * self.width;
+        load_word(&self.bytes[position / 8..]) >> (position % 8) & self.mask
+    }
+}
+
 /// Reads what the `write_` functions wrote.
 pub struct Decoder<'a>(pub &'a [u8]);
 
@@ -100,6 +149,26 @@ impl<'a> Decoder<'a> {
             mask: !u64::MAX.unbounded_shl(8 * width as u32),
         };
         self.read_bytes(count.saturating_mul(width)).map(|_| column)
+    }
+
+    #[inline]
+    pub fn read_bit_column(&mut self, count: usize) -> Result<BitColumn<'a>> {
+        let width = self.read_bytes(1)?[0];
+        ensure(u32::from(width) <= u64::BITS, "column width")?;
+        let column = BitColumn {
+            bytes: self.0,
+            width: width.into(),
+            mask: !u64::MAX.unbounded_shl(width.into()),
+        };
+        let length = count.saturating_mul(width.into()).div_ceil(8);
+        self.read_bytes(length).map(|_| column)
+    }
+
+    /// Reads `count` values that [`write_column`] wrote.
+    pub fn read_u32_column(&mut self, count: usize) -> Result<Vec<u32>> {
+        let mut values = Vec::new();
+        self.read_column(count, &mut values, |value| value as u32)?;
+        Ok(values)
     }
 
     /// A long column that [`write_fixed_column`] wrote, with vector instructions for the usual width.
@@ -126,8 +195,7 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub fn read_signed(&mut self) -> Result<i64> {
-        self.read_varint()
-            .map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+        self.read_varint().map(decode_zigzag)
     }
 }
 
@@ -242,6 +310,29 @@ impl<'a> BitReader<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bit_columns_of_each_width_round_trip() {
+        for (width, count) in
+            (0..=u64::BITS).flat_map(|width| [1, 8, 21].map(|count| (width, count)))
+        {
+            let values = (1..=count).map(|index: u64| {
+                index
+                    .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                    .unbounded_shr(u64::BITS - width)
+            });
+            let mut bytes = Vec::new();
+            write_bit_column(&mut bytes, values.clone());
+            let mut decoder = Decoder(&bytes);
+            let column = decoder.read_bit_column(count as usize).unwrap();
+            assert!(
+                decoder.0.is_empty()
+                    && (0..count as usize)
+                        .map(|index| column.get(index))
+                        .eq(values)
+            );
+        }
+    }
 
     #[test]
     fn golomb_codes_round_trip_and_end() {

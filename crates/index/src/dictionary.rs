@@ -195,6 +195,32 @@ impl Dictionary {
                 .sum::<usize>()
     }
 
+    /// Renumbers the templates in the order of their fields and texts, so that similar texts compress well, and a query for
+    /// one message reads few pages of them.
+    pub fn sort_templates(&mut self) {
+        let mut old_ids = Vec::from_iter(0..self.templates.len());
+        old_ids.sort_by_key(|&id| {
+            let Template { field, text, .. } = &self.templates[id];
+            let is_message = field.targets & FieldKey::MESSAGE != 0;
+            (is_message, (!is_message).then_some(&field.name), &**text)
+        });
+        let mut new_ids = vec![0; old_ids.len()];
+        (0..)
+            .zip(&old_ids)
+            .for_each(|(new_id, &id)| new_ids[id] = new_id);
+        self.templates = Vec::from_iter(old_ids.iter().map(|&id| self.templates[id].clone()));
+        self.variables = Vec::from_iter(old_ids.iter().map(|&id| self.variables[id]));
+        let choices = std::mem::take(&mut self.choices).into_iter();
+        self.choices = choices
+            .map(|(id, list)| (new_ids[id as usize], list))
+            .collect();
+        for shape in &mut self.shapes {
+            for ids in [&mut shape.templates, &mut shape.number_templates] {
+                *ids = ids.iter().map(|&id| new_ids[id as usize]).collect();
+            }
+        }
+    }
+
     /// Chooses the rarest messages, warnings and errors first. Counting by message keeps a frequent message
     /// from looking rare because other fields split it into many shapes. Warnings and errors of one level and first word
     /// share a list, since a fixed text with a free error after it has many templates, and a query selects all.

@@ -5,6 +5,7 @@
 
 use super::codec::{BitReader, BitWriter, Decoder, Result, ensure};
 use super::section::{Section, SectionReader, SectionWriter};
+use crate::sectors::{ANY_SECTOR, SECTOR_BITS, create_position, split_position};
 use insitu_model::store::Work;
 use insitu_model::varint::write_varint;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,24 @@ pub const KEY_BITS: u32 = 30;
 const PAGE_ENTRIES: usize = 512;
 /// A page has 2 to this power runs, which are the units of decoding.
 const RUN_BITS: u32 = 3;
+
+/// In place of a key's first sector: all its entries have [`ANY_SECTOR`], and none has the bits for it.
+const NO_SECTORS: u32 = ANY_SECTOR + 1;
+
+/// What the entries of a directory name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Granularity {
+    #[default]
+    Block,
+    /// An entry's block is a position of [`crate::sectors`].
+    Sector,
+}
+
+/// The order of the Golomb code for the distance after `gap`, which had `order`.
+#[inline]
+fn adapt_order(order: u32, gap: u32) -> u32 {
+    (order + (u32::BITS - gap.leading_zeros())) / 2
+}
 
 pub fn get_key(hash: u64) -> u32 {
     (hash >> (u64::BITS - KEY_BITS)) as u32
@@ -70,6 +89,7 @@ pub struct Directory {
     page_shift: u32,
     gap_order: u32,
     block_bits: u32,
+    pub granularity: Granularity,
     /// The file position of the first page.
     pub start: u32,
     #[serde(with = "ascending")]
@@ -103,6 +123,7 @@ impl Directory {
     pub fn write(
         writer: &mut SectionWriter<impl Write>,
         (key_count, entry_count, block_count): (u64, u64, usize),
+        granularity: Granularity,
         range_count: u32,
         mut get_entries: impl FnMut(Range<u32>) -> Result<Vec<Entry>>,
     ) -> Result<Directory> {
@@ -111,6 +132,7 @@ impl Directory {
             page_shift: KEY_BITS - page_count.ilog2().min(KEY_BITS - RUN_BITS),
             gap_order: KEY_BITS.saturating_sub(key_count.max(1).ilog2() + 1),
             block_bits: block_count.next_power_of_two().ilog2(),
+            granularity,
             start: writer.position,
             ..Directory::default()
         };
@@ -131,7 +153,14 @@ impl Directory {
                     let length = rest.partition_point(|entry| {
                         entry.get_key() < run_key + directory.get_run_length()
                     });
-                    directory.encode_run(run_key, &rest[..length], &mut bits);
+                    match granularity {
+                        Granularity::Block => {
+                            directory.encode_run(run_key, &rest[..length], &mut bits)
+                        }
+                        Granularity::Sector => {
+                            directory.encode_sector_run(run_key, &rest[..length], &mut bits)
+                        }
+                    }
                     bits.flush(|bytes| {
                         write_varint(&mut page, bytes.len() as u64);
                         page.extend_from_slice(bytes);
@@ -149,13 +178,16 @@ impl Directory {
         writer: &mut SectionWriter<impl Write>,
         mut entries: Vec<Entry>,
         block_count: usize,
+        granularity: Granularity,
     ) -> Result<Directory> {
         sort_by_directory_key(&mut entries, Entry::get_key);
         let key_count = entries
             .chunk_by(|left, right| left.get_key() == right.get_key())
             .count();
         let counts = (key_count as u64, entries.len() as u64, block_count);
-        Directory::write(writer, counts, 1, |_| Ok(std::mem::take(&mut entries)))
+        Directory::write(writer, counts, granularity, 1, |_| {
+            Ok(std::mem::take(&mut entries))
+        })
     }
 
     fn encode_run(&mut self, mut previous_key: u32, entries: &[Entry], bits: &mut BitWriter) {
@@ -179,6 +211,72 @@ impl Directory {
         }
         self.key_count += key_count;
         self.entry_count += entries.len() as u64;
+    }
+
+    /// Each block is followed by its sector, and a further one may have the distance 0. The order of a distance's code
+    /// follows the earlier distances of its key, since words range from those in every block to those in two.
+    fn encode_sector_run(
+        &mut self,
+        mut previous_key: u32,
+        entries: &[Entry],
+        bits: &mut BitWriter,
+    ) {
+        let split_entry = |entry: &Entry| split_position(entry.get_block());
+        for entries in entries.chunk_by(|entry, next| entry.get_key() == next.get_key()) {
+            let has_sectors = entries.iter().any(|it| split_entry(it).1 != ANY_SECTOR);
+            let (key, (mut previous_block, sector)) =
+                (entries[0].get_key(), split_entry(&entries[0]));
+            let code = if has_sectors { sector } else { NO_SECTORS };
+            let suffix = (previous_block << SECTOR_BITS | code) << 1 | u32::from(entries.len() > 1);
+            bits.write_golomb(
+                (key - previous_key, self.gap_order),
+                (suffix, self.block_bits + SECTOR_BITS + 1),
+            );
+            let mut order = self.get_first_order();
+            for (index, (block, sector)) in (2..).zip(entries[1..].iter().map(split_entry)) {
+                let has_more = u32::from(index < entries.len());
+                let gap = block - std::mem::replace(&mut previous_block, block);
+                let (gap, suffix) = match has_sectors {
+                    true => (gap, (sector << 1 | has_more, SECTOR_BITS + 1)),
+                    false => (gap - 1, (has_more, 1)),
+                };
+                bits.write_golomb((gap, order), suffix);
+                order = adapt_order(order, gap);
+            }
+            previous_key = key;
+            self.key_count += 1;
+        }
+        self.entry_count += entries.len() as u64;
+    }
+
+    fn get_first_order(&self) -> u32 {
+        self.block_bits / 3
+    }
+
+    /// Visits the entries of `key`, whose distance `bits` has just supplied.
+    #[inline]
+    fn decode_sectors(&self, key: u32, bits: &mut BitReader<'_>, visit: &mut impl FnMut(u32, u32)) {
+        let first = bits.read_bits(self.block_bits + SECTOR_BITS + 1);
+        let ((mut block, code), mut has_more) = (split_position(first >> 1), first & 1 == 1);
+        visit(key, create_position(block, code.min(ANY_SECTOR)));
+        let (sector_bits, min_gap) = if code == NO_SECTORS {
+            (0, 1)
+        } else {
+            (SECTOR_BITS, 0)
+        };
+        let mut order = self.get_first_order();
+        while has_more && let Some(gap) = bits.read_golomb(order) {
+            block = block.saturating_add(gap).saturating_add(min_gap);
+            order = adapt_order(order, gap);
+            let suffix = bits.read_bits(sector_bits + 1);
+            let sector = if code == NO_SECTORS {
+                ANY_SECTOR
+            } else {
+                suffix >> 1
+            };
+            visit(key, create_position(block, sector.min(ANY_SECTOR)));
+            has_more = suffix & 1 == 1;
+        }
     }
 
     /// Keeps only the counts, for a segment whose entries are in a shared directory.
@@ -243,6 +341,10 @@ impl Directory {
             key = key.saturating_add(gap);
             if key > max_key {
                 break;
+            }
+            if self.granularity == Granularity::Sector {
+                self.decode_sectors(key, &mut bits, &mut visit);
+                continue;
             }
             let first = bits.read_bits(self.block_bits + 1);
             let (mut block, mut has_more) = (
@@ -326,5 +428,56 @@ impl Directory {
                 });
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sectors::combine_sectors;
+    use rand::prelude::*;
+
+    #[test]
+    fn a_directory_of_sectors_returns_its_entries() {
+        let mut random = StdRng::seed_from_u64(1);
+        for block_count in [1, 2, 37, 5_000] {
+            let mut entries = Vec::new();
+            for _ in 0..2_000 {
+                let key = random.random_range(0..1 << KEY_BITS);
+                let sectors = [0, ANY_SECTOR].choose(&mut random).copied().unwrap()..=ANY_SECTOR;
+                for _ in 0..1 << random.random_range(0..8) {
+                    let block = random.random_range(0..block_count);
+                    entries.push(Entry::new(
+                        key,
+                        create_position(block, random.random_range(sectors.clone())),
+                    ));
+                }
+            }
+            entries.sort_unstable();
+            combine_sectors(&mut entries);
+            let mut writer = SectionWriter {
+                output: tempfile::tempfile().unwrap(),
+                position: 0,
+            };
+            let directory = Directory::write_entries(
+                &mut writer,
+                entries.clone(),
+                block_count as usize,
+                Granularity::Sector,
+            )
+            .unwrap();
+            let reader = SectionReader {
+                file: writer.output,
+                length: writer.position.into(),
+            };
+            let mut keys = Vec::from_iter(entries.iter().map(|entry| entry.get_key()));
+            keys.dedup();
+            assert_eq!(
+                directory
+                    .find_entries(&reader, &keys, &Work::default())
+                    .unwrap(),
+                entries
+            );
+        }
     }
 }

@@ -1,8 +1,9 @@
 //! Merges directories by key range, for a merged segment or for a shared trace directory.
 
 use super::codec::Result;
-use super::directory::{Directory, Entry};
+use super::directory::{Directory, Entry, Granularity};
 use super::section::{SectionReader, SectionWriter};
+use super::sectors::SECTOR_BITS;
 use super::segment::Header;
 use super::trace_directory::group_by_directory;
 use crate::segment_set::SegmentUse;
@@ -59,9 +60,12 @@ pub fn merge_word_directories(
         members: vec![member],
         block_ids: member.block_ids.clone(),
     });
-    merge_directories(writer, &inputs.collect::<Vec<_>>(), block_count, |header| {
-        &header.words
-    })
+    merge_directories(
+        writer,
+        &inputs.collect::<Vec<_>>(),
+        (block_count, Granularity::Sector),
+        |header| &header.words,
+    )
 }
 
 pub fn merge_trace_directories(
@@ -86,16 +90,19 @@ pub fn merge_trace_directories(
             block_ids,
         }
     });
-    merge_directories(writer, &inputs.collect::<Vec<_>>(), block_count, |header| {
-        &header.traces
-    })
+    merge_directories(
+        writer,
+        &inputs.collect::<Vec<_>>(),
+        (block_count, Granularity::Block),
+        |header| &header.traces,
+    )
 }
 
 /// `get_counts` selects the directory of a member's header that has the member's own counts.
 fn merge_directories(
     writer: &mut SectionWriter<impl Write>,
     inputs: &[Input<'_>],
-    block_count: usize,
+    (block_count, granularity): (usize, Granularity),
     get_counts: fn(&Header) -> &Directory,
 ) -> Result<Directory> {
     let members = inputs.iter().flat_map(|input| &input.members);
@@ -109,9 +116,11 @@ fn merge_directories(
         entry_count += (directory.entry_count as f64 * kept_share) as u64;
     }
     let range_count = (entry_count / RANGE_ENTRIES).next_power_of_two() as u32;
+    let shift = SECTOR_BITS * u32::from(granularity == Granularity::Sector);
     Directory::write(
         writer,
         (key_count, entry_count, block_count),
+        granularity,
         range_count,
         |keys| {
             let mut entries = Vec::new();
@@ -122,12 +131,14 @@ fn merge_directories(
                 block_ids,
             } in inputs
             {
-                let result = directory.read_range(reader, keys.clone(), |key, block| {
-                    entries.extend(
-                        block_ids
-                            .get(block as usize)
-                            .and_then(|&id| Some(Entry::new(key, id?))),
-                    );
+                let result = directory.read_range(reader, keys.clone(), |key, position| {
+                    let create_entry =
+                        |id: u32| Entry::new(key, id << shift | position & ((1 << shift) - 1));
+                    let id = block_ids
+                        .get((position >> shift) as usize)
+                        .copied()
+                        .flatten();
+                    entries.extend(id.map(create_entry));
                 });
                 result.inspect_err(|error| {
                     members

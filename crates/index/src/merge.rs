@@ -6,7 +6,7 @@ use super::codec::{IndexError, Result};
 use super::decimal::Decimal;
 use super::dictionary::{Dictionary, DictionaryBuilder, Kind};
 use super::directory_merge::{Member, merge_trace_directories, merge_word_directories};
-use super::section::Prefetcher;
+use super::section::{Prefetcher, Section};
 use super::segment::{Extent, Segment, SegmentWriter};
 use crate::segment_set::ExtentRef;
 use crate::segment_set::SegmentUse;
@@ -15,6 +15,7 @@ use insitu_formats::Level;
 use insitu_model::store::Work;
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::ops::Range;
 
 /// Stands for a shape or a template that only dropped extents have.
 const DROPPED_ID: u32 = u32::MAX;
@@ -140,6 +141,7 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], severe_share: f64, output:
 
     let mut reader = BlockReader::default();
     let mut extents: Vec<Extent> = Vec::new();
+    let mut pages: Vec<ErrorPage<'_>> = Vec::new();
     for (input_index, extent) in sources {
         let input = &mut inputs[input_index];
         reader.numbers.prefetcher = Some(Prefetcher::default());
@@ -164,7 +166,21 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], severe_share: f64, output:
                 ),
             )?;
             input.renumber_rows(&mut reader.rows);
-            input.block_ids[index as usize] = Some(writer.get_block_count() as u32);
+            let block_id = writer.get_block_count() as u32;
+            input.block_ids[index as usize] = Some(block_id);
+            match pages.last_mut() {
+                _ if block.error_lines.get_size() == 0 => {}
+                Some(page)
+                    if page.blocks.start >= first_block && page.section == block.error_lines =>
+                {
+                    page.blocks.end = block_id + 1
+                }
+                _ => pages.push(ErrorPage {
+                    segment: input.segment,
+                    section: block.error_lines,
+                    blocks: block_id..block_id + 1,
+                }),
+            }
             writer.add_block(block, &reader.rows, &reader.list_portable_columns())?;
         }
         append_extent(
@@ -175,6 +191,7 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], severe_share: f64, output:
             },
         );
     }
+    copy_error_pages(&mut writer, pages, &work)?;
     let block_count = writer.get_block_count();
     let members: Vec<Member<'_>> = uses
         .iter()
@@ -193,6 +210,33 @@ pub fn merge_segments<W: Write>(uses: &[&SegmentUse], severe_share: f64, output:
     )
 }
 
+/// A page of [`crate::error_lines`] in an input, and its blocks in the output.
+struct ErrorPage<'a> {
+    segment: &'a Segment,
+    section: Section,
+    blocks: Range<u32>,
+}
+
+fn copy_error_pages(
+    writer: &mut SegmentWriter<impl Write>,
+    pages: Vec<ErrorPage<'_>>,
+    work: &Work,
+) -> Result<()> {
+    let mut bytes = Vec::new();
+    for pages in pages.chunk_by(|page, next| page.segment.id == next.segment.id) {
+        let (segment, sections) = (
+            pages[0].segment,
+            Vec::from_iter(pages.iter().map(|it| it.section)),
+        );
+        let ranges = segment.reader.read_payloads(&sections, work, &mut bytes);
+        for (page, range) in pages.iter().zip(mark_if_damaged(segment, ranges)?) {
+            let section = writer.sections.write_section(&bytes[range])?;
+            writer.set_error_lines(page.blocks.clone(), section);
+        }
+    }
+    Ok(())
+}
+
 fn merge_dictionaries<'a>(
     uses: &[&'a SegmentUse],
     severe_share: f64,
@@ -204,6 +248,7 @@ fn merge_dictionaries<'a>(
     for used in uses {
         let segment = &used.segment;
         let table = mark_if_damaged(segment, segment.read_shape_table(work))?.0;
+        mark_if_damaged(segment, table.load_texts(None, &segment.reader, work))?;
         let dictionary = table.dictionary;
         let kept = mark_if_damaged(segment, KeptRows::read(used, &dictionary, work))?;
         for (shape, row_count) in dictionary.shapes.iter().zip(&kept.row_counts) {
@@ -256,8 +301,9 @@ fn merge_dictionaries<'a>(
             choice_numbers,
         });
     }
-    let (dictionary, final_ids) =
+    let (mut dictionary, final_ids) =
         builder.finish(stored_count.max((total_count as f64 * severe_share) as u64));
+    dictionary.sort_templates();
     for input in &mut inputs {
         for (id, shape) in input.shape_ids.iter_mut().zip(&input.dictionary.shapes) {
             if *id == DROPPED_ID {

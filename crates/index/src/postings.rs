@@ -3,7 +3,7 @@
 //! has the rows of the traces in [`TraceSample::STORED`].
 
 use super::block::{Block, Rows};
-use super::codec::{Decoder, Result, ensure};
+use super::codec::{Decoder, Result, ensure, write_column};
 use super::dictionary::{Attributes, Dictionary, Shape};
 use super::section::{Section, SectionWriter};
 use super::stored_rows::{encode_details, encode_keys};
@@ -16,7 +16,10 @@ use std::io::Write;
 /// A block has more sampled rows only if a sampled trace is most of its log, which would then be stored twice.
 const MAX_SAMPLED_ROWS: usize = 1 << 10;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// A stored list of at least this many shapes also has the sum of their postings.
+const MIN_SUMMED_SHAPE_COUNT: u32 = 8;
+
+#[derive(Clone, Copy, Debug, Default)]
 pub struct StoredList<T> {
     pub keys: T,
     pub details: T,
@@ -29,6 +32,93 @@ pub struct ListSections {
     pub postings: Vec<Section>,
     /// The last one is the sample. An entry without rows in it stands for a block that it does not cover.
     pub stored: Vec<StoredList<Section>>,
+    /// By ascending list. They precede all of `postings`.
+    pub summed: Vec<SummedPostings>,
+}
+
+/// The postings of all shapes of one stored list, as if they were one shape.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SummedPostings {
+    pub list: u32,
+    pub shape_count: u32,
+    pub section: Section,
+}
+
+/// The shapes in the order of their postings, which keeps those of each stored list together.
+fn sort_by_stored_list(shapes: &[Shape], list_count: usize) -> Vec<u32> {
+    let get_index = |shape: &Shape| shape.stored_list.map_or(0, |list| list as usize + 1);
+    let mut starts = vec![0u32; list_count + 2];
+    for shape in shapes {
+        starts[get_index(shape) + 1] += 1;
+    }
+    (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
+    let mut shape_ids = vec![0; shapes.len()];
+    for (id, shape) in (0..).zip(shapes) {
+        let start = &mut starts[get_index(shape)];
+        shape_ids[*start as usize] = id;
+        *start += 1;
+    }
+    shape_ids
+}
+
+impl ListSections {
+    /// The sections are adjacent, so this writes only the first position and their sizes.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let starts = self.postings.iter().map(|section| section.start);
+        write_varint(
+            output,
+            starts.min().unwrap_or(self.stored[0].keys.start).into(),
+        );
+        write_varint(output, self.stored.len() as u64);
+        let mut write_sizes = |sections: &mut dyn Iterator<Item = Section>| {
+            write_column(
+                output,
+                &Vec::from_iter(sections.map(|it| it.get_size().into())),
+            )
+        };
+        write_sizes(&mut self.postings.iter().copied());
+        write_sizes(&mut self.stored.iter().map(|list| list.keys));
+        write_sizes(&mut self.stored.iter().map(|list| list.details));
+    }
+
+    /// Reads what [`Self::encode`] wrote for `shapes`.
+    pub fn decode(
+        decoder: &mut Decoder<'_>,
+        shapes: &[Shape],
+        summed: Vec<SummedPostings>,
+    ) -> Result<ListSections> {
+        let mut end = decoder.read_varint()? as u32;
+        let mut add_section = |size: u32| Section {
+            start: end,
+            end: {
+                end = end.wrapping_add(size);
+                end
+            },
+        };
+        let list_count = decoder.read_varint()? as usize;
+        let sizes = decoder.read_u32_column(shapes.len())?;
+        let key_sizes = decoder.read_u32_column(list_count)?;
+        let detail_sizes = decoder.read_u32_column(list_count)?;
+        let is_valid =
+            |shape: &Shape| (shape.stored_list).is_none_or(|id| (id as usize) < list_count);
+        ensure(shapes.iter().all(is_valid), "stored list")?;
+        let mut postings = vec![Section::default(); shapes.len()];
+        for id in sort_by_stored_list(shapes, list_count) {
+            postings[id as usize] = add_section(sizes[id as usize]);
+        }
+        let mut stored = vec![StoredList::default(); list_count];
+        for (list, size) in stored.iter_mut().zip(key_sizes) {
+            list.keys = add_section(size);
+        }
+        for (list, size) in stored.iter_mut().zip(detail_sizes) {
+            list.details = add_section(size);
+        }
+        Ok(ListSections {
+            postings,
+            stored,
+            summed,
+        })
+    }
 }
 
 /// Block numbers as differences, each followed by its payload.
@@ -92,6 +182,8 @@ pub struct PostingsWriter {
     /// By shape.
     postings: Vec<List>,
     stored_lists: Vec<StoredList<List>>,
+    /// By stored list: its number of shapes, and its postings if it gets any.
+    summed_postings: Vec<(u32, List)>,
     /// Of the current block: the rows of each shape, and the list, rank and row of each stored row.
     row_counts: Vec<usize>,
     stored_rows: Vec<(u32, u64, usize)>,
@@ -100,7 +192,16 @@ pub struct PostingsWriter {
 
 impl PostingsWriter {
     pub fn new(dictionary: &Dictionary) -> PostingsWriter {
+        let mut summed_postings = vec![(0, List::default()); dictionary.stored_list_count as usize];
+        for list in dictionary
+            .shapes
+            .iter()
+            .filter_map(|shape| shape.stored_list)
+        {
+            summed_postings[list as usize].0 += 1;
+        }
         PostingsWriter {
+            summed_postings,
             postings: vec![List::default(); dictionary.shapes.len()],
             stored_lists: vec![StoredList::default(); dictionary.stored_list_count as usize + 1],
             row_counts: vec![0; dictionary.shapes.len()],
@@ -129,6 +230,11 @@ impl PostingsWriter {
         for group in self.stored_rows.chunk_by(|left, right| left.0 == right.0) {
             let selected: Vec<usize> = group.iter().map(|&(_, _, row)| row).collect();
             let ranks = group.iter().map(|&(_, rank, _)| rank);
+            if let (MIN_SUMMED_SHAPE_COUNT.., postings) =
+                &mut self.summed_postings[group[0].0 as usize]
+            {
+                postings.add_entry(block_index, group.len());
+            }
             let list = &mut self.stored_lists[group[0].0 as usize];
             list.add_rows(
                 (block_index, block, rows, shapes),
@@ -140,7 +246,7 @@ impl PostingsWriter {
         if let Some(selected) = select_sampled_rows(block, rows, shapes)
             && let Some(list) = self.stored_lists.last_mut()
         {
-            let ranks = selected.iter().map(|_| 0);
+            let ranks = 0..selected.len() as u64;
             list.add_rows(
                 (block_index, block, rows, shapes),
                 &selected,
@@ -162,17 +268,24 @@ impl PostingsWriter {
             .sum()
     }
 
-    /// Keeps the postings of each rare message together, so that one read fetches them.
     pub fn write_lists(
         self,
         writer: &mut SectionWriter<impl Write>,
         shapes: &[Shape],
     ) -> Result<ListSections> {
-        let mut shape_ids: Vec<usize> = (0..shapes.len()).collect();
-        shape_ids.sort_by_key(|&id| shapes[id].stored_list);
+        let mut summed = Vec::new();
+        for (list, (shape_count, postings)) in (0..).zip(self.summed_postings) {
+            if shape_count >= MIN_SUMMED_SHAPE_COUNT {
+                summed.push(SummedPostings {
+                    list,
+                    shape_count,
+                    section: writer.write_section(&postings.bytes)?,
+                });
+            }
+        }
         let mut postings = vec![Section::default(); shapes.len()];
-        for id in shape_ids {
-            postings[id] = writer.write_section(&self.postings[id].bytes)?;
+        for id in sort_by_stored_list(shapes, self.stored_lists.len()) {
+            postings[id as usize] = writer.write_section(&self.postings[id as usize].bytes)?;
         }
         let mut stored = vec![StoredList::default(); self.stored_lists.len()];
         for (sections, list) in stored.iter_mut().zip(&self.stored_lists) {
@@ -181,7 +294,11 @@ impl PostingsWriter {
         for (sections, list) in stored.iter_mut().zip(&self.stored_lists) {
             sections.details = writer.write_section(&list.details.bytes)?;
         }
-        Ok(ListSections { postings, stored })
+        Ok(ListSections {
+            postings,
+            stored,
+            summed,
+        })
     }
 }
 

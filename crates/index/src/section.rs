@@ -29,10 +29,16 @@ thread_local! {
 }
 
 /// A payload and the checksum after it. An empty section has neither.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Section {
     pub start: u32,
     pub end: u32,
+}
+
+impl Section {
+    pub fn get_size(self) -> u32 {
+        self.end.saturating_sub(self.start)
+    }
 }
 
 /// Seeded with the position, so that zeros or another section's bytes do not pass.
@@ -47,6 +53,10 @@ pub fn compress(bytes: Vec<u8>) -> Result<Vec<u8>> {
         true => Ok(bytes),
         false => Ok(zstd::bulk::compress(&bytes, 1)?),
     }
+}
+
+pub fn encode_value(value: &impl Serialize) -> Result<Vec<u8>> {
+    compress(postcard::to_vec(value).map_err(std::io::Error::other)?)
 }
 
 pub fn decompress(payload: &[u8]) -> Result<Vec<u8>> {
@@ -80,8 +90,7 @@ impl<W: Write> SectionWriter<W> {
     }
 
     pub fn write_value(&mut self, value: &impl Serialize) -> Result<Section> {
-        let bytes = postcard::to_vec(value).map_err(std::io::Error::other)?;
-        self.write_section(&compress(bytes)?)
+        self.write_section(&encode_value(value)?)
     }
 }
 
@@ -180,25 +189,36 @@ impl SectionReader {
 }
 
 /// Has the kernel read whole pieces of one file, for a reader that will need most of the small sections in them.
-#[derive(Default)]
 pub struct Prefetcher {
-    /// The positions of the pieces so far, in units of [`Self::PIECE_BYTES`].
+    piece_bytes: u32,
+    /// The positions of the pieces so far, in units of `piece_bytes`.
     requested_pieces: HashSet<u32>,
 }
 
+impl Default for Prefetcher {
+    /// A cloud volume transfers about one such piece in the time of one request.
+    fn default() -> Prefetcher {
+        Prefetcher::with_piece_bytes(32 << 10)
+    }
+}
+
 impl Prefetcher {
-    /// A cloud volume transfers about this much in the time of one request.
-    const PIECE_BYTES: u32 = 32 << 10;
+    pub fn with_piece_bytes(piece_bytes: u32) -> Prefetcher {
+        Prefetcher {
+            piece_bytes,
+            requested_pieces: HashSet::default(),
+        }
+    }
 
     pub fn prefetch_sections(&mut self, reader: &SectionReader, sections: &[Section]) {
-        let length = NonZeroU64::new(Self::PIECE_BYTES.into());
+        let length = NonZeroU64::new(self.piece_bytes.into());
         for position in sections
             .iter()
             .flat_map(|it| [it.start, it.end.saturating_sub(1)])
         {
-            let piece = position / Self::PIECE_BYTES;
+            let piece = position / self.piece_bytes;
             if self.requested_pieces.insert(piece) {
-                let offset = u64::from(piece * Self::PIECE_BYTES);
+                let offset = u64::from(piece * self.piece_bytes);
                 let _ = fadvise(&reader.file, offset, length, Advice::WillNeed);
             }
         }

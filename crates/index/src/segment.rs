@@ -1,8 +1,8 @@
 //! A segment: one immutable index file, which covers ranges of any number of generations.
 //!
 //! ```text
-//! blocks and stripes | word directory | postings and stored lists | constant directory | choice lists
-//!        | shape table | block table | sketches | trace directory | header | footer
+//! blocks and stripes | error lines | word directory | postings and stored lists | constant directory | choice lists
+//!        | template texts | shape table | block table | sketches | trace directory | header | footer
 //! ```
 //!
 //! A shared trace directory is a file of the same format with only the last three parts.
@@ -28,7 +28,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Ends every segment. Its last byte is the format's version, and a file of another version counts as absent.
-const MAGIC: [u8; 8] = *b"insitu\0\x20";
+const MAGIC: [u8; 8] = *b"insitu\0\x21";
 /// The position of the header, and then [`MAGIC`].
 const FOOTER_BYTES: usize = 4 + MAGIC.len();
 
@@ -79,8 +79,8 @@ pub struct Header {
     /// The part of that which is lists of choices.
     pub choice_size: u64,
     pub summary: Summary,
-    shape_table: TableSections,
-    block_table: Section,
+    pub(crate) shape_table: TableSections,
+    pub(crate) block_table: Section,
     /// Compressed, since a week has many, and empty if the segment has none. It saves counts a read per segment.
     rollup: Vec<u8>,
 }
@@ -175,6 +175,16 @@ impl Segment {
             header,
             reader,
             is_damaged: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn locate_header(&self) -> Result<Section> {
+        let end = self.reader.length as u32 - FOOTER_BYTES as u32;
+        let mut start = [0; 4];
+        self.reader.file.read_exact_at(&mut start, end.into())?;
+        Ok(Section {
+            start: u32::from_le_bytes(start),
+            end,
         })
     }
 
@@ -315,6 +325,12 @@ impl<W: Write> SegmentWriter<W> {
             (self.number_writer).write_stripe(&mut self.sections, &mut self.blocks)?;
         }
         Ok(())
+    }
+
+    /// Gives `blocks`, which have been added, the page at `section`.
+    pub fn set_error_lines(&mut self, blocks: Range<u32>, section: Section) {
+        let blocks = &mut self.blocks[blocks.start as usize..blocks.end as usize];
+        (blocks.iter_mut()).for_each(|block| block.error_lines = section);
     }
 
     /// `words` was written to `sections` after the last block.

@@ -1,15 +1,15 @@
 //! A segment's templates and shapes as flat columns. Loading them allocates nothing per template or shape,
-//! decompresses no text and reads no list of choices.
+//! and reads no text and no list of choices.
 
 use super::choices::{ChoiceList, Choices};
-use super::codec::{Decoder, IndexError, Result, ensure, write_fixed_column};
+use super::codec::{Decoder, IndexError, Result, ensure, write_column, write_fixed_column};
 use super::dictionary::{Attributes, Dictionary, FieldKey, Kind, Shape, Template};
-use super::postings::{ListSections, StoredList};
-use super::section::{Section, SectionReader, SectionWriter, compress, decompress};
+use super::postings::{ListSections, SummedPostings};
+use super::section::{Section, SectionReader, SectionWriter, compress};
 use super::shape_sets::ShapeSets;
 use super::shared_slice::SharedSlice;
 use super::summary::Summary;
-use super::text::{decode_texts, encode_texts};
+use super::text::{PageList, TextPages, write_texts};
 use super::words::Variables;
 use foldhash::HashMap;
 use insitu_model::store::Work;
@@ -21,8 +21,9 @@ use std::sync::{Arc, Weak};
 
 #[derive(Debug)]
 pub struct ShapeTable {
-    /// Without its choices.
+    /// Without its choices. See [`Self::load_texts`] for its texts.
     pub dictionary: Dictionary,
+    pub(crate) text_pages: TextPages,
     pub sets: ShapeSets,
     pub lists: ListSections,
     /// By ascending template.
@@ -42,8 +43,7 @@ pub struct ShapeHead {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TableSections {
     /// A [`Preamble`], and then the columns of the templates and of the shapes.
-    columns: Section,
-    texts: Section,
+    pub columns: Section,
     pub heads: Section,
 }
 
@@ -59,7 +59,8 @@ struct Preamble {
     fields: Vec<(FieldKey, Kind)>,
     variables: Vec<Variables>,
     attributes: Vec<Attributes>,
-    stored_lists: Vec<StoredList<Section>>,
+    summed_postings: Vec<SummedPostings>,
+    text_pages: PageList,
     choice_lists: Vec<ChoiceList>,
 }
 
@@ -112,6 +113,8 @@ impl ShapeTable {
         let templates = dictionary.templates.iter();
         let shapes = dictionary.shapes.iter();
         let mut columns = Vec::new();
+        let texts = Vec::from_iter(templates.clone().map(|template| &*template.text));
+        let text_pages = write_texts(writer, &mut columns, &texts)?;
         let fields = (templates.clone()).map(|template| (&*template.field, template.kind));
         let fields = write_indexes(&mut columns, fields).into_iter();
         let variables = write_indexes(&mut columns, dictionary.variables.iter().copied());
@@ -125,16 +128,12 @@ impl ShapeTable {
             |shape| shape.stored_list.map_or(0, |list| u64::from(list) + 1),
         ];
         for get_value in shape_columns {
-            write_fixed_column(&mut columns, shapes.clone().map(get_value));
+            let values = shapes.clone().map(|shape| get_value(shape) as i64);
+            write_column(&mut columns, &Vec::from_iter(values));
         }
-        let postings = lists.postings.iter();
-        write_fixed_column(&mut columns, postings.clone().map(|list| list.start.into()));
-        write_fixed_column(
-            &mut columns,
-            postings.map(|list| (list.end - list.start).into()),
-        );
         let ids = shapes.flat_map(|shape| shape.templates.iter());
         write_fixed_column(&mut columns, ids.clone().map(|&id| id.into()));
+        lists.encode(&mut columns);
         let preamble = Preamble {
             template_count: templates.len(),
             shape_count: dictionary.shapes.len(),
@@ -143,19 +142,18 @@ impl ShapeTable {
             fields: fields.map(|(field, kind)| (field.clone(), kind)).collect(),
             variables,
             attributes,
-            stored_lists: lists.stored,
+            summed_postings: lists.summed,
+            text_pages,
             choice_lists,
         };
         let mut bytes = postcard::to_vec(&preamble).map_err(std::io::Error::other)?;
         bytes.append(&mut columns);
-        let texts: Vec<&[u8]> = templates.map(|template| &*template.text).collect();
         let heads = Vec::from_iter(dictionary.shapes.iter().map(|shape| ShapeHead {
             attributes: shape.attributes,
             min_length: shape.min_length,
         }));
         let sections = TableSections {
             columns: writer.write_section(&compress(bytes)?)?,
-            texts: writer.write_section(&encode_texts(&texts)?)?,
             heads: writer.write_value(&heads)?,
         };
         Ok((sections, summary))
@@ -167,11 +165,7 @@ impl ShapeTable {
         sections: TableSections,
         work: &Work,
     ) -> Result<(ShapeTable, usize)> {
-        let mut payloads = Vec::new();
-        let ranges =
-            reader.read_payloads(&[sections.columns, sections.texts], work, &mut payloads)?;
-        let bytes = decompress(&payloads[ranges[0].clone()])?;
-        let text_bytes = &payloads[ranges[1].clone()];
+        let bytes = reader.read_decompressed(sections.columns, work)?;
         let (preamble, columns): (Preamble, _) =
             postcard::take_from_bytes(&bytes).map_err(|_| IndexError::Corrupt("shape table"))?;
         // A column of zeros takes no bytes, so only the file's length bounds these.
@@ -182,12 +176,13 @@ impl ShapeTable {
         ];
         let max_count = bytes.len() + reader.length as usize;
         ensure(counts.iter().all(|&count| count <= max_count), "table size")?;
-        let texts = decode_texts(text_bytes, preamble.template_count)?;
+        let mut decoder = Decoder(columns);
+        let (text_pages, texts) =
+            TextPages::decode(&mut decoder, &preamble.text_pages, preamble.template_count)?;
         let text_size: usize = texts.iter().map(|text| text.len()).sum();
 
         let fields = preamble.fields.iter();
         let fields = Vec::from_iter(fields.map(|(field, kind)| (Arc::new(field.clone()), *kind)));
-        let mut decoder = Decoder(columns);
         let templates = read_indexes(&mut decoder, texts.len(), &fields)?.zip(texts);
         let templates = Vec::from_iter(templates.map(|((field, kind), text)| Template {
             field: field.clone(),
@@ -196,9 +191,11 @@ impl ShapeTable {
         }));
         let variables = read_indexes(&mut decoder, templates.len(), &preamble.variables)?;
         let variables = variables.copied().collect();
-        let (shapes, postings) = decode_shapes(&mut decoder, &preamble)?;
+        let shapes = decode_shapes(&mut decoder, &preamble)?;
+        let lists = ListSections::decode(&mut decoder, &shapes, preamble.summed_postings)?;
+        let page_sizes = text_pages.list_sections().map(|it| it.get_size() as usize);
         let size = text_size
-            + text_bytes.len()
+            + page_sizes.sum::<usize>()
             + templates.len() * (size_of::<Template>() + size_of::<Variables>())
             + shapes.len() * (size_of::<Shape>() + size_of::<Section>())
             + (preamble.id_count + preamble.number_lists.iter().map(Vec::len).sum::<usize>())
@@ -207,16 +204,14 @@ impl ShapeTable {
             templates,
             variables,
             shapes,
-            stored_list_count: preamble.stored_lists.len() as u32,
+            stored_list_count: lists.stored.len() as u32,
             ..Dictionary::default()
         };
         let table = ShapeTable {
             sets: ShapeSets::new(&dictionary),
             dictionary,
-            lists: ListSections {
-                postings,
-                stored: preamble.stored_lists,
-            },
+            text_pages,
+            lists,
             held_choices: (preamble.choice_lists.iter())
                 .map(|_| Mutex::default())
                 .collect(),
@@ -226,6 +221,25 @@ impl ShapeTable {
         ensure(table.choice_lists.iter().all(has_template), "choice list")?;
         let size = size + table.sets.get_size();
         Ok((table, size))
+    }
+
+    /// Reads the texts of the templates of `shape_ids`, or of all for `None`. No other text may be used.
+    pub fn load_texts(
+        &self,
+        shape_ids: Option<&[u32]>,
+        reader: &SectionReader,
+        work: &Work,
+    ) -> Result<()> {
+        let Dictionary {
+            shapes, templates, ..
+        } = &self.dictionary;
+        let texts = shape_ids.map(|shape_ids| {
+            let ids = shape_ids
+                .iter()
+                .flat_map(|&id| &shapes[id as usize].templates);
+            ids.map(|&id| &templates[id as usize].text)
+        });
+        self.text_pages.load(texts, reader, work)
     }
 
     /// The values of the list at `index` in `choice_lists`. Concurrent queries share them, and no lock is held during a read.
@@ -260,23 +274,18 @@ impl ShapeTable {
     }
 }
 
-/// The shapes, and the postings of each.
-fn decode_shapes<'a>(
-    decoder: &mut Decoder<'a>,
-    preamble: &'a Preamble,
-) -> Result<(Vec<Shape>, Vec<Section>)> {
+fn decode_shapes(decoder: &mut Decoder<'_>, preamble: &Preamble) -> Result<Vec<Shape>> {
     let count = preamble.shape_count;
     let attributes = read_indexes(decoder, count, &preamble.attributes)?;
     let number_lists = preamble.number_lists.iter();
     let number_lists =
         Vec::from_iter(number_lists.map(|ids| SharedSlice::from_iter(ids.iter().copied())));
     let number_templates = read_indexes(decoder, count, &number_lists)?;
-    let template_counts = decoder.read_fixed_column(count)?;
-    let row_counts = decoder.read_fixed_column(count)?;
-    let min_lengths = decoder.read_fixed_column(count)?;
-    let stored_lists = decoder.read_fixed_column(count)?;
-    let starts = decoder.read_fixed_column(count)?.list_values(count);
-    let lengths = decoder.read_fixed_column(count)?.list_values(count);
+    let template_counts = decoder.read_u32_column(count)?;
+    let mut row_counts = Vec::new();
+    decoder.read_column(count, &mut row_counts, |count| count as u64)?;
+    let min_lengths = decoder.read_u32_column(count)?;
+    let stored_lists = decoder.read_u32_column(count)?;
     let mut ids: SharedSlice<u32> = decoder.read_fixed_u32s(preamble.id_count)?;
     let get_max_id = |ids: &SharedSlice<u32>| ids.iter().copied().max();
     let max_id = number_lists
@@ -290,12 +299,7 @@ fn decode_shapes<'a>(
     )?;
     let mut shapes = Vec::with_capacity(count);
     for (index, (&attributes, number_templates)) in attributes.zip(number_templates).enumerate() {
-        let templates = ids.split_off_start(template_counts.get(index));
-        let stored_list = stored_lists.get(index);
-        ensure(
-            stored_list <= preamble.stored_lists.len() as u64,
-            "stored list",
-        )?;
+        let templates = ids.split_off_start(template_counts[index].into());
         let Some(templates) = templates else {
             return Err(IndexError::Corrupt("shape"));
         };
@@ -303,14 +307,10 @@ fn decode_shapes<'a>(
             attributes,
             templates,
             number_templates: number_templates.clone(),
-            row_count: row_counts.get(index),
-            min_length: min_lengths.get(index) as u32,
-            stored_list: (stored_list as u32).checked_sub(1),
+            row_count: row_counts[index],
+            min_length: min_lengths[index],
+            stored_list: stored_lists[index].checked_sub(1),
         });
     }
-    let postings = starts.zip(lengths).map(|(start, length)| Section {
-        start: start as u32,
-        end: start.wrapping_add(length) as u32,
-    });
-    Ok((shapes, postings.collect()))
+    Ok(shapes)
 }

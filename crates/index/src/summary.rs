@@ -2,7 +2,7 @@
 
 use super::codec::Result;
 use super::dictionary::{Attributes, Dictionary, FieldKey, Kind};
-use super::directory::{Directory, Entry};
+use super::directory::{Directory, Entry, Granularity};
 use super::section::SectionWriter;
 use super::words::{Alphabet, DIGITS, Variables, WordSet, get_word_key, visit_words};
 use foldhash::HashSet;
@@ -93,8 +93,10 @@ impl Summary {
         }
         summary.has_non_ascii_i |= summary.variables.has_non_ascii_i();
         let ([words, ids], template_count) = (entries, dictionary.templates.len());
-        summary.constant_ids = Directory::write_entries(writer, ids, template_count)?;
-        summary.constants = Directory::write_entries(writer, words, template_count)?;
+        summary.constant_ids =
+            Directory::write_entries(writer, ids, template_count, Granularity::Block)?;
+        summary.constants =
+            Directory::write_entries(writer, words, template_count, Granularity::Block)?;
         Ok((summary, word_sets))
     }
 }

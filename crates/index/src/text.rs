@@ -1,19 +1,24 @@
-//! The texts of templates, in compressed pages that are decompressed when a query first reads one of their texts.
+//! The texts of templates, in compressed pages. A query reads only the pages of its candidate shapes, and decompresses
+//! each when it first needs one of its texts. A merge sorts the texts, so those of similar messages share a page.
 
-use super::codec::{Decoder, Result, ensure, write_fixed_column};
-use super::section::{MAX_DECOMPRESSED_BYTES, compress, decompress};
-use insitu_model::varint::write_varint;
+use super::codec::{Decoder, Result, ensure, write_column};
+use super::section::{
+    MAX_DECOMPRESSED_BYTES, Section, SectionReader, SectionWriter, compress, decompress,
+};
+use insitu_model::store::Work;
 use std::hash::{Hash, Hasher};
+use std::io::Write;
 use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 
 /// A page ends after the text that brings it to this size.
 const PAGE_BYTES: usize = 48 << 10;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Page {
-    compressed: Box<[u8]>,
+    section: Section,
     length: usize,
+    compressed: OnceLock<Box<[u8]>>,
     bytes: OnceLock<Vec<u8>>,
 }
 
@@ -21,12 +26,14 @@ impl Page {
     /// `compressed` has passed its section's checksum, so only a forged file gets the zeros of a failure.
     #[cold]
     fn decompress(&self) -> Vec<u8> {
-        let mut bytes = decompress(&self.compressed).unwrap_or_default();
+        let compressed = (self.compressed.get()).expect("`TextPages::load` has read the page");
+        let mut bytes = decompress(compressed).unwrap_or_default();
         bytes.resize(self.length, 0);
         bytes
     }
 }
 
+/// That of a segment's table may be dereferenced only after [`TextPages::load`] has read its page.
 #[derive(Clone, Debug)]
 pub struct Text {
     page: Arc<Page>,
@@ -57,9 +64,9 @@ impl From<&[u8]> for Text {
     fn from(bytes: &[u8]) -> Text {
         Text {
             page: Arc::new(Page {
-                compressed: Box::default(),
                 length: bytes.len(),
                 bytes: bytes.to_vec().into(),
+                ..Page::default()
             }),
             range: 0..bytes.len() as u32,
         }
@@ -80,9 +87,20 @@ impl Hash for Text {
     }
 }
 
-/// Each page is its number of texts, their lengths, and their compressed bytes after the size of those.
-pub fn encode_texts(mut texts: &[&[u8]]) -> Result<Vec<u8>> {
-    let mut output = Vec::new();
+/// Each page's number of texts, and its section.
+pub type PageList = Vec<(usize, Section)>;
+
+/// Writes the pages of `texts` to `writer`, and their lengths to `columns`.
+pub fn write_texts(
+    writer: &mut SectionWriter<impl Write>,
+    columns: &mut Vec<u8>,
+    mut texts: &[&[u8]],
+) -> Result<PageList> {
+    write_column(
+        columns,
+        &Vec::from_iter(texts.iter().map(|text| text.len() as i64)),
+    );
+    let mut pages = Vec::new();
     while !texts.is_empty() {
         let mut length = 0;
         let is_page_full = |text: &&[u8]| {
@@ -91,43 +109,73 @@ pub fn encode_texts(mut texts: &[&[u8]]) -> Result<Vec<u8>> {
         };
         let last_index = texts.iter().position(is_page_full);
         let (page, rest) = texts.split_at(last_index.map_or(texts.len(), |index| index + 1));
-        write_varint(&mut output, page.len() as u64);
-        write_fixed_column(&mut output, page.iter().map(|text| text.len() as u64));
-        let compressed = compress(page.concat())?;
-        write_varint(&mut output, compressed.len() as u64);
-        output.extend_from_slice(&compressed);
+        pages.push((page.len(), writer.write_section(&compress(page.concat())?)?));
         texts = rest;
     }
-    Ok(output)
+    Ok(pages)
 }
 
-/// Reads the `count` texts that [`encode_texts`] wrote.
-pub fn decode_texts(bytes: &[u8], count: usize) -> Result<Vec<Text>> {
-    let mut decoder = Decoder(bytes);
-    let mut texts = Vec::with_capacity(count);
-    let mut total_length = 0u64;
-    while texts.len() < count {
-        let text_count = decoder.read_varint()? as usize;
-        ensure(text_count <= count - texts.len(), "text count")?;
-        let lengths = decoder.read_fixed_column(text_count)?;
-        let length = lengths.list_values(text_count).fold(0, u64::saturating_add);
-        total_length = total_length.saturating_add(length);
+/// The pages of one segment, in the order of the file.
+#[derive(Debug)]
+pub struct TextPages(Vec<Arc<Page>>);
+
+impl TextPages {
+    /// Reads the lengths that [`write_texts`] wrote for `count` texts. Also returns the texts.
+    pub fn decode(
+        decoder: &mut Decoder<'_>,
+        list: &PageList,
+        count: usize,
+    ) -> Result<(TextPages, Vec<Text>)> {
+        let lengths = decoder.read_u32_column(count)?;
+        let total_length: u64 = lengths.iter().copied().map(u64::from).sum();
         ensure(total_length <= MAX_DECOMPRESSED_BYTES as u64, "text length")?;
-        let compressed_length = decoder.read_varint()? as usize;
-        let page = Arc::new(Page {
-            compressed: decoder.read_bytes(compressed_length)?.into(),
-            length: length as usize,
-            bytes: OnceLock::new(),
-        });
-        let mut end = 0;
-        texts.extend(lengths.list_values(text_count).map(|length| {
-            let start = end;
-            end += length as u32;
-            Text {
-                page: page.clone(),
-                range: start..end,
-            }
-        }));
+        let (mut pages, mut texts) = (Vec::new(), Vec::with_capacity(count));
+        for &(text_count, section) in list {
+            ensure(text_count <= count - texts.len(), "text count")?;
+            let lengths = &lengths[texts.len()..][..text_count];
+            let page = Arc::new(Page {
+                section,
+                length: lengths.iter().sum::<u32>() as usize,
+                ..Page::default()
+            });
+            let mut end = 0;
+            texts.extend(lengths.iter().map(|length| {
+                end += length;
+                Text {
+                    page: page.clone(),
+                    range: end - length..end,
+                }
+            }));
+            pages.push(page);
+        }
+        ensure(texts.len() == count, "text count")?;
+        Ok((TextPages(pages), texts))
     }
-    Ok(texts)
+
+    pub fn list_sections(&self) -> impl Iterator<Item = Section> {
+        self.0.iter().map(|page| page.section)
+    }
+
+    /// Reads the pages of `texts`, or all pages for `None`, unless they have been read.
+    pub fn load<'a>(
+        &'a self,
+        texts: Option<impl Iterator<Item = &'a Text>>,
+        reader: &SectionReader,
+        work: &Work,
+    ) -> Result<()> {
+        let is_missing = |page: &&Arc<Page>| page.compressed.get().is_none();
+        let mut pages = Vec::from_iter(self.0.iter().filter(is_missing));
+        if let Some(texts) = texts.filter(|_| !pages.is_empty()) {
+            pages.clear();
+            let texts = texts.filter(|text| text.len() > 0);
+            pages.extend(texts.map(|text| &text.page).filter(is_missing));
+            pages.sort_unstable_by_key(|page| (page.section.start, Arc::as_ptr(page)));
+            pages.dedup_by_key(|page| Arc::as_ptr(page));
+        }
+        let sections = Vec::from_iter(pages.iter().map(|page| page.section));
+        reader.read_sections(&sections, work, |index, bytes| {
+            pages[index].compressed.get_or_init(|| bytes.into());
+            Ok(())
+        })
+    }
 }

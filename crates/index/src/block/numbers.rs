@@ -112,6 +112,10 @@ impl NumberColumns {
         Ok(())
     }
 
+    pub(crate) fn list_sections(&self) -> impl Iterator<Item = Section> {
+        self.columns.iter().map(|column| column.section)
+    }
+
     #[inline]
     fn find_index(&self, template: u32) -> Option<usize> {
         let get_template = |column: &ListedColumn| column.template;

@@ -47,6 +47,8 @@ pub struct Block {
     pub column_sizes: [u32; Column::ALL.len()],
     /// Lists the numeric columns, which lie with those of the neighbouring blocks.
     pub number_list: Section,
+    /// The page of [`crate::error_lines`] with those of the block. Empty if there is none.
+    pub error_lines: Section,
 }
 
 impl Block {
@@ -80,7 +82,7 @@ impl Block {
         }
     }
 
-    pub(super) fn get_section(&self, column: Column) -> Section {
+    pub(crate) fn get_section(&self, column: Column) -> Section {
         let start = self.column_sizes[..column as usize]
             .iter()
             .fold(self.position, |start, &size| start.wrapping_add(size));

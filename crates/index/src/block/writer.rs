@@ -30,6 +30,7 @@ impl BlockWriter {
         let mut block = Block {
             position: writer.position,
             number_list: Default::default(),
+            error_lines: Default::default(),
             ..block.clone()
         };
         for column in Column::ALL {

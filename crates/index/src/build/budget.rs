@@ -22,6 +22,8 @@ const GRAM_SHARE: u64 = 40;
 const LONG_ID_SHARE: u64 = 170;
 /// The same for shorter IDs, such as a customer's or an order's. Merges make those that repeat much smaller.
 const SHORT_ID_SHARE: u64 = 70;
+/// That share grows up to this one before IDs without a column are left out, since a search for one then reads the log.
+const MAX_SHORT_ID_SHARE: u64 = 200;
 /// Span IDs up to this share are never left out, since one build without them makes every search for one a scan.
 const SPAN_ID_SHARE: u64 = 160;
 /// On top of the target too: for columns of addresses and of durations, whose ranges no word can find.
@@ -46,6 +48,7 @@ pub struct Budget {
     pub span_id_bytes: u64,
     pub long_id_bytes: u64,
     pub short_id_bytes: u64,
+    pub max_short_id_bytes: u64,
     pub address_column_bytes: u64,
     total_bytes: u64,
 }
@@ -75,6 +78,7 @@ impl Budget {
             address_bytes: log_bytes * ADDRESS_SHARE / 10_000,
             long_id_bytes: log_bytes * LONG_ID_SHARE / 10_000,
             short_id_bytes: log_bytes * SHORT_ID_SHARE / 10_000,
+            max_short_id_bytes: log_bytes * MAX_SHORT_ID_SHARE / 10_000,
             span_id_bytes: log_bytes * SPAN_ID_SHARE / 10_000,
             gram_bytes: log_bytes * GRAM_SHARE / 10_000,
             address_column_bytes: log_bytes * ADDRESS_COLUMN_SHARE / 10_000,

@@ -7,6 +7,7 @@ use super::generalize::Mapping;
 use crate::block::Block;
 use crate::decimal::Decimal;
 use crate::dictionary::Kind;
+use crate::sectors::get_sector;
 use std::hint::select_unpredictable;
 
 /// What each occurrence of a value takes.
@@ -54,12 +55,19 @@ pub fn apply_mappings(
         .iter()
         .map(|task| task.is_collected || task.has_column || task.has_tokens)
         .collect();
-    let (mut numbers, mut selected_ids, mut last_blocks) =
+    let (mut numbers, mut selected_ids, mut last_sectors) =
         (Vec::new(), Vec::new(), vec![usize::MAX; values.len()]);
-    let (mut row_count, mut start, mut collected_count) = (0, 0, 0);
-    for (block_index, block) in blocks.iter().enumerate() {
-        row_count += block.row_count as usize;
-        let end = rows[row_count - 1].values_end as usize;
+    let (mut start, mut collected_count, mut rest) = (0, 0, rows.as_slice());
+    let sectors = (0..).zip(blocks).flat_map(|(block_index, block)| {
+        let block_rows = rest
+            .split_off(..block.row_count as usize)
+            .unwrap_or_default();
+        let sectors =
+            block_rows.chunk_by(|row, next| get_sector(row.start) == get_sector(next.start));
+        sectors.map(move |rows| (block_index, &rows[rows.len() - 1]))
+    });
+    for (sector_index, (block_index, last_row)) in sectors.enumerate() {
+        let end = last_row.values_end as usize;
         select_ids(
             &value_ids[std::mem::replace(&mut start, end)..end],
             &has_task,
@@ -83,11 +91,11 @@ pub fn apply_mappings(
             number_count += usize::from(task.has_column);
             selected_ids[token_id_count] = id;
             let is_new =
-                std::mem::replace(&mut last_blocks[id as usize], block_index) != block_index;
+                std::mem::replace(&mut last_sectors[id as usize], sector_index) != sector_index;
             token_id_count += usize::from(task.has_tokens & is_new);
         }
         numbers.truncate(number_count);
-        tokens.block = block_index;
+        tokens.set_position(block_index, get_sector(last_row.start));
         let mappings = selected_ids[..token_id_count]
             .iter()
             .filter_map(|&id| mappings[id as usize]);

@@ -4,6 +4,7 @@ use super::budget::Budget;
 use crate::build::row::ANONYMOUS_FIELD;
 use crate::directory::{Entry, KEY_BITS, sort_by_directory_key};
 use crate::grams::visit_grams;
+use crate::sectors::{ANY_SECTOR, SECTOR_BITS, combine_sectors, create_position};
 use crate::words::{
     ADDRESS_CLASS, Alphabet, DIGITS, GRAM_CLASS, SPAN_ID_BYTES, SPAN_ID_CLASSES, Variables,
     get_length_class, get_word_key,
@@ -20,19 +21,23 @@ const MAX_MEASURE_LENGTH: u32 = 6;
 const MIN_SHORT_ID_LENGTH: u32 = MAX_MEASURE_LENGTH + 1;
 /// Words from this length on are IDs and hashes, for which a search is otherwise a scan.
 const MIN_LONG_ID_LENGTH: u32 = 20;
-const BLOCK_BITS: u32 = 14;
-pub const MAX_BLOCK_COUNT: usize = 1 << BLOCK_BITS;
+const POSITION_BITS: u32 = 16;
+pub const MAX_BLOCK_COUNT: usize = 1 << (POSITION_BITS - SECTOR_BITS);
 const LENGTH_BITS: u32 = 6;
 /// A class is a field, a bit for words without a digit, and a length class: the unit in which words are left out of
 /// the directory. The bit keeps a search for a plain word indexed where random IDs of its length are left out.
 const FIELD_SHIFT: u32 = LENGTH_BITS + 1;
-const CLASS_BITS: u32 = u64::BITS - KEY_BITS - BLOCK_BITS;
+const CLASS_BITS: u32 = u64::BITS - KEY_BITS - POSITION_BITS;
+/// One bit for each class within a field: set for long words with a digit, addresses and span IDs.
+const ID_CLASSES: u128 = (u64::MAX << MIN_SHORT_ID_LENGTH & !(1 << GRAM_CLASS)) as u128;
+/// A result of [`find_share`].
+const SHORT_ID_SHARE: usize = 3;
 const RECENT_COUNT: usize = 1 << 14;
 /// The approximate sizes of a key's first entry and of each further one.
 const FIRST_ENTRY_BITS: u64 = 22;
 const FURTHER_ENTRY_BITS: u64 = 5;
 
-/// From the high bits: the key, the block and the class.
+/// From the high bits: the key, the position of [`crate::sectors`] and the class.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Token(u64);
 
@@ -57,11 +62,11 @@ impl Token {
     /// `self` has only a class.
     #[inline(always)]
     pub fn with_key(self, key: u32) -> Token {
-        Token(u64::from(key) << (BLOCK_BITS + CLASS_BITS) | self.0)
+        Token(u64::from(key) << (POSITION_BITS + CLASS_BITS) | self.0)
     }
 
     fn get_key(self) -> u32 {
-        (self.0 >> (BLOCK_BITS + CLASS_BITS)) as u32
+        (self.0 >> (POSITION_BITS + CLASS_BITS)) as u32
     }
 
     fn get_class(self) -> u32 {
@@ -71,14 +76,14 @@ impl Token {
     fn to_entry(self) -> Entry {
         Entry::new(
             self.get_key(),
-            (self.0 >> CLASS_BITS) as u32 % (1 << BLOCK_BITS),
+            (self.0 >> CLASS_BITS) as u32 % (1 << POSITION_BITS),
         )
     }
 }
 
 pub struct Tokens {
-    /// The block that added tokens belong to.
-    pub block: usize,
+    /// The position bits of added tokens: for IDs and addresses, and for other words, most of which are in many sectors.
+    positions: [u64; 2],
     pub added_count: usize,
     pub last_added: Token,
     tokens: Vec<Token>,
@@ -89,7 +94,7 @@ pub struct Tokens {
 impl Default for Tokens {
     fn default() -> Tokens {
         Tokens {
-            block: 0,
+            positions: [0; 2],
             added_count: 0,
             last_added: Token::default(),
             tokens: Vec::new(),
@@ -156,12 +161,20 @@ impl Tokens {
     #[inline(always)]
     pub fn add(&mut self, token: Token) {
         (self.added_count, self.last_added) = (self.added_count + 1, token);
-        let token = Token(token.0 | (self.block as u64) << CLASS_BITS);
+        let is_id = ID_CLASSES >> (token.0 % (1 << FIELD_SHIFT)) & 1 == 1;
+        let token = Token(token.0 | self.positions[usize::from(!is_id)]);
         let slot = &mut self.recent[token.get_key() as usize % RECENT_COUNT];
         let is_repeat = std::mem::replace(slot, token) == token;
         // A branch on `is_repeat` would be unpredictable, and would wait for the cache miss of `slot`.
         self.tokens.push(token);
         (self.tokens).truncate(self.tokens.len() - usize::from(is_repeat));
+    }
+
+    /// Sets where the tokens that are added next belong.
+    #[inline(always)]
+    pub fn set_position(&mut self, block: u32, sector: u32) {
+        self.positions = [sector, ANY_SECTOR]
+            .map(|sector| u64::from(create_position(block, sector)) << CLASS_BITS);
     }
 
     pub fn reserve(&mut self, factor: usize) {
@@ -184,7 +197,7 @@ impl Tokens {
         sort_by_directory_key(&mut self.tokens, Token::get_key);
         let mut dropped_by_field = vec![[0u64; 2]; has_columns.len()];
         let dropped_lengths = dropped_by_field.as_flattened_mut();
-        let shares = [
+        let mut shares = [
             budget.address_bytes,
             budget.gram_bytes,
             budget.long_id_bytes,
@@ -236,6 +249,14 @@ impl Tokens {
                     if excess == 0 {
                         continue;
                     }
+                    if share == SHORT_ID_SHARE
+                        && !has_columns[(class >> FIELD_SHIFT) as usize]
+                        && share_bits[share] <= 8 * budget.max_short_id_bytes
+                    {
+                        shares[share] = share_bits[share].div_ceil(8);
+                        saved_bits += excess;
+                        continue;
+                    }
                     share_bits[share] -= bits.min(share_bits[share]);
                     saved_bits += bits.min(excess);
                 } else {
@@ -255,18 +276,20 @@ impl Tokens {
         for lengths in dropped_lengths {
             *lengths |= dropped_span_classes;
         }
-        (
-            self.tokens.into_iter().map(Token::to_entry).collect(),
-            dropped_by_field,
-        )
+        let mut entries = Vec::from_iter(self.tokens.into_iter().map(Token::to_entry));
+        combine_sectors(&mut entries);
+        (entries, dropped_by_field)
     }
 
-    /// The size of the directory. `visit` gets each entry's size, with the first class that has the entry.
+    /// The size of the directory without sectors, which come on top of the budget. `visit` gets each entry's size, with the first class that has the entry.
     fn estimate_bits(&self, mut visit: impl FnMut(u32, u64)) -> u64 {
-        let (mut total, mut previous) = (0, None::<Entry>);
-        for token in &self.tokens {
-            let bits = match previous.replace(token.to_entry()) {
-                Some(previous) if previous == token.to_entry() => continue,
+        let (mut total, mut previous) = (0, None::<Token>);
+        let get_key_and_block = |token: Token| token.0 >> (CLASS_BITS + SECTOR_BITS);
+        for &token in &self.tokens {
+            let bits = match previous.replace(token) {
+                Some(previous) if get_key_and_block(previous) == get_key_and_block(token) => {
+                    continue;
+                }
                 Some(previous) if previous.get_key() == token.get_key() => FURTHER_ENTRY_BITS,
                 _ => FIRST_ENTRY_BITS,
             };
@@ -285,7 +308,9 @@ fn find_share(class: u32) -> Option<usize> {
         ADDRESS_CLASS => Some(0),
         GRAM_CLASS => Some(1),
         MIN_LONG_ID_LENGTH..GRAM_CLASS => Some(2),
-        MIN_SHORT_ID_LENGTH..MIN_LONG_ID_LENGTH if class >> LENGTH_BITS & 1 == 0 => Some(3),
+        MIN_SHORT_ID_LENGTH..MIN_LONG_ID_LENGTH if class >> LENGTH_BITS & 1 == 0 => {
+            Some(SHORT_ID_SHARE)
+        }
         _ => None,
     }
 }

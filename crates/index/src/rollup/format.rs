@@ -97,6 +97,10 @@ impl Rollup {
         Ok(rollup)
     }
 
+    pub(crate) fn list_slot_sections(&self) -> impl Iterator<Item = Section> {
+        self.slots.iter().map(|slot| slot.1).chain(self.shape_keys)
+    }
+
     pub(super) fn has_service(&self, service: CellService) -> bool {
         !matches!(service, CellService::Listed(index) if index as usize >= self.services.len())
     }

@@ -7,7 +7,7 @@ use crate::block::{Block, Rows};
 use crate::codec::Result;
 use crate::decimal::Decimal;
 use crate::dictionary::Dictionary;
-use crate::section::{SectionWriter, compress};
+use crate::section::{SectionWriter, compress, encode_value};
 use foldhash::HashMap;
 use insitu_formats::{Level, Micros};
 use insitu_model::aggregate::Sketch;
@@ -25,6 +25,8 @@ const LOG_BYTES_PER_BLOCK_CELL: u64 = 4 << 10;
 const SKETCH_BYTES_DIVISOR: u64 = 500;
 /// The same for the cells, which stay in memory.
 const CELL_BYTES_DIVISOR: u64 = 16_000;
+/// The cells of a quiet hourly file take about this much, which is less than its extent does in memory.
+const CELL_BYTES_PER_EXTENT: u64 = 128;
 const BASE_BYTES: u64 = 4 << 10;
 /// A field with more loses its sketches at once, which bounds the memory.
 const MAX_FIELD_BYTES: usize = 1 << 20;
@@ -78,6 +80,7 @@ pub struct RollupWriter {
     /// By numeric field.
     fields: Vec<EncodedField>,
     log_bytes: u64,
+    extent_count: u64,
     is_abandoned: bool,
 }
 
@@ -172,12 +175,14 @@ impl RollupWriter {
             slots: BTreeMap::new(),
             block_cell_count: 0,
             log_bytes: 0,
+            extent_count: 0,
             is_abandoned: false,
         }
     }
 
     /// Call it before the first block of each extent.
     pub fn start_extent(&mut self) {
+        self.extent_count += 1;
         self.close_cells(|_| true);
     }
 
@@ -278,7 +283,10 @@ impl RollupWriter {
     /// Writes the sketches, and returns the encoded [`Rollup`], or nothing if the segment has none.
     pub fn write(mut self, writer: &mut SectionWriter<impl Write>) -> Result<Vec<u8>> {
         self.close_cells(|_| true);
-        if self.is_abandoned {
+        let max_bytes = self.log_bytes / CELL_BYTES_DIVISOR
+            + self.extent_count * CELL_BYTES_PER_EXTENT
+            + BASE_BYTES;
+        if self.is_abandoned || encode_value(&self.cells)?.len() as u64 > max_bytes {
             return Ok(Vec::new());
         }
         // A field with few values for each byte of its sketches gains least over its column.
@@ -314,10 +322,6 @@ impl RollupWriter {
             cells: self.cells,
             fields: self.shapes.names.into_iter().map(create_field).collect(),
         };
-        let bytes = compress(postcard::to_vec(&rollup).map_err(std::io::Error::other)?)?;
-        let max_bytes = self.log_bytes / CELL_BYTES_DIVISOR + BASE_BYTES;
-        Ok(Some(bytes)
-            .filter(|bytes| bytes.len() as u64 <= max_bytes)
-            .unwrap_or_default())
+        encode_value(&rollup)
     }
 }

@@ -33,6 +33,7 @@ use equal_projections::Projections;
 use insitu_index::SegmentUse;
 use insitu_index::codec::Result;
 use insitu_index::postings::StoredList;
+use insitu_index::sectors::ALL_SECTORS;
 use insitu_query::Micros;
 use insitu_query::ids::IdKinds;
 use predicates::{Predicates, is_target};
@@ -109,6 +110,8 @@ impl<'a> SegmentPlan<'a> {
         if candidates.steps == 0 {
             return Ok(None);
         }
+        let shape_ids = (!candidates.is_broad(&table)).then_some(&candidates.shapes[..]);
+        table.load_texts(shape_ids, &used.segment.reader, work)?;
         let mut plan = SegmentPlan {
             segment: &used.segment,
             decider: Decider::new(
@@ -226,10 +229,11 @@ impl<'a> SegmentPlan<'a> {
                 None => file_table,
             };
             for block in blocks.map(|block| block as usize) {
-                let table = match found.as_ref().and_then(|found| found.by_block.get(&block)) {
+                let probes = found.as_ref().and_then(|found| found.by_block.get(&block));
+                let table = match probes {
                     Some(probes) => {
-                        self.tables
-                            .find_block_table(&self.decider, file_table, probes.clone())
+                        let probes = probes.list_probes(ALL_SECTORS).collect();
+                        (self.tables).find_block_table(&self.decider, file_table, probes)
                     }
                     None => default_table,
                 };
@@ -241,10 +245,16 @@ impl<'a> SegmentPlan<'a> {
                             .load_block_table(self.segment, &snapshot.work)?;
                     }
                     let selection = self.decider.predicates.selection;
-                    if let Some(task) =
+                    if let Some(mut task) =
                         BlockTask::new(selection, file, block, self.blocks[block].times, table)
                     {
                         self.tables.mark_used(&self.decider, table);
+                        task.sector_tables = (probes.filter(|probes| !probes.has_equal_sectors()))
+                            .map(|probes| {
+                                self.tables
+                                    .find_sector_tables(&self.decider, file_table, probes)
+                                    .into()
+                            });
                         self.tasks.push(task);
                     }
                 }

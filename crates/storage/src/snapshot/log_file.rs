@@ -109,6 +109,11 @@ impl LogFile {
         self.outline.is_some_and(|outline| outline.is_decided)
     }
 
+    /// Whether the index covers the whole file, which has not changed since it was last compared with it.
+    pub fn agrees_with_index(&self) -> bool {
+        (self.get_summary()).is_some_and(|summary| summary.is_checked.load(Ordering::Relaxed))
+    }
+
     #[inline]
     pub fn get_generation_id(&self) -> u64 {
         (self.outline).map_or_else(|| self.content.generation.id, |it| it.generation_id)

@@ -20,6 +20,7 @@ mod partitions;
 mod prefilters;
 mod pruning;
 mod random;
+mod rare_events;
 mod rollups;
 mod sample;
 mod shared_directories;

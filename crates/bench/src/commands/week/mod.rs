@@ -43,6 +43,9 @@ pub struct Arguments {
     /// The length of the logs
     #[arg(long, value_name = "N", default_value = "168")]
     hours: NonZeroU32,
+    /// End the logs at the latest time with this hour in UTC, which decides how many hours are in past days. The default is now
+    #[arg(long, value_name = "HOUR", value_parser = clap::value_parser!(i64).range(0..24))]
+    end_hour: Option<i64>,
     /// Divides the traffic. The number of files stays
     #[arg(long, value_name = "N", default_value = "1")]
     thinning: NonZeroU32,
@@ -98,7 +101,9 @@ impl Arguments {
             },
             ..LogWriter::new(&fleet, directory)
         };
-        let until = get_current_time() / HOUR * HOUR;
+        let current_hour = get_current_time() / HOUR;
+        let age = (self.end_hour).map_or(0, |hour| (current_hour - hour).rem_euclid(24));
+        let until = (current_hour - age) * HOUR;
         writer.write_history(until - i64::from(self.hours.get()) * HOUR..until)?;
         std::fs::create_dir(directory.join(NODE_NAME))?;
         for node in &fleet.nodes[MERGED_NODES] {

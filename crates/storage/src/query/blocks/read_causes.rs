@@ -104,7 +104,7 @@ fn find_reason(info: &PredicateInfo<'_>, is_found: bool) -> &'static str {
         _ if has_wildcard => {
             "a wildcard can match inside variable words, of which the index has only runs of 7 letters"
         }
-        _ if is_found => "the word directory names blocks of 1 MB, not events",
+        _ if is_found => "the word directory names ranges of 76 KB to 1 MB, not events",
         _ if info.predicate.get_spanning().is_some() => {
             "the phrase may span values, or have words that the word directory lacks"
         }

@@ -15,7 +15,9 @@ use crate::query::select::selection::{Sink, Value};
 use insitu_formats::{EventReader, ReadState};
 use insitu_index::block::Column;
 use insitu_index::codec::{IndexError, Result};
+use insitu_index::error_lines::{ErrorLineReader, MIN_COPIED_LEVEL};
 use insitu_index::events::Locator;
+use insitu_index::sectors::get_sector;
 use insitu_logfiles::ReadError;
 use insitu_model::aggregate::pack_elements;
 use insitu_model::store::Tuple;
@@ -50,6 +52,9 @@ pub struct Verifier {
     hits: Vec<Hit>,
     log: Option<(Reader, EventReader)>,
     buffer: Vec<u8>,
+    error_lines: ErrorLineReader,
+    /// `error_lines` has all rows to read of the current block.
+    has_error_lines: bool,
     pub read_causes: ReadCauses,
     /// The rows that matched when they were parsed, and their tuples with their projected values. They are in file
     /// order, except for an aggregate.
@@ -106,7 +111,7 @@ impl Verifier {
         })?;
         self.pending.sort_by_key(|pending| pending.candidate.row);
         let match_count = matches.len();
-        let mut reads = VecDeque::from(self.list_reads(view));
+        let mut reads = VecDeque::from(self.list_reads(view)?);
         let is_aggregate = view
             .plan
             .decider
@@ -152,12 +157,24 @@ impl Verifier {
     }
 
     /// The ranges of rows to read, one read each.
-    fn list_reads(&mut self, view: &BlockView<'_>) -> Vec<Range<usize>> {
+    fn list_reads(&mut self, view: &BlockView<'_>) -> Result<Vec<Range<usize>>> {
         let (rows, block, task) = (view.get_rows(), view.block, view.task);
-        let mut reads = Vec::new();
+        self.has_error_lines = false;
         if block.has_shared_frames {
-            reads.push(0..rows.starts.len());
-        } else if task.prefiltered_count.saturating_mul(DENSE_ROW_BYTES) >= block.length {
+            return Ok(Vec::from_iter(Some(0..rows.starts.len())));
+        }
+        let is_dense = task.prefiltered_count.saturating_mul(DENSE_ROW_BYTES) >= block.length
+            && task.sector_tables.is_none();
+        let may_use_copy = block.error_lines.get_size() > 0 && task.file.agrees_with_index();
+        let needed_rows = match is_dense && !may_use_copy {
+            true => Vec::new(),
+            false => self.list_needed_rows(view),
+        };
+        self.has_error_lines = may_use_copy && self.load_error_lines(view, &needed_rows)?;
+        let mut reads = Vec::new();
+        if self.has_error_lines {
+            reads.extend(needed_rows.iter().map(|&row| row..row + 1));
+        } else if is_dense {
             let mut start = 0;
             while let Some(&offset) = rows.starts.get(start) {
                 let count =
@@ -166,33 +183,60 @@ impl Verifier {
                 start += count;
             }
         } else {
-            let prefiltered_shapes = if task.prefiltered_count > 0 {
-                rows.shapes.as_slice()
-            } else {
-                &[]
-            };
-            let get_steps = |shape| view.table.get_prefiltered_steps(shape);
-            select_rows(
-                prefiltered_shapes,
-                &mut self.prefiltered_rows,
-                |shape| get_steps(shape) != 0,
-                get_steps,
-            );
-            let all_rows = self
-                .prefiltered_rows
-                .iter()
-                .chain(self.pending.iter().map(|pending| &pending.candidate));
-            let mut all_rows: Vec<usize> =
-                all_rows.map(|candidate| candidate.row as usize).collect();
-            all_rows.sort();
-            let mut rest = all_rows.as_slice();
+            let mut rest = needed_rows.as_slice();
             while !rest.is_empty() {
                 let (count, _) = group_frames(rest.iter().map(|&row| rows.get_frames(row, block)));
                 reads.push(rest[0]..rest[count - 1] + 1);
                 rest = &rest[count..];
             }
         }
-        reads
+        Ok(reads)
+    }
+
+    /// The pending and the prefiltered rows that may match in their sector, in file order.
+    fn list_needed_rows(&mut self, view: &BlockView<'_>) -> Vec<usize> {
+        let (rows, task) = (view.get_rows(), view.task);
+        let prefiltered_shapes = if task.prefiltered_count > 0 {
+            rows.shapes.as_slice()
+        } else {
+            &[]
+        };
+        let get_steps = |shape| view.table.get_prefiltered_steps(shape);
+        select_rows(
+            prefiltered_shapes,
+            &mut self.prefiltered_rows,
+            |shape| get_steps(shape) != 0,
+            get_steps,
+        );
+        let pending = self.pending.iter().map(|pending| &pending.candidate);
+        let candidates = self.prefiltered_rows.iter().chain(pending);
+        let mut needed_rows = Vec::from_iter(candidates.map(|candidate| candidate.row as usize));
+        if let Some(tables) = &task.sector_tables {
+            needed_rows.retain(|&row| {
+                let table = &view.plan.tables[tables[get_sector(rows.starts[row]) as usize]];
+                table.verdicts[rows.shapes[row] as usize].get_possible() != 0
+            });
+        }
+        needed_rows.sort();
+        needed_rows
+    }
+
+    /// Whether the block's page of error lines has all `needed_rows`. Reads it only if they are all errors.
+    fn load_error_lines(&mut self, view: &BlockView<'_>, needed_rows: &[usize]) -> Result<bool> {
+        let (rows, shapes) = (view.get_rows(), view.plan.decider.get_shapes());
+        let is_error = |&row: &usize| {
+            shapes[rows.shapes[row] as usize].attributes.level >= Some(MIN_COPIED_LEVEL)
+        };
+        if needed_rows.is_empty() || !needed_rows.iter().all(is_error) {
+            return Ok(false);
+        }
+        let (reader, work) = (&view.plan.segment.reader, &view.snapshot.work);
+        (self.error_lines).load_page(reader, view.block.error_lines, work)?;
+        let find_row = |&row: &usize| {
+            self.error_lines
+                .find_bytes(rows.get_frames(row, view.block))
+        };
+        Ok(needed_rows.iter().all(|row| find_row(row).is_some()))
     }
 
     fn verify_range(
@@ -212,9 +256,16 @@ impl Verifier {
         let (reader, parser) = self.log.get_or_insert_with(open_log);
         let [first, last] =
             [range.start, range.end - 1].map(|row| view.get_rows().get_frames(row, block));
-        let bytes = reader.read_range(first.start..last.end, &mut self.buffer)?;
         let predicates = self.open_predicates | view.task.prefiltered_predicates;
-        self.read_causes.add_read(view, predicates, bytes.len());
+        let find_copy = || self.error_lines.find_bytes(first.start..last.end);
+        let bytes = match self.has_error_lines.then(find_copy).flatten() {
+            Some(bytes) => bytes,
+            None => {
+                let bytes = reader.read_range(first.start..last.end, &mut self.buffer)?;
+                self.read_causes.add_read(view, predicates, bytes.len());
+                bytes
+            }
+        };
         let searched = find_hits(view, range.clone(), bytes, predicates, &mut self.hits);
         let pending = [range.start, range.end].map(|row| {
             self.pending

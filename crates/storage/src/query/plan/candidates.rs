@@ -23,6 +23,15 @@ pub struct Candidates {
     pub steps: StepMask,
 }
 
+impl Candidates {
+    /// Whether visiting the templates of all shapes of `table` costs less than visiting those of each candidate. If not, a
+    /// plan has only the texts of the candidates.
+    pub fn is_broad(&self, table: &ShapeTable) -> bool {
+        const MAX_SHAPES_PER_CANDIDATE: usize = 4;
+        self.shapes.len() * MAX_SHAPES_PER_CANDIDATE >= table.dictionary.shapes.len()
+    }
+}
+
 struct CandidateFinder<'a> {
     predicates: &'a Predicates<'a>,
     summary: &'a Summary,

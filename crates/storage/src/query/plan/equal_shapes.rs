@@ -12,8 +12,6 @@ use insitu_query::filter::Target;
 type DescriptionSet = u128;
 /// Stands for the descriptions that have no bit of their own.
 const OVERFLOW_BIT: DescriptionSet = 1 << (DescriptionSet::BITS - 1);
-/// With fewer candidates, deciding each costs less than describing the templates of all shapes.
-const MAX_SHAPES_PER_CANDIDATE: usize = 4;
 
 struct TemplateBits<'a> {
     decider: &'a Decider<'a>,
@@ -83,9 +81,7 @@ pub fn find_equal_shapes(decider: &Decider<'_>, shapes: &[u32], first_shapes: &m
 pub fn find_equal_candidates(decider: &Decider<'_>, first_shapes: &mut [u32]) -> bool {
     let (infos, sets) = (&decider.predicates.infos, &decider.table.sets);
     let sees_all = |info: &PredicateInfo<'_>| info.predicate.target == Target::AnyValue;
-    if decider.candidates.shapes.len() * MAX_SHAPES_PER_CANDIDATE < first_shapes.len()
-        || infos.iter().any(sees_all)
-    {
+    if !decider.candidates.is_broad(&decider.table) || infos.iter().any(sees_all) {
         return false;
     }
     let mut templates = TemplateBits::new(decider, false);

@@ -17,16 +17,24 @@ const MAX_COUNTED_BLOCKS: usize = 64;
 /// Postings of this size take as long to read as one row's shape.
 const POSTING_BYTES_PER_ROW: u64 = 3;
 
+/// The postings of one shape, or the sum of those of several that a plan cannot tell apart.
+#[derive(Clone, Copy)]
+struct PostingList {
+    /// The first of the shapes.
+    shape: usize,
+    section: Section,
+    /// Equal for shapes with the same verdict in every task, and the same projection.
+    kind: (u32, Option<u32>),
+}
+
 impl SegmentPlan<'_> {
     /// `task_indexes` has the index of each block's task. Returns the stored lists of the shapes that occur in a task.
     pub fn add_postings(&mut self, task_indexes: &[u32], work: &Work) -> Result<BTreeSet<u32>> {
-        let shape_ids = self.list_possible_shapes();
-        let postings = &self.decider.table.lists.postings;
-        let sections = Vec::from_iter(shape_ids.iter().map(|&id| postings[id]));
+        let lists = self.list_postings();
         self.counts = vec![0; self.tasks.len() * self.decider.predicates.selection.steps.len()];
-        let list_ids = match self.has_few_rows(&sections) {
+        let list_ids = match self.has_few_rows(&lists) {
             true => self.count_block_shapes(work)?,
-            false => self.sum_postings(&shape_ids, &sections, task_indexes, work)?,
+            false => self.sum_postings(&lists, task_indexes, work)?,
         };
         for (index, range) in group_by_task(&mut self.postings, |posting| posting.task) {
             let task = &mut self.tasks[index];
@@ -38,14 +46,14 @@ impl SegmentPlan<'_> {
         Ok(BTreeSet::from_iter(list_ids))
     }
 
-    /// Whether the shapes of the tasks' blocks take less time to read than the postings in `sections`, as after a lookup
+    /// Whether the shapes of the tasks' blocks take less time to read than the postings in `lists`, as after a lookup
     /// of an ID.
-    fn has_few_rows(&self, sections: &[Section]) -> bool {
-        let get_size = |section: &Section| u64::from(section.end.saturating_sub(section.start));
+    fn has_few_rows(&self, lists: &[PostingList]) -> bool {
+        let get_size = |list: &PostingList| u64::from(list.section.get_size());
         let count_rows = |task: &BlockTask<'_>| u64::from(self.blocks[task.block].row_count);
         self.tasks.len() <= MAX_COUNTED_BLOCKS
             && self.tasks.iter().map(count_rows).sum::<u64>() * POSTING_BYTES_PER_ROW
-                < sections.iter().map(get_size).sum()
+                < lists.iter().map(get_size).sum()
     }
 
     /// Returns the stored lists of the shapes that may match.
@@ -70,17 +78,16 @@ impl SegmentPlan<'_> {
         Ok(list_ids)
     }
 
-    /// `sections` has the postings of each of `shape_ids`. Returns the stored lists of those that occur in a task.
+    /// Returns the stored lists of those of `lists` that occur in a task.
     fn sum_postings(
         &mut self,
-        shape_ids: &[usize],
-        sections: &[Section],
+        lists: &[PostingList],
         task_indexes: &[u32],
         work: &Work,
     ) -> Result<Vec<u32>> {
         let table = self.decider.table.clone();
         let (shapes, task_count) = (&table.dictionary.shapes, self.tasks.len());
-        let verdict_kinds = self.list_verdict_kinds(shape_ids);
+        let sections = Vec::from_iter(lists.iter().map(|list| list.section));
         let mut list_ids = Vec::new();
         // A segment has thousands of shapes but few kinds, so a task takes the sum of each kind. A last sum is for the
         // blocks without a task.
@@ -89,13 +96,9 @@ impl SegmentPlan<'_> {
         let segment = self.segment;
         segment
             .reader
-            .read_sections(sections, work, |index, bytes| {
-                let shape = shape_ids[index];
-                let kind = (
-                    verdict_kinds[index],
-                    self.projections.indexes.get(shape).copied(),
-                    shapes[shape].stored_list.is_some(),
-                );
+            .read_sections(&sections, work, |index, bytes| {
+                let PostingList { shape, kind, .. } = lists[index];
+                let kind = (kind, shapes[shape].stored_list.is_some());
                 let sum_index = *sum_indexes.entry(kind).or_insert_with(|| {
                     ((sums.len() + 1) * task_count <= MAX_SUM_COUNT).then(|| {
                         sums.push((shape, vec![0; task_count + 1]));
@@ -126,6 +129,42 @@ impl SegmentPlan<'_> {
             }
         }
         Ok(list_ids)
+    }
+
+    /// The postings of the shapes that may match in some task, in the order of the file.
+    fn list_postings(&self) -> Vec<PostingList> {
+        let (table, shape_ids) = (&self.decider.table, self.list_possible_shapes());
+        let create_list = |(&shape, verdict_kind): (&usize, u32)| PostingList {
+            shape,
+            section: table.lists.postings[shape],
+            kind: (verdict_kind, self.projections.indexes.get(shape).copied()),
+        };
+        let lists = Vec::from_iter(
+            shape_ids
+                .iter()
+                .zip(self.list_verdict_kinds(&shape_ids))
+                .map(create_list),
+        );
+        let get_stored_list = |list: &PostingList| table.dictionary.shapes[list.shape].stored_list;
+        let find_sum = |group: &[PostingList]| {
+            let (summed, id) = (&table.lists.summed, get_stored_list(&group[0])?);
+            let sum = summed[summed.binary_search_by_key(&id, |sum| sum.list).ok()?];
+            let is_whole = sum.shape_count as usize == group.len()
+                && group.iter().all(|list| list.kind == group[0].kind);
+            is_whole.then_some(sum.section)
+        };
+        let (mut sums, mut others) = (Vec::new(), Vec::new());
+        for group in lists.chunk_by(|list, next| get_stored_list(list) == get_stored_list(next)) {
+            match find_sum(group) {
+                Some(section) => sums.push(PostingList {
+                    section,
+                    ..group[0]
+                }),
+                None => others.extend_from_slice(group),
+            }
+        }
+        sums.append(&mut others);
+        sums
     }
 
     /// The shapes that may match in some task, in the order of their postings.

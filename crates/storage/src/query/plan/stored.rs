@@ -17,7 +17,7 @@ const MAX_RESERVED_TUPLES: usize = 25 << 10;
 fn sum_sizes(sections: &[Section]) -> u64 {
     sections
         .iter()
-        .map(|section| u64::from(section.end.saturating_sub(section.start)))
+        .map(|section| u64::from(section.get_size()))
         .sum()
 }
 

@@ -6,6 +6,7 @@ use crate::query::select::selection::Selection;
 use crate::snapshot::log_file::LogFile;
 use insitu_index::block::Block;
 use insitu_index::events::TimeRange;
+use insitu_index::sectors::SECTOR_COUNT;
 use insitu_query::Micros;
 use insitu_query::pattern::StepMask;
 use insitu_query::time::Window;
@@ -17,6 +18,8 @@ pub struct BlockTask<'a> {
     pub file: &'a LogFile,
     pub block: usize,
     pub table: usize,
+    /// By sector, unless `table` is as exact as the word directory allows.
+    pub sector_tables: Option<Box<[usize; SECTOR_COUNT]>>,
     /// Contains the block's events.
     pub window: Window,
     /// The steps whose windows overlap `window`, and those whose windows contain it.
@@ -66,6 +69,7 @@ impl<'a> BlockTask<'a> {
             file,
             block,
             table,
+            sector_tables: None,
             window,
             overlapping_steps,
             containing_steps: containing_steps & overlapping_steps,

@@ -2,8 +2,9 @@
 
 use super::decide::{BlockFacts, Decider, RowFacts, Verdict};
 use super::equal_shapes::{find_equal_candidates, find_equal_shapes};
-use super::probes::FoundBlocks;
+use super::probes::{BlockProbes, FoundBlocks};
 use foldhash::HashMap;
+use insitu_index::sectors::SECTOR_COUNT;
 use insitu_query::filter::SourceFields;
 use insitu_query::pattern::StepMask;
 use std::ops::Deref;
@@ -123,6 +124,25 @@ impl VerdictTables {
                 self.add_table(decider, facts, verdicts)
             }
         }
+    }
+
+    /// Refines `file_table` for each sector of a block with `probes`.
+    pub fn find_sector_tables(
+        &mut self,
+        decider: &Decider<'_>,
+        file_table: usize,
+        probes: &BlockProbes,
+    ) -> [usize; SECTOR_COUNT] {
+        let mut tables = [file_table; SECTOR_COUNT];
+        for sector in 0..SECTOR_COUNT {
+            let found = probes.list_probes(1 << sector);
+            let is_equal = |earlier: &usize| probes.list_probes(1 << earlier).eq(found.clone());
+            tables[sector] = match (0..sector).find(is_equal) {
+                Some(earlier) => tables[earlier],
+                None => self.find_block_table(decider, file_table, found.collect()),
+            };
+        }
+        tables
     }
 
     fn add_table(
