@@ -179,3 +179,41 @@ impl TextPages {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_pages_of_needed_texts_are_read() {
+        let originals =
+            Vec::from_iter((0..4_000).map(|number| format!("{number} ").repeat(number % 30)));
+        let originals = Vec::from_iter(originals.iter().map(String::as_bytes));
+        let mut writer = SectionWriter {
+            output: tempfile::tempfile().unwrap(),
+            position: 0,
+        };
+        let mut columns = Vec::new();
+        let list = write_texts(&mut writer, &mut columns, &originals).unwrap();
+        let reader = SectionReader {
+            file: writer.output,
+            length: writer.position.into(),
+        };
+        let (pages, texts) =
+            TextPages::decode(&mut Decoder(&columns), &list, originals.len()).unwrap();
+        let count_read_pages = || pages.0.iter().filter_map(|it| it.compressed.get()).count();
+        let work = Work::default();
+        pages
+            .load(
+                Some([3_999, 0, 3_998].map(|index| &texts[index]).into_iter()),
+                &reader,
+                &work,
+            )
+            .unwrap();
+        assert_eq!((count_read_pages(), &*texts[3_999]), (1, originals[3_999]));
+        pages
+            .load(None::<std::iter::Empty<_>>, &reader, &work)
+            .unwrap();
+        assert!(count_read_pages() > 3 && texts.iter().map(|text| &**text).eq(originals));
+    }
+}

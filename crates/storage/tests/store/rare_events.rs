@@ -3,14 +3,11 @@
 use crate::support::*;
 use insitu_index::parts::list_parts;
 use insitu_index::segment::Segment;
-use insitu_model::store::{LogStore, Work};
-use insitu_query::time::Window;
+use insitu_model::store::LogStore;
 use insitu_storage::open_store;
 use rand::prelude::*;
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 const LINE_COUNT: u64 = 24_000;
 const MESSAGE_COUNT: u64 = 480;
@@ -100,22 +97,6 @@ fn errors_and_ids_take_few_log_bytes_and_equal_a_scan() {
             "{count}, {log_bytes}"
         );
     }
-}
-
-#[test]
-fn a_rare_message_takes_few_pages_of_texts() {
-    let (logs, index) = (create_logs(0), tempfile::tempdir().unwrap());
-    let store = open_indexed(logs.path(), create_index_config(index.path()));
-    let measure_index_reads = |filter: &str| {
-        let work = Arc::new(Work::default());
-        assert!(find_lines(&*store.open_snapshot(work.clone()), filter, Window::ALL, 0).0 > 0);
-        work.index_bytes_read.load(Ordering::Relaxed)
-    };
-    let first_line = format_line(0, &mut StdRng::seed_from_u64(0));
-    let (_, message) = first_line.split_once("msg=").unwrap();
-    measure_index_reads(message.split(' ').next().unwrap());
-    // The first query for all shapes reads the other pages.
-    assert!(measure_index_reads("ready") > measure_index_reads("ready"));
 }
 
 #[test]
