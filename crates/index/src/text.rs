@@ -167,7 +167,7 @@ impl TextPages {
         let mut pages = Vec::from_iter(self.0.iter().filter(is_missing));
         if let Some(texts) = texts.filter(|_| !pages.is_empty()) {
             pages.clear();
-            let texts = texts.filter(|text| text.len() > 0);
+            let texts = texts.filter(|text| !text.range.is_empty());
             pages.extend(texts.map(|text| &text.page).filter(is_missing));
             pages.sort_unstable_by_key(|page| (page.section.start, Arc::as_ptr(page)));
             pages.dedup_by_key(|page| Arc::as_ptr(page));
