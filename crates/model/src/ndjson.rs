@@ -2,11 +2,13 @@
 
 mod causes;
 mod events;
+mod reader;
 mod reports;
 mod shared_events;
 mod summary;
 
 pub use events::{format_line_id, parse_line_id};
+pub use reader::{ReadError, ResultReader, SavedResult};
 
 use crate::causes::differences::Difference;
 use crate::display::EventParser;
@@ -21,8 +23,7 @@ use insitu_query::Micros;
 use insitu_query::time::format_utc;
 use reports::{JsonNode, JsonRow, JsonRunningQuery};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use shared_events::restore_shared_text;
-use std::io::{self, BufRead, Write};
+use std::io::{self, Write};
 use summary::JsonSummary;
 
 #[derive(Serialize, Deserialize)]
@@ -96,104 +97,4 @@ pub fn write_record(
     };
     serde_json::to_writer(&mut *output, &record)?;
     output.write_all(b"\n")
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum ReadError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error("line {line_number} is not a record of `--output ndjson`: {cause}")]
-    Invalid {
-        line_number: usize,
-        cause: serde_json::Error,
-    },
-}
-
-/// Reads saved results, one after another.
-pub struct ResultReader<R> {
-    input: R,
-    line_number: usize,
-}
-
-pub struct SavedResult {
-    /// If the input ends before the summary, it is `None`, or has only the group names of the rows.
-    pub request: Option<Request>,
-    /// Without what the format leaves out: the streams, positions and resolutions of lines.
-    pub records: Vec<Record>,
-}
-
-impl<R: BufRead> ResultReader<R> {
-    pub fn new(input: R) -> ResultReader<R> {
-        ResultReader {
-            input,
-            line_number: 0,
-        }
-    }
-
-    /// The records up to the next summary, or `None` at the end of the input. A record that the end cuts is left out.
-    pub fn read_result(&mut self) -> Result<Option<SavedResult>, ReadError> {
-        let (mut records, mut rows) = (Vec::new(), Vec::new());
-        let (mut buffer, mut is_cut) = (Vec::new(), false);
-        loop {
-            buffer.clear();
-            if self.input.read_until(b'\n', &mut buffer)? == 0 {
-                break;
-            }
-            self.line_number += 1;
-            let line = buffer
-                .strip_prefix("\u{feff}".as_bytes())
-                .unwrap_or(&buffer);
-            if line.trim_ascii().is_empty() {
-                continue;
-            }
-            let record = match serde_json::from_slice(line.trim_ascii()) {
-                Ok(record) => record,
-                Err(cause) if cause.is_eof() && !line.ends_with(b"\n") => {
-                    is_cut = true;
-                    break;
-                }
-                Err(cause) => {
-                    let line_number = self.line_number;
-                    return Err(ReadError::Invalid { line_number, cause });
-                }
-            };
-            match record {
-                JsonRecord::Line(line) => records.push(Record::Line(line.into())),
-                JsonRecord::Trace(trace) => records.push(Record::Trace(trace.into())),
-                JsonRecord::Row(row) => rows.push(row),
-                JsonRecord::Pattern(row) => records.push(Record::Template(Box::new(row.into()))),
-                JsonRecord::Difference(row) => records.push(Record::Difference(row)),
-                JsonRecord::Edge(edge) => records.push(Record::Edge(edge)),
-                JsonRecord::Node(node) => records.push(Record::Node(node.into())),
-                JsonRecord::Query(query) => records.push(Record::Query(query.into())),
-                JsonRecord::Progress(_) => {}
-                JsonRecord::Error {} => {
-                    is_cut = true;
-                    break;
-                }
-                JsonRecord::Summary(summary) => {
-                    let (request, summary) = summary.into_parts();
-                    records.extend(
-                        rows.into_iter()
-                            .map(|row| Record::Row(row.into_row(&request))),
-                    );
-                    restore_shared_text(&mut records);
-                    records.push(Record::Summary(Box::new(summary)));
-                    return Ok(Some(SavedResult {
-                        request: Some(request),
-                        records,
-                    }));
-                }
-            }
-        }
-        restore_shared_text(&mut records);
-        let request = rows.first().map(JsonRow::infer_request);
-        if let Some(request) = &request {
-            records.extend(
-                rows.into_iter()
-                    .map(|row| Record::Row(row.into_row(request))),
-            );
-        }
-        Ok((is_cut || !records.is_empty()).then_some(SavedResult { request, records }))
-    }
 }

@@ -28,12 +28,13 @@ struct SavedLogs {
     node: SavedNode,
     /// By [`Line::stream`]. Each generation is a stream, since a result does not say which are rotations of one log.
     sources: Vec<SourceFields>,
+    status: StoreStatus,
     fingerprint_seed: u64,
 }
 
 impl SavedStore {
     pub fn new(mut node: SavedNode, fingerprint_seed: u64) -> SavedStore {
-        node.lines.sort_by_key(|line| line.key.id);
+        node.lines.sort_unstable_by_key(|line| line.key.id);
         node.lines.dedup_by_key(|line| line.key.id);
         let is_same_file =
             |left: &Line, right: &Line| left.key.id.generation == right.key.id.generation;
@@ -56,6 +57,7 @@ impl SavedStore {
             }
         }
         SavedStore(Arc::new(SavedLogs {
+            status: build_status(&node.lines, &sources),
             node,
             sources,
             fingerprint_seed,
@@ -69,19 +71,7 @@ impl LogStore for SavedStore {
     }
 
     fn get_status(&self) -> StoreStatus {
-        let lines = &self.0.node.lines;
-        let list_times = || lines.iter().map(|line| line.key.time);
-        StoreStatus {
-            // A node without files would be reported as misconfigured.
-            file_count: self.0.sources.len().max(1) as u64,
-            log_bytes: (lines.iter())
-                .map(|line| line.content.get_text().len() as u64)
-                .sum(),
-            oldest_time: list_times().min(),
-            newest_time: list_times().max(),
-            services: self.list_services().into_iter().collect(),
-            ..StoreStatus::default()
-        }
+        self.0.status.clone()
     }
 
     /// Whoever has the file can read all of it.
@@ -90,8 +80,22 @@ impl LogStore for SavedStore {
     }
 
     fn list_services(&self) -> BTreeSet<String> {
-        (self.0.sources.iter())
-            .map(|source| source.service.clone())
-            .collect()
+        self.0.status.services.iter().cloned().collect()
+    }
+}
+
+fn build_status(lines: &[Line], sources: &[SourceFields]) -> StoreStatus {
+    let list_times = || lines.iter().map(|line| line.key.time);
+    let services = BTreeSet::from_iter(sources.iter().map(|source| source.service.clone()));
+    StoreStatus {
+        // A node without files would be reported as misconfigured.
+        file_count: sources.len().max(1) as u64,
+        log_bytes: (lines.iter())
+            .map(|line| line.content.get_size_bytes() as u64)
+            .sum(),
+        oldest_time: list_times().min(),
+        newest_time: list_times().max(),
+        services: services.into_iter().collect(),
+        ..StoreStatus::default()
     }
 }

@@ -85,6 +85,8 @@ fn queries_on_a_whole_export_equal_those_on_the_cluster() {
             "--clock-skew=0",
         ],
         &["trace", &trace_id],
+        &["traces", "{service:checkout} >> {retrying}", "--limit=5"],
+        &["graph", "{retrying}", "--clock-skew=0"],
     ] {
         let (expected, expected_summary) =
             run_command(client, &[arguments, &[&since, &until]].concat());
@@ -117,14 +119,17 @@ fn queries_on_a_whole_export_equal_those_on_the_cluster() {
     }
     let (differences, _) = run_command(&offline, &["compare", "level>=warn", &from]);
     assert!(!differences.is_empty());
-    let (_, summary) = run_command(
-        &offline,
-        &["traces", "{retrying} and not {level:fatal}", &from],
-    );
-    assert!(
-        summary["count"]["certain"] == 0 && summary["count"]["possible"] != 0,
-        "{summary}"
-    );
+    for pattern in [
+        "{retrying} and not {level:fatal}",
+        "{retrying} span_duration<1h",
+        "{retrying} and duration<1h",
+    ] {
+        let (_, summary) = run_command(&offline, &["traces", pattern, &from]);
+        assert!(
+            summary["count"]["certain"] == 0 && summary["count"]["possible"] != 0,
+            "{summary}"
+        );
+    }
 }
 
 #[test]

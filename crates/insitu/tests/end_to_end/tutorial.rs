@@ -27,6 +27,10 @@ const EXPECTED_OUTPUTS: &[&str] = &[
     "p99",
     "showing 2 of ",
     "\ncheckout  payment ",
+    "showing the oldest 1 of ",
+    "previous share",
+    "",
+    "\npayment,warn,",
     "nearest: payment",
 ];
 
