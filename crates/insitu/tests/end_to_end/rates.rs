@@ -265,3 +265,26 @@ fn csv_has_a_header_and_keeps_log_text_from_becoming_a_formula() {
     );
     assert_eq!(response.split_once("\r\n\r\n").unwrap().1, expected);
 }
+
+#[test]
+fn agent_of_the_previous_release_is_missing_from_shares_and_reversed_searches() {
+    let _machine = share_machine();
+    let logs = tempfile::tempdir().unwrap();
+    write_requests(logs.path());
+    std::fs::write(
+        logs.path().join("c/insitu.toml"),
+        "simulated_feature_level = 2",
+    )
+    .unwrap();
+    let cluster = start_cluster(logs.path());
+    let client = cluster.client.with_coordinators(&["a".to_owned()]).unwrap();
+    for arguments in [
+        &["stats", "--share=status:5xx"][..],
+        &["search", "*", "--reverse"],
+    ] {
+        let (_, summary) = run_command(&client, arguments);
+        assert_eq!(summary["coverage"]["nodes"][2]["reason"], "version");
+        assert_eq!(summary["count"]["total"], 2_400);
+    }
+    assert_eq!(run_stats(&client, "--offset=10m").1["status"], "complete");
+}
