@@ -439,7 +439,8 @@ fn emit_event(
     visit: &mut impl FnMut(&Event<'_>),
 ) {
     record.canonical.finish(record.arena);
-    let layout = TimeLayout::from_fields(record.format, record.get_fields(), text);
+    let layout = (skeleton.and_then(Skeleton::get_time_layout))
+        .unwrap_or_else(|| TimeLayout::from_fields(record.format, record.get_fields(), text));
     let own = (record.canonical.timestamp).and_then(|timestamp| clock.convert(timestamp));
     if record.format == LineFormat::Syslog
         && let Some(own) = own

@@ -186,6 +186,16 @@ pub fn find_sequence<const N: usize>(bytes: &[u8], sequence: [u8; N]) -> Option<
     )
 }
 
+/// Like the slice's own method, which takes its last bytes one by one.
+#[inline(always)]
+pub fn is_ascii(bytes: &[u8]) -> bool {
+    let Some(&last) = bytes.last_chunk() else {
+        return bytes.is_ascii();
+    };
+    let blocks = bytes.as_chunks().0.iter().copied().map(u8x16::from_array);
+    (blocks.fold(u8x16::from_array(last), |bits, block| bits | block)).to_bitmask() == 0
+}
+
 /// Whether `bytes` has an upper-case ASCII letter.
 #[inline(always)]
 pub fn has_uppercase(bytes: &[u8]) -> bool {

@@ -16,6 +16,7 @@ use crate::fields::canonical::Canonical;
 use crate::fields::rank::{Origin, Rank, priority};
 use crate::fields::record::{Candidate, Record};
 use crate::text::header::{Header, HeaderRules};
+use crate::time::layout::TimeLayout;
 use crate::time::timestamp::{Date, Timestamp, Zone};
 use crate::{Field, Level, LineFormat, Role};
 use bounds::Bounds;
@@ -55,6 +56,8 @@ pub struct Skeleton {
     header: Option<(usize, Option<TimeForm>)>,
     header_rules: HeaderRules,
     time_origin: TimeOrigin,
+    /// `None` if it depends on an envelope.
+    time_layout: Option<Option<TimeLayout>>,
     more_trace_ranges: Box<[Range<usize>]>,
 }
 
@@ -160,6 +163,12 @@ impl Skeleton {
         index.map_or(Variability::Any, |index| self.fields[index].variability)
     }
 
+    /// The result of [`TimeLayout::from_fields`], if that is the same for all events of the skeleton.
+    #[inline(always)]
+    pub(crate) fn get_time_layout(&self) -> Option<Option<TimeLayout>> {
+        self.time_layout
+    }
+
     /// The skeleton of `text`, which the parsers have added to `record` after `envelope_field_count` fields.
     fn create(
         id: u64,
@@ -245,6 +254,8 @@ impl Skeleton {
             header,
             header_rules,
             time_origin,
+            time_layout: (envelope_field_count == 0)
+                .then(|| TimeLayout::from_fields(format, fields, text)),
             more_trace_ranges: record
                 .more_trace_ids
                 .iter()

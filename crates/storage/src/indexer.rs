@@ -262,8 +262,7 @@ impl Indexer {
             true => scheduler.get_slot_count().min(MAX_THREAD_COUNT),
             false => 1,
         };
-        let thread_count =
-            (self.builders).divide_memory(max_thread_count, self.jobs.starts_with_outline());
+        let thread_count = (self.builders).divide_memory(max_thread_count, self.jobs.has_outline());
         let compactions = self.choose_compactions(layout, &uses, phase, thread_count);
         let has_compactions = !compactions.is_empty();
         self.is_backfilling &= has_backlog || has_compactions || self.jobs.has_demand();

@@ -112,6 +112,12 @@ impl<'a> Header<'a> {
     #[inline(never)]
     pub fn parse_time(line: &[u8], rules: HeaderRules) -> Option<(Timestamp, Range<usize>)> {
         let line = &line[..line.len().min(MAX_HEADER_BYTES)];
+        // No letter, priority or client's address precedes the first column of a line that starts with a year.
+        if (line.first_chunk::<4>()).is_some_and(|year| year.iter().all(u8::is_ascii_digit))
+            && let Some((timestamp, length)) = parse_timestamp_column(line, 0, rules.suffixes)
+        {
+            return Some((timestamp, 0..length));
+        }
         let mut header = Header {
             rules,
             ..Header::default()

@@ -15,6 +15,7 @@ const ANONYMOUS_TEMPLATE: u32 = 0;
 const PREFERRED_SHAPE_COUNT: usize = 256;
 /// A field in at most this share of the rows may have as many templates as the message.
 const RARE_FIELD_DIVISOR: usize = 24;
+const MIN_PATTERN_SLOTS: usize = 1 << 8;
 const MAX_PATTERN_SLOTS: usize = 1 << 13;
 
 pub struct Shapes {
@@ -125,7 +126,7 @@ impl Shapes {
         // Direct-mapped: a pattern, the attributes and the templates that vary, with their shape.
         let slot_count = (8 * collector.patterns.len())
             .next_power_of_two()
-            .min(MAX_PATTERN_SLOTS);
+            .clamp(MIN_PATTERN_SLOTS, MAX_PATTERN_SLOTS);
         let mut pattern_slots = vec![((NO_PATTERN, Attributes::default(), [0; 4]), 0); slot_count];
         self.shape_ids.clear();
         for row in &collector.rows {
@@ -143,8 +144,11 @@ impl Shapes {
                         get_template(d),
                     ];
                     let key = (row.pattern, row.attributes, varying);
+                    // The rows of an outline's pattern differ in their attributes.
+                    let level = row.attributes.level.map_or(0, |level| level as u32 + 1);
+                    let tag = row.pattern ^ level << 13 ^ u32::from(row.attributes.flags) << 16;
                     let slot = &mut pattern_slots
-                        [hash_templates(row.pattern, &varying) as usize & (slot_count - 1)];
+                        [hash_templates(tag, &varying) as usize & (slot_count - 1)];
                     if slot.0 != key {
                         *slot = (key, find_shape());
                     }

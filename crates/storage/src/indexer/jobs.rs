@@ -222,9 +222,9 @@ impl Jobs {
         self.jobs.first().is_some_and(|job| job.is_demanded)
     }
 
-    /// Whether the most urgent job gets only an outline.
-    pub fn starts_with_outline(&self) -> bool {
-        self.jobs.first().is_some_and(Job::is_outline)
+    /// Whether some job gets only an outline.
+    pub fn has_outline(&self) -> bool {
+        self.jobs.iter().any(Job::is_outline)
     }
 
     /// Whether backlog may be indexed now.

@@ -6,6 +6,7 @@ use crate::build::row::ANONYMOUS_FIELD;
 use crate::dictionary::FieldKey;
 use crate::words::{WordSet, get_alphabet};
 use insitu_formats::Event;
+use insitu_formats::scan::is_ascii;
 
 impl Collector {
     /// Call it before the first event.
@@ -50,7 +51,7 @@ impl Collector {
             self.value_ids.push(self.fields[fields.message].text_id);
         }
         self.value_ids.push(self.fields[ANONYMOUS_FIELD].text_id);
-        if !shows_words || !event.raw.is_ascii() {
+        if !shows_words || !is_ascii(event.raw) {
             for field in event.fields.iter().filter(|field| !field.value.is_ascii()) {
                 let alphabet = get_alphabet(field.value);
                 self.add_unknown_words(fields.message, |words| words.insert(field.value, alphabet));
