@@ -42,8 +42,18 @@ An owner used to decide from the errors alone if their spans or clocks showed th
 decide. So each trace whose errors have different values needs its outline. For 9,853 failures on 24 agents, unoptimized and on a busy machine,
 the query took 106 to 117 ms before and 2.6 to 2.8 s after.
 
-Not built: if the other errors are all callers of the earliest, only that error's service can show a recovery. A round that reads just this service's
-events would parse about a tenth of the lines. Outlines from the index, without the parser, would help every case.
+It now uses the [outlines of calls](calls.md), which owners evaluate side by side. Half of their cost was the regexes for evidence, on every line. So a node first reads
+evidence only from events at `warn` or above. An owner notes when the stitcher asks for any other, and only those traces are read again.
+
+| 15,542 failures on 24 agents and 16 cores | Time | CPU | Network |
+| --- | --- | --- | --- |
+| Lines without text, stitched by the coordinator | 2,190 to 2,500 ms | 12.4 s | 153 MB |
+| Outlines on owners | not taken on a quiet machine | 8.4 s | 43 MB |
+| Evidence on demand | 307 to 322 ms | 4.4 s | 29 MB |
+
+Not built: if the other errors are all callers of the earliest, only that error's service can show a recovery, and a round could read just this service's
+events. But whether its events on another node follow the error depends on the fitted clocks, and so on the whole tree. The groups would no longer always be
+what the timelines mark. Outlines from the index, without the parser, would help every case.
 
 ## Tests
 

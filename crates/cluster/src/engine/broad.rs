@@ -18,6 +18,9 @@ const LONG_WINDOW_LENGTH: Micros = 3 * HOUR;
 const BROAD_TUPLE_COUNT: u64 = 1_000_000;
 /// Replaces it for a query that then reads all events of each match.
 pub(super) const BROAD_SPAN_TUPLE_COUNT: u64 = 100_000;
+/// Such a query is also broad with more source tuples than this, since the outlines of 300 traces take as long as a narrow join.
+const BROAD_SPAN_SOURCE_COUNT: f64 = 3_000.0;
+const NEWEST_SPAN_SOURCE_COUNT: f64 = 250.0;
 /// The following are multiples of that count. A smaller source step reduces the others by a semi-join.
 const MIN_SOURCE_FACTOR: f64 = 0.25;
 /// One node takes as long to filter its tuples as the join of a broad pattern takes.
@@ -73,6 +76,8 @@ pub(super) struct NodeVolume {
 /// The size of a pattern's join, if each node's tuples are spread evenly over its logs.
 pub(super) struct Volume {
     broad_count: f64,
+    /// The query reads the outline of each match.
+    pub reads_spans: bool,
     /// Expected in the whole window.
     tuple_count: f64,
     source_count: f64,
@@ -165,6 +170,7 @@ impl Volume {
     ) -> Volume {
         let mut volume = Volume {
             broad_count: overrides.broad_tuple_count.unwrap_or(BROAD_TUPLE_COUNT) as f64,
+            reads_spans: false,
             tuple_count: 0.0,
             source_count: 0.0,
             max_node_count: 0.0,
@@ -199,6 +205,7 @@ impl Volume {
         (self.tuple_count > self.broad_count
             && self.source_count > MIN_SOURCE_FACTOR * self.broad_count)
             || self.max_node_count > MAX_NODE_FACTOR * self.broad_count
+            || (self.reads_spans && self.source_count > BROAD_SPAN_SOURCE_COUNT)
     }
 
     pub fn is_worth_estimating(&self) -> bool {
@@ -217,7 +224,11 @@ impl Volume {
     /// `None` if the pass should cover all that the nodes have counted. `is_long` is from [`is_long_window`].
     pub fn start_range_search(&self, is_long: bool) -> Option<RangeSearch> {
         let extent = self.extent?;
-        let intended_count = NEWEST_FACTOR * self.broad_count;
+        let mut intended_count = NEWEST_FACTOR * self.broad_count;
+        if self.reads_spans {
+            let share = NEWEST_SPAN_SOURCE_COUNT / self.source_count.max(1.0);
+            intended_count = intended_count.min(share * self.tuple_count);
+        }
         let search = RangeSearch {
             min_frontier: self.frontier.unwrap_or(Micros::MIN).max(extent.since + 1),
             end: extent.until,
@@ -314,6 +325,17 @@ mod tests {
             let volume = measure_volume(counts, HOUR, HOUR);
             assert!(volume.start_range_search(false).is_none() && !volume.is_worth_estimating());
         }
+    }
+
+    #[test]
+    fn many_candidates_for_spans_have_an_early_range() {
+        let find_frontier = |source_count| {
+            let mut volume = measure_volume((40_000, source_count), HOUR, HOUR);
+            volume.reads_spans = true;
+            let search = volume.start_range_search(false)?;
+            Some((HOUR - search.get_frontier() + SECOND / 2) / SECOND)
+        };
+        assert_eq!([2_000, 10_000].map(find_frontier), [None, Some(90)]);
     }
 
     #[test]

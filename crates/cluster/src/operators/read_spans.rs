@@ -23,8 +23,10 @@ pub(crate) struct ReadSpans<const IS_AFTER_COUNT: bool> {
     pub traces: TraceSet,
     /// The limit on the frames of all targets together.
     pub max_bytes: u64,
+    /// See [`OutlineWriter::new`].
+    pub reads_all_evidence: bool,
 }
-tag_struct!(impl[const IS_AFTER_COUNT: bool] ReadSpans<IS_AFTER_COUNT> { 1: traces, 2: max_bytes });
+tag_struct!(impl[const IS_AFTER_COUNT: bool] ReadSpans<IS_AFTER_COUNT> { 1: traces, 2: max_bytes, 3: reads_all_evidence });
 
 impl<const IS_AFTER_COUNT: bool> Operator for ReadSpans<IS_AFTER_COUNT> {
     const TAG: u32 = if IS_AFTER_COUNT { 61 } else { 60 };
@@ -79,7 +81,12 @@ impl<const IS_AFTER_COUNT: bool> ReadSpans<IS_AFTER_COUNT> {
             range,
             spec.needs_steps(),
             &|trace, line, parsed| {
-                let create_writer = || RefCell::new((OutlineWriter::new(spec, target.as_ref()), 0));
+                let create_writer = || {
+                    RefCell::new((
+                        OutlineWriter::new(spec, target.as_ref(), self.reads_all_evidence),
+                        0,
+                    ))
+                };
                 let (writer, uncounted_bytes) = &mut *writers.get_or(create_writer).borrow_mut();
                 if let Some(&index) = indexes.get(&trace) {
                     *uncounted_bytes += writer.add_line(index, &line, parsed) as u64;

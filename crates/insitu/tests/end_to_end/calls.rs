@@ -174,7 +174,7 @@ fn inferred_calls_of_train_ticket_are_possible_and_mostly_real() {
         }
     }
     assert!(
-        real_count * 10 > call_count * 7,
+        real_count * 100 > call_count * 98,
         "{real_count} of {call_count}"
     );
     let edges = read_graph(&cluster.client, &[]);

@@ -67,6 +67,7 @@ pub(super) struct EventDetails<'a> {
     /// Of the field of `--by`.
     #[serde(borrow, with = "serde_bytes")]
     pub value: Option<&'a [u8]>,
+    /// Without it, [`SHOWS_PROGRESS`] is unknown too.
     pub evidence: Option<RecoveryEvidence>,
     /// See [`insitu_model::timeline::list_named_spans`].
     pub named_spans: Vec<SpanKey>,

@@ -42,6 +42,8 @@ pub struct TraceResult {
     pub is_undecided: bool,
     /// The outline is too large, so the other fields are empty.
     pub is_skipped: bool,
+    /// The first error depends on evidence that the outline lacks, so the other fields are empty.
+    pub lacks_evidence: bool,
     pub duration: Option<Micros>,
     pub group: Option<Box<[u8]>>,
 }
@@ -130,6 +132,10 @@ impl PageEvaluator<'_> {
             true => outline.examine_texts(trace, spec.needs_first_error),
             false => Default::default(),
         };
+        if trace.lacks_evidence.get() {
+            result.lacks_evidence = true;
+            return result;
+        }
         self.add_doubt(Doubt::Parent, trace, findings.undecided_parents);
         if spec.tests_spans {
             let outcome = self.find_outcome(trace, &outline);

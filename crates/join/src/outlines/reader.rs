@@ -3,6 +3,7 @@
 use super::codec::*;
 use crate::{DecodeError, TraceEvent};
 use insitu_model::timeline::{EventTexts, OutlineEvent, RecoveryEvidence, SpanKey, hash_service};
+use std::cell::Cell;
 use std::ops::Range;
 
 const MALFORMED: DecodeError = DecodeError("outline");
@@ -34,6 +35,8 @@ pub(super) struct DecodedTrace<'a> {
     pub events: Vec<OutlineEvent>,
     pub step_events: Vec<TraceEvent>,
     pub texts: Vec<EventText<'a>>,
+    /// Set once the evidence of an event that has none was asked for.
+    pub lacks_evidence: Cell<bool>,
 }
 
 pub(super) struct EventText<'a> {
@@ -83,6 +86,7 @@ impl<'a> PageReader<'a> {
         trace.events.clear();
         trace.step_events.clear();
         trace.texts.clear();
+        trace.lacks_evidence.set(false);
         for part in parts {
             let (mut previous, mut rest) = (Previous::default(), part.bytes);
             while !rest.is_empty() {
@@ -146,11 +150,14 @@ impl<'a> DecodedTrace<'a> {
 
 impl EventTexts for DecodedTrace<'_> {
     fn shows_progress(&self, index: u32) -> bool {
+        self.read_evidence(index);
         self.texts[index as usize].flags & SHOWS_PROGRESS != 0
     }
 
     fn read_evidence(&self, index: u32) -> RecoveryEvidence {
-        (self.texts[index as usize].details.evidence).unwrap_or_default()
+        let evidence = self.texts[index as usize].details.evidence;
+        self.lacks_evidence.update(|it| it || evidence.is_none());
+        evidence.unwrap_or_default()
     }
 
     fn list_named_spans(&self, index: u32) -> Vec<SpanKey> {

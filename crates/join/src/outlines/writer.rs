@@ -9,6 +9,7 @@ use insitu_model::store::ParsedEvent;
 use insitu_model::timeline::{
     OutlineEvent, RecoveryEvidence, find_duration_readings, list_named_spans, shows_progress,
 };
+use insitu_query::Level;
 use insitu_query::filter::Target;
 
 /// Builds one frame.
@@ -16,6 +17,7 @@ pub struct OutlineWriter<'a> {
     spec: &'a OutlineSpec,
     /// Of [`OutlineSpec::field`].
     target: Option<&'a Target>,
+    reads_all_evidence: bool,
     /// By stream, generation and service, an index into `source_names`.
     sources: HashMap<(u32, u64, u64), u32>,
     /// Each with its stream, generation, service and path.
@@ -25,10 +27,16 @@ pub struct OutlineWriter<'a> {
 }
 
 impl<'a> OutlineWriter<'a> {
-    pub fn new(spec: &'a OutlineSpec, target: Option<&'a Target>) -> OutlineWriter<'a> {
+    /// Without `reads_all_evidence`, events below `warn` lack their [`RecoveryEvidence`], which would double the work.
+    pub fn new(
+        spec: &'a OutlineSpec,
+        target: Option<&'a Target>,
+        reads_all_evidence: bool,
+    ) -> OutlineWriter<'a> {
         OutlineWriter {
             spec,
             target,
+            reads_all_evidence,
             sources: HashMap::default(),
             source_names: Vec::new(),
             traces: HashMap::default(),
@@ -40,12 +48,14 @@ impl<'a> OutlineWriter<'a> {
         let event = OutlineEvent::from_line(line);
         let source = self.find_source(line, &event);
         let needs_first_error = self.spec.needs_first_error;
+        let has_evidence =
+            needs_first_error && (self.reads_all_evidence || line.level >= Some(Level::Warn));
         let target = (self.target).filter(|_| event.is_error || !needs_first_error);
         let value = (target.zip(parsed))
             .and_then(|(target, it)| pack_elements(target.list_elements(it.event, it.source)));
         let details = EventDetails {
             value: value.as_deref(),
-            evidence: needs_first_error.then(|| RecoveryEvidence::read(line)),
+            evidence: has_evidence.then(|| RecoveryEvidence::read(line)),
             named_spans: match (event.span, event.parent) {
                 (Some(_), None) => list_named_spans(line).collect(),
                 _ => Vec::new(),
@@ -63,7 +73,7 @@ impl<'a> OutlineWriter<'a> {
                 IS_FROM_LINK_FIELD,
                 ids.is_some_and(|ids| ids.is_from_link_field),
             ),
-            (SHOWS_PROGRESS, needs_first_error && shows_progress(line)),
+            (SHOWS_PROGRESS, has_evidence && shows_progress(line)),
         ];
         let (previous, bytes) = self.traces.entry(trace).or_default();
         let spans = [event.span, event.parent];

@@ -7,20 +7,23 @@ use super::event::hash_span_id;
 use super::recovery::Timeline;
 use crate::record::{Line, trim_span_id};
 use foldhash::HashMap;
+use memchr::memmem::Finder;
 use std::cell::LazyCell;
+use std::sync::LazyLock;
 
 const VERSION: &[u8] = b"00-";
+static VERSION_FINDER: LazyLock<Finder<'static>> = LazyLock::new(|| Finder::new(VERSION));
 const SPAN_ID_DIGITS: usize = 16;
 
 /// The `traceparent` values of `line` that have its own trace ID, each up to the hyphen before its flags.
 pub fn list_traceparents(line: &Line) -> impl Iterator<Item = &[u8]> {
     let (text, trace_id) = (line.content.get_text(), line.content.get_trace_id());
     trace_id.into_iter().flat_map(move |trace_id| {
-        memchr::memmem::find_iter(text, trace_id).filter_map(move |start| {
-            let end = start + trace_id.len();
-            let value = text.get(start.checked_sub(VERSION.len())?..end + SPAN_ID_DIGITS + 2)?;
-            (value.starts_with(VERSION) && text[end] == b'-' && value.ends_with(b"-"))
-                .then_some(value)
+        VERSION_FINDER.find_iter(text).filter_map(move |start| {
+            let length = VERSION.len() + trace_id.len() + SPAN_ID_DIGITS + 2;
+            let value = text.get(start..start + length)?;
+            let rest = value[VERSION.len()..].strip_prefix(trace_id.as_bytes())?;
+            (rest.starts_with(b"-") && rest.ends_with(b"-")).then_some(value)
         })
     })
 }

@@ -77,6 +77,10 @@ pub(super) fn find_recovered_errors(
     let origin_span = tree.line_spans[origin];
     let path = CallPath::new(tree, origin_span);
 
+    // Progress off the path matters only beside that of the service.
+    let is_own_event = |index: &usize| lines[*index].service == service && !lines[*index].is_error;
+    let has_own_event = following.iter().any(is_own_event);
+
     let mut recovered = vec![origin];
     let mut attempt = Attempt::default();
     // The position on the path of the innermost caller that has logged an error.
@@ -89,7 +93,8 @@ pub(super) fn find_recovered_errors(
         let is_on_path = path_position.is_some_and(|position| path.spans[position] == span);
         let is_own = line.service == service;
         if !line.is_error {
-            if !texts.shows_progress(line.index) {
+            let is_relevant = is_on_path || has_own_event;
+            if !(is_relevant && texts.shows_progress(line.index)) {
                 continue;
             }
             if is_own {

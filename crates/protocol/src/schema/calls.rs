@@ -15,7 +15,8 @@ tag_struct!(TraceResult {
     2: is_undecided,
     3: is_skipped,
     4: duration,
-    5: group
+    5: group,
+    6: lacks_evidence
 });
 tag_struct!(UndecidedTimes {
     1: doubt,

@@ -148,10 +148,13 @@ impl Selections {
         });
         let source_count = choose_source_steps(&pattern.root, &self.count_steps(pattern)).1;
         let mut overrides = pass.request.options.plan.clone();
-        if pass.session.leaf.statement.outlines.covers_all_matches() {
+        let reads_spans = pass.session.leaf.statement.outlines.covers_all_matches();
+        if reads_spans {
             (overrides.broad_tuple_count).get_or_insert(BROAD_SPAN_TUPLE_COUNT);
         }
-        Volume::new(&overrides, window, &nodes, source_count)
+        let mut volume = Volume::new(&overrides, window, &nodes, source_count);
+        volume.reads_spans = reads_spans;
+        volume
     }
 
     pub fn count_steps(&self, pattern: &Pattern) -> Vec<u64> {

@@ -37,6 +37,8 @@ pub(super) struct SpanPages<'a> {
     /// See [`Page::weight`].
     weight: u64,
     page_length: usize,
+    /// See [`ReadSpans::reads_all_evidence`].
+    reads_all_evidence: bool,
 }
 
 impl<'a> SpanPages<'a> {
@@ -55,11 +57,43 @@ impl<'a> SpanPages<'a> {
             graph,
             weight,
             page_length: FIRST_PAGE_TRACES.div_ceil(pass.get_page_divisor()),
+            reads_all_evidence: false,
         }
     }
 
     /// Evaluates a prefix of `traces`, which is empty if the round has to be repeated.
     pub async fn evaluate_round<const IS_AFTER_COUNT: bool>(
+        &mut self,
+        pass: &mut Pass<'_>,
+        traces: impl ExactSizeIterator<Item = u64> + Clone,
+    ) -> Result<OutlineResults, GapReason> {
+        let mut results = (self.evaluate_pages::<IS_AFTER_COUNT>(pass, traces.clone())).await?;
+        let mut undecided = Vec::from_iter(
+            traces
+                .zip(&mut results.traces)
+                .filter(|(_, it)| it.lacks_evidence),
+        );
+        let was_reading_all = std::mem::replace(&mut self.reads_all_evidence, true);
+        let mut rest = &mut undecided[..];
+        while !rest.is_empty() {
+            let traces = Vec::from_iter(rest.iter().map(|(trace, _)| *trace));
+            let repeated =
+                (self.evaluate_pages::<IS_AFTER_COUNT>(pass, traces.into_iter())).await?;
+            if repeated.traces.is_empty() && pass.context.is_due() {
+                return Err(GapReason::Deadline);
+            }
+            let decided;
+            (decided, rest) = rest.split_at_mut(repeated.traces.len());
+            (decided.iter_mut().zip(repeated.traces)).for_each(|((_, old), new)| **old = new);
+            results.undecided.extend(repeated.undecided);
+        }
+        // Two reads of over half of the traces cost more than one read with all evidence.
+        self.reads_all_evidence = was_reading_all || undecided.len() * 2 > results.traces.len();
+        Ok(results)
+    }
+
+    /// Like [`Self::evaluate_round`], but a result may lack evidence.
+    async fn evaluate_pages<const IS_AFTER_COUNT: bool>(
         &mut self,
         pass: &mut Pass<'_>,
         traces: impl ExactSizeIterator<Item = u64>,
@@ -114,6 +148,7 @@ impl<'a> SpanPages<'a> {
         ReadSpans {
             traces: TraceSet::new(traces.iter().copied(), self.since),
             max_bytes: (FIRST_TRACE_BYTES + further_bytes).min(get_page_bytes(pass)),
+            reads_all_evidence: self.reads_all_evidence,
         }
     }
 
