@@ -10,6 +10,7 @@ use super::usage::QueryUsage;
 use crate::fanout::{Tree, Updates};
 use crate::leaf::Operator;
 use crate::liveness::Contact;
+use crate::operators::fetch_traces::FetchTraces;
 use crate::operators::probe::Probe;
 use crate::resources::aggregate_memory::FREE_AGGREGATE_BYTES;
 use crate::session::Session;
@@ -43,6 +44,8 @@ pub(super) struct Calls {
     /// That of the current pass.
     pub urgency: Option<Urgency>,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
+    /// Those of fetches, which are sent and read after the others. A further round waits for a link round beside them.
+    bulk_updates: SelectAll<BoxStream<'static, (u32, Update)>>,
     pub nodes: NodeTable,
     /// By node, the number of its large replies to the first round that were not kept.
     discarded_reply_counts: BTreeMap<NodeIndex, u32>,
@@ -101,6 +104,7 @@ impl Calls {
             skips_slow_previews: false,
             urgency: plan.has_revisions.then_some(Urgency::Urgent),
             updates: SelectAll::new(),
+            bulk_updates: SelectAll::new(),
             nodes: NodeTable::new(session.get_nodes().len(), plan.has_long_window),
             discarded_reply_counts: BTreeMap::new(),
             keeps_blocks: plan.has_revisions,
@@ -141,8 +145,11 @@ impl Calls {
             urgency: self.urgency,
         };
         let updates = self.tree.call(call.clone(), &self.contact);
-        self.updates
-            .push(updates.map(move |update| (number, update)).boxed());
+        let streams = match call.task.tag == FetchTraces::TAG {
+            true => &mut self.bulk_updates,
+            false => &mut self.updates,
+        };
+        streams.push(updates.map(move |update| (number, update)).boxed());
         let open_call = OpenCall {
             outstanding_count: call.targets.len(),
             call,
@@ -243,8 +250,11 @@ impl Calls {
 
     /// Applies the next update of any call, and returns its block with the call's number. Safe to cancel.
     pub async fn receive_update(&mut self) -> Option<(u32, Block)> {
-        let Some((number, update)) = self.updates.next().await else {
-            return std::future::pending().await;
+        let (number, update) = tokio::select! {
+            biased;
+            Some(entry) = self.updates.next() => entry,
+            Some(entry) = self.bulk_updates.next() => entry,
+            else => return std::future::pending().await,
         };
         let open = self.calls.get_mut(&number)?;
         for &(node, liveness) in &update.liveness {

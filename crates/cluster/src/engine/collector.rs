@@ -284,8 +284,11 @@ impl Collector<'_> {
     ) -> Option<Instant> {
         let period = PROBE_PERIOD.max(pass.session.stall_timeout / PROBES_PER_STALL_TIMEOUT);
         if self.last_probe.elapsed() >= period {
-            (self.list_awaited(pass, round))
-                .find(|&node| pass.calls.nodes.get_health(node) == Health::Silent)?;
+            // A long scan has hundreds of awaited nodes and of updates, and the test of a wait reads the clock.
+            let is_silent = |node| pass.calls.nodes.get_health(node) == Health::Silent;
+            self.expected.iter().find(|entry| is_silent(entry.0))?;
+            self.list_awaited(pass, round)
+                .find(|&node| is_silent(node))?;
             pass.probe_idle_nodes();
             self.last_probe = Instant::now();
         }

@@ -36,7 +36,7 @@ struct SentLines {
     /// The frames of the next early group, with their hashes.
     unsent_frames: Vec<(u64, Frame)>,
     early_bytes: usize,
-    /// The hashes of the offered frames, by address and length. The bytes keep their address from being reused.
+    /// The hashes of the offered frames and of those of the last page, by address and length. The bytes keep their address from being reused.
     offered_hashes: HashMap<(usize, usize), (u64, Bytes)>,
     hasher: RandomState,
 }
@@ -77,11 +77,9 @@ impl ResultWriter {
             if frame.header.kind == FrameKind::Binary || lines.early_bytes >= MAX_EARLY_BYTES {
                 continue;
             }
-            let hash = lines.hasher.hash_one(&frame.bytes);
+            let hash = lines.hash_frame(frame);
             if lines.known_hashes.insert(hash) {
                 lines.early_bytes += frame.bytes.len();
-                let entry = (hash, frame.bytes.clone());
-                lines.offered_hashes.insert(get_location(frame), entry);
                 lines.unsent_frames.push((hash, frame.clone()));
             }
         }
@@ -109,6 +107,12 @@ impl ResultWriter {
 }
 
 impl SentLines {
+    fn hash_frame(&mut self, frame: &Frame) -> u64 {
+        let compute_entry = || (self.hasher.hash_one(&frame.bytes), frame.bytes.clone());
+        let entry = self.offered_hashes.entry(get_location(frame));
+        entry.or_insert_with(compute_entry).0
+    }
+
     /// Records that the client gets `frames`, each of which comes with its hash.
     fn add_group(&mut self, frames: Vec<(u64, Frame)>) -> Outgoing {
         let (frame_hashes, frames): (Vec<_>, Vec<_>) = frames.into_iter().unzip();
@@ -131,12 +135,12 @@ impl SentLines {
         frames: Vec<Frame>,
         may_repeat: bool,
     ) -> Option<Outgoing> {
-        let offered_hashes = std::mem::take(&mut self.offered_hashes);
-        let hash_frame = |frame: Frame| match offered_hashes.get(&get_location(&frame)) {
-            Some(&(hash, _)) => (hash, frame),
-            None => (self.hasher.hash_one(&frame.bytes), frame),
-        };
+        // A later revision takes most frames from the same kept replies.
+        let kept_locations =
+            HashSet::from_iter(frames.iter().filter(|_| may_repeat).map(get_location));
+        let hash_frame = |frame: Frame| (self.hash_frame(&frame), frame);
         let mut frames = Vec::from_iter(frames.into_iter().map(hash_frame));
+        (self.offered_hashes).retain(|location, _| kept_locations.contains(location));
         let mut missing_hashes = HashSet::from_iter(frames.iter().map(|(hash, _)| *hash));
         let used_groups = Vec::from_iter(self.groups.extract_if(.., |group| {
             let hashes = &group.frame_hashes;

@@ -20,6 +20,9 @@ pub(crate) trait Operator: Value + Clone + Send + Sync + 'static {
     const ROUND: Round;
     /// See [`Merger::is_worth_holding`].
     const IS_WORTH_HOLDING: bool = false;
+    /// Its merge only moves frames and a few numbers for each node, so a relay runs on the network thread. On a busy core,
+    /// each change of the thread waits in the run queue.
+    const IS_MERGE_CHEAP: bool = false;
     /// Owners pull with it. Their tokens allow no other operator, so it must return no line.
     const IS_PULLED: bool = false;
     /// The part of a request that is for one target.

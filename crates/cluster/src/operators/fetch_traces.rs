@@ -62,6 +62,7 @@ impl FetchedLines {
 impl Operator for FetchTraces {
     const TAG: u32 = 12;
     const ROUND: Round = Round::Fetch;
+    const IS_MERGE_CHEAP: bool = true;
     /// Those of the traces that the node may have events of.
     type Argument = Vec<Member>;
     type Output = FetchedLines;

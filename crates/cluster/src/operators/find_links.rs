@@ -34,6 +34,7 @@ impl<const IS_FOR_FETCH: bool> Operator for FindLinks<IS_FOR_FETCH> {
         Round::Join
     };
     const IS_PULLED: bool = !IS_FOR_FETCH;
+    const IS_MERGE_CHEAP: bool = IS_FOR_FETCH;
     type Argument = ();
     /// Without its links and constants.
     type Output = LinkReply;

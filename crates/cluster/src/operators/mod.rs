@@ -113,6 +113,9 @@ pub(crate) trait AnyOperator: Send {
     ) -> BoxFuture<'static, Result<Block, GapReason>>;
 
     fn into_merger(self: Box<Self>, inventory: Arc<Inventory>) -> Box<dyn Merger>;
+
+    /// See [`Operator::IS_MERGE_CHEAP`].
+    fn is_merge_cheap(&self) -> bool;
 }
 
 impl<O: Operator> AnyOperator for O {
@@ -143,5 +146,9 @@ impl<O: Operator> AnyOperator for O {
 
     fn into_merger(self: Box<Self>, inventory: Arc<Inventory>) -> Box<dyn Merger> {
         Box::new(ReplyMerger::new(*self, inventory))
+    }
+
+    fn is_merge_cheap(&self) -> bool {
+        O::IS_MERGE_CHEAP
     }
 }

@@ -13,6 +13,7 @@ tag_struct!(Probe {});
 impl Operator for Probe {
     const TAG: u32 = 1;
     const ROUND: Round = Round::Count;
+    const IS_MERGE_CHEAP: bool = true;
     type Argument = ();
     type Output = ();
 

@@ -17,6 +17,7 @@ tag_struct!(ReadTuples { 1: steps });
 impl Operator for ReadTuples {
     const TAG: u32 = 9;
     const ROUND: Round = Round::Join;
+    const IS_MERGE_CHEAP: bool = true;
     type Argument = SelectionKey;
     type Output = ();
 

@@ -139,6 +139,7 @@ impl SelectTuples {
 impl Operator for SelectTuples {
     const TAG: u32 = 8;
     const ROUND: Round = Round::Join;
+    const IS_MERGE_CHEAP: bool = true;
     type Argument = ();
     /// Only of the nodes that have tuples.
     type Output = Vec<NodeTuples>;

@@ -328,6 +328,8 @@ impl Callee<'_> {
         let tree = self
             .relay_tree
             .get_or_insert_with(|| session.get_relay_tree());
+        // A gateway has the nodes of a whole region.
+        let needs_engine_thread = call.is_regional || !operator.is_merge_cheap();
         let merger = operator.into_merger(session.inventory.clone());
         let kind = match (call.is_regional, session.is_far_from_coordinator()) {
             (true, _) => RelayKind::Gateway,
@@ -338,8 +340,12 @@ impl Callee<'_> {
         let updates = shared_updates.unwrap_or_else(|| tree.call(call, &self.contact));
         let updates = merge_updates(updates, targets.clone(), merger, kind);
         let updates = describe_incomplete_nodes(session.clone(), updates, targets);
-        let events = updates.map(|update| LocalEvent::Update(Box::new(update)));
-        let events = poll_on_engine_thread(&*session.resources.runtime, events.boxed());
+        let mut events = updates
+            .map(|update| LocalEvent::Update(Box::new(update)))
+            .boxed();
+        if needs_engine_thread {
+            events = poll_on_engine_thread(&*session.resources.runtime, events);
+        }
         Some(self.pace_events(events))
     }
 
