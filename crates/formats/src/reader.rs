@@ -557,26 +557,29 @@ impl Format {
             })
     }
 
-    /// Whether the first `length` bytes of `head`, a journal's first bytes, can move to `previous_frame`: no event starts in them
-    /// then, and none that starts in them otherwise has a later entry. `None` if that takes more bytes, which `is_end` rules out.
-    pub fn can_move_entries(
-        &self,
-        previous_frame: &[u8],
-        (head, is_end): (&[u8], bool),
-        length: usize,
-    ) -> Option<bool> {
+    /// Where the frames end that start in the first `length` bytes of `head`, a file's first bytes, or `length` if that is later.
+    /// `None` if that takes more bytes, which `is_end` rules out.
+    pub fn find_frames_end(&self, head: &[u8], is_end: bool, length: usize) -> Option<usize> {
+        let head = &head[..memchr::memrchr(b'\n', head).map_or(0, |newline| newline + 1)];
         let mut classifier = Classifier::new(Arc::new(self.clone()));
-        let mut framer = Framer::new(head, is_end);
+        let (mut framer, mut end) = (Framer::new(head, is_end), length);
         while framer.consumed < length {
-            if framer.find_frame(&mut classifier).is_none() {
-                return is_end.then_some(false);
+            match framer.find_frame(&mut classifier) {
+                Some(frame) if frame.range.start < length => end = end.max(frame.range.end),
+                None if !is_end && framer.consumed < length => return None,
+                _ => break,
             }
         }
-        let (joined, mut has_new_event) = ([previous_frame, &head[..length]].concat(), false);
-        EventReader::new(classifier.format, 0, ReadState::default()).read(&joined, true, |event| {
-            has_new_event |= event.parts[0].start >= previous_frame.len();
+        Some(end)
+    }
+
+    /// Whether an event starts in `continuation`, if that follows `previous_frame`.
+    pub fn has_event_start(self: &Arc<Self>, previous_frame: &[u8], continuation: &[u8]) -> bool {
+        let (joined, mut has_start) = ([previous_frame, continuation].concat(), false);
+        EventReader::new(self.clone(), 0, ReadState::default()).read(&joined, true, |event| {
+            has_start |= event.parts[0].start >= previous_frame.len();
             ControlFlow::Continue(())
         });
-        Some(framer.consumed == length && !has_new_event)
+        has_start
     }
 }

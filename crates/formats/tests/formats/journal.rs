@@ -192,16 +192,29 @@ fn interleaved_writers_have_the_events_that_each_has_alone() {
 }
 
 #[test]
-fn entries_move_to_the_previous_file_only_without_any_other_event() {
+fn a_continuation_in_the_next_file_can_have_other_events() {
     let (start, rest) = JAVA.split_at(JAVA.find("Caused").unwrap());
     let (previous, rest) = (format_lines(start), format_lines(rest));
     let (format, other) = (make_format(), format_output(START, 2, "INFO other"));
-    let check_head = |head: &str, is_end| {
-        let length = format.measure_continuation(Some(previous.as_bytes()), head.as_bytes());
-        assert!(length >= rest.len());
-        format.can_move_entries(previous.as_bytes(), (head.as_bytes(), is_end), length)
-    };
-    assert_eq!(check_head(&format!("{rest}{other}"), true), Some(true));
-    assert_eq!(check_head(&format!("{rest}{other}"), false), None);
-    assert_eq!(check_head(&format!("{other}{rest}"), true), Some(false));
+    for (head, has_event_start) in [
+        (format!("{rest}{other}"), false),
+        (format!("{other}{rest}"), true),
+    ] {
+        let (previous, head) = (previous.as_bytes(), head.as_bytes());
+        let length = format.measure_continuation(Some(previous), head);
+        assert_eq!(
+            length,
+            if has_event_start {
+                head.len()
+            } else {
+                rest.len()
+            }
+        );
+        assert_eq!(
+            format.has_event_start(previous, &head[..length]),
+            has_event_start
+        );
+        assert_eq!(format.find_frames_end(head, true, length), Some(length));
+        assert_eq!(format.find_frames_end(head, false, length), None);
+    }
 }

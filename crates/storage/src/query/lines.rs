@@ -353,6 +353,8 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
             &mut parts,
         );
     }
+    let is_in_later_file =
+        (file.content.continuation.as_ref()).is_some_and(|it| locator.offset >= it.offset);
     let end = event.parts.last().map_or(event.frame.end, |part| part.end);
     Line {
         key: LineKey {
@@ -368,7 +370,11 @@ pub(super) fn create_line(file: &LogFile, located: &LocatedEvent<'_, '_>) -> Lin
         resolution: locator.resolution,
         level: event.level,
         content: content.into(),
-        parts: if parts.len() > 1 { parts } else { Vec::new() },
+        parts: if parts.len() > 1 || is_in_later_file {
+            parts
+        } else {
+            Vec::new()
+        },
         is_unterminated: end == located.buffer.len(),
         steps: 0,
         is_matched: false,

@@ -524,3 +524,22 @@ fn line_that_a_crash_has_cut_joins_no_whole_record() {
         }
     }
 }
+
+/// The exception continues the error. In its own file it would start an event, and have the row, which is too late for the error.
+#[test]
+fn line_after_a_continuation_is_found_although_only_that_could_start_its_event() {
+    let older = b"2027-01-07T10:00:00.000000000Z stdout F ERROR failed\n";
+    let exception = "2027-01-07T10:00:00.900000000Z stdout F java.lang.IllegalStateException: x\n";
+    let row = "2027-01-07T10:00:01.100000000Z stdout F   row two";
+    let newer = format!("{exception}{row}\n2027-01-07T10:00:05.000000000Z stdout F INFO done\n");
+    for boundary in ALL_BOUNDARIES {
+        let pieces = [older, newer.as_bytes()];
+        let lines = search_pieces(&pieces, boundary, "two");
+        assert_one_event(&lines, row.as_bytes());
+        if boundary != Boundary::Append {
+            assert_eq!(lines[0].parts[0].offset, exception.len() as u64);
+        }
+        let lines = search_pieces(&pieces, boundary, "failed IllegalStateException");
+        assert_eq!(lines.len(), 1, "{boundary:?}");
+    }
+}

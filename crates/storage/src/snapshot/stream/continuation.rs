@@ -212,20 +212,15 @@ fn read_continuation(
             + content
                 .format
                 .measure_continuation(Some(&whole_frame), lines);
-        // The events of a journal interleave, so its first bytes can also have entries of events that stay in it.
-        if content.generation.is_binary && length > 0 {
-            let is_end = head.len() < max_length;
-            match content
-                .format
-                .can_move_entries(frame, (&head, is_end), length)
-            {
-                Some(true) => {}
-                None if max_length < MAX_FRAME_BYTES => {
-                    max_length *= 4;
-                    continue;
-                }
-                _ => return Ok((Vec::new(), None)),
-            }
+        // The file's own parse hides the events that start in the moved bytes, so their later lines must move too.
+        let is_end = head.len() < max_length || max_length >= MAX_FRAME_BYTES;
+        let Some(length) = content.format.find_frames_end(&head, is_end, length) else {
+            max_length *= 4;
+            continue;
+        };
+        // An event of another service would get a second ID, once a later entry extends the continuation past it.
+        if content.generation.is_binary && content.format.has_event_start(frame, &head[..length]) {
+            return Ok((Vec::new(), None));
         }
         // With only empty lines left, the file has no frame of its own that the next file could continue.
         if length > 0 && head.len() < max_length && head[length..].trim_ascii().is_empty() {
