@@ -43,6 +43,8 @@ pub(super) struct Calls {
     pub queue_delay: Duration,
     /// That of the current pass.
     pub urgency: Option<Urgency>,
+    /// The end of the last urgent pass, unless the nodes have been told since that the query only waits.
+    pub urgent_pass_end: Option<Instant>,
     updates: SelectAll<BoxStream<'static, (u32, Update)>>,
     /// Those of fetches, which are sent and read after the others. A further round waits for a link round beside them.
     bulk_updates: SelectAll<BoxStream<'static, (u32, Update)>>,
@@ -103,6 +105,7 @@ impl Calls {
             queue_delay: Duration::ZERO,
             skips_slow_previews: false,
             urgency: plan.has_revisions.then_some(Urgency::Urgent),
+            urgent_pass_end: None,
             updates: SelectAll::new(),
             bulk_updates: SelectAll::new(),
             nodes: NodeTable::new(session.get_nodes().len(), plan.has_long_window),
@@ -238,6 +241,9 @@ impl Calls {
     /// Drops the replies that the pass did not use.
     pub fn finish_pass(&mut self, pending_nodes: Vec<NodeIndex>) {
         self.nodes.add_revision(pending_nodes.clone());
+        if self.urgency == Some(Urgency::Urgent) {
+            self.urgent_pass_end = Some(Instant::now());
+        }
         self.late_nodes = pending_nodes;
         for open in self.calls.values_mut() {
             if !std::mem::take(&mut open.is_used) {

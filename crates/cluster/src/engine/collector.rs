@@ -35,6 +35,8 @@ struct Collector<'r> {
     /// The query is due, and the round waits only for scans that are repeated.
     is_late: bool,
     last_probe: Instant,
+    /// At the round's start, and again after [`ROUND_TIMEOUT`].
+    congestion_check_time: Option<Instant>,
     /// When the round last awaited a node that was not silent, or kept no other query from its memory.
     last_responsive: Instant,
     /// The node that the round has awaited last.
@@ -62,6 +64,7 @@ impl Pass<'_> {
             expected: NodeMap::default(),
             is_late: false,
             last_probe: started,
+            congestion_check_time: Some(started),
             last_responsive: started,
             last_node: None,
         };
@@ -168,11 +171,13 @@ impl Collector<'_> {
         let is_complete = pass.rule == CutRule::Complete;
         if !is_complete
             && pass.calls.queue_delay.is_zero()
-            && self.started.elapsed() >= ROUND_TIMEOUT
-            && let Some(query_count) =
-                (pass.session.sessions).measure_congestion(&pass.session.user)
+            && let Some(time) = self
+                .congestion_check_time
+                .take_if(|time| *time <= Instant::now())
         {
-            pass.calls.queue_delay = QUEUE_DELAY_PER_QUERY * query_count as u32;
+            self.congestion_check_time = (time == self.started).then_some(time + ROUND_TIMEOUT);
+            let query_count = (pass.session.sessions).measure_congestion(&pass.session.user);
+            pass.calls.queue_delay = QUEUE_DELAY_PER_QUERY * query_count.unwrap_or(0) as u32;
         }
         if is_complete && !self.is_late && self.expected.len() < self.unanswered.len() {
             // A node that had stalled when the round started may have recovered.

@@ -148,7 +148,8 @@ impl CutRule {
         match self {
             _ if node.health >= Health::Stalled => Duration::ZERO,
             CutRule::Complete => Duration::MAX,
-            _ if node.health == Health::Silent => Duration::ZERO,
+            // Under congestion a healthy node is often silent, and one that is not healthy stalls soon.
+            _ if node.health == Health::Silent => round.queue_delay,
             _ if round.is_first && node.has_frontier => Duration::ZERO,
             _ if round.is_first || (is_slow && round.is_delaying_healthy_node) => timeout,
             CutRule::Prompt if may_cut => timeout,

@@ -15,6 +15,7 @@ use crate::leaf::encode_task;
 use crate::liveness::Contact;
 use crate::operators::probe::Probe;
 use crate::resources::Resources;
+use crate::session::table::URGENT_ACTIVITY_TIMEOUT;
 use crate::session::{Refusal, Session};
 use insitu_model::coverage::{GapReason, Round};
 use insitu_model::record::{Count, Record, Stats, Status, Summary};
@@ -55,7 +56,12 @@ pub(crate) async fn run_query(
         calls.tree.add_ineligible_node(node);
     }
     let probe = encode_task(&Probe, BASE_LEVEL);
-    keepalive = Box::pin(keep_sessions_alive(calls.tree.clone(), probe, contact));
+    keepalive = Box::pin(keep_sessions_alive(
+        calls.tree.clone(),
+        probe,
+        contact,
+        &context.completion,
+    ));
     run_with(run_passes(&context, &mut calls), &mut keepalive).await;
     // The summary leaves before the end of the query is sent to the other nodes.
     output.wait_until_empty().await;
@@ -193,6 +199,15 @@ async fn wait_for_next_pass(
             // The passes of a broad pattern would be urgent for seconds.
             calls.urgency = (!last.is_narrowed).then(|| calls.nodes.get_urgency());
             return rule;
+        }
+        if calls
+            .urgent_pass_end
+            .is_some_and(|time| time.elapsed() < URGENT_ACTIVITY_TIMEOUT)
+            && calls.nodes.get_urgency() == Urgency::Background
+            && context.session.sessions.is_busy()
+        {
+            calls.urgent_pass_end = None;
+            context.completion.notify_one();
         }
         let waiting_for =
             (calls.late_nodes.iter().copied()).filter(|&node| calls.nodes.is_pending(node));

@@ -24,6 +24,7 @@ use insitu_query::Micros;
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -53,6 +54,8 @@ pub(super) struct Context<'a> {
     /// The fingerprints of each fetch that a later pass may use again.
     pub fetched_sets: Mutex<Vec<Vec<u64>>>,
     pub early_revisions: Mutex<EarlyRevisions>,
+    /// See [`crate::fanout::keep_sessions_alive`].
+    pub completion: Notify,
 }
 
 pub(super) struct Pass<'a> {
@@ -123,6 +126,7 @@ impl<'a> Context<'a> {
             first_page_divisor: OnceLock::new(),
             fetched_sets: Mutex::default(),
             early_revisions: Mutex::default(),
+            completion: Notify::new(),
         }
     }
 

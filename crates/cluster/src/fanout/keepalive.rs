@@ -8,21 +8,29 @@ use crate::liveness::Contact;
 use futures::StreamExt;
 use futures::stream::SelectAll;
 use insitu_protocol::timeouts::KEEPALIVE_PERIOD;
-use insitu_protocol::{Block, Call, CallMode, Target, Task, Update, encode};
+use insitu_protocol::{Block, Call, CallMode, Target, Task, Update, Urgency, encode};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 pub(super) const KEEPALIVE_CALL_NUMBER: u32 = u32::MAX;
 
 /// Periodically has each node that has answered a call on `tree` run `task`. It never returns.
-pub(crate) async fn keep_sessions_alive(tree: Arc<Tree>, task: Task, contact: &Arc<Contact>) {
+///
+/// When `completion` is notified, such a call goes to every one of them at once, and says that the query is not urgent.
+pub(crate) async fn keep_sessions_alive(
+    tree: Arc<Tree>,
+    task: Task,
+    contact: &Arc<Contact>,
+    completion: &Notify,
+) {
     let mut interval = interval_at(Instant::now() + KEEPALIVE_PERIOD, KEEPALIVE_PERIOD);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut outstanding = BTreeSet::new();
     let mut updates = SelectAll::<Updates>::new();
     loop {
-        tokio::select! {
+        let urgency = tokio::select! {
             biased;
             Some(update) = updates.next() => {
                 for node in update.list_finished_nodes() {
@@ -30,8 +38,9 @@ pub(crate) async fn keep_sessions_alive(tree: Arc<Tree>, task: Task, contact: &A
                 }
                 continue;
             }
-            _ = interval.tick() => {}
-        }
+            () = completion.notified() => Some(Urgency::Background),
+            _ = interval.tick() => None,
+        };
         let mut nodes = tree.list_attached_nodes();
         nodes.retain(|&node| outstanding.insert(node));
         if !nodes.is_empty() {
@@ -41,7 +50,7 @@ pub(crate) async fn keep_sessions_alive(tree: Arc<Tree>, task: Task, contact: &A
                 task: task.clone(),
                 targets: nodes.into_iter().map(Target::new).collect(),
                 is_regional: false,
-                urgency: None,
+                urgency,
                 delegation: None,
             };
             updates.push(tree.call(call, contact));

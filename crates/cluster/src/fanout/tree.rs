@@ -152,7 +152,7 @@ impl Tree {
                 false => updates,
             });
         }
-        if call.number == KEEPALIVE_CALL_NUMBER {
+        if call.number == KEEPALIVE_CALL_NUMBER && call.urgency.is_none() {
             branches.push(stream::iter(answer_for_linked_nodes(self, &mut leaves)).boxed());
         }
         branches.push(self.call_directly(call.with_targets(leaves), contact));

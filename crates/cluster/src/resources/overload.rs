@@ -60,11 +60,6 @@ impl Overload {
         self.report_times.insert(user.to_owned(), Instant::now());
     }
 
-    /// Whether any user is throttled.
-    pub fn is_reported(&self) -> bool {
-        (self.report_times.values()).any(|time| time.elapsed() < THROTTLE_DURATION)
-    }
-
     pub fn is_throttled(&self, user: &str) -> bool {
         (self.report_times.get(user)).is_some_and(|time| time.elapsed() < THROTTLE_DURATION)
     }

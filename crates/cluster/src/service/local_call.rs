@@ -106,12 +106,16 @@ fn start_call(
         Some(Urgency::Background) => session.leaf.work.set_urgency(Duration::ZERO),
         None => {}
     }
-    let is_completion = match call.mode {
-        _ if call.urgency == Some(Urgency::Background) => true,
-        CallMode::First => call.urgency.is_some() && session.leaf.is_reached_late,
-        CallMode::Later | CallMode::Preview | CallMode::LastPreview => false,
-    };
-    let activity = (call.task.tag != Probe::TAG).then(|| Activity::new(&session, is_completion));
+    let is_late = call.mode == CallMode::First && session.leaf.is_reached_late;
+    let urgency = (call.urgency).map(|urgency| {
+        if is_late {
+            Urgency::Background
+        } else {
+            urgency
+        }
+    });
+    let is_counted = call.task.tag != Probe::TAG || urgency == Some(Urgency::Background);
+    let activity = is_counted.then(|| Activity::new(&session, urgency));
     if backlog != Backlog::Short {
         sender.send(Notification::Overloaded).ok();
     }

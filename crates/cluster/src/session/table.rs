@@ -10,9 +10,8 @@ use crate::resources::overload::{Backlog, Overload, THROTTLE_DURATION};
 use crate::resources::used_queries::UsedQueries;
 use insitu_model::coverage::GapReason;
 use insitu_model::store::Work;
-use insitu_protocol::NodeIndex;
-use insitu_protocol::statement::has_revisions;
 use insitu_protocol::timeouts::SLOW_DISK_WAIT;
+use insitu_protocol::{NodeIndex, Urgency};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,8 +24,8 @@ use tokio::time::Instant;
 const SESSION_LIMIT_FACTOR: usize = 8;
 /// A query counts as load while it works on this node, and for this long afterwards, which bridges its other rounds.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(250);
-/// Under overload, a first pass can take this long from its first round to its next call of this node.
-const OVERLOADED_ACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for an urgent query, whose round waits for the queues of other nodes. Its coordinator ends this early.
+pub(crate) const URGENT_ACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a queued query looks for queries that have stopped counting as load.
 const QUEUE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// While queries are being refused, the queue holds `max_queries` divided by this.
@@ -61,11 +60,8 @@ struct Entry {
     start_time: Instant,
     attachment_count: usize,
     activity_count: usize,
-    /// The calls that have started on this node.
-    call_count: usize,
-    has_revisions: bool,
-    /// Its latest call on this node belongs to its completion. See [`insitu_protocol::Urgency`].
-    is_completion: bool,
+    /// That of its latest call on this node.
+    urgency: Option<Urgency>,
     last_activity: Instant,
 }
 
@@ -172,12 +168,17 @@ impl Sessions {
         if table.overload.is_throttled(user) && table.entries.values().any(is_recent) {
             return None;
         }
-        let is_overloaded = table.overload.is_reported();
         let (user_share, load) = self.count_load(&table, user, |entry| {
-            entry.is_active(is_overloaded) && !is_stalled(entry.coordinator)
+            entry.is_active() && !is_stalled(entry.coordinator)
         });
-        let max_count = self.limits.borrow().max_queries * if user_share == 0 { 2 } else { 1 };
-        (load < max_count).then_some(user_share as u32)
+        // Coordinators admit at the same time, so this leaves a margin below a node's `Backlog::Full`.
+        let max_queries = self.limits.borrow().max_queries;
+        let extra_count = if user_share == 0 {
+            max_queries.div_ceil(2)
+        } else {
+            0
+        };
+        (load < max_queries.saturating_add(extra_count)).then_some(user_share as u32)
     }
 
     /// Of the entries that pass `is_load`, the number that `user` has, and the number that count against that user.
@@ -189,8 +190,8 @@ impl Sessions {
         is_load: impl Fn(&Entry) -> bool,
     ) -> (usize, usize) {
         let mut counts_by_user: BTreeMap<&str, usize> = BTreeMap::new();
-        let entries =
-            (table.entries.values()).filter(|entry| !entry.is_completion && is_load(entry));
+        let entries = (table.entries.values())
+            .filter(|entry| entry.urgency != Some(Urgency::Background) && is_load(entry));
         let has_long_scan =
             (entries.clone()).any(|entry| entry.user == user && entry.work.is_long());
         for entry in entries.filter(|entry| has_long_scan || !entry.work.is_long()) {
@@ -206,9 +207,15 @@ impl Sessions {
     /// answer late because of their queues.
     pub fn measure_congestion(&self, user: &str) -> Option<usize> {
         let table = self.table.lock();
-        let is_overloaded = table.overload.is_reported();
-        let (_, load) = self.count_load(&table, user, |entry| entry.is_active(is_overloaded));
+        let (_, load) = self.count_load(&table, user, |entry| entry.is_active());
         (load > self.limits.borrow().max_queries.div_ceil(2)).then_some(load)
+    }
+
+    /// Whether enough queries count as load that a further one should stop counting as soon as it can.
+    pub fn is_busy(&self) -> bool {
+        let table = self.table.lock();
+        let is_load = |entry: &&Entry| entry.urgency == Some(Urgency::Urgent) && entry.is_active();
+        table.entries.values().filter(is_load).count() > self.get_max_user_load()
     }
 
     /// What a new query of `user` finds on this node, whose process has used `cpu_time`.
@@ -262,9 +269,7 @@ impl Sessions {
             start_time: Instant::now(),
             attachment_count: 1,
             activity_count: 0,
-            call_count: 0,
-            has_revisions: has_revisions(session.get_request()),
-            is_completion: false,
+            urgency: None,
             last_activity: Instant::now(),
         };
         table.entries.insert(session.query.id, entry);
@@ -346,11 +351,10 @@ impl Sessions {
 }
 
 impl Activity {
-    pub fn new(session: &Session, is_completion: bool) -> Activity {
+    pub fn new(session: &Session, urgency: Option<Urgency>) -> Activity {
         session.sessions.record_activity(session.query.id, |entry| {
             entry.activity_count += 1;
-            entry.call_count += 1;
-            entry.is_completion = is_completion;
+            entry.urgency = urgency;
         });
         Activity {
             sessions: session.sessions.clone(),
@@ -375,11 +379,10 @@ impl Entry {
             && self.work.get_disk_wait() < SLOW_DISK_WAIT
     }
 
-    /// A first pass waits for no sick node, so while some node `is_overloaded`, it probably waits in that node's queue.
-    fn is_active(&self, is_overloaded: bool) -> bool {
-        let timeout = match is_overloaded && self.has_revisions && self.call_count == 1 {
-            true => OVERLOADED_ACTIVITY_TIMEOUT,
-            false => ACTIVITY_TIMEOUT,
+    fn is_active(&self) -> bool {
+        let timeout = match self.urgency {
+            Some(Urgency::Urgent) => URGENT_ACTIVITY_TIMEOUT,
+            _ => ACTIVITY_TIMEOUT,
         };
         self.attachment_count > 0 && (self.is_working() || self.last_activity.elapsed() < timeout)
     }
