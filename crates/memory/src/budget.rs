@@ -73,6 +73,19 @@ impl Budget {
         (state.can_grow(self.index, 0, amount)).then(|| self.grant_amount(state, amount))
     }
 
+    /// Whether `amount` more would leave a third of the capacity free.
+    pub fn has_spare_capacity(&self, amount: u64) -> bool {
+        let state = self.pool.state.lock();
+        let reserved = state.accounts[self.index].reserved.saturating_add(amount);
+        reserved <= state.get_capacity(self.index) / 3 * 2
+    }
+
+    /// Like [`Self::try_reserve`], for work that leaves a third of the capacity to more urgent work.
+    pub fn try_reserve_spare(&self, amount: u64) -> Option<Reservation> {
+        self.has_spare_capacity(amount)
+            .then(|| self.try_reserve(amount))?
+    }
+
     /// Waits for `amount`. If that fits, it overtakes the waiters, so a trace lookup does not wait for a broad join.
     pub async fn reserve(&self, rank: Rank, amount: u64) -> Result<Reservation, ReserveError> {
         self.wait_for_reservation(rank, amount, true).await

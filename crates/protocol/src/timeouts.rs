@@ -73,6 +73,10 @@ pub const MAX_HOLD_DURATION: Duration = from_millis(100);
 
 /// How long a round of an early revision waits for a responsive node.
 pub const ROUND_TIMEOUT: Duration = from_millis(300);
+/// That grows up to this with the time that half of the nodes took for the first round.
+pub const MAX_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// A later pass waits at least this long for a healthy node whose first round it has.
+pub const LATER_PASS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a round on a sample waits for a responsive node, once half of its nodes have answered.
 pub const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Until the query is this old, the pass for a late node is as prompt as the first.

@@ -53,6 +53,8 @@ pub(super) struct Calls {
     discarded_reply_counts: BTreeMap<NodeIndex, u32>,
     /// Whether a later pass may follow.
     pub keeps_blocks: bool,
+    /// See [`Calls::yield_replies`].
+    may_yield_replies: bool,
     /// Some call has started before the round that takes its blocks.
     pub has_early_calls: bool,
     /// The rounds on owners that failed only for their links.
@@ -111,6 +113,7 @@ impl Calls {
             nodes: NodeTable::new(session.get_nodes().len(), plan.has_long_window),
             discarded_reply_counts: BTreeMap::new(),
             keeps_blocks: plan.has_revisions,
+            may_yield_replies: false,
             has_early_calls: false,
             unreached_round_count: 0,
             last_link_round: None,
@@ -254,6 +257,17 @@ impl Calls {
             .retain(|_, open| open.outstanding_count > 0 || !open.blocks.is_empty());
     }
 
+    /// From now on, keeps replies only while that leaves room for those of new queries, whose next pass would otherwise ask
+    /// every node again. Call it between passes.
+    pub fn yield_replies(&mut self) {
+        self.may_yield_replies = true;
+        if !(self.session.resources.get_budget(Purpose::Retained)).has_spare_capacity(0) {
+            self.calls
+                .values_mut()
+                .for_each(|open| open.blocks.retain(|(block, _)| has_large_output(block)));
+        }
+    }
+
     /// Applies the next update of any call, and returns its block with the call's number. Safe to cancel.
     pub async fn receive_update(&mut self) -> Option<(u32, Block)> {
         let (number, update) = tokio::select! {
@@ -301,12 +315,14 @@ impl Calls {
             .filter(|_| (self.keeps_blocks || self.has_early_calls) && open.is_reusable())
             && !open.is_expired
         {
-            if let Some(reservation) = budget.try_reserve(byte_count) {
+            let reservation = match self.may_yield_replies && !has_large_output(block) {
+                true => budget.try_reserve_spare(byte_count),
+                false => budget.try_reserve(byte_count),
+            };
+            if let Some(reservation) = reservation {
                 self.unreserved_bytes -= byte_count;
                 open.blocks.push((block.clone(), reservation));
-            } else if open.call.mode == CallMode::First
-                && block.output.len() as u64 > FREE_AGGREGATE_BYTES / 2
-            {
+            } else if open.call.mode == CallMode::First && has_large_output(block) {
                 for &node in &block.nodes {
                     *self.discarded_reply_counts.entry(node).or_default() += 1;
                 }
@@ -340,6 +356,7 @@ impl Calls {
                 has_progressed,
             );
         }
+        late_nodes.is_urgent = nodes.get_urgency() == Urgency::Urgent;
         late_nodes
     }
 
@@ -357,6 +374,11 @@ impl Calls {
         }
         end
     }
+}
+
+/// A node must repeat its scan for such a reply.
+fn has_large_output(block: &Block) -> bool {
+    block.output.len() as u64 > FREE_AGGREGATE_BYTES / 2
 }
 
 /// Ends the query before the links are dropped, so that they pass the end on.

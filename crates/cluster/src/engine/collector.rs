@@ -22,6 +22,8 @@ const MIN_YIELD_SILENCE: Duration = Duration::from_secs(2);
 /// A long stall timeout gets this many probes, in place of one each [`PROBE_PERIOD`].
 const PROBES_PER_STALL_TIMEOUT: u32 = 8;
 
+/// The median latency of fewer nodes says nothing about the slowest.
+const MIN_STRAGGLER_NODE_COUNT: usize = 16;
 /// What each competing query adds to a round's timeout, while the fleet is congested.
 const QUEUE_DELAY_PER_QUERY: Duration = Duration::from_millis(100);
 
@@ -183,6 +185,13 @@ impl Collector<'_> {
             // A node that had stalled when the round started may have recovered.
             self.request_missing_replies(pass);
         }
+        if pass.calls.late_nodes.is_empty()
+            && self.request.mode == CallMode::First
+            && self.target_count >= MIN_STRAGGLER_NODE_COUNT
+            && self.is_half_answered()
+        {
+            (pass.calls.nodes.median_latency).get_or_insert(self.started.elapsed());
+        }
         let round = self.get_round_wait(pass);
         // The round cannot end before its wait for this node does.
         let node = self.list_awaited(pass, round).next()?;
@@ -199,6 +208,11 @@ impl Collector<'_> {
             deadline = deadline.min(self.started + ROUND_TIMEOUT);
         } else if round.is_half_answered {
             pass.release_page_share();
+        }
+        // A doubted node then becomes slow.
+        let round_end = self.started + ROUND_TIMEOUT + round.straggler_delay;
+        if now < round_end {
+            deadline = deadline.min(round_end);
         }
         if is_complete {
             deadline = deadline.min(
@@ -251,6 +265,10 @@ impl Collector<'_> {
         pass.request_replies(self.request, targets.into_iter(), round, &mut self.expected);
     }
 
+    fn is_half_answered(&self) -> bool {
+        2 * self.unanswered.len() <= self.target_count
+    }
+
     fn get_round_wait(&self, pass: &Pass<'_>) -> RoundWait {
         let nodes = &pass.calls.nodes;
         // The nodes that the last revision lacked, and all of whose data this pass or the next can show.
@@ -262,7 +280,10 @@ impl Collector<'_> {
         RoundWait {
             is_first: self.request.mode == CallMode::First,
             queue_delay: pass.calls.queue_delay,
-            is_half_answered: 2 * self.unanswered.len() <= self.target_count,
+            straggler_delay: nodes.get_round_timeout() - ROUND_TIMEOUT,
+            silent_timeout: nodes.get_silent_timeout(),
+            is_later_pass: !pass.calls.late_nodes.is_empty(),
+            is_half_answered: self.is_half_answered(),
             is_small_fetch: self.request.round == Round::Fetch
                 && !pass.context.fetched_sets.lock().is_empty()
                 && NODES_PER_CUT_NODE * self.target_count <= pass.session.get_nodes().len(),

@@ -7,7 +7,8 @@
 
 use super::health::{Health, NodeWait};
 use insitu_protocol::timeouts::{
-    EARLY_REVISION_PERIOD, MAX_RECOVERY_SPREAD, MAX_REVISION_DELAY, ROUND_TIMEOUT, SUSPECT_TIMEOUT,
+    EARLY_REVISION_PERIOD, LATER_PASS_TIMEOUT, MAX_RECOVERY_SPREAD, MAX_REVISION_DELAY,
+    ROUND_TIMEOUT, SUSPECT_TIMEOUT,
 };
 use std::time::Duration;
 
@@ -39,6 +40,12 @@ pub(super) struct RoundWait {
     pub is_half_answered: bool,
     /// How long a healthy node may need for the other queries in its queue. A cut would only add a pass to that queue.
     pub queue_delay: Duration,
+    /// What [`super::health::NodeTable::get_round_timeout`] adds to [`ROUND_TIMEOUT`].
+    pub straggler_delay: Duration,
+    /// See [`super::health::NodeTable::get_silent_timeout`].
+    pub silent_timeout: Duration,
+    /// Some revision has been sent.
+    pub is_later_pass: bool,
     /// It is a fetch that asks only a few nodes, since the replies of the others are kept.
     pub is_small_fetch: bool,
     /// A node that the last revision lacked has answered all its requests, and a cut would cost little coverage.
@@ -61,6 +68,8 @@ pub(super) struct LateNodes {
     finished_health: Option<Health>,
     /// Any has answered a request, or advanced its frontier.
     has_progressed: bool,
+    /// No revision has covered all healthy nodes.
+    pub is_urgent: bool,
 }
 
 /// The revision that a query waits after.
@@ -96,7 +105,8 @@ impl LateNodes {
     ///
     /// The delays grow geometrically, so that revisions are few however many nodes are late.
     pub fn plan_next_pass(self, last: &mut LastRevision, elapsed: Duration) -> Option<Duration> {
-        let is_immediate = last.substantial_count < MAX_IMMEDIATE_REVISIONS
+        let is_immediate = (last.substantial_count < MAX_IMMEDIATE_REVISIONS
+            || (self.is_urgent && self.working_count == 0))
             && self.working_count <= last.node_count / NODES_PER_WORKING_NODE;
         let factor = match self.finished_health {
             _ if !self.has_pending_node => 1.0,
@@ -142,14 +152,22 @@ impl CutRule {
         let timeout = if is_slow {
             SUSPECT_TIMEOUT
         } else {
-            ROUND_TIMEOUT + round.queue_delay
+            ROUND_TIMEOUT + round.queue_delay + round.straggler_delay
+        };
+        // Among many nodes, each pass would otherwise lack another healthy one, and no revision would have them all.
+        let is_kept = round.is_later_pass && !round.is_first && !node.was_sick;
+        let timeout = match is_kept {
+            true => timeout.max(LATER_PASS_TIMEOUT),
+            false => timeout,
         };
         let may_cut = round.is_half_answered || is_slow;
         match self {
             _ if node.health >= Health::Stalled => Duration::ZERO,
             CutRule::Complete => Duration::MAX,
-            // Under congestion a healthy node is often silent, and one that is not healthy stalls soon.
-            _ if node.health == Health::Silent => round.queue_delay,
+            // A healthy node on a busy host is often silent, and one that is not healthy stalls soon.
+            _ if node.health == Health::Silent && is_kept && !node.is_often_silent => timeout,
+            _ if node.health == Health::Silent && node.was_sick => round.queue_delay,
+            _ if node.health == Health::Silent => round.queue_delay.max(round.silent_timeout),
             _ if round.is_first && node.has_frontier => Duration::ZERO,
             _ if round.is_first || (is_slow && round.is_delaying_healthy_node) => timeout,
             CutRule::Prompt if may_cut => timeout,

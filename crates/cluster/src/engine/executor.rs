@@ -203,11 +203,14 @@ async fn wait_for_next_pass(
         if calls
             .urgent_pass_end
             .is_some_and(|time| time.elapsed() < URGENT_ACTIVITY_TIMEOUT)
-            && calls.nodes.get_urgency() == Urgency::Background
+            && !late_nodes.is_urgent
             && context.session.sessions.is_busy()
         {
             calls.urgent_pass_end = None;
             context.completion.notify_one();
+        }
+        if elapsed >= URGENT_ACTIVITY_TIMEOUT && !late_nodes.is_urgent && !last.is_narrowed {
+            calls.yield_replies();
         }
         let waiting_for =
             (calls.late_nodes.iter().copied()).filter(|&node| calls.nodes.is_pending(node));

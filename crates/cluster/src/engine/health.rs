@@ -1,7 +1,7 @@
 //! What one query knows of each node: the calls that it has yet to answer, and its health. No I/O.
 
 use insitu_model::coverage::GapReason;
-use insitu_protocol::timeouts::{RECOVERY_SILENCE, ROUND_TIMEOUT};
+use insitu_protocol::timeouts::{MAX_ROUND_TIMEOUT, RECOVERY_SILENCE, ROUND_TIMEOUT};
 use insitu_protocol::{Liveness, NodeIndex, Urgency};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -11,6 +11,10 @@ use tokio::time::Instant;
 const NODES_PER_SLOW_NODE: usize = 4;
 /// A node behind a slow link replies promptly in every round, and each retry can cost a pass.
 const MAX_RETRIES: u8 = 2;
+/// Among hundreds of busy hosts, the slowest healthy one takes up to this many times the median.
+const MAX_HEALTHY_LATENCY_FACTOR: u32 = 10;
+/// A silence that ends within this many times the median is usual on such hosts.
+const USUAL_SILENCE_FACTOR: u32 = 4;
 
 /// In decreasing order of how long a query waits for the node. Only `Lost` is permanent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +44,10 @@ pub(super) struct NodeWait {
     pub has_frontier: bool,
     /// It says that it is slow, but counts as healthy. See [`NodeState::is_retried`].
     pub is_doubted: bool,
+    /// It has been slow or has recovered in this query.
+    pub was_sick: bool,
+    /// It has fallen silent more than once, as behind a slow link that no ping has measured yet.
+    pub is_often_silent: bool,
 }
 
 /// By node index.
@@ -51,6 +59,8 @@ pub(super) struct NodeTable {
     max_slow_count: usize,
     /// For each revision, the nodes that it has left pending.
     pending_by_revision: Vec<Vec<NodeIndex>>,
+    /// The time until half of the nodes had answered the first round.
+    pub median_latency: Option<Duration>,
 }
 
 #[derive(Clone, Default)]
@@ -67,6 +77,8 @@ struct NodeState {
     retry_count: u8,
     /// Some revision has left it pending.
     was_late: bool,
+    /// How often it has stopped being responsive.
+    silence_count: u32,
     /// See [`Health::Recovered`].
     has_recovered: bool,
 }
@@ -92,11 +104,23 @@ impl NodeTable {
             nodes: vec![NodeState::default(); node_count],
             slow_count: 0,
             pending_by_revision: Vec::new(),
+            median_latency: None,
             max_slow_count: match has_long_window {
                 true => 0,
                 false => node_count.div_ceil(NODES_PER_SLOW_NODE).min(node_count / 2),
             },
         }
+    }
+
+    /// How long a healthy node may take for a call.
+    pub fn get_round_timeout(&self) -> Duration {
+        let latency = self.median_latency.unwrap_or_default();
+        (MAX_HEALTHY_LATENCY_FACTOR * latency).clamp(ROUND_TIMEOUT, MAX_ROUND_TIMEOUT)
+    }
+
+    /// How long a round of the first pass waits for a silent node.
+    pub fn get_silent_timeout(&self) -> Duration {
+        (USUAL_SILENCE_FACTOR * self.median_latency.unwrap_or_default()).min(ROUND_TIMEOUT)
     }
 
     /// Records that `node` owes a reply to the call `call_number`, which could arrive at `due`.
@@ -120,6 +144,9 @@ impl NodeTable {
 
     pub fn set_liveness(&mut self, node: NodeIndex, call_number: u32, liveness: Liveness) {
         let state = &mut self.nodes[node as usize];
+        let is_new_silence =
+            liveness > Liveness::Responsive && state.get_liveness() == Liveness::Responsive;
+        state.silence_count = state.silence_count.saturating_add(is_new_silence.into());
         let Some(call) = state.find_call(call_number) else {
             return;
         };
@@ -162,9 +189,10 @@ impl NodeTable {
         is_preview: bool,
         is_reusable: bool,
     ) -> Option<()> {
+        let timeout = self.get_round_timeout();
         let state = &mut self.nodes[node as usize];
         let call = *state.find_call(call_number)?;
-        let is_prompt = call.due.elapsed() < ROUND_TIMEOUT;
+        let is_prompt = call.due.elapsed() < timeout;
         if call.is_slow && !is_prompt && state.is_retried() {
             state.retry_count = MAX_RETRIES;
             state.is_slow = true;
@@ -198,7 +226,11 @@ impl NodeTable {
             Liveness::Stalled => Health::Stalled,
             Liveness::Silent => Health::Silent,
             _ if state.is_slow && self.slow_count <= self.max_slow_count => Health::Slow,
-            _ if state.has_overdue_retry() && self.slow_count < self.max_slow_count => Health::Slow,
+            _ if state.has_overdue_retry(self.get_round_timeout())
+                && self.slow_count < self.max_slow_count =>
+            {
+                Health::Slow
+            }
             _ if state.has_recovered => Health::Recovered,
             Liveness::Responsive => Health::Healthy,
         }
@@ -231,6 +263,8 @@ impl NodeTable {
             health: self.get_health(node),
             duration: oldest.map_or(Duration::ZERO, |call| call.due.elapsed()),
             has_frontier: calls.iter().any(|call| call.has_frontier),
+            was_sick: state.is_slow || state.retry_count > 0 || state.has_recovered,
+            is_often_silent: state.silence_count > 1,
             is_doubted: state.is_retried() && calls.iter().any(|call| call.is_slow),
         }
     }
@@ -278,14 +312,13 @@ impl NodeTable {
 
 impl NodeState {
     /// It was left out as slow, and has then replied promptly. A healthy node with a cold cache does that in every round,
-    /// so from now on it is slow only once a call takes [`ROUND_TIMEOUT`].
+    /// so from now on it is slow only once a call exceeds the round timeout.
     fn is_retried(&self) -> bool {
         self.was_late && self.retry_count > 0 && !self.is_slow
     }
 
-    fn has_overdue_retry(&self) -> bool {
-        let is_overdue =
-            |call: &OutstandingCall| call.is_slow && call.due.elapsed() >= ROUND_TIMEOUT;
+    fn has_overdue_retry(&self, timeout: Duration) -> bool {
+        let is_overdue = |call: &OutstandingCall| call.is_slow && call.due.elapsed() >= timeout;
         self.is_retried() && self.outstanding.iter().any(is_overdue)
     }
 

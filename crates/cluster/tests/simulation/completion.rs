@@ -5,6 +5,7 @@ use crate::revisions::{list_incomplete_nodes, read_revisions, run_with_revisions
 use futures::future::{join, join_all};
 use insitu_model::record::Status;
 use insitu_model::request::{Request, SemiJoin};
+use insitu_protocol::runtime::run_with;
 use insitu_query::time::SECOND;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -190,4 +191,42 @@ fn node_that_is_wrongly_slow_is_in_the_second_revision() {
         let elapsed = revisions[1].elapsed;
         assert!(elapsed < Duration::from_millis(500), "{elapsed:?}");
     });
+}
+
+/// The most queries of 200 users that are open at once, and the status of each. Each query waits for node 5.
+async fn measure_admission(is_sick: bool) -> (u64, Vec<Status>) {
+    let (fleet, request) = (&Fleet::start(1, 6, 20).await, &build_flagship());
+    match is_sick {
+        true => fleet.slow_down_disk(5, Duration::from_secs(4)),
+        false => fleet.slow_down_scans(5, Duration::from_millis(1_400)),
+    }
+    let statuses = join_all((0..200).map(async |index: usize| {
+        sleep(Duration::from_millis(20 * index as u64)).await;
+        let client = fleet.create_client(&format!("user-{index}"), [index % 5]);
+        let revisions = read_revisions(fleet, request, client.run(request.clone())).await;
+        revisions.last().unwrap().summary.status
+    }));
+    let mut max_count = 0;
+    let sample_counts = async {
+        loop {
+            sleep(Duration::from_millis(100)).await;
+            max_count = max_count.max(fleet.get_metrics(0).active_query_count.load(Relaxed));
+        }
+    };
+    let statuses = run_with(statuses, sample_counts).await;
+    (max_count, statuses)
+}
+
+#[test]
+fn query_counts_as_load_while_it_waits_for_a_healthy_node_but_not_for_a_sick_one() {
+    let (max_count, statuses) = simulate(measure_admission(false));
+    assert!(
+        max_count <= 64 && statuses.contains(&Status::Refused),
+        "{max_count}"
+    );
+    let (max_count, statuses) = simulate(measure_admission(true));
+    assert!(
+        max_count > 150 && !statuses.contains(&Status::Refused),
+        "{max_count}"
+    );
 }

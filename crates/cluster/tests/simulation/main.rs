@@ -36,5 +36,6 @@ mod scale;
 mod shuffle;
 mod stalls;
 mod store;
+mod stragglers;
 mod upgrades;
 mod waiting;

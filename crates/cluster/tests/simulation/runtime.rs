@@ -44,6 +44,8 @@ impl Gate {
     }
 }
 
+type DrawLatency = fn(&mut StdRng) -> Duration;
+
 pub struct Process {
     pub scheduler: Arc<Gate>,
     pub disk: Arc<Gate>,
@@ -52,6 +54,8 @@ pub struct Process {
     pub killed: CancellationToken,
     /// How long each store call takes.
     pub store_latency: Mutex<Duration>,
+    /// If present, it replaces `store_latency`.
+    pub draw_latency: Mutex<Option<DrawLatency>>,
     /// How long each other blocking job takes.
     pub compute_latency: Mutex<Duration>,
     /// Whether the disk causes `store_latency`, and not the processor.
@@ -83,6 +87,7 @@ impl Process {
             host_load: Mutex::default(),
             computing_since: Mutex::default(),
             store_latency: Mutex::new(Duration::from_millis(2)),
+            draw_latency: Mutex::default(),
             compute_latency: Mutex::default(),
             discards_tasks: AtomicBool::new(false),
             epoch,
@@ -135,6 +140,9 @@ impl Runtime for Process {
 
     fn spawn_blocking(&self, kind: JobKind, job: Box<dyn FnOnce() + Send>) {
         let (disk, mut latency) = (self.disk.clone(), *self.store_latency.lock());
+        if let Some(draw_latency) = *self.draw_latency.lock() {
+            latency = draw_latency(&mut self.rng.lock());
+        }
         let has_slow_disk = self.has_slow_disk.load(Relaxed);
         if let JobKind::Store(work) = &kind
             && self.demotes_works.load(Relaxed)
